@@ -1,0 +1,25 @@
+.PHONY: build test demo lint generate clean
+
+build:
+	go build -o bin/bastion ./cmd/bastion
+	cd lab && go build -o ../bin/bastion-lab ./cmd/bastion-lab
+
+test:
+	go test $(TESTFLAGS) ./...
+	cd lab && go test $(TESTFLAGS) ./...
+
+demo: build
+	bin/bastion-lab demo
+
+lint:
+	go vet ./...
+	cd lab && go vet ./...
+	cd tools/lint && go build -o ../../bin/golangci-lint github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+	bin/golangci-lint run ./...
+	cd lab && ../bin/golangci-lint run ./...
+
+generate:
+	go tool -modfile=tools/go.mod buf generate
+
+clean:
+	rm -rf bin
