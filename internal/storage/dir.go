@@ -1,0 +1,250 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// formatVersion covers everything in a data directory.
+const formatVersion = 1
+
+const (
+	identityName   = "BASTION"
+	lockName       = "LOCK"
+	logName        = "raft-log"
+	liveStoreName  = "STORE"
+	storePrefix    = "store-"
+	quarantineName = "quarantine"
+)
+
+// Identity says whose data a directory holds.
+type Identity struct {
+	Cell    string `json:"cell"`
+	Replica string `json:"replica"`
+}
+
+type identityLabel struct {
+	Format int `json:"format"`
+	Identity
+}
+
+// Options adjust a Dir and what is opened in it. The zero value suits production.
+type Options struct {
+	// FS is the disk; nil means the operating system's.
+	FS vfs.FS
+	// Logger hears of trouble in the background; nil discards it.
+	Logger *slog.Logger
+	// SegmentSize is the size at which the Log moves on to another file.
+	SegmentSize int64
+	// FlushSize is how many saved bytes make the Store flush without being asked.
+	FlushSize int64
+	// InlineUpkeep makes Log.Sync itself prepare and remove segments, so that
+	// the Log starts no goroutine and a simulation replays exactly.
+	InlineUpkeep bool
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.SegmentSize == 0 {
+		o.SegmentSize = 16 << 20
+	}
+	if o.FlushSize == 0 {
+		o.FlushSize = 32 << 20
+	}
+	return o
+}
+
+// A Dir is a replica's data directory, locked against other processes.
+// It is not safe for concurrent use.
+type Dir struct {
+	root  folder
+	id    Identity
+	opts  Options
+	lock  io.Closer
+	empty bool
+	// unusable is why the Log and Store cannot be opened, if they cannot.
+	unusable error
+}
+
+var errUnformatted = errors.New("data directory is empty: format it first")
+
+// OpenDir locks the directory at path, creating it if need be. It fails with
+// ErrInUse, ErrForeign or ErrNewerFormat. A damaged directory does open, so that
+// it can be quarantined: OpenLog and OpenStore report the damage.
+func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
+	opts = opts.withDefaults()
+	d := &Dir{root: folder{opts.FS, path}, id: id, opts: opts}
+	if err := d.root.create(); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	// Look before locking too, to leave no lock file in a stranger's directory.
+	if err := d.inspect(); err != nil {
+		return nil, err
+	}
+	var err error
+	if d.lock, err = opts.FS.Lock(d.root.join(lockName)); err != nil {
+		if _, cannotCreate := errors.AsType[*os.PathError](err); cannotCreate {
+			return nil, fmt.Errorf("lock data directory: %w", err)
+		}
+		return nil, fmt.Errorf("%w: stop the process that has %s open, or choose another directory", ErrInUse, path)
+	}
+	// A process that was killed may have left renames that are visible but not durable.
+	if err := errors.Join(d.inspect(), d.root.sync()); err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	return d, nil
+}
+
+// inspect finds whether the directory is ours, empty or damaged, and fails if it is none of these.
+func (d *Dir) inspect() error {
+	names, err := d.root.fs.List(d.root.path)
+	if err != nil {
+		return fmt.Errorf("read data directory %s: %w", d.root.path, err)
+	}
+	var label identityLabel
+	err = d.root.readLabel(identityName, &label)
+	if err == nil {
+		d.empty, d.unusable = false, nil
+		return d.checkIdentity(label)
+	} else if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if i := slices.IndexFunc(names, isStrange); i >= 0 {
+		return fmt.Errorf("%w: %s holds %q and is not Bastion's; choose an empty directory", ErrForeign, d.root.path, names[i])
+	}
+	// A draft identity marks all else as the leavings of an interrupted Format or Quarantine.
+	interrupted := slices.Contains(names, identityName+draftSuffix) && !slices.Contains(names, identityName)
+	d.empty, d.unusable = false, err
+	if interrupted || !slices.ContainsFunc(names, isContents) {
+		d.empty, d.unusable = true, errUnformatted
+	}
+	return nil
+}
+
+func (d *Dir) checkIdentity(label identityLabel) error {
+	switch {
+	case label.Format > formatVersion:
+		return fmt.Errorf("%s was %w (format %d; this one reads %d): upgrade this program",
+			d.root.path, ErrNewerFormat, label.Format, formatVersion)
+	case label.Cell != d.id.Cell:
+		return fmt.Errorf("%w: %s belongs to cell %q, not %q; correct the cell's name or choose another directory",
+			ErrForeign, d.root.path, label.Cell, d.id.Cell)
+	case label.Replica != d.id.Replica:
+		return fmt.Errorf("%w: %s belongs to replica %q, not %q; correct the replica's name or choose another directory",
+			ErrForeign, d.root.path, label.Replica, d.id.Replica)
+	}
+	return nil
+}
+
+// isContents reports whether name is part of a replica's data.
+func isContents(name string) bool {
+	_, isStore := parseStoreName(name)
+	return isStore || name == identityName || name == logName || strings.TrimSuffix(name, draftSuffix) == liveStoreName
+}
+
+// isStrange reports whether name shows that some other program uses the directory.
+func isStrange(name string) bool {
+	harmless := []string{identityName + draftSuffix, lockName, quarantineName, "lost+found"}
+	return !isContents(name) && !slices.Contains(harmless, name)
+}
+
+// Empty reports whether the directory has yet to be formatted.
+func (d *Dir) Empty() bool { return d.empty }
+
+// Format gives an empty directory its identity, an empty Log and an empty Store.
+// After a crash the directory has all three or is still empty.
+func (d *Dir) Format() error {
+	if !d.empty {
+		return fmt.Errorf("%s already holds a replica's data; choose an empty directory", d.root.path)
+	}
+	err := inOrder(
+		d.draftIdentity,
+		func() error {
+			return d.eachContents(func(name string) error { return d.root.fs.RemoveAll(d.root.join(name)) })
+		},
+		func() error { return createLog(d.root.sub(logName)) },
+		func() error { return createStore(d.root, d.opts) },
+		func() error { return d.root.commitLabel(identityName) },
+	)
+	if err != nil {
+		return fmt.Errorf("format %s: %w", d.root.path, err)
+	}
+	d.empty, d.unusable = false, nil
+	return nil
+}
+
+// Quarantine moves the directory's contents into its quarantine folder, in place
+// of any earlier ones and with a note of the cause, and formats it afresh. The
+// Log and Store must be closed. After a crash the directory is as it was, or empty.
+func (d *Dir) Quarantine(cause error) error {
+	aside := d.root.sub(quarantineName)
+	move := func(name string) error {
+		if err := d.root.fs.Rename(d.root.join(name), aside.join(name)); err != nil {
+			return err
+		}
+		return errors.Join(aside.sync(), d.root.sync())
+	}
+	err := inOrder(
+		func() error { return d.root.fs.RemoveAll(aside.path) },
+		aside.create,
+		func() error { return aside.write("CAUSE", []byte(cause.Error()+"\n")) },
+		d.draftIdentity,
+		func() error { return d.eachContents(move) },
+	)
+	if err != nil {
+		return fmt.Errorf("quarantine %s: %w", d.root.path, err)
+	}
+	d.empty, d.unusable = true, errUnformatted
+	return d.Format()
+}
+
+func (d *Dir) draftIdentity() error {
+	if err := d.root.draftLabel(identityName, identityLabel{formatVersion, d.id}); err != nil {
+		return err
+	}
+	return d.root.sync()
+}
+
+// eachContents visits the replica's data. The identity sorts first, so a
+// directory that is being taken apart never passes for a whole one.
+func (d *Dir) eachContents(visit func(name string) error) error {
+	names, err := d.root.fs.List(d.root.path)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if !isContents(name) {
+			continue
+		}
+		if err := visit(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close unlocks the directory. Close the Log and Store first.
+func (d *Dir) Close() error { return d.lock.Close() }
+
+// inOrder runs steps until one fails.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// pebbleOptions tunes Pebble for a database that is written all the time and
+// read only from end to end. journal/storage.md has the measurements.
+func pebbleOptions(opts Options, fuse *fuse) *pebble.Options {
+	// Room for a flush's worth of records and their index, so that we choose when to flush.
+	memTable := max(opts.FlushSize*3/2, 256<<10)
+	o := &pebble.Options{
+		FS:                 fusedFS{opts.FS, fuse},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		MemTableSize:       uint64(memTable),
+		CacheSize:          2*memTable + 16<<20, // Pebble counts memtables against the cache
+		MaxOpenFiles:       500,
+
+		// Pebble's own stalls never end if the disk fails, so database.save holds writers back instead.
+		MemTableStopWritesThreshold: math.MaxInt32,
+		L0StopWritesThreshold:       math.MaxInt32,
+
+		BytesPerSync:           256 << 10,
+		TargetByteDeletionRate: 64 << 20,
+		MaxManifestFileSize:    8 << 20,
+
+		Logger: pebbleLogger{opts.Logger, fuse},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { fuse.blow(blame(err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { fuse.blow(damaged("%s: %w", info.Path, info.Details)) },
+		},
+	}
+	o.TargetFileSizes[0] = 16 << 20
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.FileCacheShards = 1
+	o.Experimental.ReadSamplingMultiplier = -1
+	// Contents go to blob files, which compactions mostly leave where they are.
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           512,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     time.Minute,
+			TargetGarbageRatio:    0.4,
+		}
+	}
+	return o
+}
+
+// blame classifies an error from Pebble, which does not mark every kind of
+// corruption. If the system refused a call (no space, no descriptors, no
+// permission) the data may be sound. All else, a missing file too, is damage.
+func blame(err error) error {
+	errno, refused := errors.AsType[syscall.Errno](err)
+	if err == nil || errors.Is(err, ErrDamaged) || refused && errno != syscall.ENOENT {
+		return err
+	}
+	return damaged("%w", err)
+}
+
+type pebbleLogger struct {
+	log  *slog.Logger
+	fuse *fuse
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	if l.fuse.err() == nil {
+		l.log.Warn("storage engine", "problem", fmt.Sprintf(format, args...))
+	}
+}
+
+// Fatalf returns, which is safe because Pebble can no longer touch the disk.
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fuse.blow(fmt.Errorf(format, args...)) }

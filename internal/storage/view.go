@@ -1,0 +1,87 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A View is the Store at one position, unaffected by later Saves. It holds on to
+// memory and files until it is closed. Once the Store is closed or replaced by a
+// snapshot, reading the View fails with ErrClosed.
+//
+// A View may be read many times, but by one goroutine at a time.
+type View struct {
+	Position
+	db   *database
+	iter *pebble.Iterator // nil once closed
+}
+
+// view takes over one of the database's users, which the caller has acquired.
+func (db *database) view() (*View, error) {
+	// An iterator is a point in time. Unlike a Pebble snapshot it gives compactions no extra work.
+	iter, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return nil, errors.Join(db.fail(err), db.release())
+	}
+	v := &View{db: db, iter: iter}
+	if err := v.readPosition(); err != nil {
+		return nil, errors.Join(db.fail(err), v.Close())
+	}
+	return v, nil
+}
+
+func (v *View) readPosition() error {
+	if !v.iter.First() {
+		return v.iter.Error() // nothing was ever saved
+	}
+	value, err := v.iter.ValueAndErr()
+	if err != nil {
+		return err
+	}
+	var ok bool
+	if v.Position, ok = parsePosition(value); !ok || string(v.iter.Key()) != positionKey {
+		return damaged("records have no position")
+	}
+	return nil
+}
+
+// Scan visits every record in key order, and stops at the first error. The slices
+// are valid only during the visit, and must not be changed.
+func (v *View) Scan(visit func(key, value []byte) error) error {
+	for ok := v.iter.SeekGE([]byte{recordPrefix}); ok; ok = v.iter.Next() {
+		value, err := v.iter.ValueAndErr()
+		if err != nil || v.db.fuse.err() != nil {
+			return v.db.fail(err)
+		}
+		if err := visit(v.iter.Key()[1:], value); err != nil {
+			return err
+		}
+	}
+	return v.db.fail(v.iter.Error())
+}
+
+// Hash returns a hash of the records, without the position. Replicas that hold
+// the same records get the same hash, however they came by them.
+func (v *View) Hash() (uint64, error) {
+	digest := xxhash.New()
+	var head []byte
+	err := v.Scan(func(key, value []byte) error {
+		head = appendNumbers(appendBytes(head[:0], key), uint64(len(value)))
+		_, _ = digest.Write(head) // a digest never fails
+		_, _ = digest.Write(value)
+		return nil
+	})
+	return digest.Sum64(), err
+}
+
+// Close releases the View. A second call does nothing.
+func (v *View) Close() error {
+	if v.iter == nil {
+		return nil
+	}
+	_ = v.iter.Close() // repeats the error that a read has reported
+	v.iter = nil
+	return v.db.release()
+}
