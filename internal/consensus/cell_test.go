@@ -1,0 +1,291 @@
+package consensus
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const timeout = DefaultElectionTimeout
+
+// A cell runs replicas on a simulated clock and network, a millisecond at a
+// time, and fails the test as soon as any of them breaks a promise.
+type cell struct {
+	t        *testing.T
+	rand     *rand.Rand
+	now      time.Duration // true time
+	events   map[time.Duration][]func()
+	replicas []*replica
+
+	blocked map[[2]string]bool
+	loss    float64       // the chance that a message is lost; likewise duplicated; likewise late
+	late    time.Duration // how late, at most
+	// intercept sees each message as it is sent, and returns true to take it off the network.
+	intercept  func(*pb.PeerMessage) bool
+	streamTime time.Duration
+
+	history   map[uint64]uint64 // the state's hash at each index applied by anyone
+	masters   map[uint64]uint64 // the boot that led each term
+	lastData  uint64            // the highest index at which anyone has applied a proposal
+	lastTerm  uint64            // the highest term of such a proposal
+	revealed  uint64            // the highest index that a serving master has applied
+	proposals int
+	installs  int
+	journal   []string
+}
+
+// newCell founds a cell of the given size, named a, b, c..., and starts nobody.
+func newCell(t *testing.T, seed uint64, size int) *cell {
+	c := &cell{
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), streamTime: 20 * time.Millisecond,
+		events: map[time.Duration][]func(){}, blocked: map[[2]string]bool{},
+		history: map[uint64]uint64{}, masters: map[uint64]uint64{},
+	}
+	var members []Member
+	for range size {
+		r := c.addReplica()
+		members = append(members, Member{Name: r.name, Addr: r.addr()})
+	}
+	founding, err := Found(members)
+	c.check(err)
+	for _, r := range c.replicas {
+		r.disk.store.at = founding
+	}
+	return c
+}
+
+// servingCell returns a cell that is up and settled, its master, and the rest.
+func servingCell(t *testing.T, size int) (*cell, *replica, []*replica) {
+	c := newCell(t, 1, size)
+	c.start(c.replicas...)
+	master := c.settle()
+	return c, master, c.except(master)
+}
+
+func (c *cell) addReplica() *replica {
+	r := &replica{cell: c, name: string(rune('a' + len(c.replicas))), rate: 1, syncTime: 2 * time.Millisecond}
+	c.replicas = append(c.replicas, r)
+	return r
+}
+
+func (c *cell) replica(name string) *replica { return c.replicas[name[0]-'a'] }
+
+func (c *cell) except(rs ...*replica) []*replica {
+	return slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return slices.Contains(rs, r) })
+}
+
+func (c *cell) start(rs ...*replica) {
+	for _, r := range rs {
+		r.start()
+	}
+}
+
+func (c *cell) crash(rs ...*replica) {
+	for _, r := range rs {
+		r.crash()
+	}
+}
+
+// split heals the network, and then cuts rs off from the rest.
+func (c *cell) split(rs ...*replica) {
+	clear(c.blocked)
+	for _, in := range rs {
+		for _, out := range c.except(rs...) {
+			c.blocked[[2]string{in.name, out.name}] = true
+			c.blocked[[2]string{out.name, in.name}] = true
+		}
+	}
+}
+
+func (c *cell) heal() { c.split() }
+
+func (c *cell) after(d time.Duration, f func()) {
+	at := c.now + max(d.Truncate(time.Millisecond), time.Millisecond)
+	c.events[at] = append(c.events[at], f)
+}
+
+func (c *cell) upTo(d time.Duration) time.Duration { return time.Duration(c.rand.Int64N(int64(d) + 1)) }
+
+func (c *cell) chance(p float64) bool { return c.rand.Float64() < p }
+
+func (c *cell) run(d time.Duration) {
+	c.within(d, func() bool { return false })
+}
+
+// within runs the cell until done, for at most d, and reports whether it was.
+func (c *cell) within(d time.Duration, done func() bool) bool {
+	for end := c.now + d; !done(); {
+		if c.now >= end {
+			return false
+		}
+		c.now += time.Millisecond
+		for _, f := range c.events[c.now] {
+			f()
+		}
+		delete(c.events, c.now)
+		for _, r := range c.replicas {
+			r.work()
+		}
+		c.checkLeases()
+	}
+	return true
+}
+
+func (c *cell) await(what string, done func() bool) {
+	c.t.Helper()
+	if !c.within(20*time.Second, done) {
+		c.fail("gave up waiting until %s", what)
+	}
+}
+
+// never fails the test if what happens within ten election timeouts.
+func (c *cell) never(what string, happened func() bool) {
+	c.t.Helper()
+	if c.within(10*timeout, happened) {
+		c.fail("%s", what)
+	}
+}
+
+// master returns the replica that holds the lease, or nil.
+func (c *cell) master() *replica {
+	for _, r := range c.replicas {
+		if r.holdsLease() {
+			return r
+		}
+	}
+	return nil
+}
+
+func (c *cell) hasMaster() bool { return c.master() != nil }
+
+func (c *cell) awaitMaster() *replica {
+	c.t.Helper()
+	c.await("a master serves", c.hasMaster)
+	return c.master()
+}
+
+// settle waits until there is a master, every running member is proven, and all
+// have applied something proposed since the call.
+func (c *cell) settle() *replica {
+	c.t.Helper()
+	since, proposed := c.lastData, uint64(0)
+	c.await("the cell settles", func() bool {
+		m := c.master()
+		if m != nil && proposed != m.node.term && m.propose() {
+			proposed = m.node.term
+		}
+		return m != nil && c.lastData > since && !slices.ContainsFunc(m.node.position.members, func(member Member) bool {
+			r := c.replica(member.Name)
+			return r.node != nil && (!r.proven() || r.store.at.Index < c.lastData)
+		})
+	})
+	return c.master()
+}
+
+func (c *cell) send(msg *pb.PeerMessage) {
+	if c.intercept != nil && c.intercept(msg) || c.blocked[[2]string{msg.From, msg.To}] || c.chance(c.loss) {
+		return
+	}
+	c.deliver(msg)
+	if c.chance(c.loss) {
+		c.after(c.upTo(c.late), func() { c.deliver(msg) })
+	}
+}
+
+func (c *cell) deliver(msgs ...*pb.PeerMessage) {
+	for _, msg := range msgs {
+		delay := time.Millisecond
+		if c.chance(c.loss) {
+			delay = c.upTo(c.late)
+		}
+		var received pb.PeerMessage
+		c.check(received.UnmarshalVT(marshal(msg)))
+		to := c.replica(msg.To)
+		c.after(delay, func() { to.input(func() { to.node.Step(to.clock(), &received) }) })
+	}
+}
+
+// hold takes matching messages off the network, and collects them.
+func (c *cell) hold(match func(*pb.PeerMessage) bool) *[]*pb.PeerMessage {
+	var held []*pb.PeerMessage
+	c.intercept = func(msg *pb.PeerMessage) bool {
+		if match(msg) {
+			held = append(held, msg)
+			return true
+		}
+		return false
+	}
+	return &held
+}
+
+// checkLeases holds the cell to L1, and to what L1 is for: whoever may answer a
+// read has applied all that any master could have revealed, and no successor has
+// taken on work. (A successor does apply what it inherits during its wait.)
+func (c *cell) checkLeases() {
+	var holder *replica
+	for _, r := range c.replicas {
+		if r.node != nil && r.node.Mastership(r.clock()).Serving {
+			c.revealed = max(c.revealed, r.store.at.Index)
+		}
+		if !r.holdsLease() {
+			continue
+		}
+		if holder != nil {
+			c.fail("%s and %s both hold the lease", holder.name, r.name)
+		}
+		holder = r
+	}
+	if holder != nil && (holder.store.at.Index < c.revealed || holder.node.term < c.lastTerm) {
+		c.fail("%s holds the lease, but is behind index %d or term %d", holder.name, c.revealed, c.lastTerm)
+	}
+}
+
+func (c *cell) checkMaster(r *replica) {
+	if m := r.node.master; m != nil {
+		if boot := c.masters[m.term]; boot != 0 && boot != r.node.boot {
+			c.fail("term %d has a second master, %s", m.term, r.name)
+		}
+		c.masters[m.term] = r.node.boot
+	}
+}
+
+// apply adds e to r's state, which must come out as everyone else's did.
+func (c *cell) apply(r *replica, e Entry) {
+	r.store.hash = xxhash.Sum64(fmt.Append(nil, r.store.hash, e.Index, e.Term, string(e.Data)))
+	if hash, ok := c.history[e.Index]; ok && hash != r.store.hash {
+		c.fail("%s applied a different history at index %d", r.name, e.Index)
+	}
+	c.history[e.Index] = r.store.hash
+	if e.Data != nil {
+		c.lastData, c.lastTerm = max(c.lastData, e.Index), max(c.lastTerm, e.Term)
+	}
+}
+
+func (c *cell) note(format string, args ...any) {
+	c.journal = append(c.journal, fmt.Sprintf("%v ", c.now)+fmt.Sprintf(format, args...))
+}
+
+func (c *cell) check(err error) {
+	if err != nil {
+		c.t.Helper()
+		c.fail("%v", err)
+	}
+}
+
+func (c *cell) fail(format string, args ...any) {
+	c.t.Helper()
+	for _, r := range c.replicas {
+		if r.node != nil {
+			s := r.status()
+			c.note("%s is %s in term %d, at %d of %d, with %d voters: %s", r.name, s.Role, s.Term, s.Applied, r.node.tail.last(), r.node.position.members.voters(), s.Detail)
+		}
+	}
+	c.t.Fatalf("%s\n%s", fmt.Sprintf(format, args...), strings.Join(c.journal[max(0, len(c.journal)-60):], "\n"))
+}

@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An election has three rounds: raft's pre-vote and vote, and a confirmation.
+// We count the replies ourselves, and show them to raft only when they suffice.
+//
+// Votes are gathered over time. A voter might vote, lose its disk, and be
+// proven again by the old master, all before the vote that completes the
+// quorum is cast; it would then help both masters. So a candidate that has
+// enough votes asks the voters whether they still stand, and wins only on those
+// confirmed by the boot that cast them. At the moment it asked, then, a majority
+// of sound disks held the new term all at once, and nobody who restarts later
+// can be proven without learning it. This takes a round trip but no sync, and
+// assumes nothing about time.
+type election struct {
+	term   uint64
+	expect pb.PeerMessage_Kind // PRE_VOTE_REPLY, then VOTE_REPLY
+	urgent bool
+
+	votes    map[string]*pb.PeerMessage // by voter; a lost replica's is no vote, only a report
+	refusers map[string]bool
+	// The confirmations of the latest round, which is numbered len(votes).
+	confirmed map[string]*pb.PeerMessage
+}
+
+func newElection(term uint64, expect pb.PeerMessage_Kind) *election {
+	return &election{term: term, expect: expect, votes: map[string]*pb.PeerMessage{}, refusers: map[string]bool{}}
+}
+
+// sufficient reports whether votes must include a majority of sound disks. Any
+// unproven voter may be bad, up to the minority that we allow for; but each
+// replica that knows it is lost has used up one of those places. Of five
+// replicas that takes three proven votes, or four with one unproven, or all.
+func (n *Node) sufficient(votes map[string]*pb.PeerMessage) bool {
+	var sure, doubtful, bad int
+	for _, v := range votes {
+		switch v.Standing {
+		case proven:
+			sure++
+		case lost:
+			bad++
+		default:
+			doubtful++
+		}
+	}
+	members := n.position.members
+	mayBeBad := max(0, members.voters()-members.majority()-bad)
+	return votes[n.cfg.Name] != nil && sure+max(0, doubtful-mayBeBad) >= members.majority()
+}
+
+// awaitMaster restarts the election timer. Replicas take turns, beginning after
+// the last master, so that two seldom campaign at once.
+func (n *Node) awaitMaster(now clock.Instant) {
+	members := n.position.members
+	turn := n.cfg.ElectionTimeout / time.Duration(2*max(1, members.voters()))
+	wait := n.cfg.ElectionTimeout + turn*time.Duration(members.votersBetween(n.following.name, n.cfg.Name))
+	n.campaignAt = now.Add(n.backOff(wait + n.upTo(turn/4)))
+}
+
+// awaitVotes sets the timer for the next campaign, should this one fail.
+func (n *Node) awaitVotes(now clock.Instant) {
+	half := n.cfg.ElectionTimeout / 2
+	n.campaignAt = now.Add(n.backOff(half + n.upTo(half)))
+}
+
+// backOff lengthens a wait after repeated elections, which may be failing
+// because the disks need longer than that to save a vote.
+func (n *Node) backOff(d time.Duration) time.Duration { return d << min(max(0, n.fruitless-1), 3) }
+
+func (n *Node) upTo(d time.Duration) time.Duration { return time.Duration(n.rand.Int64N(int64(d))) }
+
+func (n *Node) campaign(now clock.Instant, urgent bool) {
+	if n.election != nil {
+		n.waiting = n.explain(n.election)
+	}
+	n.awaitVotes(now)
+	if n.standing == lost || !n.position.members.isVoter(n.cfg.Name) || n.installing != nil || n.backlogged() {
+		return
+	}
+	n.election = newElection(n.term+1, pb.PeerMessage_PRE_VOTE_REPLY)
+	n.election.urgent = urgent
+	// Our own pre-vote waits for our disk, so a stuck one gets no further.
+	must(n.raft.Campaign())
+	n.observe(now)
+}
+
+// countVote takes in a reply to a pre-vote or a vote, our own included.
+func (n *Node) countVote(now clock.Instant, msg *pb.PeerMessage) {
+	if msg.Reject && msg.Term > n.term {
+		n.step(now, toRaft(msg))
+		return
+	}
+	e := n.election
+	if e == nil || msg.Kind != e.expect || !n.position.members.isVoter(msg.From) || e.votes[msg.From] != nil {
+		return
+	}
+	if msg.Reject {
+		e.refusers[msg.From] = true
+		return
+	}
+	if msg.Term != e.term {
+		return
+	}
+	e.votes[msg.From] = msg
+	switch {
+	case !n.sufficient(e.votes):
+	case e.expect == pb.PeerMessage_PRE_VOTE_REPLY:
+		n.election = newElection(e.term, pb.PeerMessage_VOTE_REPLY)
+		n.fruitless++
+		n.awaitVotes(now)
+		n.showRaft(now, e.votes)
+	default:
+		n.askToConfirm(now)
+	}
+}
+
+// askToConfirm begins a new round of confirmation, among all who have voted.
+func (n *Node) askToConfirm(now clock.Instant) {
+	e := n.election
+	e.confirmed = map[string]*pb.PeerMessage{}
+	for _, m := range n.position.members {
+		if e.votes[m.Name] != nil && m.Name != n.cfg.Name {
+			ask := n.message(pb.PeerMessage_CONFIRM, m.Name, e.term)
+			ask.Round = uint64(len(e.votes))
+			n.send(ask)
+		}
+	}
+	n.confirm(now, n.cfg.Name)
+}
+
+func (n *Node) countConfirmation(now clock.Instant, msg *pb.PeerMessage) {
+	e := n.election
+	if e == nil || e.confirmed == nil || msg.Term != e.term || msg.ToBoot != n.boot || msg.Round != uint64(len(e.votes)) {
+		return
+	}
+	if vote := e.votes[msg.From]; vote != nil && vote.FromBoot == msg.FromBoot && vote.Standing == msg.Standing {
+		n.confirm(now, msg.From)
+	}
+}
+
+func (n *Node) confirm(now clock.Instant, voter string) {
+	e := n.election
+	e.confirmed[voter] = e.votes[voter]
+	if n.sufficient(e.confirmed) {
+		n.showRaft(now, e.confirmed)
+		n.takeOffice(now, e.confirmed)
+	}
+}
+
+// showRaft hands raft votes that suffice for us, and so for it.
+func (n *Node) showRaft(now clock.Instant, votes map[string]*pb.PeerMessage) {
+	for _, m := range n.position.members {
+		if v := votes[m.Name]; v != nil && v.Standing != lost {
+			n.step(now, toRaft(v))
+		}
+	}
+}

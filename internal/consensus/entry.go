@@ -1,0 +1,86 @@
+package consensus
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An Entry is a committed entry of the log.
+type Entry struct {
+	Index, Term uint64
+	// Data is what was proposed, or nil in an entry of consensus's own. It may
+	// be kept, but must not be changed.
+	Data []byte
+}
+
+// The first byte of a normal entry says what the rest is. An entry with no
+// bytes at all opens a term.
+const (
+	tagData  = 1 // the caller's
+	tagLease = 2 // a pb.PeerLease
+)
+
+// after returns the Position that follows p once e is applied, and the
+// caller's data if e holds any.
+func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error) {
+	next = Position{Index: e.GetIndex(), Term: e.GetTerm(), members: p.members, lease: leaseTerms{length: p.lease.length}}
+	switch {
+	case changesMembers(e):
+		next.members, err = decodeMembership(e.Data)
+	case len(e.Data) == 0:
+	case e.Data[0] == tagData:
+		data = e.Data[1:]
+	case e.Data[0] == tagLease:
+		next.lease, err = decodeLeaseTerms(e.Data[1:])
+	default:
+		err = errors.New("unknown kind of log entry")
+	}
+	return next, data, err
+}
+
+func changesMembers(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
+
+// encodeMembership wraps the whole new membership as a configuration change,
+// so that raft holds back elections while it is committed but not applied.
+func encodeMembership(members membership) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: marshal(members.proto())}
+}
+
+func decodeMembership(b []byte) (membership, error) {
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(b, &change); err != nil {
+		return nil, err
+	}
+	var m pb.PeerMembership
+	if err := m.UnmarshalVT(change.Context); err != nil {
+		return nil, err
+	}
+	return membershipFrom(&m)
+}
+
+func decodeLeaseTerms(b []byte) (leaseTerms, error) {
+	var m pb.PeerLease
+	if err := m.UnmarshalVT(b); err != nil {
+		return leaseTerms{}, err
+	}
+	return leaseTermsFrom(&m)
+}
+
+// checkEntries returns an error unless entries can be applied, and can follow
+// the entry at index, of the given term.
+func checkEntries(index, term uint64, entries []*raftpb.Entry) error {
+	for _, e := range entries {
+		if e.GetIndex() != index+1 || e.GetTerm() < max(term, 1) {
+			return errors.New("log entries are out of order")
+		}
+		if _, _, err := (Position{}).after(e); err != nil {
+			return err
+		}
+		index, term = e.GetIndex(), e.GetTerm()
+	}
+	return nil
+}

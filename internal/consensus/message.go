@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxCounter is above any honest term or index, and far from overflowing.
+const maxCounter = 1 << 62
+
+// raftTypes gives raft's type for each kind of message that raft handles.
+// Proposals, reads and leadership transfers are not among them, so no peer can
+// make raft do those.
+var raftTypes = [...]raftpb.MessageType{
+	pb.PeerMessage_APPEND:          raftpb.MsgApp,
+	pb.PeerMessage_APPEND_REPLY:    raftpb.MsgAppResp,
+	pb.PeerMessage_HEARTBEAT:       raftpb.MsgHeartbeat,
+	pb.PeerMessage_HEARTBEAT_REPLY: raftpb.MsgHeartbeatResp,
+	pb.PeerMessage_PRE_VOTE:        raftpb.MsgPreVote,
+	pb.PeerMessage_PRE_VOTE_REPLY:  raftpb.MsgPreVoteResp,
+	pb.PeerMessage_VOTE:            raftpb.MsgVote,
+	pb.PeerMessage_VOTE_REPLY:      raftpb.MsgVoteResp,
+}
+
+func (n *Node) wellAddressed(msg *pb.PeerMessage) bool {
+	return msg.GetTo() == n.cfg.Name && msg.From != "" && idOf(msg.From) != n.id && msg.FromBoot != 0 &&
+		msg.Term != 0 && max(msg.Term, msg.Index, msg.Commit, msg.RejectHint) <= maxCounter
+}
+
+// entriesFit reports whether a master could have sent m's entries.
+func entriesFit(m *raftpb.Message) bool {
+	if len(m.Entries) == 0 {
+		return true
+	}
+	// Entry 1 is the founding, which travels only in snapshots.
+	return m.GetIndex() > 0 && m.Entries[len(m.Entries)-1].GetTerm() <= m.GetTerm() &&
+		checkEntries(m.GetIndex(), m.GetLogTerm(), m.Entries) == nil
+}
+
+func toRaft(msg *pb.PeerMessage) *raftpb.Message {
+	m := &raftpb.Message{
+		Type:       raftTypes[msg.Kind].Enum(),
+		From:       new(idOf(msg.From)),
+		Term:       &msg.Term,
+		Index:      &msg.Index,
+		LogTerm:    &msg.LogTerm,
+		Commit:     &msg.Commit,
+		Reject:     &msg.Reject,
+		RejectHint: &msg.RejectHint,
+		Entries:    make([]*raftpb.Entry, len(msg.Entries)),
+	}
+	for i, e := range msg.Entries {
+		m.Entries[i] = &raftpb.Entry{Index: new(msg.Index + 1 + uint64(i)), Term: new(e.GetTerm()), Data: e.GetData()}
+		if e.GetMembership() {
+			m.Entries[i].Type = raftpb.EntryConfChange.Enum()
+		}
+	}
+	return m
+}
+
+// fromRaft wraps a message of raft's, or returns nil if it is for nobody.
+func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
+	to := n.nameOf(m.GetTo())
+	if to == "" {
+		return nil
+	}
+	msg := n.message(pb.PeerMessage_Kind(slices.Index(raftTypes[:], m.GetType())), to, m.GetTerm())
+	msg.Index, msg.LogTerm, msg.Commit = m.GetIndex(), m.GetLogTerm(), m.GetCommit()
+	msg.Reject, msg.RejectHint = m.GetReject(), m.GetRejectHint()
+	for _, e := range m.Entries {
+		msg.Entries = append(msg.Entries, &pb.PeerEntry{Term: e.GetTerm(), Membership: changesMembers(e), Data: e.Data})
+	}
+
+	switch {
+	case n.master != nil && msg.Term == n.master.term:
+		n.master.address(msg)
+	case msg.Kind == pb.PeerMessage_PRE_VOTE:
+		msg.Urgent = n.election != nil && n.election.urgent
+		msg.Commit, msg.CommitTerm = n.position.Index, n.position.Term
+	case msg.Term == n.following.term:
+		msg.Round = n.following.round
+	}
+	return msg
+}
+
+func (n *Node) message(kind pb.PeerMessage_Kind, to string, term uint64) *pb.PeerMessage {
+	return &pb.PeerMessage{Kind: kind, From: n.cfg.Name, FromBoot: n.boot, Standing: n.standing, To: to, Term: term}
+}
+
+func (n *Node) send(msg *pb.PeerMessage) {
+	n.out.Messages = append(n.out.Messages, msg)
+}
+
+func (n *Node) nameOf(id uint64) string {
+	for _, m := range n.position.members {
+		if idOf(m.Name) == id {
+			return m.Name
+		}
+	}
+	return n.askers[id]
+}

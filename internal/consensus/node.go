@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Node is one replica's part in consensus. It is not safe for concurrent
+// use, and the instants passed to it must not go back.
+type Node struct {
+	cfg      Config
+	id       uint64 // raft's name for us
+	boot     uint64 // tells this run of the replica from all others; never zero
+	standing standing
+	rand     *rand.Rand
+
+	raft         *raft.RawNode
+	term, commit uint64 // raft's, as of the last call to observe
+
+	tail       tail
+	position   Position          // of the last entry handed out
+	unapplied  []*raftpb.Message // committed entries that raft wants handed out
+	durable    uint64            // how far the store is flushed; at most position.Index
+	flushAsked uint64            // position.Index when we last asked for a flush
+	installing *Position         // the snapshot that is on its way to the disk
+	streaming  map[string]bool   // to whom the caller is sending snapshots
+	writes     writeQueue
+	saved      ballot // as of the last Write
+
+	master    *master       // non-nil exactly while raft leads
+	election  *election     // non-nil while we campaign
+	following following     // the master last heard from
+	received  clock.Instant // when an entry last came from another replica, or we started
+	votedFor  candidacy
+	fruitless int    // votes cast since a master was last known
+	waiting   string // why the last campaign failed
+
+	campaignAt clock.Instant
+	ticked     clock.Instant // the last Tick
+	alertAt    clock.Instant // when we will have had time to read our inbox after a stall
+	actAt      clock.Instant // when to act on a deadline that has passed; zero if none has
+
+	askers  map[uint64]string // senders since the last Ready; they need not be members we know
+	scratch []byte
+	out     Ready
+}
+
+// following is what a follower knows of its master.
+type following struct {
+	name  string
+	term  uint64
+	round uint64 // the highest seen in term
+	heard clock.Instant
+}
+
+// Tick lets time pass. Call it every 5 to 10 ms; it may be late by any amount.
+func (n *Node) Tick(now clock.Instant) {
+	if now.Sub(n.ticked) > n.cfg.hiccup() {
+		n.alertAt = now.Add(n.cfg.hiccup())
+	}
+	elapsed := min(now.Sub(n.ticked), n.cfg.hiccup())
+	n.ticked = now
+	switch {
+	case n.master != nil:
+		n.lead(now, elapsed)
+	case n.overdue(now, n.campaignAt):
+		n.campaign(now, false)
+	}
+}
+
+// overdue reports whether to act on a deadline for hearing from others. After
+// a stall of our own their messages may be waiting in the inbox, so we give
+// them a moment; but only once, or a starved replica would never act.
+func (n *Node) overdue(now, deadline clock.Instant) bool {
+	if now < deadline {
+		n.actAt = 0
+		return false
+	}
+	if n.actAt == 0 {
+		n.actAt = max(now, n.alertAt)
+	}
+	if now < n.actAt {
+		return false
+	}
+	n.actAt = 0
+	return true
+}
+
+// Step takes in a message from another replica, and keeps the bytes of its
+// entries. One that is malformed or meant for another is dropped. L1 needs now
+// to have been read after the message arrived.
+func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
+	if !n.wellAddressed(msg) {
+		return
+	}
+	n.askers[idOf(msg.From)] = msg.From
+	switch msg.Kind {
+	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:
+		n.follow(now, msg)
+	case pb.PeerMessage_APPEND_REPLY, pb.PeerMessage_HEARTBEAT_REPLY:
+		n.hearFollower(now, msg)
+	case pb.PeerMessage_PRE_VOTE, pb.PeerMessage_VOTE:
+		n.considerCandidate(now, msg)
+	case pb.PeerMessage_PRE_VOTE_REPLY, pb.PeerMessage_VOTE_REPLY:
+		n.countVote(now, msg)
+	case pb.PeerMessage_CONFIRM:
+		n.confirmVote(msg)
+	case pb.PeerMessage_CONFIRM_REPLY:
+		n.countConfirmation(now, msg)
+	case pb.PeerMessage_SUCCEED:
+		n.succeed(now, msg)
+	case pb.PeerMessage_UNSPECIFIED:
+	}
+}
+
+// follow takes in an append or a heartbeat.
+func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
+	m := toRaft(msg)
+	if !entriesFit(m) || n.master != nil && msg.Term == n.term {
+		return
+	}
+	if msg.Term >= n.term {
+		n.hearMaster(now, msg.From, msg.Term)
+		n.following.round = max(n.following.round, msg.Round)
+		if len(msg.Entries) > 0 {
+			n.received = now
+		}
+	}
+	if msg.Kind == pb.PeerMessage_HEARTBEAT {
+		// A heartbeat's commit index rests on what the master thinks we hold,
+		// which it may have learned before we lost it.
+		n.drain(now)
+		if msg.ToBoot != n.boot || msg.Commit > n.tail.last() {
+			m.Commit = nil
+		}
+	} else if n.installing != nil {
+		return
+	}
+	if n.backlogged() && (msg.Kind == pb.PeerMessage_APPEND || msg.Term != n.term) {
+		return
+	}
+	n.step(now, m)
+	if msg.Proven && msg.ToBoot == n.boot && msg.Term == n.term {
+		n.prove("the master vouches for this replica")
+	}
+}
+
+func (n *Node) hearMaster(now clock.Instant, name string, term uint64) {
+	if term != n.following.term {
+		n.following = following{name: name, term: term}
+	}
+	n.following.heard = now
+	n.fruitless, n.waiting = 0, ""
+	n.awaitMaster(now)
+}
+
+// step hands raft a message.
+func (n *Node) step(now clock.Instant, m *raftpb.Message) {
+	// The only errors are for replies from replicas that are not members.
+	_ = n.raft.Step(m)
+	n.observe(now)
+}
+
+// observe catches up with what raft has just done.
+func (n *Node) observe(now clock.Instant) {
+	status := n.raft.BasicStatus()
+	n.term, n.commit = status.GetTerm(), status.GetCommit()
+	if status.RaftState == raft.StateFollower {
+		n.election = nil
+	}
+	if n.master != nil && status.RaftState != raft.StateLeader {
+		n.notice("no longer master of term %d", n.master.term)
+		n.master = nil
+		n.configureRaft()
+		n.awaitMaster(now)
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		panic("consensus: " + err.Error())
+	}
+}

@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Position is a place in the log, together with what consensus had learned
+// from the entries up to it. The state store saves one atomically with the
+// effects of those entries, and one heads every snapshot.
+//
+// The zero Position is that of an empty store. Positions are immutable, and
+// may be shared between goroutines.
+type Position struct {
+	Index, Term uint64
+
+	members membership
+	lease   leaseTerms
+}
+
+// Found returns the Position that every founding member's store must hold
+// before its first start; its log may be empty. All founders must be given the
+// same members, and all must be up for the first election, since a founder's
+// disk looks just like one that was rolled back to the day of founding.
+func Found(members []Member) (Position, error) {
+	sorted := membership(slices.Clone(members))
+	slices.SortFunc(sorted, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	if err := sorted.check(); err != nil {
+		return Position{}, err
+	}
+	// No log holds entry 1, so an empty replica always begins with a snapshot,
+	// which tells it who the members are.
+	return Position{Index: 1, Term: 1, members: sorted}, nil
+}
+
+// Members returns the cell's replicas as of p, sorted by name.
+func (p Position) Members() []Member { return slices.Clone(p.members) }
+
+// Marshal encodes p for ParsePosition.
+func (p Position) Marshal() []byte {
+	if p.Index == 0 {
+		return nil
+	}
+	return marshal(&pb.PeerPosition{Index: p.Index, Term: p.Term, Membership: p.members.proto(), Lease: p.lease.proto()})
+}
+
+// ParsePosition decodes what Marshal returned. No bytes mean the zero Position.
+func ParsePosition(b []byte) (Position, error) {
+	if len(b) == 0 {
+		return Position{}, nil
+	}
+	var m pb.PeerPosition
+	if err := m.UnmarshalVT(b); err != nil {
+		return Position{}, fmt.Errorf("malformed log position: %w", err)
+	}
+	if m.Index == 0 || m.Term == 0 || max(m.Index, m.Term) > maxCounter {
+		return Position{}, errors.New("malformed log position: index or term out of range")
+	}
+	members, membersErr := membershipFrom(m.Membership)
+	lease, leaseErr := leaseTermsFrom(m.Lease)
+	if err := errors.Join(membersErr, leaseErr); err != nil {
+		return Position{}, fmt.Errorf("malformed log position: %w", err)
+	}
+	return Position{Index: m.Index, Term: m.Term, members: members, lease: lease}, nil
+}
+
+// leaseTerms is what the log says about the master lease at some entry.
+type leaseTerms struct {
+	// No lease that rests on this entry or an earlier one runs for longer than
+	// length after this entry was proposed.
+	length time.Duration
+	// released means that with this very entry the master gave its lease up.
+	released bool
+	note     []byte
+}
+
+func (t leaseTerms) proto() *pb.PeerLease {
+	return &pb.PeerLease{Nanos: int64(t.length), Released: t.released, Note: t.note}
+}
+
+func leaseTermsFrom(m *pb.PeerLease) (leaseTerms, error) {
+	t := leaseTerms{length: time.Duration(m.GetNanos()), released: m.GetReleased(), note: m.GetNote()}
+	if t.length < 0 || t.length > maxLease {
+		return leaseTerms{}, fmt.Errorf("master lease of %v is out of range", t.length)
+	}
+	return t, nil
+}
+
+func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	b, err := m.MarshalVT()
+	must(err)
+	return b
+}

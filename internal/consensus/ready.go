@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Ready is what a Node wants done. None of its parts need wait for another.
+type Ready struct {
+	// Messages are to be sent, each to the replica named in To. They must not
+	// be changed.
+	Messages []*pb.PeerMessage
+
+	// Writes are to be done in order, and reported to Written.
+	Writes []Write
+
+	// Committed are to be applied in order, before the Node is called again.
+	// Position is now that of the last. They are on a majority's disks, though
+	// perhaps not yet on this one.
+	Committed []Entry
+
+	// Snapshots are to be streamed, and reported to SnapshotSent.
+	Snapshots []SnapshotRequest
+
+	// Flush asks for the store to be made durable soon, up to and including
+	// Committed, and for that to be reported to Durable.
+	Flush bool
+
+	// More means that further entries are committed: call Ready again without
+	// waiting for an input.
+	More bool
+
+	// Notices are changes of role and standing, worded for the operator's log.
+	Notices []string
+}
+
+// Ready returns what the inputs since the last call have left to be done.
+func (n *Node) Ready(now clock.Instant) Ready {
+	n.drain(now)
+	if len(n.unapplied) > 0 {
+		n.apply(now)
+		n.drain(now)
+	}
+	n.compact(n.neededAfter(now))
+	clear(n.askers)
+
+	rd := n.out
+	rd.More = len(n.unapplied) > 0
+	n.out = Ready{}
+	return rd
+}
+
+// Position returns the position of the last entry handed out in Committed, or
+// of the last snapshot installed.
+func (n *Node) Position() Position { return n.position }
+
+// drain takes from raft everything that it wants done.
+func (n *Node) drain(now clock.Instant) {
+	for n.raft.HasReady() {
+		for _, m := range n.raft.Ready().Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				n.persist(now, m)
+			case raftpb.MsgStorageApply:
+				n.unapplied = append(n.unapplied, m)
+			case raftpb.MsgSnap:
+				n.wantSnapshot(m.GetTo())
+			default:
+				if msg := n.fromRaft(m); msg != nil {
+					n.send(msg)
+				}
+			}
+		}
+	}
+}
+
+// apply hands out the committed entries, except those that a snapshot has
+// overtaken.
+func (n *Node) apply(now clock.Instant) {
+	for _, m := range n.unapplied {
+		for _, e := range m.Entries {
+			if n.installing == nil && e.GetIndex() > n.position.Index {
+				n.applyEntry(now, e)
+			}
+		}
+		for _, response := range m.Responses {
+			n.step(now, response)
+		}
+	}
+	n.unapplied = nil
+	if n.master != nil {
+		n.renewLease(now)
+		n.finishHandover(now)
+	}
+}
+
+func (n *Node) applyEntry(now clock.Instant, e *raftpb.Entry) {
+	before := n.position
+	at, data, err := before.after(e)
+	must(err) // entries are checked as they arrive
+	n.position = at
+	n.out.Committed = append(n.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data})
+	if n.master != nil && at.Term == n.master.term {
+		n.extendLease(before, at)
+	}
+	if changesMembers(e) {
+		n.adoptMembers(now)
+	}
+}
+
+func (n *Node) notice(format string, args ...any) {
+	n.out.Notices = append(n.out.Notices, fmt.Sprintf(format, args...))
+}

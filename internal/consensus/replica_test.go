@@ -1,0 +1,218 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// A replica plays the part of a Node's caller, and of its machine.
+type replica struct {
+	*cell
+	name     string
+	cfg      Config
+	rate     float64 // of its clock
+	syncTime time.Duration
+	disk     image // what would survive a power cut
+	bad      bool  // the disk has forgotten something, and the replica is not yet proven
+	unflush  bool  // the store is never flushed
+
+	// These are lost in a crash.
+	node    *Node
+	store   store
+	staged  store
+	inbox   []func()
+	queue   []Write
+	syncing int // how many Writes of the queue the disk is working on
+	syncAt  time.Duration
+	tickAt  time.Duration
+	wakeAt  time.Duration // it is paused until then
+	more    bool
+}
+
+type store struct {
+	at   Position
+	hash uint64
+}
+
+type image struct {
+	store store
+	log   Disk
+}
+
+func (r *replica) addr() string { return r.name + ":1" }
+
+func (r *replica) clock() clock.Instant { return 1 + clock.Instant(float64(r.now)*r.rate) }
+
+func (r *replica) status() Status { return r.node.Status(r.clock()) }
+
+func (r *replica) proven() bool { return r.node != nil && r.node.standing == proven }
+
+func (r *replica) holdsLease() bool {
+	return r.node != nil && r.node.Mastership(r.clock()).Holds(r.clock())
+}
+
+func (r *replica) propose() bool {
+	r.proposals++
+	r.more = true
+	return r.node.Propose(r.clock(), fmt.Append(nil, r.proposals))
+}
+
+func (r *replica) pause(d time.Duration) { r.wakeAt = r.now + d }
+
+func (r *replica) start() {
+	if r.node != nil {
+		return
+	}
+	r.note("%s starts", r.name)
+	disk, cfg := r.disk.log, r.cfg
+	cfg.Name, cfg.Seed = r.name, r.rand.Uint64()
+	var err error
+	disk.Position, err = ParsePosition(r.disk.store.at.Marshal())
+	r.check(err)
+	r.node, err = New(cfg, disk, r.clock())
+	r.check(err)
+	r.store, r.more = r.disk.store, true
+}
+
+// crash cuts the power. Some of the unsynced Writes survive, and the next may
+// have got as far as swapping the store.
+func (r *replica) crash() {
+	if r.node == nil {
+		return
+	}
+	r.note("%s crashes", r.name)
+	done := r.rand.IntN(len(r.queue) + 1)
+	r.save(r.queue[:done])
+	if done < len(r.queue) && r.queue[done].Install && r.chance(0.5) {
+		r.disk.store = r.staged
+	}
+	r.node, r.inbox, r.queue, r.syncing, r.wakeAt = nil, nil, nil, 0, 0
+}
+
+// restartWith brings the replica back with another disk.
+func (r *replica) restartWith(disk image) {
+	r.crash()
+	r.note("%s has a bad disk, at index %d", r.name, disk.store.at.Index)
+	r.disk, r.bad = disk, true
+	r.start()
+}
+
+func (r *replica) input(f func()) {
+	if r.node != nil {
+		r.inbox = append(r.inbox, f)
+	}
+}
+
+// work is one turn of the replica's loop. After a pause the tick comes before
+// the inbox, which is the awkward order.
+func (r *replica) work() {
+	if r.node == nil || r.now < r.wakeAt {
+		return
+	}
+	if r.now >= r.tickAt {
+		r.tickAt = r.now + 5*time.Millisecond + r.upTo(5*time.Millisecond)
+		r.node.Tick(r.clock())
+		r.more = true
+	}
+	r.workDisk()
+	if !r.more && len(r.inbox) == 0 {
+		return
+	}
+	for _, f := range r.inbox {
+		f()
+		r.checkMaster(r)
+	}
+	r.inbox = r.inbox[:0]
+	r.carryOut(r.node.Ready(r.clock()))
+	r.bad = r.bad && !r.proven()
+}
+
+func (r *replica) carryOut(rd Ready) {
+	r.more = rd.More
+	r.queue = append(r.queue, rd.Writes...)
+	for _, notice := range rd.Notices {
+		r.note("%s: %s", r.name, notice)
+	}
+	for _, msg := range rd.Messages {
+		r.send(msg)
+	}
+	for _, e := range rd.Committed {
+		r.apply(r, e)
+		r.store.at = r.node.Position()
+	}
+	for _, request := range rd.Snapshots {
+		r.stream(request)
+	}
+	if !r.unflush && (rd.Flush || r.chance(0.002)) {
+		r.disk.store = r.store
+		r.node.Durable(r.store.at.Index)
+	}
+}
+
+func (r *replica) workDisk() {
+	if r.syncing > 0 && r.now >= r.syncAt+r.syncTime {
+		done := r.queue[:r.syncing]
+		r.queue, r.syncing = r.queue[r.syncing:], 0
+		r.save(done)
+		r.input(func() { r.node.Written(r.clock(), done[len(done)-1]) })
+	}
+	if r.syncing == 0 {
+		r.syncing, r.syncAt = len(r.queue), r.now
+	}
+}
+
+// save does writes. It never changes a slice in place, so a copy of an image stays as it was.
+func (r *replica) save(writes []Write) {
+	log := &r.disk.log
+	for _, w := range writes {
+		if w.Install {
+			r.disk.store, r.store = r.staged, r.staged
+			r.installs++
+		}
+		if w.Reset != nil {
+			log.BaseIndex, log.BaseTerm, log.Entries = w.Reset.Index, w.Reset.Term, nil
+		}
+		if w.HardState != nil {
+			log.HardState = w.HardState
+		}
+		if len(w.Entries) > 0 {
+			log.Entries = slices.Concat(log.Entries[:w.Entries[0].GetIndex()-1-log.BaseIndex], w.Entries)
+		}
+		if w.Meta != nil {
+			log.Meta, log.Damaged = w.Meta, false
+		}
+		if w.Compact > r.disk.store.at.Index {
+			r.fail("%s compacts to %d, but its store is durable only to %d", r.name, w.Compact, r.disk.store.at.Index)
+		}
+		if w.Compact != 0 {
+			gone := w.Compact - log.BaseIndex
+			log.BaseIndex, log.BaseTerm, log.Entries = w.Compact, log.Entries[gone-1].GetTerm(), log.Entries[gone:]
+		}
+	}
+}
+
+// stream sends the store as it was last flushed, or as it is now.
+func (r *replica) stream(request SnapshotRequest) {
+	sender, to, snapshot := r.node, r.replica(request.To), r.store
+	if r.chance(0.5) {
+		snapshot = r.disk.store
+	}
+	r.after(r.streamTime, func() {
+		ok := to.node != nil && !r.blocked[[2]string{r.name, to.name}] && !r.chance(r.loss)
+		if ok {
+			to.input(func() {
+				if to.node.OfferSnapshot(to.clock(), r.name, request.Term, snapshot.at) {
+					to.staged = snapshot
+				}
+			})
+		}
+		r.after(time.Millisecond, func() {
+			if r.node == sender {
+				r.input(func() { sender.SnapshotSent(r.clock(), to.name, ok) })
+			}
+		})
+	})
+}

@@ -1,0 +1,118 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// A SnapshotRequest asks the master's caller to stream its state store to a
+// follower that the log can no longer help. Any consistent view of the store
+// will do that is no older than the last Durable; send its Position and Term
+// along with it. There is at most one stream to each follower at a time.
+type SnapshotRequest struct {
+	To   string
+	Term uint64
+}
+
+// catchUp is the master's record of a follower that needs a snapshot.
+type catchUp struct {
+	wanted  uint64        // raft is waiting for a snapshot at or past this index; zero if not
+	pinned  uint64        // the last snapshot asked for was at or past this index
+	retryAt clock.Instant // no snapshot is sent before this
+}
+
+func (n *Node) wantSnapshot(id uint64) {
+	if n.master == nil {
+		return
+	}
+	if f := n.master.followers[n.nameOf(id)]; f != nil {
+		f.wanted = n.tail.base
+	}
+}
+
+func (n *Node) requestSnapshots(now clock.Instant) {
+	for _, f := range n.followers() {
+		if f.match < f.wanted && !n.streaming[f.name] && now >= f.retryAt && n.answers(now, f) {
+			n.streaming[f.name], f.pinned = true, n.tail.base
+			n.out.Snapshots = append(n.out.Snapshots, SnapshotRequest{To: f.name, Term: n.term})
+		}
+	}
+}
+
+// SnapshotSent ends the stream to peer. It must be called once for each
+// SnapshotRequest, even after leaving office, so a stream needs a timeout. ok
+// means that the receiver has said that it called OfferSnapshot.
+func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
+	delete(n.streaming, peer)
+	if n.master == nil || n.master.followers[peer] == nil {
+		return
+	}
+	n.drain(now)
+	f := n.master.followers[peer]
+	f.wanted, f.retryAt = 0, now.Add(n.cfg.ElectionTimeout)
+	status := raft.SnapshotFailure
+	if ok {
+		status = raft.SnapshotFinish
+	}
+	n.raft.ReportSnapshot(idOf(peer), status)
+}
+
+// neededAfter returns the index after which a live follower still needs the log.
+func (n *Node) neededAfter(now clock.Instant) uint64 {
+	index := n.position.Index
+	if n.master == nil {
+		return index
+	}
+	for _, f := range n.master.followers {
+		if has := max(f.match, f.pinned); has >= n.tail.base && (n.streaming[f.name] || n.answers(now, f)) {
+			index = min(index, has)
+		}
+	}
+	return index
+}
+
+// OfferSnapshot offers a snapshot at the given position, which from sent as
+// master of term, and which is now staged whole on this replica's disk.
+//
+// If it returns false, discard the snapshot. Otherwise the next Ready has a
+// Write that installs it, and no entry is handed out, nor another snapshot
+// accepted, until that is reported to Written.
+func (n *Node) OfferSnapshot(now clock.Instant, from string, term uint64, at Position) bool {
+	n.drain(now)
+	stale := term < n.term || term == n.term && n.master != nil
+	malformed := from == "" || idOf(from) == n.id || at.members == nil || at.Term > term || term > maxCounter
+	if stale || malformed || n.installing != nil || n.backlogged() {
+		return false
+	}
+	n.askers[idOf(from)] = from
+	n.hearMaster(now, from, term)
+	n.received = now
+
+	conf := at.members.confState()
+	if at.members.find(n.cfg.Name) < 0 {
+		// It predates our joining, and raft would refuse it for that.
+		conf.Learners = append(conf.Learners, n.id)
+	}
+	needed := at.Index > n.commit && !n.tail.holds(at.Index, at.Term)
+	if needed {
+		n.installing = &at
+	}
+	n.step(now, &raftpb.Message{
+		Type:     raftpb.MsgSnap.Enum(),
+		From:     new(idOf(from)),
+		Term:     &term,
+		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: conf}},
+	})
+	n.drain(now)
+	return needed
+}
+
+func (n *Node) finishInstall(now clock.Instant, installed *raftpb.Message) {
+	n.position, n.durable = *n.installing, n.installing.Index
+	n.installing = nil
+	n.step(now, installed)
+	n.configureRaft()
+	n.notice("installed a snapshot at index %d", n.position.Index)
+}

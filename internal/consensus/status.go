@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// A Role is what a replica is doing, in the operator's words.
+type Role string
+
+// The roles. A replica that is not proven is Unproven, whatever else it does.
+const (
+	Master    Role = "master"
+	Follower  Role = "follower"
+	Candidate Role = "candidate"
+	Unproven  Role = "unproven"
+)
+
+// Status describes a replica, for operators and for finding the master.
+type Status struct {
+	Role   Role
+	Term   uint64
+	Master string // the master of Term, if lately heard from; otherwise empty
+
+	Commit, Applied uint64
+	Members         []Member // none while the disk is empty
+
+	// Detail says what the replica is waiting for, if anything.
+	Detail string
+}
+
+// Status returns the replica's view of the cell.
+func (n *Node) Status(now clock.Instant) Status {
+	s := Status{
+		Role:    Follower,
+		Term:    n.term,
+		Master:  n.Master(now),
+		Commit:  n.commit,
+		Applied: n.position.Index,
+		Members: n.position.Members(),
+		Detail:  n.detail(now),
+	}
+	switch {
+	case n.master != nil:
+		s.Role = Master
+	case n.standing != proven:
+		s.Role = Unproven
+	case n.election != nil:
+		s.Role = Candidate
+	}
+	return s
+}
+
+// Master returns the name of the master, as in Status but cheaply.
+func (n *Node) Master(now clock.Instant) string {
+	f := n.following
+	if n.master != nil || f.term == n.term && f.heard != 0 && now.Sub(f.heard) < n.cfg.ElectionTimeout {
+		return f.name
+	}
+	return ""
+}
+
+func (n *Node) detail(now clock.Instant) string {
+	master, members := n.Master(now), n.position.members
+	switch {
+	case n.master != nil:
+		return n.masterDetail(now)
+	case master != "" && n.standing != proven:
+		return "catching up with " + master
+	case members == nil:
+		return "the disk is empty: waiting for a master to send the cell's state"
+	case members.find(n.cfg.Name) < 0:
+		return "not a member of the cell: add this replica, or stop it"
+	case !members.isVoter(n.cfg.Name):
+		return "joining: not yet a voter"
+	case n.standing == lost:
+		return "the disk has lost data: waiting for the others to elect a master and repair it"
+	case master == "" && n.waiting == "":
+		return "waiting to hear from a master"
+	}
+	return n.waiting
+}
+
+func (n *Node) masterDetail(now clock.Instant) string {
+	var parts []string
+	switch {
+	case n.master.handover != nil:
+		parts = append(parts, "handing over to "+n.master.handover.successor.name)
+	case !n.serving(now):
+		parts = append(parts, "taking office")
+	case !n.Mastership(now).Holds(now):
+		parts = append(parts, "the lease has lapsed: commits are slow")
+	}
+	for _, f := range n.followers() {
+		if !n.answers(now, f) {
+			parts = append(parts, f.name+" does not answer")
+		} else if f.benched {
+			parts = append(parts, f.name+" is catching up")
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// explain says why e has not been won.
+func (n *Node) explain(e *election) string {
+	var silent []string
+	usable := len(e.refusers)
+	for _, m := range n.position.members {
+		switch vote := e.votes[m.Name]; {
+		case m.Learner || e.refusers[m.Name]:
+		case vote == nil:
+			silent = append(silent, m.Name)
+		case vote.Standing != lost:
+			usable++
+		}
+	}
+	enough := usable >= n.position.members.majority()
+	names := strings.Join(silent, ", ")
+	switch {
+	case len(silent) > 0 && enough:
+		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
+			"start the missing replicas, or vouch for the disks of the rest", names)
+	case len(silent) > 0:
+		return fmt.Sprintf("waiting for %s: too few replicas can vote", names)
+	case !enough:
+		return "too many disks have lost data: restore a backup, or accept the loss by vouching for the damaged disks"
+	}
+	return "waiting for a replica with a longer log to campaign"
+}

@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A tail is the part of the log that has not been compacted, all in memory.
+// It is raft's Storage, and runs ahead of the disk: what must not happen before
+// a sync is held back in writes.go.
+type tail struct {
+	base, baseTerm uint64 // the entry before the first
+	// Slices of entries are shared with messages and Writes, so no element is
+	// ever overwritten.
+	entries []*raftpb.Entry
+	bytes   int
+}
+
+// entryOverhead is roughly the memory that an entry takes beside its data.
+const entryOverhead = 128
+
+func sizeOf(entries ...*raftpb.Entry) int {
+	size := 0
+	for _, e := range entries {
+		size += entryOverhead + len(e.Data)
+	}
+	return size
+}
+
+func (t *tail) last() uint64 { return t.base + uint64(len(t.entries)) }
+
+// holds reports whether the entry at index is known to be of the given term.
+func (t *tail) holds(index, term uint64) bool {
+	have, err := t.Term(index)
+	return err == nil && have == term
+}
+
+// between returns the entries after index lo, up to and including hi.
+func (t *tail) between(lo, hi uint64) []*raftpb.Entry {
+	return slices.Clip(t.entries[lo-t.base : hi-t.base])
+}
+
+// append adds entries, in place of any from their first index on.
+func (t *tail) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if keep := entries[0].GetIndex() - 1; keep != t.last() {
+		t.bytes -= sizeOf(t.between(keep, t.last())...)
+		t.entries = t.between(t.base, keep)
+	}
+	t.entries = append(t.entries, entries...)
+	t.bytes += sizeOf(entries...)
+}
+
+// cutFor returns the least index, up to limit, at which compacting would leave
+// at most the given bytes.
+func (t *tail) cutFor(bytes int, limit uint64) uint64 {
+	index := t.base
+	for left := t.bytes; left > bytes && index < limit; index++ {
+		left -= sizeOf(t.entries[index-t.base])
+	}
+	return index
+}
+
+// compact forgets the entries up to and including index.
+func (t *tail) compact(index uint64) {
+	gone := t.between(t.base, index)
+	t.entries = slices.Clone(t.between(index, t.last()))
+	t.bytes -= sizeOf(gone...)
+	t.base, t.baseTerm = index, gone[len(gone)-1].GetTerm()
+}
+
+// Entries implements raft.Storage.
+func (t *tail) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= t.base {
+		return nil, raft.ErrCompacted
+	}
+	entries := t.between(lo-1, hi-1)
+	size := uint64(0)
+	for i, e := range entries {
+		if size += uint64(sizeOf(e)); size > maxSize && i > 0 {
+			return entries[:i:i], nil
+		}
+	}
+	return entries, nil
+}
+
+// Term implements raft.Storage.
+func (t *tail) Term(index uint64) (uint64, error) {
+	switch {
+	case index < t.base:
+		return 0, raft.ErrCompacted
+	case index == t.base:
+		return t.baseTerm, nil
+	case index > t.last():
+		return 0, raft.ErrUnavailable
+	}
+	return t.entries[index-t.base-1].GetTerm(), nil
+}
+
+// FirstIndex implements raft.Storage.
+func (t *tail) FirstIndex() (uint64, error) { return t.base + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (t *tail) LastIndex() (uint64, error) { return t.last(), nil }
+
+// Snapshot implements raft.Storage. It names only the oldest snapshot that
+// would do: the caller streams whatever its store holds, which is no older.
+func (t *tail) Snapshot() (*raftpb.Snapshot, error) {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(t.base), Term: new(t.baseTerm)}}, nil
+}
+
+// Durable tells the Node that the state store would survive a power cut with
+// all entries up to index applied. The log is never compacted past that.
+func (n *Node) Durable(index uint64) {
+	n.durable = max(n.durable, min(index, n.position.Index))
+}
+
+// compact trims the log once it is over its bound. It waits until it can take
+// a quarter of the bound, so that the cost of copying the rest is spread thin.
+func (n *Node) compact(keepAfter uint64) {
+	if n.installing != nil || n.tail.bytes <= n.cfg.LogBytes {
+		return
+	}
+	if n.tail.bytes > n.cfg.catchUpBytes() {
+		keepAfter = n.position.Index // that follower is not gaining on us
+	}
+	cut := n.tail.cutFor(n.cfg.LogBytes/2, min(keepAfter, n.durable))
+	if cut == n.durable && cut < min(keepAfter, n.position.Index) {
+		n.askForFlush()
+	}
+	if cut > n.tail.base && sizeOf(n.tail.between(n.tail.base, cut)...) >= n.cfg.LogBytes/4 {
+		n.tail.compact(cut)
+		n.write(Write{Compact: cut})
+	}
+}
+
+// askForFlush asks the caller to flush its store, unless the last request is
+// still unanswered.
+func (n *Node) askForFlush() {
+	if n.durable >= n.flushAsked {
+		n.out.Flush, n.flushAsked = true, n.position.Index
+	}
+}

@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A candidacy is one boot's bid for one term.
+type candidacy struct{ boot, term uint64 }
+
+// considerCandidate answers a request for a pre-vote or a vote.
+func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
+	pre := msg.Kind == pb.PeerMessage_PRE_VOTE
+	reply := pb.PeerMessage_VOTE_REPLY
+	if pre {
+		reply = pb.PeerMessage_PRE_VOTE_REPLY
+	}
+	switch {
+	case n.backlogged(), pre && !msg.Urgent && n.loyal(now):
+	case n.standing == lost:
+		n.send(n.message(reply, msg.From, msg.Term))
+	case msg.Term <= n.term:
+		// Raft would vote in its present term if it recalls no vote there, or one
+		// for the same candidate. But we may have forgotten a vote, and the
+		// candidate that it has already led this term.
+		refusal := n.message(reply, msg.From, n.term)
+		refusal.Reject = true
+		n.send(refusal)
+	case pre:
+		n.learnMembership(now, msg)
+		n.campaignAt = max(n.campaignAt, now.Add(n.cfg.heartbeat())) // let it finish
+		n.step(now, toRaft(msg))
+	default:
+		n.step(now, toRaft(msg))
+		if n.raft.BasicStatus().GetVote() == idOf(msg.From) {
+			n.votedFor = candidacy{msg.FromBoot, msg.Term}
+			n.fruitless++
+			n.awaitMaster(now)
+		}
+	}
+}
+
+// loyal reports whether we know of a live master, and so should not help a
+// replica that merely cannot hear it.
+func (n *Node) loyal(now clock.Instant) bool {
+	f := n.following
+	return n.master != nil || f.term == n.term && f.heard != 0 && now.Sub(f.heard) < n.cfg.loyalty()
+}
+
+// confirmVote tells a candidate that our vote, or our report of being lost, stands.
+func (n *Node) confirmVote(msg *pb.PeerMessage) {
+	if n.standing == lost || n.votedFor == (candidacy{msg.FromBoot, msg.Term}) && n.term == msg.Term {
+		reply := n.message(pb.PeerMessage_CONFIRM_REPLY, msg.From, msg.Term)
+		reply.ToBoot, reply.Round = msg.FromBoot, msg.Round
+		n.send(reply)
+	}
+}
+
+// learnMembership takes a candidate's word that a change of membership in our
+// log is committed. Otherwise the replica with the longest log, whom everyone
+// may be waiting for, might never learn that it is a voter, or that it need not
+// wait for one who was removed.
+func (n *Node) learnMembership(now clock.Instant, msg *pb.PeerMessage) {
+	n.drain(now)
+	if n.master != nil || msg.Commit <= n.commit || !n.tail.holds(msg.Commit, msg.CommitTerm) ||
+		!slices.ContainsFunc(n.tail.between(n.commit, msg.Commit), changesMembers) {
+		return
+	}
+	// Raft takes a commit index only from a leader, so we invent one, in the
+	// candidate's present term. The reply goes to nobody.
+	n.step(now, &raftpb.Message{
+		Type:   raftpb.MsgHeartbeat.Enum(),
+		From:   new(standIn(n.id)),
+		Term:   new(msg.Term - 1),
+		Commit: new(msg.Commit),
+	})
+}
