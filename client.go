@@ -1,0 +1,215 @@
+package bastion
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// MaxFileSize is the most bytes that a file can hold.
+const MaxFileSize = pb.MaxFile
+
+// The leases that a cell grants unless it is told otherwise. A client renews
+// both every half of the cache lease.
+const (
+	DefaultSessionLease = pb.DefaultSessionLease
+	DefaultCacheLease   = pb.DefaultCacheLease
+	DefaultGrace        = pb.DefaultGrace
+)
+
+const closeTimeout = 10 * time.Second
+
+// An Option changes how a Client is made.
+type Option func(*options)
+
+type options struct {
+	dial       wire.Dialer
+	cacheBytes int
+}
+
+// WithDialer makes connections with dial instead of plain TCP.
+func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
+	return func(o *options) { o.dial = dial }
+}
+
+// WithCacheSize bounds the cache, watched names aside. The default is 64 MiB.
+func WithCacheSize(bytes int) Option { return func(o *options) { o.cacheBytes = bytes } }
+
+func newOptions(opts []Option) options {
+	o := options{dial: wire.DialerFrom(nil), cacheBytes: 64 << 20}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	return o
+}
+
+// A Client is one session with a cell. It runs the session's logic against a
+// real clock and one connection at a time.
+type Client struct {
+	stop    context.CancelFunc
+	stopped chan struct{} // the connection's goroutine has ended
+	done    chan struct{} // the session has
+
+	mu         sync.Mutex
+	session    *session.Session
+	conn       *wire.Conn // nil between connections
+	dialErr    error      // why the last attempt failed
+	reconnects uint64
+	timer      *time.Timer
+	timerAt    clock.Instant
+	changed    chan struct{} // nil until somebody asks
+}
+
+// Dial opens a session with the cell that has a replica or proxy at any of the
+// comma-separated addresses. It tries until ctx ends; the session outlives ctx.
+func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
+	o := newOptions(opts)
+	addrs, err := newAddressBook(cell, o.dial)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	c := &Client{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), timerAt: clock.Never}
+	c.session = session.New(clock.Now(), session.Config{
+		CacheBytes: o.cacheBytes,
+		Rand:       rand.New(rand.NewChaCha8(seed)),
+		Notify:     c.notify,
+	})
+	c.timer = time.AfterFunc(time.Hour, c.tick)
+	go c.stayConnected(life, addrs)
+
+	if err := c.awaitSafe(ctx); err != nil {
+		c.abandon()
+		if c.dialErr != nil {
+			return nil, fmt.Errorf("%w (last attempt: %v)", err, c.dialErr) //nolint:errorlint // only the first gives the kind
+		}
+		return nil, fmt.Errorf("%w (it may have no master)", err)
+	}
+	return c, nil
+}
+
+// step runs f on the session, and then does what the session asks.
+func (c *Client) step(f func(now clock.Instant)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := clock.Now()
+	f(now)
+	c.session.Flush(func(f *pb.ClientFrame, urgent bool) { c.conn.Send(f, urgent) })
+	if c.session.Finished() {
+		c.timer.Stop()
+		c.stop()
+	} else if at := c.session.Deadline(); at < c.timerAt {
+		c.timerAt = at
+		c.timer.Reset(at.Sub(now))
+	}
+}
+
+func (c *Client) tick() {
+	c.step(func(now clock.Instant) {
+		c.timerAt = clock.Never
+		if c.session.Tick(now) {
+			c.conn.Hangup()
+		}
+	})
+}
+
+// call starts a call, and waits for its result or the end of ctx.
+func call[T any](ctx context.Context, c *Client, start func(clock.Instant, func(T, error)) *session.Call) (T, error) {
+	var r result[T]
+	if ctx.Err() != nil {
+		return r.value, unavailable(ctx)
+	}
+	var pending *session.Call
+	results := newResults[T]()
+	c.step(func(now clock.Instant) { pending = start(now, results.put) })
+	select {
+	case r = <-results:
+	case <-ctx.Done():
+		c.step(func(clock.Instant) { c.session.Cancel(pending, ctx.Err()) })
+		if r = <-results; errors.Is(r.err, ctx.Err()) && !errors.Is(r.err, ErrUnknownOutcome) {
+			r.err = unavailable(ctx)
+		}
+	}
+	return r.value, r.err
+}
+
+type result[T any] struct {
+	value T
+	err   error
+}
+
+// results carries one result out of a step, without blocking it.
+type results[T any] chan result[T]
+
+func newResults[T any]() results[T]         { return make(results[T], 1) }
+func (r results[T]) put(value T, err error) { r <- result[T]{value, err} }
+
+func (c *Client) query(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
+	return call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
+		return c.session.Query(now, r, done)
+	})
+}
+
+// Shutdown ends the session, which frees its locks, with no lock-delay, and
+// deletes its ephemeral files. If ctx ends first they go when the lease does.
+// Either way nothing of the Client is left running.
+func (c *Client) Shutdown(ctx context.Context) error {
+	defer c.abandon()
+	if ctx.Err() != nil {
+		return unavailable(ctx)
+	}
+	closed := make(chan struct{})
+	c.step(func(now clock.Instant) { c.session.Close(now, func() { close(closed) }) })
+	select {
+	case <-closed:
+		return nil
+	case <-ctx.Done():
+		return unavailable(ctx)
+	}
+}
+
+// Close is Shutdown with a limit of ten seconds.
+func (c *Client) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	return c.Shutdown(ctx)
+}
+
+func (c *Client) abandon() {
+	c.step(c.session.Abandon)
+	<-c.stopped
+}
+
+// ID returns the number by which LockInfo names this session.
+func (c *Client) ID() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.ID()
+}
+
+// Stats counts what a Client has done since Dial.
+type Stats struct {
+	Hits, Misses  uint64 // of Read, Stat and List
+	Invalidations uint64
+	Reconnects    uint64
+}
+
+// Stats returns the counts so far.
+func (c *Client) Stats() Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.session.Stats()
+	return Stats{s.Hits, s.Misses, s.Invalidations, c.reconnects}
+}

@@ -1,0 +1,53 @@
+package bastion
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// Definite answers: the cell has looked, and nothing has changed.
+// Test for these and all other errors with errors.Is.
+var (
+	ErrNotFound   = kind(pb.Code_NOT_FOUND, "no such file or directory")
+	ErrExists     = kind(pb.Code_EXISTS, "already exists")
+	ErrNotDir     = kind(pb.Code_NOT_DIR, "not a directory")
+	ErrIsDir      = kind(pb.Code_IS_DIR, "is a directory")
+	ErrNotEmpty   = kind(pb.Code_NOT_EMPTY, "directory not empty")
+	ErrConflict   = kind(pb.Code_CONFLICT, "generation differs")
+	ErrGone       = kind(pb.Code_GONE, "deleted since it was opened")
+	ErrBusy       = kind(pb.Code_BUSY, "lock is busy")
+	ErrStale      = kind(pb.Code_STALE, "sequencer is stale")
+	ErrPermission = kind(pb.Code_PERMISSION, "not permitted")
+	ErrLimit      = kind(pb.Code_LIMIT, "over a limit")
+)
+
+// Bad input, which changes nothing.
+var (
+	ErrInvalid  = kind(pb.Code_INVALID, "invalid argument")
+	ErrTooLarge = kind(pb.Code_TOO_LARGE, "too large")
+)
+
+// No answer. An error that a context caused wraps the context's error too.
+var (
+	// ErrUnavailable means that the context ended, and the call had no effect.
+	ErrUnavailable = kind(pb.Code_UNAVAILABLE, "no answer from the cell")
+	// ErrUnknownOutcome means that a change was sent, and the context or the
+	// session ended before its answer came. It may have taken effect, or may
+	// yet, but not twice.
+	ErrUnknownOutcome error = session.ErrUnknownOutcome
+)
+
+// The state of a session, or of a lock, forbids the call.
+var (
+	ErrJeopardy error = session.ErrJeopardy
+	ErrExpired  error = session.ErrExpired
+	ErrClosed   error = session.ErrClosed
+	ErrReleased error = session.ErrReleased
+)
+
+func kind(code pb.Code, text string) error { return &pb.Error{Code: code, Message: text} }
+
+func unavailable(ctx context.Context) error { return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()) }

@@ -1,0 +1,192 @@
+package master
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+const (
+	// stall is a gap between Ticks in which KeepAlives may have piled up unread.
+	stall = 250 * time.Millisecond
+	// sweepTicks is how many Ticks it takes to look at every session.
+	sweepTicks = 50
+	// maxExpiring leaves room for clients' changes when sessions die in droves.
+	maxExpiring = 4096
+)
+
+// leases is what the master has promised, and assumes that others have.
+type leases struct {
+	want    *pb.Leases // as configured
+	granted *pb.Leases // no longer than those committed (L1)
+
+	// Sessions up to inheritedID were opened under earlier masters.
+	inheritedID    uint64
+	inheritedCache clock.Instant // their cache leases may run until then (F1)
+	inheritedGrace clock.Instant // and none expires before then (F2)
+	shortened      bool
+
+	bySlot   []standing
+	sweep    int // the next slot to look at
+	expiring int
+
+	lastTick clock.Instant
+	amnesty  clock.Instant // no session expires before then (L5)
+}
+
+// A standing is what this master knows of one session. The zero value is
+// right for a session that it has not heard from.
+type standing struct {
+	sessionUntil, cacheUntil clock.Instant
+	expiring                 bool // it will be renewed no more (L4)
+
+	route *link // where it was last heard
+	stamp int64 // of its newest KeepAlive
+	debts []debt
+}
+
+func (st *standing) reachable() bool { return st.route != nil && !st.route.closed }
+
+// standing returns a pointer that is good until the next call.
+func (m *Master) standing(sess *state.Session) *standing {
+	if short := sess.Slot + 1 - len(m.leases.bySlot); short > 0 {
+		short = max(short, len(m.state.Slots())-len(m.leases.bySlot))
+		m.leases.bySlot = append(m.leases.bySlot, make([]standing, short)...)
+	}
+	return &m.leases.bySlot[sess.Slot]
+}
+
+func (m *Master) inheritLeases(want *pb.Leases) {
+	old := m.state.Leases()
+	m.leases = leases{
+		want: want, lastTick: m.now,
+		inheritedID:    m.state.Revision(),
+		inheritedCache: m.now.Add(time.Duration(old.GetCache())),
+		inheritedGrace: m.now.Add(clock.PlusDrift(time.Duration(old.GetSession() + old.GetGrace()))),
+	}
+	m.adoptLeases()
+	m.commitLeases(&pb.Leases{
+		Session: max(want.Session, old.GetSession()),
+		Cache:   max(want.Cache, old.GetCache()),
+		Grace:   max(want.Grace, old.GetGrace()),
+	})
+}
+
+// shortenLeases commits the configured lengths once no longer lease can be running.
+func (m *Master) shortenLeases() {
+	if !m.leases.shortened && m.now >= m.leases.inheritedGrace {
+		m.leases.shortened = true
+		m.commitLeases(m.leases.want)
+	}
+}
+
+func (m *Master) commitLeases(l *pb.Leases) {
+	if old := m.state.Leases(); l.Session != old.GetSession() || l.Cache != old.GetCache() || l.Grace != old.GetGrace() {
+		m.accept(&change{command: &pb.Command{Leases: l}})
+	}
+}
+
+// adoptLeases starts to grant what has been committed.
+func (m *Master) adoptLeases() {
+	want, committed := m.leases.want, m.state.Leases()
+	m.leases.granted = &pb.Leases{
+		Session: min(want.Session, committed.GetSession()),
+		Cache:   min(want.Cache, committed.GetCache()),
+		Grace:   min(want.Grace, committed.GetGrace()),
+	}
+}
+
+// cacheUntil returns when the session will stop trusting its cache, unless renewed.
+func (m *Master) cacheUntil(sess *state.Session) clock.Instant {
+	until := m.standing(sess).cacheUntil
+	if sess.ID <= m.leases.inheritedID {
+		until = max(until, m.leases.inheritedCache) // F1
+	}
+	return until
+}
+
+// sessionUntil returns when the session may be expired, unless renewed.
+func (m *Master) sessionUntil(sess *state.Session) clock.Instant {
+	until := max(m.standing(sess).sessionUntil, m.leases.amnesty)
+	if sess.ID <= m.leases.inheritedID {
+		until = max(until, m.leases.inheritedGrace) // F2
+	}
+	return until
+}
+
+// extend counts both leases from now, which is after the client asked (L2).
+func (m *Master) extend(st *standing) {
+	st.sessionUntil = max(st.sessionUntil, m.now.Add(time.Duration(m.leases.granted.Session)))
+	st.cacheUntil = max(st.cacheUntil, m.now.Add(time.Duration(m.leases.granted.Cache)))
+}
+
+func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
+	out := from.urgentBatch()
+	sess := m.state.Session(token)
+	if sess == nil {
+		out.Ended = append(out.Ended, token)
+		return
+	}
+	st := m.standing(sess)
+	if stamp >= st.stamp { // or it is a hung proxy's replay
+		st.route, st.stamp = from, stamp
+	}
+	owed, ok := m.owed(st)
+	if st.expiring || !ok {
+		return
+	}
+	m.extend(st)
+	if len(owed) > 0 { // C5
+		renewal := &pb.Renewal{KeepAlive: stamp, Leases: m.leases.granted, Owed: owed}
+		out.Renewals = append(out.Renewals, &pb.SessionRenewal{Session: token, Renewal: renewal})
+		return
+	}
+	out.Renewed.Sessions = append(out.Renewed.Sessions, token)
+	out.Renewed.Stamps = append(out.Renewed.Stamps, stamp)
+}
+
+func (m *Master) opened(sess *state.Session, by caller) {
+	st := m.standing(sess)
+	st.route = by.link
+	m.extend(st)
+	by.reply(&pb.Reply{Opened: &pb.Opened{Token: sess.Token, Id: sess.ID, Leases: m.leases.granted}})
+}
+
+// ended tells a client of its session's end, now that the log has it (L4).
+func (m *Master) ended(sess *state.Session) {
+	old := *m.standing(sess)
+	*m.standing(sess) = standing{}
+	if old.expiring {
+		m.leases.expiring--
+	}
+	if old.reachable() {
+		out := old.route.urgentBatch()
+		out.Ended = append(out.Ended, sess.Token)
+	}
+	for _, d := range old.debts {
+		m.settle(d) // it dropped its cache before it closed (L4)
+	}
+}
+
+func (m *Master) expireSessions() {
+	ls := &m.leases
+	// Silence counts against a client only if we were listening (L5).
+	if gap := m.now.Sub(ls.lastTick); gap > stall {
+		ls.amnesty = max(ls.amnesty, m.now.Add(min(8*gap, time.Duration(ls.granted.Session))))
+	}
+	ls.lastTick = m.now
+
+	slots := m.state.Slots()
+	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && ls.expiring < maxExpiring; n-- {
+		ls.sweep = (ls.sweep + 1) % len(slots)
+		sess := slots[ls.sweep]
+		if sess == nil || m.now < m.sessionUntil(sess) || m.standing(sess).expiring {
+			continue
+		}
+		m.standing(sess).expiring = true
+		ls.expiring++
+		m.accept(&change{command: &pb.Command{Session: sess.Token, Expire: true}})
+	}
+}

@@ -1,0 +1,109 @@
+package master
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// bulkBytes is about the most that an urgent batch finds ahead of it (L5).
+const bulkBytes = 512 << 10
+
+// A LinkID names one connection from a proxy. It is never used again.
+type LinkID uint64
+
+// A link gathers what is to be sent to one proxy.
+type link struct {
+	id     LinkID
+	closed bool
+
+	urgent  *pb.Downlink   // renewals and invalidations
+	bulk    []*pb.Downlink // replies
+	room    int            // left in the last of bulk
+	answers map[answerKey]*pb.Replies
+}
+
+// A caller is where a reply goes. The zero caller is the master itself.
+type caller struct {
+	link       *link
+	client, id uint64
+}
+
+// LinkUp notes a new connection from a proxy.
+func (m *Master) LinkUp(now clock.Instant, id LinkID) {
+	m.now = now
+	l := &link{id: id, answers: map[answerKey]*pb.Replies{}}
+	m.links = append(m.links, l)
+	m.repeatInvalidations(l)
+}
+
+// LinkDown notes its end, which says nothing about the sessions behind it (L4).
+func (m *Master) LinkDown(id LinkID) {
+	if l := m.link(id); l != nil {
+		*l = link{closed: true}
+		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return l.closed })
+	}
+}
+
+func (m *Master) link(id LinkID) *link {
+	for _, l := range m.links {
+		if l.id == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// Flush hands over all that is to be sent.
+func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) {
+	for _, l := range m.links {
+		if l.urgent != nil {
+			l.urgent.Epoch, l.urgent.Leases = m.epoch, m.leases.granted
+			send(l.id, l.urgent)
+		}
+		for _, batch := range l.bulk {
+			batch.Epoch = m.epoch
+			send(l.id, batch)
+		}
+		l.urgent, l.bulk = nil, nil
+		if len(l.answers) > 0 {
+			l.answers = map[answerKey]*pb.Replies{}
+		}
+	}
+}
+
+func (l *link) urgentBatch() *pb.Downlink {
+	if l.urgent == nil {
+		l.urgent = &pb.Downlink{Renewed: &pb.KeepAlives{}}
+	}
+	return l.urgent
+}
+
+func (l *link) bulkBatch() *pb.Downlink {
+	if len(l.bulk) == 0 || l.room <= 0 {
+		l.bulk, l.room = append(l.bulk, &pb.Downlink{}), bulkBytes
+	}
+	return l.bulk[len(l.bulk)-1]
+}
+
+func (c caller) gone() bool { return c.link == nil || c.link.closed }
+
+// reply queues a reply, and returns it for others on the link to join.
+func (c caller) reply(r *pb.Reply) *pb.Replies {
+	if c.gone() {
+		return nil
+	}
+	replies := &pb.Replies{Reply: r}
+	c.join(replies)
+	batch := c.link.bulkBatch()
+	batch.Replies = append(batch.Replies, replies)
+	c.link.room -= replies.SizeVT()
+	return replies
+}
+
+func (c caller) join(r *pb.Replies) {
+	r.Clients, r.Ids = append(r.Clients, c.client), append(r.Ids, c.id)
+}
+
+func (c caller) fail(err *pb.Error) { c.reply(&pb.Reply{Error: err}) }

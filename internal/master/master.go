@@ -1,0 +1,131 @@
+// Package master decides everything that depends on time or on who caches
+// what: leases, invalidation, and the order of changes.
+//
+// A Master lives for one term, and none of it is replicated or handed on. It
+// reads the replicated state, but changes it only through the log:
+//
+//	Receive ─ accept ─ invalidate ─ Propose ┄ log ┄ Applied ─ Flush
+//	          change.go  round.go   proposal.go     change.go  link.go
+//
+// It does not know of the master lease (L1). Its caller does, and calls Tick,
+// Propose and Flush only while that lease holds: until then nothing that was
+// decided or read here is seen by anyone.
+package master
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try again")
+
+// Master is the master's part of a replica.
+type Master struct {
+	epoch uint64
+	state *state.State
+	now   clock.Instant // of the step being taken
+
+	links     []*link
+	leases    leases
+	contested map[string]*contest // by name
+	rounds    []*round            // open, or closed since the last Tick
+	lastRound uint64
+
+	changes     map[request]*change // accepted and not yet applied
+	changeBytes int
+	parked      int // reads held in a contest or a proposal
+	awaited     map[request]caller
+	delays      []lockDelay
+
+	unproposed, proposed []*proposal
+}
+
+// A request names one request of one session.
+type request struct{ session, id uint64 }
+
+// New takes over at now, which must be after the L1 wait, and will grant the
+// given leases. It does no work for each session or file (F1).
+func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases) *Master {
+	m := &Master{
+		epoch: epoch, state: st, now: now,
+		contested: map[string]*contest{},
+		changes:   map[request]*change{},
+		awaited:   map[request]caller{},
+	}
+	m.inheritLeases(want)
+	for _, c := range st.Delayed() {
+		m.startDelay(c)
+	}
+	return m
+}
+
+// Epoch returns the term that this master serves in.
+func (m *Master) Epoch() uint64 { return m.epoch }
+
+// Receive takes a batch from a proxy.
+func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
+	m.now = now
+	l := m.link(from)
+	if l == nil || up.Epoch != m.epoch {
+		return // the proxy sends it again when it hears of us
+	}
+	for _, acks := range up.Acks {
+		m.acknowledge(acks)
+	}
+	if ka := up.KeepAlives; len(ka.GetSessions()) == len(ka.GetStamps()) {
+		for i, token := range ka.GetSessions() {
+			m.keepAlive(l, token, ka.Stamps[i])
+		}
+	}
+	for _, call := range up.Calls {
+		m.call(caller{l, call.Client, call.Request.GetId()}, call.Session, call.Request)
+	}
+	m.forget(up.Forgets)
+	if up.IsBulk() {
+		l.bulkBatch().Taken++
+	}
+}
+
+func (m *Master) call(from caller, token uint64, r *pb.Request) {
+	if err := r.Validate(); err != nil {
+		from.fail(err)
+		return
+	}
+	if r.Open != nil {
+		m.submit(from, &pb.Command{Open: r.Open})
+		return
+	}
+	sess := m.state.Session(token)
+	if sess == nil {
+		from.fail(state.ErrExpired)
+		return
+	}
+	if st := m.standing(sess); !st.reachable() {
+		st.route = from.link
+	}
+	switch {
+	case r.Read != nil:
+		m.read(read{Read: r.Read, caller: from, session: token})
+	case r.Change != nil:
+		m.change(from, sess, &pb.Command{Session: token, Request: r.Id, Change: r.Change})
+	case r.Await != nil:
+		m.await(from, request{token, r.Await.Claim})
+	case r.Check != nil:
+		from.reply(&pb.Reply{Error: m.state.Check(r.Check)})
+	case r.Inspect != nil:
+		info, err := m.state.Inspect(r.Inspect.Path)
+		from.reply(&pb.Reply{Lock: info, Error: err})
+	default:
+		from.fail(pb.Errorf(pb.Code_INVALID, "status is for a proxy to answer"))
+	}
+}
+
+// Tick does what has fallen due. Call it every few milliseconds.
+func (m *Master) Tick(now clock.Instant) {
+	m.now = now
+	m.outwaitCachers()
+	m.endDelays()
+	m.expireSessions()
+	m.shortenLeases()
+}

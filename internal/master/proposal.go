@@ -1,0 +1,89 @@
+package master
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+const (
+	// proposalBytes is the size at which a batch is full.
+	proposalBytes = 512 << 10
+	// itemOverhead also fills a batch by count, so that none is slow to apply.
+	itemOverhead = 128
+	// maxProposed is how many entries may be in flight. While that many are,
+	// the next one grows: batches follow the load, with no timer.
+	maxProposed = 4
+	// maxBacklog is the number of full batches past which Forgets are dropped.
+	// That costs no more than a needless invalidation.
+	maxBacklog = 256
+)
+
+// A proposal is one log entry, with those who wait for it.
+type proposal struct {
+	batch   pb.Batch
+	changes []*change // one for each of batch.Commands
+	reads   []read    // one for each of batch.Gained
+	size    int
+}
+
+// filling returns the proposal that takes the next item, of the given size.
+func (m *Master) filling(size int) *proposal {
+	if n := len(m.unproposed); n == 0 || m.unproposed[n-1].size >= proposalBytes {
+		m.unproposed = append(m.unproposed, &proposal{batch: pb.Batch{Epoch: m.epoch}})
+	}
+	p := m.unproposed[len(m.unproposed)-1]
+	p.size += size + itemOverhead
+	return p
+}
+
+func (m *Master) enqueue(ch *change) {
+	p := m.filling(ch.command.SizeVT())
+	p.batch.Commands = append(p.batch.Commands, ch.command)
+	p.changes = append(p.changes, ch)
+}
+
+func (m *Master) enqueueInterest(r read) {
+	r.proposed = true
+	p := m.filling(len(r.Name))
+	p.batch.Gained = append(p.batch.Gained, &pb.Interest{Session: r.session, Name: r.Name, Number: r.Interest})
+	p.reads = append(p.reads, r)
+}
+
+func (m *Master) forget(interests []*pb.Interest) {
+	if len(m.unproposed) >= maxBacklog {
+		return
+	}
+	for _, in := range interests {
+		p := m.filling(len(in.Name))
+		p.batch.Lost = append(p.batch.Lost, in)
+	}
+}
+
+// Propose offers the log what is ready, in order, until the log refuses.
+func (m *Master) Propose(appendToLog func(data []byte) bool) {
+	for len(m.unproposed) > 0 && len(m.proposed) < maxProposed {
+		p := m.unproposed[0]
+		if !appendToLog(pb.Encode(&p.batch)) {
+			return
+		}
+		m.unproposed[0] = nil
+		m.unproposed, m.proposed = m.unproposed[1:], append(m.proposed, p)
+	}
+}
+
+// Applied takes the outcomes of the oldest entry that this master has
+// proposed and not yet heard of.
+func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
+	m.now = now
+	p := m.proposed[0]
+	m.proposed[0] = nil
+	m.proposed = m.proposed[1:]
+	if len(outcomes) != len(p.changes) {
+		panic("master: the entry that was applied is not the one that was proposed")
+	}
+	for i, ch := range p.changes {
+		m.finish(ch, outcomes[i])
+	}
+	m.resume(p.reads)
+}

@@ -1,0 +1,87 @@
+package master
+
+import (
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// maxParked bounds the reads that wait. Past it, reads are answered at once
+// and uncacheable, and watches are told to ask again.
+const maxParked = 1 << 18
+
+// A read is a Read that may have to wait: for its interest to be committed,
+// or, as a watch, for a change.
+type read struct {
+	*pb.Read
+	caller   caller
+	session  uint64
+	proposed bool // its interest has been through the log
+}
+
+// An answerKey tells apart all answers that can differ.
+type answerKey struct {
+	name, after                    string
+	version                        uint64
+	statOnly, unchanged, cacheable bool
+}
+
+func (m *Master) read(r read) {
+	sess := m.state.Session(r.session)
+	if sess == nil {
+		r.caller.fail(state.ErrExpired)
+		return
+	}
+	version := m.state.Version(r.Name)
+	contest := m.contested[r.Name]
+	wanted := r.Interest != 0
+	cacheable := wanted && sess.HasInterest(r.Name, r.Interest) && // C1
+		contest == nil // C3
+	// A watch that learns nothing new must get leave to cache, or it would
+	// not be told of the next change (F4).
+	noNews := r.Wait && version == r.Known
+
+	switch {
+	case cacheable || !wanted:
+	case m.parked >= maxParked:
+		if noNews {
+			r.caller.fail(errOverloaded)
+			return
+		}
+	case contest != nil:
+		if noNews {
+			m.parked++
+			contest.watchers = append(contest.watchers, r)
+			return
+		}
+	case !r.proposed && sess.InterestCount() < state.MaxInterests:
+		m.parked++
+		m.enqueueInterest(r)
+		return
+	case noNews && sess.InterestCount() >= state.MaxInterests:
+		r.caller.fail(pb.Errorf(pb.Code_LIMIT, "a session may cache or watch %d names at most", state.MaxInterests))
+		return
+	}
+	m.answer(r, answerKey{r.Name, r.After, version, r.StatOnly, version == r.Known, cacheable})
+}
+
+// answer sends each distinct answer to a proxy once, however many ask for it.
+func (m *Master) answer(r read, key answerKey) {
+	if r.caller.gone() {
+		return
+	}
+	if same := r.caller.link.answers[key]; same != nil {
+		r.caller.join(same)
+		return
+	}
+	a := m.state.Read(r.Read)
+	a.Cacheable = key.cacheable
+	r.caller.link.answers[key] = r.caller.reply(&pb.Reply{Answer: a})
+}
+
+// resume looks again at reads that were parked.
+func (m *Master) resume(reads []read) {
+	m.parked -= len(reads)
+	for _, r := range reads {
+		m.read(r)
+	}
+}

@@ -1,0 +1,163 @@
+package master
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// maxOwedBytes keeps a renewal within a frame.
+const maxOwedBytes = pb.MaxClientFrame / 4
+
+// A round is the invalidation of one name in every cache that may hold it.
+//
+// It ends when each cacher has acknowledged, or the cache lease that it held
+// at the start has lapsed (C2). Renewals do not prolong the wait, for each
+// carries the invalidation with it (C5). A session whose lease has lapsed need
+// not be told at all: its next renewal voids its whole cache (C6).
+type round struct {
+	invalidation *pb.Invalidation
+	// cachers is cut short as those at its end are done with, so the round is
+	// open exactly while any are left.
+	cachers []cacher
+	blocks  []*change
+}
+
+type cacher struct {
+	session *state.Session
+	until   clock.Instant // zero once it has acknowledged
+}
+
+// A debt is a session's place in a round.
+type debt struct {
+	round *round
+	at    int
+}
+
+func (r *round) open() bool { return r != nil && len(r.cachers) > 0 }
+
+func (d debt) due(now clock.Instant) bool {
+	return d.at < len(d.round.cachers) && now < d.round.cachers[d.at].until
+}
+
+// invalidate starts a round, or returns nil if no cache can hold the name.
+func (m *Master) invalidate(name string) *round {
+	var cachers []cacher
+	for _, sess := range m.state.Interested(name) {
+		if until := m.cacheUntil(sess); m.now < until {
+			cachers = append(cachers, cacher{sess, until})
+		}
+	}
+	if len(cachers) == 0 {
+		return nil
+	}
+	m.lastRound++
+	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name}, cachers: cachers}
+	m.rounds = append(m.rounds, r)
+	for i, c := range cachers {
+		st := m.standing(c.session)
+		st.debts = append(st.debts, debt{r, i})
+		if st.reachable() {
+			st.route.invalidate(r, c.session)
+		}
+	}
+	m.broadcast(r, m.links...)
+	return r
+}
+
+// invalidate adds a session to the round's one message for this proxy.
+func (l *link) invalidate(r *round, sess *state.Session) {
+	out := l.urgentBatch()
+	if n := len(out.Fanouts); n == 0 || out.Fanouts[n-1].Invalidation != r.invalidation {
+		out.Fanouts = append(out.Fanouts, &pb.Fanout{Invalidation: r.invalidation})
+	}
+	f := out.Fanouts[len(out.Fanouts)-1]
+	f.Sessions = append(f.Sessions, sess.Token)
+}
+
+// broadcast offers proxies the cachers whose whereabouts we do not know. That
+// is all of them just after a failover, and spares us a roll call.
+func (m *Master) broadcast(r *round, to ...*link) {
+	var lost []uint64
+	for _, c := range r.cachers {
+		if m.now < c.until && !m.standing(c.session).reachable() {
+			lost = append(lost, c.session.Token)
+		}
+	}
+	if len(lost) == 0 {
+		return
+	}
+	for _, l := range to {
+		out := l.urgentBatch()
+		out.Fanouts = append(out.Fanouts, &pb.Fanout{Invalidation: r.invalidation, Sessions: lost})
+	}
+}
+
+func (m *Master) repeatInvalidations(to *link) {
+	for _, r := range m.rounds {
+		m.broadcast(r, to)
+	}
+}
+
+func (m *Master) acknowledge(acks *pb.Acks) {
+	if acks.Ack.GetEpoch() != m.epoch {
+		return // C7
+	}
+	for _, token := range acks.Sessions {
+		sess := m.state.Session(token)
+		if sess == nil {
+			continue
+		}
+		st := m.standing(sess)
+		if i := slices.IndexFunc(st.debts, func(d debt) bool { return d.round.invalidation.Round == acks.Ack.Round }); i >= 0 {
+			d := st.debts[i]
+			st.debts = slices.Delete(st.debts, i, i+1)
+			m.settle(d)
+		}
+	}
+}
+
+func (m *Master) settle(d debt) {
+	if d.due(m.now) {
+		d.round.cachers[d.at].until = 0
+		m.advance(d.round)
+	}
+}
+
+// advance drops the cachers that are done with, and after the last of them
+// lets the round's changes go on.
+func (m *Master) advance(r *round) {
+	for r.open() && m.now >= r.cachers[len(r.cachers)-1].until {
+		r.cachers = r.cachers[:len(r.cachers)-1]
+	}
+	if r.open() {
+		return
+	}
+	for _, ch := range r.blocks {
+		if ch.blocked--; ch.blocked == 0 {
+			m.enqueue(ch)
+		}
+	}
+	r.cachers, r.blocks = nil, nil
+}
+
+func (m *Master) outwaitCachers() {
+	for _, r := range m.rounds {
+		m.advance(r)
+	}
+	m.rounds = slices.DeleteFunc(m.rounds, func(r *round) bool { return !r.open() })
+}
+
+// owed returns the invalidations that a renewal must carry (C5). If they are
+// too many, it reports false: the session must let its cache lease lapse.
+func (m *Master) owed(st *standing) (owed []*pb.Invalidation, ok bool) {
+	st.debts = slices.DeleteFunc(st.debts, func(d debt) bool { return !d.due(m.now) })
+	size := 0
+	for _, d := range st.debts {
+		owed = append(owed, d.round.invalidation)
+		size += d.round.invalidation.SizeVT()
+	}
+	return owed, size <= maxOwedBytes
+}

@@ -1,0 +1,77 @@
+// Package name defines paths, and the names under which answers are cached.
+//
+// A path names a node. Two things can be read of it, and each has a name: the
+// node itself goes by its path, and its listing by its path and a slash.
+package name
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Root is the path of the directory that always exists.
+const Root = "/"
+
+// Limits on a path.
+const (
+	MaxPath      = 1024
+	MaxComponent = 255
+	MaxDepth     = 32
+)
+
+// Check says what is wrong with a path, if anything.
+func Check(path string) error {
+	if len(path) > MaxPath {
+		return fmt.Errorf("path %.40q... is longer than %d bytes", path, MaxPath)
+	}
+	if err := check(path); err != nil {
+		return fmt.Errorf("path %q %w", path, err)
+	}
+	return nil
+}
+
+func check(path string) error {
+	switch {
+	case path == Root:
+		return nil
+	case !strings.HasPrefix(path, "/"):
+		return errors.New("must begin with a slash")
+	case !utf8.ValidString(path):
+		return errors.New("must be UTF-8")
+	case strings.ContainsFunc(path, unicode.IsControl):
+		return errors.New("must not hold control characters")
+	case strings.Count(path, "/") > MaxDepth:
+		return fmt.Errorf("is more than %d levels deep", MaxDepth)
+	}
+	for part := range strings.SplitSeq(path[1:], "/") {
+		switch {
+		case part == "":
+			return errors.New("must not end with a slash or hold two in a row")
+		case part == "." || part == "..":
+			return errors.New(`must not hold "." or ".."`)
+		case len(part) > MaxComponent:
+			return fmt.Errorf("has a part longer than %d bytes", MaxComponent)
+		}
+	}
+	return nil
+}
+
+// Split parts a path other than Root into its parent and its last component.
+func Split(path string) (dir, base string) {
+	i := strings.LastIndexByte(path, '/')
+	return path[:max(i, 1)], path[i+1:]
+}
+
+// Listing returns the name of a path's listing.
+func Listing(path string) string { return path + "/" }
+
+// Parse returns the path that a name speaks of, and whether it is the listing.
+func Parse(name string) (path string, listing bool) {
+	if name == Root {
+		return name, false
+	}
+	return strings.CutSuffix(name, "/")
+}

@@ -1,0 +1,26 @@
+// Package pb holds the messages generated from the schema in proto/, with the
+// rules that both ends of a connection must agree on: errors and limits.
+package pb
+
+import "fmt"
+
+// Errorf returns an error whose kind survives the wire.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is makes errors of one code equal for errors.Is.
+func (e *Error) Is(target error) bool {
+	t, ok := target.(*Error)
+	return ok && t.Code == e.Code
+}
+
+// Err returns e as an error, which is nil if e is.
+func (e *Error) Err() error {
+	if e == nil {
+		return nil
+	}
+	return e
+}

@@ -1,0 +1,112 @@
+package pb
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/name"
+)
+
+// Limits of the protocol.
+const (
+	MaxFile      = 256 << 10        // bytes in a file
+	MaxName      = name.MaxPath + 1 // bytes in a name
+	MaxOps       = 128              // operations in a Txn
+	MaxRequest   = 1 << 20          // bytes in an encoded Request
+	MaxLanes     = 1024             // a session's changes in flight
+	MaxLockDelay = time.Minute      // as in Chubby
+
+	MaxClientFrame = 2 * MaxRequest // bytes in a frame to or from a client
+)
+
+// The leases that a cell grants by default.
+const (
+	DefaultSessionLease = 12 * time.Second
+	DefaultCacheLease   = 4 * time.Second
+	DefaultGrace        = 45 * time.Second
+)
+
+// Validate says what is wrong with a request, whatever the cell's state.
+// The client asks so as to fail early, and the master because clients lie.
+func (r *Request) Validate() *Error {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status) {
+		return Errorf(Code_INVALID, "a request must ask exactly one thing")
+	}
+	var err *Error
+	switch {
+	case r.Read != nil:
+		path, _ := name.Parse(r.Read.Name)
+		err = CheckPath(path)
+	case r.Change != nil:
+		err = r.Change.validate()
+	case r.Check != nil:
+		err = CheckPath(r.Check.Path)
+	case r.Inspect != nil:
+		err = CheckPath(r.Inspect.Path)
+	}
+	if size := r.SizeVT(); err == nil && size > MaxRequest {
+		return Errorf(Code_TOO_LARGE, "a request of %d bytes is over the limit of %d; split it", size, MaxRequest)
+	}
+	return err
+}
+
+func (c *Change) validate() *Error {
+	switch {
+	case !exactlyOne(c.Txn != nil, c.Acquire != nil, c.Release != 0, c.Close):
+		return Errorf(Code_INVALID, "a change must do exactly one thing")
+	case c.Lane >= MaxLanes:
+		return Errorf(Code_INVALID, "lane %d is not below %d", c.Lane, MaxLanes)
+	case c.Acquire != nil:
+		if d := time.Duration(c.Acquire.LockDelay); d < 0 || d > MaxLockDelay {
+			return Errorf(Code_INVALID, "lock-delay %v is not between 0 and %v", d, MaxLockDelay)
+		}
+		return CheckPath(c.Acquire.Path)
+	case c.Txn != nil:
+		if n := len(c.Txn.Ops); n == 0 || n > MaxOps {
+			return Errorf(Code_INVALID, "a change must have between 1 and %d operations, not %d", MaxOps, n)
+		}
+		for _, op := range c.Txn.Ops {
+			if err := op.validate(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (op *Op) validate() *Error {
+	if err := CheckPath(op.Path); err != nil {
+		return err
+	}
+	writes := op.Kind == Op_WRITE || op.Kind == Op_CREATE
+	switch {
+	case op.Kind < Op_CHECK || op.Kind > Op_DELETE:
+		return Errorf(Code_INVALID, "%s: operation %d is unknown to this cell", op.Path, op.Kind)
+	case len(op.Contents) > MaxFile:
+		return Errorf(Code_TOO_LARGE, "%s: %d bytes is over the limit of %d for a file", op.Path, len(op.Contents), MaxFile)
+	case !writes && (op.Ephemeral || len(op.Contents) > 0):
+		return Errorf(Code_INVALID, "%s: only a file that is written can have contents or be ephemeral", op.Path)
+	case op.Kind == Op_DELETE && op.Path == name.Root:
+		return Errorf(Code_INVALID, "the root cannot be deleted")
+	case op.IfHeld != nil:
+		return CheckPath(op.IfHeld.Path)
+	}
+	return nil
+}
+
+// CheckPath is name.Check with a code.
+func CheckPath(path string) *Error {
+	if err := name.Check(path); err != nil {
+		return &Error{Code: Code_INVALID, Message: err.Error()}
+	}
+	return nil
+}
+
+func exactlyOne(set ...bool) bool {
+	n := 0
+	for _, s := range set {
+		if s {
+			n++
+		}
+	}
+	return n == 1
+}

@@ -1,0 +1,204 @@
+// Package proxy holds clients' connections. It runs a relay against real
+// sockets, on its own or inside a replica.
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// tick is the longest that a KeepAlive waits for others to share its batch.
+const tick = 10 * time.Millisecond
+
+// Config is what a proxy on its own needs.
+type Config struct {
+	Listen string
+	Cell   []string // addresses of any of the cell's replicas or proxies
+	Logger *slog.Logger
+}
+
+// A Proxy is a wire.Service for clients.
+type Proxy struct {
+	addr       net.Addr
+	dial       wire.Dialer
+	log        *slog.Logger
+	maxClients int
+
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	pressing chan struct{} // the relay has something to flush
+
+	mu         sync.Mutex
+	relay      *relay.Relay
+	cell       string        // its name, once known
+	replicas   []*pb.Address // as last heard
+	links      map[string]*link
+	clients    map[relay.ClientID]*wire.Conn
+	lastClient relay.ClientID
+}
+
+// Start runs a proxy on a port of its own.
+func Start(cfg Config) (*Proxy, error) {
+	if len(cfg.Cell) == 0 {
+		return nil, errors.New("a proxy needs the address of at least one replica")
+	}
+	for _, addr := range cfg.Cell {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("cell address %q is not of the form host:port", addr)
+		}
+	}
+	l, err := wire.Listen(cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	p := Embed(l.Addr(), "", nil, cfg.Logger)
+	p.running.Go(func() { p.discover(cfg.Cell) })
+	p.running.Go(func() { wire.Serve(p.ctx, l, p) })
+	return p, nil
+}
+
+// Embed runs a proxy for a caller that listens at addr, and hands it clients.
+func Embed(addr net.Addr, cell string, replicas []*pb.Address, log *slog.Logger) *Proxy {
+	if log == nil {
+		log = slog.Default()
+	}
+	p := &Proxy{
+		addr: addr, dial: wire.DialerFrom(addr), log: log, maxClients: maxClients(), cell: cell,
+		pressing: make(chan struct{}, 1),
+		links:    map[string]*link{},
+		clients:  map[relay.ClientID]*wire.Conn{},
+	}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.relay = relay.New(outbox{p})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.linkTo(replicas)
+	p.running.Go(p.flush)
+	return p
+}
+
+// maxClients leaves descriptors for links, and for a replica's files.
+func maxClients() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		limit.Cur = 1024
+	}
+	n := int(min(limit.Cur, 1<<20))
+	return n - min(n/4, 1000)
+}
+
+// Addr returns the address that clients connect to.
+func (p *Proxy) Addr() string { return p.addr.String() }
+
+// Ready returns nil if the proxy is in touch with a master.
+func (p *Proxy) Ready() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.relay.Master() == "" {
+		return errors.New("not in touch with a master")
+	}
+	return nil
+}
+
+// Close stops the proxy. Its clients move to another.
+func (p *Proxy) Close() error {
+	p.stop()
+	p.running.Wait()
+	return nil
+}
+
+// Welcome implements wire.Service. Any caller may learn the cell's addresses.
+func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w := &pb.Welcome{Cell: p.cell, Replicas: p.replicas, Error: wire.CheckCell(p.cell, hello)}
+	switch {
+	case w.Error != nil:
+	case hello.Role != pb.Hello_CLIENT:
+		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
+	case p.cell == "":
+		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
+	case len(p.clients) >= p.maxClients:
+		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", p.maxClients)
+	}
+	return w
+}
+
+// Serve implements wire.Service.
+func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
+	conn := wire.NewConn(nc, wire.ClientLimits)
+	defer conn.Close()
+	var id relay.ClientID
+	p.step(func() {
+		p.lastClient++
+		id, p.clients[p.lastClient] = p.lastClient, conn
+		p.relay.Connect(id, hello.Session)
+	})
+	defer p.step(func() {
+		p.relay.Disconnect(id)
+		delete(p.clients, id)
+	})
+	for {
+		f := &pb.ClientFrame{}
+		if err := conn.Receive(f); err != nil {
+			if errors.Is(err, wire.ErrMalformed) {
+				conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", err)}}})
+			}
+			return
+		}
+		p.step(func() { p.relay.FromClient(clock.Now(), id, f) })
+	}
+}
+
+// step runs f on the relay. It leaves flushing to another goroutine, so that
+// what arrives while that one wakes shares a batch.
+func (p *Proxy) step(f func()) {
+	p.mu.Lock()
+	f()
+	pressing := p.relay.Pressing()
+	p.mu.Unlock()
+	if pressing {
+		select {
+		case p.pressing <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *Proxy) flush() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.pressing:
+			p.step(p.relay.Flush)
+		case <-ticker.C:
+			p.step(func() { p.relay.Tick(clock.Now()) })
+		case <-p.ctx.Done():
+			return
+		}
+	}
+}
+
+// outbox is the relay's view of the proxy. It is used under p.mu.
+type outbox struct{ p *Proxy }
+
+func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
+	o.p.clients[id].Send(f, urgent)
+}
+
+func (o outbox) ToReplica(name string, batch *pb.Uplink) {
+	o.p.links[name].conn.Send(batch, !batch.IsBulk())
+}

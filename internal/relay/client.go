@@ -1,0 +1,153 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Past these, requests are refused, and the library asks again later.
+const (
+	maxClientCalls = 1 << 15
+	maxClientBytes = 32 << 20
+	maxRelayBytes  = 512 << 20
+	callOverhead   = 256
+)
+
+var (
+	errOverloaded = &pb.Reply{Error: pb.Errorf(pb.Code_OVERLOADED, "the proxy has too many requests waiting; try again")}
+	pong          = &pb.ServerFrame{Pong: true}
+)
+
+// A client is one connection.
+type client struct {
+	id    ClientID
+	token uint64 // 0 until its session is open
+
+	calls  map[uint64]*pb.Request // unanswered, by id
+	bytes  int
+	unsent []*pb.Request // of those, the ones that this master has not had
+	inTurn bool          // it is in pending.turns
+
+	stamp           int64 // of its newest KeepAlive
+	unrenewed       bool  // which has not been answered
+	keepAliveQueued bool
+
+	owes int // invalidations passed to it, less acknowledgements passed on
+}
+
+// Connect adds a client, with the token of its session if it has one.
+func (r *Relay) Connect(id ClientID, token uint64) {
+	r.clients[id] = &client{id: id, token: token, calls: map[uint64]*pb.Request{}}
+}
+
+// Disconnect removes a client. Its session is the master's business (L4).
+func (r *Relay) Disconnect(id ClientID) {
+	c := r.clients[id]
+	delete(r.clients, id)
+	if r.bySession[c.token] == c {
+		delete(r.bySession, c.token)
+	}
+	r.bytes -= c.bytes
+	c.unsent = nil
+}
+
+// FromClient takes a frame from a client.
+func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
+	c := r.clients[id]
+	if f.Ping {
+		r.out.ToClient(id, pong, true)
+	}
+	if f.KeepAlive > c.stamp && c.token != 0 {
+		c.stamp, c.unrenewed = f.KeepAlive, true
+		// Of a session's connections, the live one has the newest stamp.
+		if other := r.bySession[c.token]; other == nil || other.stamp <= c.stamp {
+			r.bySession[c.token] = c
+		}
+		r.queueKeepAlive(c)
+	}
+	for _, ack := range f.Acks[:min(len(f.Acks), c.owes)] { // so that a flood goes no further
+		c.owes--
+		r.queueAck(c, ack)
+	}
+	r.queueForgets(c, f.Forgets)
+	for _, request := range f.Requests {
+		r.call(now, c, request)
+	}
+}
+
+func cost(request *pb.Request) int { return request.SizeVT() + callOverhead }
+
+func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
+	if c.calls[request.Id] != nil {
+		return
+	}
+	size := cost(request)
+	if len(c.calls) >= maxClientCalls || c.bytes+size > maxClientBytes || r.bytes+size > maxRelayBytes {
+		r.send(c, request.Id, errOverloaded)
+		return
+	}
+	c.calls[request.Id] = request
+	c.bytes += size
+	r.bytes += size
+	if request.Status {
+		r.askStatus(now, c, request.Id)
+		return
+	}
+	c.unsent = append(c.unsent, request)
+	r.takeTurn(c)
+}
+
+// requeue marks all unanswered calls as unsent, and reports whether any is a change.
+func (c *client) requeue() (changes bool) {
+	c.unsent = nil
+	if len(c.calls) == 0 {
+		return false
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
+		if request := c.calls[id]; !request.Status {
+			c.unsent = append(c.unsent, request)
+			changes = changes || request.Change != nil
+		}
+	}
+	return changes
+}
+
+// reply passes on the first reply to a call, if the client (maybe nil) is still here.
+func (r *Relay) reply(c *client, id uint64, reply *pb.Reply) {
+	if c == nil || c.calls[id] == nil || reply == nil {
+		return
+	}
+	size := cost(c.calls[id])
+	delete(c.calls, id)
+	c.bytes -= size
+	r.bytes -= size
+	if reply.Opened != nil && c.token == 0 {
+		c.token = reply.Opened.Token
+		r.bySession[c.token] = c
+	}
+	r.send(c, id, reply)
+}
+
+// send gives a client its own copy of a reply that others may share.
+func (r *Relay) send(c *client, id uint64, shared *pb.Reply) {
+	r.out.ToClient(c.id, &pb.ServerFrame{Replies: []*pb.Reply{{
+		Id: id, Error: shared.Error, Opened: shared.Opened, Answer: shared.Answer,
+		Revision: shared.Revision, Grant: shared.Grant, Lock: shared.Lock, Status: shared.Status,
+	}}}, false)
+}
+
+// toSession sends a frame about a session's leases, if the session is here.
+func (r *Relay) toSession(token uint64, f *pb.ServerFrame) {
+	c := r.bySession[token]
+	if c == nil {
+		return
+	}
+	c.owes += len(f.Invalidations) + len(f.Renewal.GetOwed())
+	if f.Ended || f.Renewal.GetKeepAlive() >= c.stamp {
+		c.unrenewed = false
+	}
+	r.out.ToClient(c.id, f, !f.Ended) // the end must not overtake the last replies
+}

@@ -1,0 +1,129 @@
+// Package relay is a proxy's logic: it gathers many clients' frames into
+// batches for the master, and deals the master's batches out again.
+//
+// Nothing here is needed for safety. A relay never renews a lease or
+// acknowledges for a client, so it may die, hang or replay at any moment.
+// What it adds is that clients need not notice a failover: it remembers what
+// is unanswered, and sends that to the next master (F3).
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A ClientID names one client's connection. It is never used again.
+type ClientID uint64
+
+// An Outbox takes what a Relay sends. It must not block or call back.
+type Outbox interface {
+	ToClient(id ClientID, f *pb.ServerFrame, urgent bool)
+	ToReplica(name string, batch *pb.Uplink)
+}
+
+// Relay is the state of one proxy. It is not safe for concurrent use.
+type Relay struct {
+	out       Outbox
+	clients   map[ClientID]*client
+	bySession map[uint64]*client
+	bytes     int // of all unanswered requests
+
+	cell    cell
+	master  string // the linked replica that claims the highest epoch, if any
+	epoch   uint64
+	pending pending
+}
+
+// New returns a relay with no clients and no replicas.
+func New(out Outbox) *Relay {
+	return &Relay{
+		out:       out,
+		clients:   map[ClientID]*client{},
+		bySession: map[uint64]*client{},
+		cell:      cell{reports: map[string]*pb.Report{}},
+	}
+}
+
+// Master returns the name of the replica that is being sent to, or "".
+func (r *Relay) Master() string { return r.master }
+
+// FromReplica takes a batch from a replica. A master that has since been
+// replaced checked its lease before it sent, so its word is passed on too.
+func (r *Relay) FromReplica(name string, d *pb.Downlink) {
+	if d.Report != nil {
+		r.cell.reports[name], r.cell.replicas = d.Report, d.Report.Replicas
+		r.follow()
+		r.answerStatus(0)
+	}
+	for _, f := range d.Fanouts {
+		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
+		for _, token := range f.Sessions {
+			r.toSession(token, frame)
+		}
+	}
+	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
+		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}})
+	}
+	for _, sr := range d.Renewals {
+		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal})
+	}
+	for _, token := range d.Ended {
+		r.toSession(token, &pb.ServerFrame{Ended: true})
+	}
+	for _, replies := range d.Replies {
+		for i, id := range replies.Ids[:min(len(replies.Ids), len(replies.Clients))] {
+			r.reply(r.clients[ClientID(replies.Clients[i])], id, replies.Reply)
+		}
+	}
+	if name == r.master && d.Epoch == r.epoch {
+		r.pending.credit = min(r.pending.credit+int(d.Taken), window)
+	}
+}
+
+// LinkDown notes that a replica can no longer be heard.
+func (r *Relay) LinkDown(name string) {
+	delete(r.cell.reports, name)
+	r.follow()
+}
+
+// follow turns to the newest master, and gives it all that is unanswered.
+func (r *Relay) follow() {
+	master, epoch := "", uint64(0)
+	for name, report := range r.cell.reports {
+		if e := report.Status.GetEpoch(); e > epoch { // no two replicas have one epoch
+			master, epoch = name, e
+		}
+	}
+	if master == r.master && epoch == r.epoch {
+		return
+	}
+	r.master, r.epoch = master, epoch
+	r.pending = pending{credit: window}
+	if master == "" {
+		return
+	}
+	var readers []*client // after those with changes, for whom somebody is waiting
+	for _, id := range slices.Sorted(maps.Keys(r.clients)) {
+		c := r.clients[id]
+		c.keepAliveQueued, c.inTurn = false, false
+		r.queueKeepAlive(c)
+		if c.requeue() {
+			r.takeTurn(c)
+		} else {
+			readers = append(readers, c)
+		}
+	}
+	for _, c := range readers {
+		r.takeTurn(c)
+	}
+	r.flushKeepAlives()
+}
+
+// Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
+func (r *Relay) Tick(now clock.Instant) {
+	r.flushKeepAlives()
+	r.answerStatus(now)
+}

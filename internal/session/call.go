@@ -1,0 +1,225 @@
+package session
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	maxReads    = 128      // in flight; their answers must fit in the proxy's queue
+	windowBytes = 16 << 20 // of requests in flight
+
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// ErrUnknownOutcome is wrapped by the error of a Txn that was sent and never answered (P8).
+var ErrUnknownOutcome = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change may or may not take effect")
+
+// A Call is a request that is sent, on one connection after another, until it
+// is answered or cancelled.
+type Call struct {
+	request *pb.Request
+	done    func(*pb.Reply, error) // called once
+	window  *window                // nil if it need not wait its turn
+	patient bool                   // it may rightly go unanswered for long
+
+	phase   phase
+	size    int
+	lane    uint32
+	sent    bool
+	backoff time.Duration
+}
+
+type phase int
+
+const (
+	waiting phase = iota // for room in its window
+	launched
+	finished
+)
+
+// A window bounds the calls of one kind in flight, and gives each a lane.
+type window struct {
+	limit   int
+	lanes   uint32   // ever used
+	free    []uint32 // of those
+	bytes   int
+	waiting []*Call
+}
+
+type calls struct {
+	lastID         uint64
+	launched       map[uint64]*Call // by id
+	prompt         int              // how many of them are not patient
+	reads, changes window
+	unsent         []*Call
+
+	refused []*Call // by an overloaded cell; all go again at retryAt
+	retryAt clock.Instant
+}
+
+func newCalls() calls {
+	return calls{
+		launched: map[uint64]*Call{},
+		reads:    window{limit: maxReads},
+		changes:  window{limit: pb.MaxLanes},
+		retryAt:  clock.Never,
+	}
+}
+
+// Change sends a Txn, which takes effect at most once. In jeopardy it waits.
+func (s *Session) Change(now clock.Instant, txn *pb.Txn, done func(*pb.Reply, error)) *Call {
+	s.advance(now)
+	return s.begin(&Call{request: &pb.Request{Change: &pb.Change{Txn: txn}}, window: &s.calls.changes, done: done})
+}
+
+// Query sends a request that changes nothing and is never cached. In jeopardy it fails.
+func (s *Session) Query(now clock.Instant, r *pb.Request, done func(*pb.Reply, error)) *Call {
+	s.advance(now)
+	return s.begin(&Call{request: r, window: &s.calls.reads, done: done})
+}
+
+// begin starts a call on the application's behalf, if the session may.
+func (s *Session) begin(c *Call) *Call {
+	err := c.request.Validate().Err()
+	if err == nil && (s.state != Jeopardy || c.window == &s.calls.reads) {
+		err = s.err()
+	}
+	if err != nil {
+		c.phase = finished
+		c.done(nil, err)
+		return c
+	}
+	s.start(c)
+	return c
+}
+
+func (s *Session) start(c *Call) {
+	c.size = c.request.SizeVT()
+	if c.window == nil {
+		s.launch(c)
+		return
+	}
+	c.window.waiting = append(c.window.waiting, c)
+	s.admit(c.window)
+}
+
+// admit launches the calls for which a window has room.
+func (s *Session) admit(w *window) {
+	for len(w.waiting) > 0 && int(w.lanes)-len(w.free) < w.limit && w.bytes < windowBytes {
+		c := w.waiting[0]
+		w.waiting = slices.Delete(w.waiting, 0, 1)
+		if n := len(w.free); n > 0 {
+			c.lane, w.free = w.free[n-1], w.free[:n-1]
+		} else {
+			c.lane = w.lanes
+			w.lanes++
+		}
+		s.launch(c)
+	}
+}
+
+// launch numbers a call only now, so that the numbers in each lane rise.
+func (s *Session) launch(c *Call) {
+	s.calls.lastID++
+	c.request.Id, c.phase = s.calls.lastID, launched
+	if c.request.Change != nil {
+		c.request.Change.Lane = c.lane
+	}
+	if c.window != nil {
+		c.window.bytes += c.size
+	}
+	if !c.patient {
+		s.calls.prompt++
+	}
+	s.calls.launched[c.request.Id] = c
+	s.calls.unsent = append(s.calls.unsent, c)
+}
+
+// retire takes a launched call out of flight. Its lane is still taken.
+func (s *Session) retire(c *Call) {
+	delete(s.calls.launched, c.request.Id)
+	if c.window != nil {
+		c.window.bytes -= c.size
+	}
+	if !c.patient {
+		s.calls.prompt--
+	}
+	c.phase = finished
+}
+
+func (s *Session) finish(c *Call, r *pb.Reply, err error) {
+	w := c.window
+	switch c.phase {
+	case finished:
+		return
+	case waiting:
+		w.waiting = slices.DeleteFunc(w.waiting, func(other *Call) bool { return other == c })
+		c.phase = finished
+	case launched:
+		if s.retire(c); w != nil {
+			w.free = append(w.free, c.lane)
+			s.admit(w)
+		}
+	}
+	c.done(r, err)
+}
+
+func (s *Session) answered(r *pb.Reply) {
+	c := s.calls.launched[r.Id]
+	switch code := r.Error.GetCode(); {
+	case c == nil: // cancelled, or answered already
+	case code == pb.Code_EXPIRED:
+		s.expire()
+	case code == pb.Code_OVERLOADED:
+		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
+		s.calls.refused = append(s.calls.refused, c)
+		s.calls.retryAt = min(s.calls.retryAt, s.now.Add(s.jitter(c.backoff)))
+	default:
+		s.finish(c, r, r.Error.Err())
+	}
+}
+
+// Cancel gives up on a call, which then fails for the given cause.
+func (s *Session) Cancel(c *Call, cause error) {
+	if c.sent && c.request.Change.GetTxn() != nil {
+		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
+	}
+	s.finish(c, nil, cause)
+}
+
+// abort cancels the calls that match: first those that wait, lest they be
+// launched into the lanes that the others free.
+func (s *Session) abort(cause error, match func(*Call) bool) {
+	for _, c := range slices.Concat(s.calls.reads.waiting, s.calls.changes.waiting, s.inFlight()) {
+		if match(c) {
+			s.Cancel(c, cause)
+		}
+	}
+}
+
+func (s *Session) inFlight() []*Call {
+	var all []*Call
+	for _, id := range slices.Sorted(maps.Keys(s.calls.launched)) {
+		all = append(all, s.calls.launched[id])
+	}
+	return all
+}
+
+func (s *Session) resend() {
+	s.calls.unsent = s.inFlight()
+	s.calls.refused, s.calls.retryAt = nil, clock.Never
+}
+
+func (s *Session) retry() {
+	if s.now >= s.calls.retryAt {
+		s.calls.unsent = append(s.calls.unsent, s.calls.refused...)
+		s.calls.refused, s.calls.retryAt = nil, clock.Never
+	}
+}

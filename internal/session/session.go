@@ -1,0 +1,299 @@
+// Package session is the client's side of a session: its leases, its cache,
+// its watches, and the requests that it has still to get answered.
+//
+// The caller owns the connection and the clock. It reports what happens, and
+// after each report calls Flush, and Tick again by the Deadline. Results come
+// through callbacks, which run inside these calls and must not call back in.
+package session
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// State is where a session stands (L3).
+type State int
+
+// The states. Expired and Closed are final.
+const (
+	Opening State = iota
+	Safe
+	Jeopardy
+	Expired
+	Closed
+)
+
+// Why a session cannot do as it is asked.
+var (
+	ErrJeopardy = pb.Errorf(pb.Code_JEOPARDY, "the session is in jeopardy: its lease cannot be confirmed")
+	ErrExpired  = pb.Errorf(pb.Code_EXPIRED, "the session has expired; open a new one")
+	ErrClosed   = pb.Errorf(pb.Code_CLOSED, "the client is closed")
+)
+
+// Config is what a session is made with.
+type Config struct {
+	CacheBytes int
+	Rand       *rand.Rand // for the nonce and for jitter
+	// Notify is called at each change of state and each renewal.
+	Notify func(State)
+}
+
+// Stats counts what the cache has done.
+type Stats struct{ Hits, Misses, Invalidations uint64 }
+
+// Session is one session. It is not safe for concurrent use.
+type Session struct {
+	cfg       Config
+	now       clock.Instant // of the step being taken
+	state     State
+	closing   bool // Closed here, and the cell has yet to confirm it
+	token, id uint64
+
+	// Each is counted from when a KeepAlive was sent, less drift (L2).
+	cacheUntil, sessionUntil clock.Instant
+	graceUntil               clock.Instant
+	renewEvery               time.Duration
+	renewAt                  clock.Instant // of the next KeepAlive
+	lastKeepAlive            clock.Instant
+
+	cache   cache
+	calls   calls
+	contact contact
+	out     *pb.ClientFrame // all but requests, for the next Flush
+	stats   Stats
+}
+
+// New starts to open a session.
+func New(now clock.Instant, cfg Config) *Session {
+	s := &Session{cfg: cfg, now: now, renewAt: clock.Never, cache: newCache(cfg.CacheBytes), calls: newCalls()}
+	s.start(&Call{
+		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64()}},
+		done: func(r *pb.Reply, err error) {
+			if err == nil && r.Opened != nil {
+				s.opened(now, r.Opened)
+			}
+		},
+	})
+	return s
+}
+
+func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
+	s.token, s.id, s.lastKeepAlive = o.Token, o.Id, askedAt
+	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases})
+	// A fleet that starts all at once should not renew all at once.
+	s.renewAt = askedAt.Add(s.jitter(s.renewEvery))
+}
+
+// Token is the secret with which to resume the session; 0 until it is open.
+func (s *Session) Token() uint64 { return s.token }
+
+// ID is the session's public number.
+func (s *Session) ID() uint64 { return s.id }
+
+// Stats returns the counts so far.
+func (s *Session) Stats() Stats { return s.stats }
+
+// Lease returns the state at now, and until when it is sure to be Safe.
+func (s *Session) Lease(now clock.Instant) (State, clock.Instant) {
+	s.advance(now)
+	return s.state, s.sessionUntil
+}
+
+// Err returns nil if the session is Safe at now, and so may act as a holder.
+func (s *Session) Err(now clock.Instant) error {
+	s.advance(now)
+	return s.err()
+}
+
+func (s *Session) err() error {
+	switch s.state {
+	case Safe:
+		return nil
+	case Expired:
+		return ErrExpired
+	case Closed:
+		return ErrClosed
+	}
+	return ErrJeopardy
+}
+
+// Finished reports whether the session has no more use for a connection.
+func (s *Session) Finished() bool { return s.state >= Expired && !s.closing }
+
+// advance begins every step: it draws the consequences of the time (L3).
+func (s *Session) advance(now clock.Instant) {
+	s.now = max(s.now, now)
+	if s.state == Safe && s.now >= s.sessionUntil {
+		s.enter(Jeopardy)
+		s.abort(ErrJeopardy, func(c *Call) bool { return c.window == &s.calls.reads })
+	}
+	if (s.state == Jeopardy || s.closing) && s.now >= s.graceUntil {
+		s.expire()
+	}
+}
+
+func (s *Session) enter(state State) {
+	s.state = state
+	s.cfg.Notify(state)
+}
+
+// renew applies the master's answer to a KeepAlive.
+func (s *Session) renew(r *pb.Renewal) {
+	sentAt := clock.Instant(r.KeepAlive)
+	if sentAt > s.lastKeepAlive || r.Leases.GetCache() <= 0 {
+		return // not an answer to anything that we sent
+	}
+	// While our lease had lapsed the master was free to write without telling us (C6).
+	lapsed := s.now >= s.cacheUntil
+
+	// Count from the send: we cannot know how long the answer travelled (L2).
+	s.cacheUntil = max(s.cacheUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Cache))))
+	s.sessionUntil = max(s.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session))))
+	s.graceUntil = max(s.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))
+	s.renewEvery = time.Duration(r.Leases.Cache / 2)
+	s.contact.renewed(sentAt)
+
+	if lapsed {
+		s.distrustAll()
+	}
+	for _, inv := range r.Owed {
+		s.invalidate(inv) // before anything can be read under the new lease (C5)
+	}
+	switch {
+	case s.state == Closed:
+	case s.now < s.sessionUntil:
+		s.enter(Safe)
+	default:
+		s.enter(Jeopardy) // the answer was too long on its way
+	}
+}
+
+func (s *Session) keepAlive() {
+	if s.token == 0 {
+		return
+	}
+	s.frame().KeepAlive = int64(s.now)
+	s.lastKeepAlive, s.renewAt = s.now, s.now.Add(s.renewEvery)
+	s.contact.askedRenewal(s.now)
+	s.sweep()
+}
+
+// Receive takes a frame from the present connection.
+func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
+	if s.advance(now); s.Finished() {
+		return
+	}
+	for _, inv := range f.Invalidations {
+		s.invalidate(inv)
+	}
+	if f.Renewal != nil {
+		s.renew(f.Renewal)
+	}
+	for _, r := range f.Replies {
+		s.answered(r)
+	}
+	if f.Ended {
+		s.expire()
+	}
+	s.contact.heard(s.now, f.Pong, s.calls.prompt > 0)
+}
+
+// Tick does what has fallen due. It reports whether the connection has been
+// silent for too long, in which case the caller should find another.
+func (s *Session) Tick(now clock.Instant) (leave bool) {
+	if s.advance(now); s.Finished() {
+		return false
+	}
+	s.retry()
+	if !s.contact.up {
+		return false
+	}
+	if s.now >= s.contact.leaveAt() {
+		s.contact.leave()
+		return true
+	}
+	if s.now >= s.contact.pingAt() {
+		s.contact.pinged(s.now)
+		s.frame().Ping = true
+		s.keepAlive()
+	}
+	if s.now >= s.renewAt {
+		s.keepAlive()
+	}
+	return false
+}
+
+// Deadline returns when Tick is next needed.
+func (s *Session) Deadline() clock.Instant {
+	next := s.calls.retryAt
+	switch {
+	case s.Finished():
+		return clock.Never
+	case s.state == Safe:
+		next = min(next, s.sessionUntil)
+	case s.state != Opening:
+		next = min(next, s.graceUntil)
+	}
+	if s.contact.up {
+		next = min(next, s.renewAt, s.contact.pingAt(), s.contact.leaveAt())
+	}
+	return next
+}
+
+// Close ends the session, and calls done when the cell has let go of all that
+// it held. It stops caching and holding before it says so (L4).
+func (s *Session) Close(now clock.Instant, done func()) {
+	s.advance(now)
+	open := s.state == Safe || s.state == Jeopardy
+	if s.state >= Expired {
+		done()
+		return
+	}
+	s.stop(Closed)
+	if !open {
+		done()
+		return
+	}
+	s.closing = true
+	s.start(&Call{
+		request: &pb.Request{Change: &pb.Change{Close: true}},
+		window:  &s.calls.changes,
+		done: func(_ *pb.Reply, _ error) {
+			s.closing = false
+			done() // closed or expired: it has ended either way
+		},
+	})
+}
+
+// Abandon ends the session here without a word to the cell, as a crash would.
+func (s *Session) Abandon(now clock.Instant) {
+	s.advance(now)
+	s.stop(Closed)
+}
+
+func (s *Session) expire() { s.stop(Expired) }
+
+// stop enters a final state, unless it is in one, and fails all that waits.
+func (s *Session) stop(state State) {
+	if s.state < Expired {
+		s.enter(state)
+	}
+	s.endWatches(s.err())
+	s.cache = newCache(0)
+	s.abort(s.err(), func(*Call) bool { return true })
+}
+
+func (s *Session) frame() *pb.ClientFrame {
+	if s.out == nil {
+		s.out = &pb.ClientFrame{}
+	}
+	return s.out
+}
+
+// jitter returns a time between half of d and d.
+func (s *Session) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(s.cfg.Rand.Int64N(int64(d/2)+1))
+}

@@ -1,0 +1,227 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxEphemerals bounds a session's files, which must all go in one entry.
+const maxEphemerals = 1024
+
+// A draft is a change to the tree that has been worked out but not made.
+//
+// The master drafts a change to learn which names to invalidate, and every
+// replica drafts it again to apply it. The names come from comparing the draft
+// with the tree, not from a list kept by each operation, so none can be missed.
+//
+// A nil draft changes nothing.
+type draft struct {
+	state      *State
+	session    *Session
+	revision   uint64
+	nodes      map[string]*node // nil for one that is removed
+	ephemerals int              // that the session would own
+}
+
+// draft works out what a command does to the tree.
+func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
+	if !ends(c) && c.Change.Txn == nil {
+		return nil, nil
+	}
+	d := &draft{state: s, session: sess, revision: s.revision + 1, nodes: map[string]*node{}, ephemerals: len(sess.ephemerals)}
+	if ends(c) {
+		for path := range sess.ephemerals {
+			d.unlink(path)
+		}
+		return d, nil
+	}
+	for _, op := range c.Change.Txn.Ops {
+		if err := d.do(op); err != nil {
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+// touched returns, in order, the names whose answers the draft changes.
+func (d *draft) touched() []string {
+	if d == nil {
+		return nil
+	}
+	var names []string
+	for path, n := range d.nodes {
+		old := d.state.tree.nodes[path]
+		if n.version() != old.version() {
+			names = append(names, path)
+		}
+		if n.listingVersion() != old.listingVersion() {
+			names = append(names, name.Listing(path))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (s *State) commit(d *draft) {
+	if d == nil {
+		return
+	}
+	s.next()
+	for path, n := range d.nodes {
+		s.put(path, n)
+		s.dirty[nodeKey(path)] = struct{}{}
+		if n == nil {
+			s.pruneLock(path)
+		}
+	}
+}
+
+func (d *draft) at(path string) *node {
+	if n, ok := d.nodes[path]; ok {
+		return n
+	}
+	return d.state.tree.nodes[path]
+}
+
+func (d *draft) do(op *pb.Op) *pb.Error {
+	n := d.at(op.Path)
+	if err := d.guard(op, n); err != nil {
+		return err
+	}
+	switch {
+	case op.Kind == pb.Op_CHECK:
+		return nil
+	case op.Kind == pb.Op_DELETE:
+		return d.delete(op.Path, n)
+	case n == nil:
+		return d.create(op)
+	case op.Kind == pb.Op_WRITE:
+		return d.overwrite(op, n)
+	case op.Kind == pb.Op_MKDIR && op.Parents && n.dir:
+		return nil
+	}
+	return pb.Errorf(pb.Code_EXISTS, "%s already exists", op.Path)
+}
+
+func (d *draft) guard(op *pb.Op, n *node) *pb.Error {
+	if op.IfHeld != nil {
+		if err := d.state.Check(op.IfHeld); err != nil {
+			return err
+		}
+	}
+	if err := checkInstance(op.Path, n, op.IfInstance); err != nil {
+		return err
+	}
+	var generation uint64
+	if n != nil {
+		generation = n.generation
+	}
+	if op.IfGeneration != nil && *op.IfGeneration != generation {
+		return pb.Errorf(pb.Code_CONFLICT, "%s is at generation %d, not %d", op.Path, generation, *op.IfGeneration)
+	}
+	return nil
+}
+
+func checkInstance(path string, n *node, want uint64) *pb.Error {
+	if want != 0 && (n == nil || n.instance != want) {
+		return pb.Errorf(pb.Code_GONE, "%s has been deleted since it was opened", path)
+	}
+	return nil
+}
+
+func (d *draft) create(op *pb.Op) *pb.Error {
+	n := newNode(d.revision)
+	if n.dir = op.Kind == pb.Op_MKDIR; !n.dir {
+		n.fill(op.Contents)
+	}
+	if op.Ephemeral {
+		if d.ephemerals++; d.ephemerals > maxEphemerals {
+			return pb.Errorf(pb.Code_LIMIT, "%s: a session may have %d ephemeral files at most", op.Path, maxEphemerals)
+		}
+		n.owner = d.session.Token
+	}
+	return d.link(op.Path, n, op.Parents)
+}
+
+func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
+	switch {
+	case old.dir:
+		return pb.Errorf(pb.Code_IS_DIR, "%s is a directory", op.Path)
+	case op.Ephemeral && old.owner == 0:
+		return pb.Errorf(pb.Code_EXISTS, "%s already exists, and is not ephemeral", op.Path)
+	}
+	if err := d.checkOwner(op.Path, old); err != nil {
+		return err
+	}
+	n := *old
+	n.generation = d.revision
+	n.fill(op.Contents)
+	d.nodes[op.Path] = &n
+	return nil
+}
+
+func (n *node) fill(contents []byte) { n.contents, n.checksum = contents, xxhash.Sum64(contents) }
+
+func (d *draft) delete(path string, n *node) *pb.Error {
+	switch {
+	case n == nil:
+		return notFound(path)
+	case n.children > 0:
+		return pb.Errorf(pb.Code_NOT_EMPTY, "%s is not empty", path)
+	}
+	if err := d.checkOwner(path, n); err != nil {
+		return err
+	}
+	if n.owner != 0 {
+		d.ephemerals--
+	}
+	d.unlink(path)
+	return nil
+}
+
+// checkOwner keeps other sessions' hands off an ephemeral file (P6).
+func (d *draft) checkOwner(path string, n *node) *pb.Error {
+	if n.owner != 0 && n.owner != d.session.Token {
+		return pb.Errorf(pb.Code_PERMISSION, "%s is an ephemeral file of session %d", path, d.state.Session(n.owner).ID)
+	}
+	return nil
+}
+
+// link puts a new node in its parent, which it first makes if asked to.
+func (d *draft) link(path string, n *node, parents bool) *pb.Error {
+	dir, _ := name.Split(path)
+	if d.at(dir) == nil {
+		if !parents {
+			return notFound(dir)
+		}
+		if err := d.create(&pb.Op{Kind: pb.Op_MKDIR, Path: dir, Parents: true}); err != nil {
+			return err
+		}
+	}
+	if !d.at(dir).dir {
+		return pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", dir)
+	}
+	d.nodes[path] = n
+	d.relist(dir).children++
+	return nil
+}
+
+func (d *draft) unlink(path string) {
+	dir, _ := name.Split(path)
+	d.nodes[path] = nil
+	d.relist(dir).children--
+}
+
+// relist returns the draft's own copy of a directory, with a new listing version.
+func (d *draft) relist(dir string) *node {
+	n := *d.at(dir)
+	n.listing = d.revision
+	d.nodes[dir] = &n
+	return &n
+}
+
+func notFound(path string) *pb.Error { return pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", path) }

@@ -1,0 +1,208 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// On disk the state is a set of records. The first byte of a key is its kind,
+// chosen so that in key order a record refers only to those before it.
+const (
+	kindCell = iota + 1
+	kindSession
+	kindInterest
+	kindNode
+	kindLock
+)
+
+const (
+	cellKey  = string(rune(kindCell))
+	tokenLen = 8
+)
+
+func nodeKey(path string) string { return string(rune(kindNode)) + path }
+func lockKey(path string) string { return string(rune(kindLock)) + path }
+
+func sessionKey(token uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{kindSession}, token))
+}
+
+func interestKey(token uint64, name string) string {
+	return string(binary.BigEndian.AppendUint64([]byte{kindInterest}, token)) + name
+}
+
+// A Record is a piece of the state to be saved, or deleted.
+type Record = struct {
+	Key, Value []byte
+	Delete     bool
+}
+
+// TakeRecords returns, in key order, the records that have changed since it
+// was last called. What changed many times in between is saved once.
+func (s *State) TakeRecords() []Record {
+	records := make([]Record, 0, len(s.dirty))
+	for _, key := range slices.Sorted(maps.Keys(s.dirty)) {
+		r := Record{Key: []byte(key)}
+		if m := s.record(key); m == nil {
+			r.Delete = true
+		} else {
+			r.Value = pb.Encode(m)
+		}
+		records = append(records, r)
+	}
+	s.dirty = map[string]struct{}{}
+	return records
+}
+
+// record returns the present value for a key, or nil.
+func (s *State) record(key string) pb.Message {
+	kind, rest := key[0], key[1:]
+	switch kind {
+	case kindCell:
+		return &pb.CellRecord{Revision: s.revision, Leases: s.leases}
+	case kindSession:
+		if sess := s.sessionIn(rest); sess != nil {
+			return &pb.SessionRecord{Id: sess.ID, Lanes: sess.lanes}
+		}
+	case kindInterest:
+		if sess := s.sessionIn(rest); sess != nil {
+			if i, ok := sess.findInterest(rest[tokenLen:]); ok {
+				return &pb.Interest{Number: sess.interests[i].number}
+			}
+		}
+	case kindNode:
+		if n := s.tree.nodes[rest]; n != nil {
+			return &pb.NodeRecord{
+				Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
+				Listing: n.listing, Children: n.children, Checksum: n.checksum, Contents: n.contents,
+			}
+		}
+	case kindLock:
+		if l := s.locks[rest]; l != nil {
+			return &pb.LockRecord{Generation: l.generation, Holders: claimRecords(l.holders), Waiters: claimRecords(l.waiters)}
+		}
+	}
+	return nil
+}
+
+func claimRecords(claims []*Claim) []*pb.ClaimRecord {
+	out := make([]*pb.ClaimRecord, len(claims))
+	for i, c := range claims {
+		out[i] = &pb.ClaimRecord{
+			Token: c.Token, Session: c.session, Id: c.ID, Shared: c.shared,
+			Delay: int64(c.Delay), Number: c.number, Tag: c.tag, Delayed: c.Delayed,
+		}
+	}
+	return out
+}
+
+// sessionIn returns the session whose token begins the rest of a key, or nil.
+func (s *State) sessionIn(rest string) *Session {
+	if len(rest) < tokenLen {
+		return nil
+	}
+	return s.Session(binary.BigEndian.Uint64([]byte(rest[:tokenLen])))
+}
+
+var (
+	errOrphan = errors.New("it belongs to no session")
+	errKey    = errors.New("its key is unknown to this version")
+)
+
+// Restore adds a saved record to a new state. Records must come in key order.
+// It keeps neither slice.
+func (s *State) Restore(key, value []byte) error {
+	err := errKey
+	if len(key) > 0 {
+		err = s.restore(key[0], string(key[1:]), value)
+	}
+	if err != nil {
+		return fmt.Errorf("record %q: %w", key, err)
+	}
+	return nil
+}
+
+func (s *State) restore(kind byte, rest string, value []byte) error {
+	switch {
+	case kind == kindCell:
+		var r pb.CellRecord
+		err := r.UnmarshalVT(value)
+		s.revision, s.leases = r.Revision, r.Leases
+		return err
+	case kind == kindSession && len(rest) == tokenLen:
+		var r pb.SessionRecord
+		err := r.UnmarshalVT(value)
+		s.sessions.add(&Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, lanes: r.Lanes})
+		return err
+	case kind == kindInterest:
+		return s.restoreInterest(rest, value)
+	case kind == kindNode && pb.CheckPath(rest) == nil:
+		return s.restoreNode(rest, value)
+	case kind == kindLock:
+		return s.restoreLock(rest, value)
+	}
+	return errKey
+}
+
+func (s *State) restoreInterest(rest string, value []byte) error {
+	var r pb.Interest
+	if err := r.UnmarshalVT(value); err != nil {
+		return err
+	}
+	sess := s.sessionIn(rest)
+	if sess == nil {
+		return errOrphan
+	}
+	s.addInterest(sess, rest[tokenLen:], r.Number)
+	return nil
+}
+
+func (s *State) restoreNode(path string, value []byte) error {
+	var r pb.NodeRecord
+	if err := r.UnmarshalVT(value); err != nil {
+		return err
+	}
+	if r.Owner != 0 && s.Session(r.Owner) == nil {
+		return errOrphan
+	}
+	s.put(path, &node{
+		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
+		listing: r.Listing, children: r.Children, checksum: r.Checksum, contents: r.Contents,
+	})
+	return nil
+}
+
+func (s *State) restoreLock(path string, value []byte) error {
+	var r pb.LockRecord
+	if err := r.UnmarshalVT(value); err != nil {
+		return err
+	}
+	l := &lock{generation: r.Generation}
+	s.locks[path] = l
+	for _, r := range slices.Concat(r.Holders, r.Waiters) {
+		c := &Claim{
+			Token: r.Token, ID: r.Id, Delay: time.Duration(r.Delay), Delayed: r.Delayed,
+			path: path, session: r.Session, shared: r.Shared, number: r.Number, tag: r.Tag,
+		}
+		if c.Granted() {
+			l.holders = append(l.holders, c)
+		} else {
+			l.waiters = append(l.waiters, c)
+		}
+		switch sess := s.Session(c.Token); {
+		case c.Delayed:
+			s.delayed[c] = struct{}{}
+		case sess == nil:
+			return errOrphan
+		default:
+			sess.addClaim(c)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// ErrExpired answers whatever is asked in the name of a session that has ended.
+var ErrExpired = pb.Errorf(pb.Code_EXPIRED, "the session has ended; open a new one")
+
+var errSuperseded = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "a later change has taken this one's lane")
+
+// A Session is one client's standing with the cell. Its leases are not here:
+// they are times, and the master keeps them.
+type Session struct {
+	Token uint64 // secret, and never 0
+	ID    uint64 // public
+	// Slot is a small number that no other open session has, for the master
+	// to index by. It differs from replica to replica.
+	Slot int
+
+	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
+	interests  []interest  // in order of name
+	ephemerals map[string]struct{}
+	claims     map[uint64]*Claim // by ID
+}
+
+type sessions struct {
+	byToken map[uint64]*Session
+	bySlot  []*Session // nil where free
+	free    []int
+}
+
+// Session returns the open session that has the token, or nil.
+func (s *State) Session(token uint64) *Session { return s.sessions.byToken[token] }
+
+// SessionCount returns how many sessions are open.
+func (s *State) SessionCount() int { return len(s.sessions.byToken) }
+
+// Slots returns the open sessions by slot, with nil in the gaps. The slice is
+// good until the next Apply.
+func (s *State) Slots() []*Session { return s.sessions.bySlot }
+
+// open makes a session. The token depends on the revision, so that a replayed
+// Open cannot bring an ended session back to have its changes replayed too.
+func (s *State) open(nonce uint64) *Session {
+	sess := &Session{ID: s.next()}
+	sess.Token = digest(nonce, sess.ID)
+	for sess.Token == 0 || s.Session(sess.Token) != nil {
+		sess.Token++
+	}
+	s.sessions.add(sess)
+	s.dirty[sessionKey(sess.Token)] = struct{}{}
+	return sess
+}
+
+func (t *sessions) add(sess *Session) {
+	if n := len(t.free); n > 0 {
+		sess.Slot, t.free = t.free[n-1], t.free[:n-1]
+	} else {
+		sess.Slot, t.bySlot = len(t.bySlot), append(t.bySlot, nil)
+	}
+	t.bySlot[sess.Slot] = sess
+	t.byToken[sess.Token] = sess
+}
+
+// end removes a session whose ephemeral files have already gone.
+func (s *State) end(sess *Session, expired bool, out *Outcome) {
+	// Newest first, so that no claim of its own is granted as an older one goes.
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(sess.claims))) {
+		if c := sess.claims[id]; expired && c.Granted() && c.Delay > 0 {
+			s.delay(c, out)
+		} else {
+			s.withdraw(c, out)
+		}
+	}
+	for i := len(sess.interests) - 1; i >= 0; i-- {
+		s.dropInterest(sess, i)
+	}
+	delete(s.sessions.byToken, sess.Token)
+	s.sessions.bySlot[sess.Slot] = nil
+	s.sessions.free = append(s.sessions.free, sess.Slot)
+	s.dirty[sessionKey(sess.Token)] = struct{}{}
+	out.Ended = sess
+}
+
+// Recall returns the reply to a command that must not take effect: it already
+// has, or a later one has in its lane, or the session (nil) has ended. For a
+// command that is still to be done it returns nil. This is P8.
+func (sess *Session) Recall(c *pb.Command) *pb.Reply {
+	if sess == nil {
+		return &pb.Reply{Id: c.Request, Error: ErrExpired}
+	}
+	if c.Change == nil || int(c.Change.Lane) >= len(sess.lanes) {
+		return nil
+	}
+	switch last := sess.lanes[c.Change.Lane]; {
+	case c.Request == last.Id:
+		return last
+	case c.Request < last.Id:
+		return &pb.Reply{Id: c.Request, Error: errSuperseded}
+	}
+	return nil
+}
+
+var unusedLane = &pb.Reply{Error: errSuperseded}
+
+func (s *State) remember(sess *Session, lane uint32, r *pb.Reply) {
+	for int(lane) >= len(sess.lanes) {
+		sess.lanes = append(sess.lanes, unusedLane)
+	}
+	sess.lanes[lane] = r
+	s.dirty[sessionKey(sess.Token)] = struct{}{}
+}
+
+func (sess *Session) own(path string) {
+	if sess.ephemerals == nil {
+		sess.ephemerals = map[string]struct{}{}
+	}
+	sess.ephemerals[path] = struct{}{}
+}
+
+// digest mixes a secret with a public number, and gives neither away.
+func digest(secret, number uint64) uint64 {
+	var in [16]byte
+	binary.BigEndian.PutUint64(in[:8], secret)
+	binary.BigEndian.PutUint64(in[8:], number)
+	sum := sha256.Sum256(in[:])
+	return binary.BigEndian.Uint64(sum[:])
+}

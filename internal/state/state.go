@@ -1,0 +1,148 @@
+// Package state is what the replicas agree on: the tree, the locks, the
+// sessions and their interest.
+//
+// It is a deterministic function of the log. It knows no time: whatever must
+// happen after a while, the master decides and writes in the log.
+//
+// One counter, the revision, numbers all that must rise: instances,
+// generations, listings, grants and sessions. So no number repeats across a
+// deletion or a failover, and a version never means two things.
+package state
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// State is the replicated state. Only Apply and Restore change it.
+type State struct {
+	revision uint64
+	leases   *pb.Leases // the longest that any master may have granted
+
+	tree     tree
+	locks    map[string]*lock // by path
+	delayed  map[*Claim]struct{}
+	sessions sessions
+	topics   map[string]*topic // by name
+
+	dirty map[string]struct{} // keys of the records changed since TakeRecords
+}
+
+// New returns the state before the first entry: an empty root directory.
+func New() *State {
+	return &State{
+		revision: rootRevision,
+		leases:   &pb.Leases{},
+		tree:     newTree(),
+		locks:    map[string]*lock{},
+		delayed:  map[*Claim]struct{}{},
+		sessions: sessions{byToken: map[uint64]*Session{}},
+		topics:   map[string]*topic{},
+		dirty:    map[string]struct{}{},
+	}
+}
+
+// Leases returns the longest leases that may be running (L1).
+func (s *State) Leases() *pb.Leases { return s.leases }
+
+// Revision returns the highest number drawn so far.
+func (s *State) Revision() uint64 { return s.revision }
+
+// An Outcome is what came of one command.
+type Outcome struct {
+	// Redo is set if the command had no effect because it was not prepared for
+	// the state that it met (C2). Touches then has the names that it needed.
+	Redo    bool
+	Touches []string
+
+	Reply  *pb.Reply // for a client's change; not to be modified
+	Opened *Session
+	Ended  *Session
+	Claims []*Claim // those granted, delayed or withdrawn
+}
+
+// Apply applies the entry that was committed in the given term, and returns
+// an outcome for each of its commands. The state keeps parts of the batch.
+func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
+	for _, in := range b.Lost {
+		s.loseInterest(in)
+	}
+	for _, in := range b.Gained {
+		s.gainInterest(in)
+	}
+	outcomes := make([]Outcome, len(b.Commands))
+	for i, c := range b.Commands {
+		if b.Epoch != term {
+			outcomes[i].Redo = true // its invalidations were another master's (C2)
+			continue
+		}
+		s.apply(c, &outcomes[i])
+	}
+	return outcomes
+}
+
+func (s *State) apply(c *pb.Command, out *Outcome) {
+	switch {
+	case c.Open != nil:
+		out.Opened = s.open(c.Open.Nonce)
+	case c.Leases != nil:
+		s.leases = c.Leases
+		s.dirty[cellKey] = struct{}{}
+	case c.EndDelay != nil:
+		s.endDelay(c.EndDelay, out)
+	default:
+		s.applyForSession(c, out)
+	}
+}
+
+func (s *State) applyForSession(c *pb.Command, out *Outcome) {
+	sess := s.Session(c.Session)
+	if out.Reply = sess.Recall(c); out.Reply != nil {
+		return
+	}
+	d, err := s.draft(sess, c)
+	touches := d.touched()
+	for _, name := range touches {
+		if _, ok := slices.BinarySearch(c.Invalidated, name); !ok {
+			out.Redo, out.Touches = true, touches // somebody may still cache that name (C2)
+			return
+		}
+	}
+	s.commit(d)
+
+	out.Reply = &pb.Reply{Id: c.Request, Error: err}
+	switch {
+	case ends(c):
+		s.end(sess, c.Expire, out)
+		return
+	case c.Change.Acquire != nil:
+		out.Reply.Grant, out.Reply.Error = s.acquire(sess, c.Request, c.Change.Acquire)
+	case c.Change.Release != 0:
+		s.release(sess, c.Change.Release, out)
+	case err == nil:
+		out.Reply.Revision = s.revision
+	}
+	s.remember(sess, c.Change.Lane, out.Reply)
+}
+
+// Touches returns, in order, the names whose answers the command would change
+// if it were applied now.
+func (s *State) Touches(c *pb.Command) []string {
+	sess := s.Session(c.Session)
+	if sess.Recall(c) != nil {
+		return nil
+	}
+	d, _ := s.draft(sess, c)
+	return d.touched()
+}
+
+// ends reports whether the command ends its session.
+func ends(c *pb.Command) bool { return c.Expire || c.Change.GetClose() }
+
+// next draws a number above all earlier ones.
+func (s *State) next() uint64 {
+	s.revision++
+	s.dirty[cellKey] = struct{}{}
+	return s.revision
+}

@@ -1,0 +1,159 @@
+package state
+
+import (
+	"github.com/google/btree"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	rootRevision = 1
+
+	// pageBytes bounds one page of a listing. It takes some 10,000 short names.
+	pageBytes     = 256 << 10
+	entryOverhead = 10
+)
+
+// A node is a file or a directory. It never changes once it is in the tree, so
+// its contents can be shared with answers that are still on their way.
+type node struct {
+	dir   bool
+	owner uint64 // the token of an ephemeral file's session
+
+	instance      uint64
+	generation    uint64
+	aclGeneration uint64
+
+	listing  uint64 // when a child last came or went; for a file, its instance
+	children uint64
+
+	checksum uint64
+	contents []byte
+}
+
+func newNode(revision uint64) *node {
+	return &node{instance: revision, generation: revision, aclGeneration: revision, listing: revision}
+}
+
+// version is that of the answer to a read of the node, which may be nil.
+func (n *node) version() uint64 {
+	if n == nil {
+		return 0
+	}
+	return max(n.generation, n.aclGeneration)
+}
+
+// listingVersion is that of the answer to a listing of the node, which may be nil.
+func (n *node) listingVersion() uint64 {
+	if n == nil {
+		return 0
+	}
+	return n.listing
+}
+
+func (n *node) sameInstance(m *node) bool { return n != nil && m != nil && n.instance == m.instance }
+
+// A child is a node's place in its parent's listing.
+type child struct {
+	parent, base   string
+	dir, ephemeral bool
+}
+
+type tree struct {
+	nodes map[string]*node     // by path
+	index *btree.BTreeG[child] // every node but the root, siblings side by side
+}
+
+func newTree() tree {
+	root := newNode(rootRevision)
+	root.dir = true
+	return tree{
+		nodes: map[string]*node{name.Root: root},
+		index: btree.NewG(32, func(a, b child) bool {
+			if a.parent != b.parent {
+				return a.parent < b.parent
+			}
+			return a.base < b.base
+		}),
+	}
+}
+
+// put sets the node at a path, or removes it if n is nil.
+func (s *State) put(path string, n *node) {
+	old := s.tree.nodes[path]
+	if n == nil {
+		delete(s.tree.nodes, path)
+	} else {
+		s.tree.nodes[path] = n
+	}
+	if old.sameInstance(n) {
+		return
+	}
+	parent, base := name.Split(path)
+	if old != nil {
+		s.tree.index.Delete(child{parent: parent, base: base})
+		if old.owner != 0 {
+			delete(s.Session(old.owner).ephemerals, path)
+		}
+	}
+	if n != nil {
+		s.tree.index.ReplaceOrInsert(child{parent, base, n.dir, n.owner != 0})
+		if n.owner != 0 {
+			s.Session(n.owner).own(path)
+		}
+	}
+}
+
+// Version returns the version of a name's answer, or 0 if it is absent.
+func (s *State) Version(of string) uint64 {
+	path, listing := name.Parse(of)
+	if listing {
+		return s.tree.nodes[path].listingVersion()
+	}
+	return s.tree.nodes[path].version()
+}
+
+// Read answers a read. Whether the answer may be cached is the master's to say.
+func (s *State) Read(r *pb.Read) *pb.Answer {
+	a := &pb.Answer{Version: s.Version(r.Name)}
+	path, listing := name.Parse(r.Name)
+	switch n := s.tree.nodes[path]; {
+	case n == nil:
+	case a.Version == r.Known:
+		a.Unchanged = true
+	case listing && !n.dir:
+		a.NotDir = true
+	case listing:
+		a.Entries, a.More = s.tree.page(path, r.After)
+	default:
+		a.Stat = n.stat()
+		if !r.StatOnly {
+			a.Contents = n.contents
+		}
+	}
+	return a
+}
+
+func (n *node) stat() *pb.Stat {
+	return &pb.Stat{
+		Dir: n.dir, Ephemeral: n.owner != 0,
+		Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
+		Checksum: n.checksum, Size: uint32(len(n.contents)),
+	}
+}
+
+func (t tree) page(dir, after string) (entries []*pb.DirEntry, more bool) {
+	room := pageBytes
+	t.index.AscendGreaterOrEqual(child{parent: dir, base: after + "\x00"}, func(c child) bool {
+		if c.parent != dir {
+			return false
+		}
+		room -= len(c.base) + entryOverhead
+		if more = room < 0; !more {
+			entries = append(entries, &pb.DirEntry{Name: c.base, Dir: c.dir, Ephemeral: c.ephemeral})
+		}
+		return !more
+	})
+	return entries, more
+}

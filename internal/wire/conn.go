@@ -1,0 +1,217 @@
+// Package wire carries protobuf messages over connections, each in a frame
+// that begins with its length.
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	headerLen  = 4
+	writeBytes = 256 << 10 // gathered into one write, at most one frame over
+)
+
+// ErrBacklog is why a connection is closed when the other end does not read.
+var ErrBacklog = errors.New("the other end is not reading")
+
+// Limits bound the memory that one connection can take.
+type Limits struct {
+	Frame  int // bytes in a frame received
+	Queue  int // bytes waiting to be sent
+	Buffer int // bytes read ahead
+}
+
+// The limits for each kind of connection. A client's are kept small because a
+// proxy holds thousands.
+var (
+	ClientLimits = Limits{Frame: pb.MaxClientFrame, Queue: 96 << 20, Buffer: 512}
+	ServerLimits = Limits{Frame: 64 << 20, Queue: 1 << 30, Buffer: 64 << 10}
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A Conn is a connection on which sending never blocks. One goroutine may
+// Receive, and any number Send. It has a goroutine of its own only while
+// there is something to write.
+type Conn struct {
+	nc     net.Conn
+	limits Limits
+	in     *bufio.Reader
+
+	mu           sync.Mutex
+	urgent, bulk []frame
+	queued       int // bytes in both
+	writing      bool
+	err          error // why it was closed
+	writer       sync.WaitGroup
+}
+
+type frame struct {
+	message pb.Message
+	size    int
+}
+
+// NewConn takes over a connection.
+func NewConn(nc net.Conn, limits Limits) *Conn {
+	return &Conn{nc: nc, limits: limits, in: bufio.NewReaderSize(nc, limits.Buffer)}
+}
+
+// Send queues a message, which must not change afterwards. An urgent one goes
+// ahead of all that are not. If the queue is full, Send closes the connection.
+// Failure shows only in Receive.
+func (c *Conn) Send(m pb.Message, urgent bool) {
+	f, queue := frame{m, m.SizeVT()}, &c.bulk
+	if urgent {
+		queue = &c.urgent
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.queued+f.cost() > c.limits.Queue {
+		c.fail(ErrBacklog)
+	}
+	if c.err != nil {
+		return
+	}
+	*queue = append(*queue, f)
+	c.queued += f.cost()
+	if !c.writing {
+		c.writing = true
+		c.writer.Go(c.write)
+	}
+}
+
+// cost is about the memory that a queued frame holds.
+func (f frame) cost() int { return f.size + 512 }
+
+func (c *Conn) write() {
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	var few [8]frame
+	for frames := c.take(few[:0]); len(frames) > 0; frames = c.take(frames[:0]) {
+		*buf = (*buf)[:0]
+		for _, f := range frames {
+			*buf = appendFrame(*buf, f)
+		}
+		if _, err := c.nc.Write(*buf); err != nil {
+			c.mu.Lock()
+			c.fail(err)
+			c.mu.Unlock()
+		}
+	}
+}
+
+// take removes one write's worth of frames. If there are none the writer must end.
+func (c *Conn) take(frames []frame) []frame {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	room := writeBytes
+	for _, queue := range []*[]frame{&c.urgent, &c.bulk} {
+		n := 0
+		for ; n < len(*queue) && room > 0; n++ {
+			room -= (*queue)[n].size
+			c.queued -= (*queue)[n].cost()
+		}
+		frames = append(frames, (*queue)[:n]...)
+		*queue = slices.Delete(*queue, 0, n)
+	}
+	c.writing = len(frames) > 0
+	return frames
+}
+
+func appendFrame(buf []byte, f frame) []byte {
+	buf = binary.BigEndian.AppendUint32(buf, uint32(f.size))
+	buf = slices.Grow(buf, f.size)[:len(buf)+f.size]
+	pb.EncodeInto(buf[len(buf)-f.size:], f.message)
+	return buf
+}
+
+// Receive reads the next message into m. Any error is final.
+func (c *Conn) Receive(m pb.Message) error {
+	err := readFrame(c.in, m, c.limits.Frame)
+	if err == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return c.err
+	}
+	return err
+}
+
+// ReceiveWithin is Receive for a connection that has heartbeats, where
+// silence means that it is dead.
+func (c *Conn) ReceiveWithin(silence time.Duration, m pb.Message) error {
+	if err := c.nc.SetReadDeadline(time.Now().Add(silence)); err != nil {
+		return err
+	}
+	return c.Receive(m)
+}
+
+// ErrMalformed is what Receive's error wraps if the other end sent garbage.
+var ErrMalformed = errors.New("malformed frame")
+
+func readFrame(r io.Reader, m pb.Message, limit int) error {
+	var header [headerLen]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return err
+	}
+	size := int64(binary.BigEndian.Uint32(header[:]))
+	if size > int64(limit) {
+		return fmt.Errorf("%w: %d bytes is over the limit of %d", ErrMalformed, size, limit)
+	}
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	*buf = slices.Grow((*buf)[:0], int(size))[:size]
+	if _, err := io.ReadFull(r, *buf); err != nil {
+		return err
+	}
+	if err := m.UnmarshalVT(*buf); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return nil
+}
+
+// Hangup drops what is queued and closes the connection, without waiting.
+func (c *Conn) Hangup() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fail(net.ErrClosed)
+}
+
+// Close is Hangup, and waits until nothing of the Conn is left running.
+func (c *Conn) Close() {
+	c.Hangup()
+	c.writer.Wait()
+}
+
+// CloseAfter sends a last message, giving the other end a moment to take it.
+func (c *Conn) CloseAfter(m pb.Message) {
+	_ = c.nc.SetWriteDeadline(time.Now().Add(time.Second)) // fails only if closed already
+	c.Send(m, false)
+	c.mu.Lock()
+	if c.err == nil {
+		c.err = net.ErrClosed // no more is queued, but the writer goes on
+	}
+	c.mu.Unlock()
+	c.writer.Wait()
+	_ = c.nc.Close()
+}
+
+func (c *Conn) fail(err error) {
+	if c.err == nil {
+		c.err = err
+		_ = c.nc.Close() // we have the first error, which matters more
+	}
+	c.urgent, c.bulk, c.queued = nil, nil, 0
+}

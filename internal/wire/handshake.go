@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Version is that of the protocol. Both ends must speak the same.
+const Version = 1
+
+const (
+	maxGreeting  = 16 << 10
+	helloTimeout = 10 * time.Second
+)
+
+// A Dialer opens a connection to an address.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+// DialerFrom returns a TCP dialer for a process that listens at local, which
+// may be nil. If that is one IP the dialer uses it too, so that others see the
+// process at a single address.
+func DialerFrom(local net.Addr) Dialer {
+	d := &net.Dialer{KeepAlive: -1} // the protocol has heartbeats of its own
+	if a, ok := local.(*net.TCPAddr); ok && !a.IP.IsUnspecified() {
+		d.LocalAddr = &net.TCPAddr{IP: a.IP}
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		nc, err := d.DialContext(ctx, "tcp", addr)
+		if err == nil && nc.LocalAddr().String() == nc.RemoteAddr().String() {
+			_ = nc.Close() // TCP lets a socket meet itself on a port that nobody holds
+			return nil, fmt.Errorf("dial %s: connection refused", addr)
+		}
+		return nc, err
+	}
+}
+
+// Dial connects and says hello. A refusal comes back as a *pb.Error.
+func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
+	nc, err := dial(ctx, addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = nc.Close() })
+	hello.Version = Version
+	welcome := &pb.Welcome{}
+	if err = writeFrame(nc, hello); err == nil {
+		err = readFrame(nc, welcome, maxGreeting)
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err == nil {
+		err = welcome.Error.Err()
+	}
+	if err != nil {
+		_ = nc.Close()
+		return nil, nil, fmt.Errorf("%s: %w", addr, err)
+	}
+	return nc, welcome, nil
+}
+
+// greet hears a caller's hello, and answers with what decide makes of it.
+func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
+	if err := nc.SetDeadline(time.Now().Add(helloTimeout)); err != nil {
+		return nil, err
+	}
+	hello, welcome := &pb.Hello{}, &pb.Welcome{}
+	switch err := readFrame(nc, hello, maxGreeting); {
+	case errors.Is(err, ErrMalformed):
+		welcome.Error = pb.Errorf(pb.Code_INVALID, "this port speaks Bastion's frames: %v", err)
+	case err != nil:
+		return nil, err
+	case hello.Version != Version:
+		welcome.Error = pb.Errorf(pb.Code_INVALID, "this end speaks version %d of the protocol, not %d; upgrade the older one", Version, hello.Version)
+	default:
+		welcome = decide(hello)
+	}
+	return hello, errors.Join(writeFrame(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
+}
+
+func writeFrame(nc net.Conn, m pb.Message) error {
+	_, err := nc.Write(appendFrame(nil, frame{m, m.SizeVT()}))
+	return err
+}
+
+// CheckCell refuses a caller that means to reach another cell.
+func CheckCell(ours string, hello *pb.Hello) *pb.Error {
+	if hello.Cell != "" && ours != "" && hello.Cell != ours {
+		return pb.Errorf(pb.Code_INVALID, "this is cell %q, not %q; check the address", ours, hello.Cell)
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Listen takes a TCP port.
+func Listen(addr string) (net.Listener, error) {
+	l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w; stop what holds that address, or choose another", err)
+	}
+	return l, nil
+}
+
+// A Service is what answers on a port.
+type Service interface {
+	// Welcome answers a hello, and refuses it by setting Error.
+	Welcome(*pb.Hello) *pb.Welcome
+	// Serve uses a connection that was welcomed, until it fails.
+	Serve(net.Conn, *pb.Hello)
+}
+
+// Serve runs a service until ctx ends. Then it closes the listener and every
+// connection, and waits for them.
+func Serve(ctx context.Context, l net.Listener, s Service) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	for {
+		nc, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			Sleep(ctx, 20*time.Millisecond) // out of descriptors: some will come free
+			continue
+		}
+		wg.Go(func() {
+			defer nc.Close()
+			defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+			if hello, err := greet(nc, s.Welcome); err == nil {
+				s.Serve(nc, hello)
+			}
+		})
+	}
+}
+
+// Sleep waits for d or the end of ctx, and reports whether ctx lives on.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

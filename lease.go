@@ -1,0 +1,99 @@
+package bastion
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// State is where a session stands.
+type State int
+
+const (
+	// Safe means that the lease is confirmed.
+	Safe = State(session.Safe)
+	// Jeopardy means that the lease has run out unconfirmed. Reads fail,
+	// changes wait, and the session's locks may or may not still be its own.
+	Jeopardy = State(session.Jeopardy)
+	// Expired means that the session is lost for good, with all that it held.
+	Expired = State(session.Expired)
+	// Closed means that the application ended the session.
+	Closed = State(session.Closed)
+)
+
+func (s State) String() string {
+	switch s {
+	case Safe:
+		return "safe"
+	case Jeopardy:
+		return "jeopardy"
+	case Expired:
+		return "expired"
+	case Closed:
+		return "closed"
+	}
+	return "unknown"
+}
+
+// State returns the session's state at this moment.
+func (c *Client) State() State {
+	state, _, _ := c.Lease()
+	return state
+}
+
+// Lease returns the session's state, how long it is sure to stay Safe, and a
+// channel that is closed at the next change of state or renewal.
+func (c *Client) Lease() (state State, left time.Duration, changed <-chan struct{}) {
+	c.step(func(now clock.Instant) {
+		s, until := c.session.Lease(now)
+		if state = State(s); state == Safe {
+			left = until.Sub(now)
+		}
+		if c.changed == nil {
+			c.changed = make(chan struct{})
+		}
+		changed = c.changed
+	})
+	return state, left, changed
+}
+
+// Done is closed when the session has expired or been closed.
+func (c *Client) Done() <-chan struct{} { return c.done }
+
+// Err returns ErrExpired or ErrClosed once the session has ended, and nil before.
+func (c *Client) Err() error {
+	switch c.State() {
+	case Expired:
+		return ErrExpired
+	case Closed:
+		return ErrClosed
+	}
+	return nil
+}
+
+func (c *Client) notify(state session.State) {
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+	if state >= session.Expired {
+		close(c.done)
+	}
+}
+
+// awaitSafe waits until the session is Safe, or never will be.
+func (c *Client) awaitSafe(ctx context.Context) error {
+	for {
+		state, _, changed := c.Lease()
+		if state == Safe || state >= Expired {
+			return c.Err()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return unavailable(ctx)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package bastion
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// A LockOption says how a lock is to be taken.
+type LockOption func(*lockOptions)
+
+type lockOptions struct {
+	shared, create bool
+	delay          time.Duration
+}
+
+// Shared takes the lock beside any other shared holders, instead of alone.
+func Shared() LockOption { return func(o *lockOptions) { o.shared = true } }
+
+// LockDelay keeps others out for d, at most a minute, if this session expires
+// while it holds the lock. It protects servers that cannot check sequencers
+// from requests still on their way. A release has no delay.
+func LockDelay(d time.Duration) LockOption { return func(o *lockOptions) { o.delay = d } }
+
+// CreateIfAbsent makes an empty file, and its parents, if there is no node to lock.
+func CreateIfAbsent() LockOption { return func(o *lockOptions) { o.create = true } }
+
+// A Lock is one grant of an advisory lock. It lasts until it is released or
+// the session ends, whatever becomes of the master or of the node.
+type Lock struct {
+	client    *Client
+	claim     *session.Claim
+	sequencer Sequencer
+
+	release    sync.Once
+	released   chan struct{}
+	releaseErr error
+}
+
+// Acquire takes the lock of the node at path, waiting its turn behind all who
+// asked before. Each call is a claimant of its own, even within one session.
+// If ctx ends first, the claim is withdrawn and no grant is left behind.
+func (c *Client) Acquire(ctx context.Context, path string, opts ...LockOption) (*Lock, error) {
+	return c.acquire(ctx, &pb.Acquire{Path: path, Wait: true}, opts)
+}
+
+// TryAcquire is Acquire, but fails with ErrBusy rather than wait its turn.
+func (c *Client) TryAcquire(ctx context.Context, path string, opts ...LockOption) (*Lock, error) {
+	return c.acquire(ctx, &pb.Acquire{Path: path}, opts)
+}
+
+func (c *Client) acquire(ctx context.Context, a *pb.Acquire, opts []LockOption) (*Lock, error) {
+	var o lockOptions
+	for _, opt := range opts {
+		opt(&o)
+	}
+	a.Shared, a.LockDelay = o.shared, int64(o.delay)
+	for {
+		l, err := c.claim(ctx, a)
+		if !o.create || !errors.Is(err, ErrNotFound) {
+			return l, err
+		}
+		if _, err := c.Create(ctx, a.Path, nil, Parents()); err != nil && !errors.Is(err, ErrExists) {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
+	if ctx.Err() != nil {
+		return nil, unavailable(ctx)
+	}
+	l := &Lock{client: c, released: make(chan struct{})}
+	grants := newResults[*pb.Sequencer]()
+	c.step(func(now clock.Instant) { l.claim = c.session.Acquire(now, a, grants.put) })
+
+	var err error
+	select {
+	case grant := <-grants:
+		if grant.err != nil {
+			return nil, grant.err
+		}
+		l.sequencer = sequencer(grant.value)
+		// The grant may have been long on its way, and the lease have run out since.
+		if err = c.awaitSafe(ctx); err == nil {
+			return l, nil
+		}
+	case <-ctx.Done():
+		err = unavailable(ctx)
+	}
+	l.letGo()
+	return nil, err
+}
+
+// Sequencer returns the proof of this grant, for others to check.
+func (l *Lock) Sequencer() Sequencer { return l.sequencer }
+
+// Err returns nil if the lock is held at this moment. Otherwise it returns
+// ErrJeopardy, which may pass, or ErrExpired, ErrClosed or ErrReleased.
+func (l *Lock) Err() (err error) {
+	l.client.step(func(now clock.Instant) { err = l.client.session.Holding(now, l.claim) })
+	return err
+}
+
+// Release lets the lock go to whoever is next. If ctx ends first, the release
+// still goes on. It may be called more than once.
+func (l *Lock) Release(ctx context.Context) error {
+	l.letGo()
+	select {
+	case <-l.released:
+		return l.releaseErr
+	case <-ctx.Done():
+		return errors.Join(ErrUnknownOutcome, ctx.Err())
+	}
+}
+
+func (l *Lock) letGo() {
+	l.release.Do(func() {
+		l.client.step(func(now clock.Instant) {
+			l.client.session.Release(now, l.claim, func(err error) {
+				l.releaseErr = err
+				close(l.released)
+			})
+		})
+	})
+}
+
+// Check returns nil if the grant that a sequencer stands for is in force, and
+// ErrStale if it is not. It always asks the master.
+func (c *Client) Check(ctx context.Context, s Sequencer) error {
+	_, err := c.query(ctx, &pb.Request{Check: s.message()})
+	return err
+}
+
+// LockInfo is the state of a lock at one moment.
+type LockInfo struct {
+	// Generation rises each time that the lock goes from free to held.
+	Generation uint64
+	// Holders and Waiters are in order of arrival, and cut off at 10,000 each.
+	Holders, Waiters []Claim
+}
+
+// A Claim is one holder of a lock, or one that waits for it.
+type Claim struct {
+	Session uint64
+	Mode    Mode
+	Number  uint64 // of its sequencer; 0 for a waiter
+	Delayed bool   // it has expired, and its lock-delay is running
+}
+
+// LockInfo says who holds a node's lock and who waits. It always asks the master.
+func (c *Client) LockInfo(ctx context.Context, path string) (LockInfo, error) {
+	reply, err := c.query(ctx, &pb.Request{Inspect: &pb.Inspect{Path: path}})
+	info := reply.GetLock()
+	return LockInfo{info.GetGeneration(), claims(info.GetHolders()), claims(info.GetWaiters())}, err
+}
+
+func claims(from []*pb.LockInfo_Claim) []Claim {
+	var to []Claim
+	for _, c := range from {
+		to = append(to, Claim{c.Session, mode(c.Shared), c.Number, c.Delayed})
+	}
+	return to
+}

@@ -1,0 +1,122 @@
+package bastion
+
+import (
+	"context"
+	"unsafe"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// Stat is a node's metadata. Its numbers are revisions of the whole cell: they
+// rise with each change, by more than one, and never repeat. The lock's
+// generation is not here, since it is never cached; see Client.LockInfo.
+type Stat struct {
+	Dir       bool
+	Ephemeral bool
+
+	Instance      uint64 // when the node was created
+	Generation    uint64 // when its contents were last written
+	ACLGeneration uint64 // when its access rules were last set
+	Checksum      uint64 // XXH64 of a file's contents
+	Size          int
+}
+
+// A File is a node's contents and metadata at one moment.
+type File struct {
+	Stat
+	// Data is a string so that the cache can share it, safely and for free.
+	Data string
+}
+
+// Bytes returns a copy of the contents.
+func (f File) Bytes() []byte { return []byte(f.Data) }
+
+// Read returns a whole file, from the cache if it is there. It is never out of
+// date. That a name is absent is cached too, so it is cheap to ask again.
+func (c *Client) Read(ctx context.Context, path string) (File, error) {
+	a, err := c.lookup(ctx, path, false)
+	return file(path, a, err)
+}
+
+// Stat is Read without the contents, and works on directories too.
+func (c *Client) Stat(ctx context.Context, path string) (Stat, error) {
+	a, err := c.lookup(ctx, path, true)
+	if err != nil {
+		return Stat{}, err
+	}
+	return node(a).Stat, nil
+}
+
+// Fetch is Read without the cache. Use it for a file that is read once, or is
+// about to be written, so that writers need not wait for this client.
+func (c *Client) Fetch(ctx context.Context, path string) (File, error) {
+	if err := pb.CheckPath(path); err != nil {
+		return File{}, err
+	}
+	a, err := c.fetch(ctx, &pb.Read{Name: path})
+	return file(path, a, err)
+}
+
+func (c *Client) lookup(ctx context.Context, path string, statOnly bool) (*session.Answer, error) {
+	if _, listing := name.Parse(path); !listing {
+		if a := c.cached(path, statOnly); a != nil {
+			return a, a.Err
+		}
+	}
+	if err := pb.CheckPath(path); err != nil {
+		return nil, err
+	}
+	return c.fill(ctx, path, statOnly)
+}
+
+// cached is all that a cache hit does.
+func (c *Client) cached(name string, statOnly bool) *session.Answer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.Cached(clock.Now(), name, statOnly)
+}
+
+func (c *Client) fill(ctx context.Context, name string, statOnly bool) (*session.Answer, error) {
+	return present(call(ctx, c, func(now clock.Instant, done func(*session.Answer, error)) *session.Call {
+		return c.session.Read(now, name, statOnly, done)
+	}))
+}
+
+func (c *Client) fetch(ctx context.Context, r *pb.Read) (*session.Answer, error) {
+	return present(call(ctx, c, func(now clock.Instant, done func(*session.Answer, error)) *session.Call {
+		return c.session.Fetch(now, r, done)
+	}))
+}
+
+// present turns the answer that a name is absent into an error.
+func present(a *session.Answer, err error) (*session.Answer, error) {
+	if err != nil {
+		return nil, err
+	}
+	return a, a.Err
+}
+
+func file(path string, a *session.Answer, err error) (File, error) {
+	if err != nil {
+		return File{}, err
+	}
+	if a.Stat.GetDir() {
+		return File{}, pb.Errorf(pb.Code_IS_DIR, "%s is a directory", path)
+	}
+	return node(a), nil
+}
+
+func node(a *session.Answer) File {
+	s := a.Stat
+	return File{
+		Stat: Stat{
+			Dir: s.GetDir(), Ephemeral: s.GetEphemeral(),
+			Instance: s.GetInstance(), Generation: s.GetGeneration(), ACLGeneration: s.GetAclGeneration(),
+			Checksum: s.GetChecksum(), Size: int(s.GetSize()),
+		},
+		Data: unsafe.String(unsafe.SliceData(a.Contents), len(a.Contents)), // an Answer never changes
+	}
+}

@@ -1,0 +1,74 @@
+package bastion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Status is a cell's health, as one proxy or replica sees it.
+type Status struct {
+	Cell     string
+	Master   string // empty if there is none
+	Epoch    uint64 // rises with each new master
+	Sessions uint64
+	Replicas []ReplicaStatus
+}
+
+// ReplicaStatus is one replica's part of a Status.
+type ReplicaStatus struct {
+	Name, Addr string
+	State      string // master, follower, candidate, unproven or unreachable
+	Applied    uint64 // the index of the last log entry that it has applied
+	Detail     string // what it is waiting for, if anything
+}
+
+// statusTimeout is well above the time that a proxy gives replicas to report.
+const statusTimeout = 2 * time.Second
+
+// FetchStatus asks the cell how it is. It needs neither a session nor a master.
+func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, error) {
+	book, err := newAddressBook(cell, newOptions(opts).dial)
+	if err != nil {
+		return Status{}, err
+	}
+	var last error
+	for {
+		status, err := fetchStatus(ctx, book)
+		switch {
+		case err == nil:
+			return status, nil
+		case ctx.Err() == nil || last == nil:
+			last = err
+		}
+		if ctx.Err() != nil {
+			return Status{}, fmt.Errorf("%w (last attempt: %v)", unavailable(ctx), last) //nolint:errorlint // only the first gives the kind
+		}
+	}
+}
+
+func fetchStatus(ctx context.Context, book *addressBook) (Status, error) {
+	conn, err := book.connect(ctx, 0)
+	if err != nil {
+		return Status{}, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Hangup)()
+	conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Status: true}}}, false)
+	var f pb.ServerFrame
+	if err := conn.ReceiveWithin(statusTimeout, &f); err != nil {
+		return Status{}, err
+	}
+	if len(f.Replies) != 1 || len(f.Replies[0].Status.GetReplicas()) == 0 {
+		return Status{}, errors.New("the proxy has yet to reach a replica")
+	}
+	s := f.Replies[0].Status
+	status := Status{Cell: book.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions}
+	for _, r := range s.Replicas {
+		status.Replicas = append(status.Replicas, ReplicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
+	}
+	return status, nil
+}

@@ -1,0 +1,96 @@
+package bastion
+
+import (
+	"context"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// An Event is the state of a watched name. A read made after it sees that
+// state or a later one, and is usually a cache hit.
+type Event struct {
+	Path   string
+	Exists bool
+	// Version is the node's Generation or the Listing's Version; 0 if absent.
+	Version uint64
+	// File is the node itself. It is set by Watch, and not by WatchChildren.
+	File File
+}
+
+// A Watcher follows one name. While its session lives it always ends up at the
+// latest state, across failovers too, though it may skip states on the way.
+type Watcher struct {
+	client *Client
+	path   string
+	events chan Event
+
+	// Guarded by client.mu.
+	watch *session.Watch
+	first chan struct{} // closed, and then nil, once there is an event or an error
+	err   error
+}
+
+// Watch follows a node's creation, contents and deletion. The node need not
+// exist. The Watcher outlives ctx.
+func (c *Client) Watch(ctx context.Context, path string) (*Watcher, error) {
+	return c.watch(ctx, path, path)
+}
+
+// WatchChildren follows the coming and going of a directory and its children.
+func (c *Client) WatchChildren(ctx context.Context, dir string) (*Watcher, error) {
+	return c.watch(ctx, dir, name.Listing(dir))
+}
+
+func (c *Client) watch(ctx context.Context, path, name string) (*Watcher, error) {
+	if err := pb.CheckPath(path); err != nil {
+		return nil, err
+	}
+	first := make(chan struct{})
+	w := &Watcher{client: c, path: path, events: make(chan Event, 1), first: first}
+	c.step(func(now clock.Instant) { w.watch = c.session.Watch(now, name, w.tell) })
+	select {
+	case <-first:
+		if err := w.Err(); err != nil {
+			return nil, err
+		}
+		return w, nil
+	case <-ctx.Done():
+		w.Close()
+		return nil, unavailable(ctx)
+	}
+}
+
+func (w *Watcher) tell(a *session.Answer, err error) {
+	if w.first != nil {
+		close(w.first)
+		w.first = nil
+	}
+	if w.err = err; err != nil {
+		close(w.events)
+		return
+	}
+	select {
+	case <-w.events: // the reader is behind, and needs only the latest
+	default:
+	}
+	w.events <- Event{Path: w.path, Exists: a.Version != 0, Version: a.Version, File: node(a)}
+}
+
+// Events yields the present state first, and then each change. It is closed
+// when the Watcher or the session ends.
+func (w *Watcher) Events() <-chan Event { return w.events }
+
+// Err returns why Events was closed, or nil if it is open.
+func (w *Watcher) Err() error {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	return w.err
+}
+
+// Close ends the Watcher, with ErrClosed.
+func (w *Watcher) Close() {
+	w.client.step(func(clock.Instant) { w.client.session.EndWatch(w.watch, ErrClosed) })
+}
