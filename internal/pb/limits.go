@@ -25,6 +25,9 @@ const (
 	DefaultGrace        = 45 * time.Second
 )
 
+// Heartbeat is how often a replica tells the servers that call on it that it lives.
+const Heartbeat = 100 * time.Millisecond
+
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {

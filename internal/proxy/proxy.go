@@ -31,8 +31,7 @@ type Config struct {
 // A Proxy is a wire.Service for clients.
 type Proxy struct {
 	addr       net.Addr
-	dial       wire.Dialer
-	log        *slog.Logger
+	links      wire.Mesh
 	maxClients int
 
 	ctx      context.Context
@@ -44,7 +43,6 @@ type Proxy struct {
 	relay      *relay.Relay
 	cell       string        // its name, once known
 	replicas   []*pb.Address // as last heard
-	links      map[string]*link
 	clients    map[relay.ClientID]*wire.Conn
 	lastClient relay.ClientID
 }
@@ -75,16 +73,16 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, log *slog.Logger)
 		log = slog.Default()
 	}
 	p := &Proxy{
-		addr: addr, dial: wire.DialerFrom(addr), log: log, maxClients: maxClients(), cell: cell,
+		addr: addr, maxClients: maxClients(),
 		pressing: make(chan struct{}, 1),
-		links:    map[string]*link{},
 		clients:  map[relay.ClientID]*wire.Conn{},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.links = wire.Mesh{Caller: wire.Caller{Dial: wire.DialerFrom(addr)}, Role: pb.Hello_PROXY, Log: log, Listen: p.listen}
 	p.relay = relay.New(outbox{p})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.linkTo(replicas)
+	p.join(cell, replicas)
 	p.running.Go(p.flush)
 	return p
 }
@@ -116,6 +114,7 @@ func (p *Proxy) Ready() error {
 func (p *Proxy) Close() error {
 	p.stop()
 	p.running.Wait()
+	p.links.Wait()
 	return nil
 }
 
@@ -200,5 +199,5 @@ func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
 }
 
 func (o outbox) ToReplica(name string, batch *pb.Uplink) {
-	o.p.links[name].conn.Send(batch, !batch.IsBulk())
+	o.p.links.Send(name, batch, !batch.IsBulk())
 }

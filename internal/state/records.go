@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -43,20 +43,35 @@ type Record = struct {
 	Delete     bool
 }
 
-// TakeRecords returns, in key order, the records that have changed since it
-// was last called. What changed many times in between is saved once.
-func (s *State) TakeRecords() []Record {
-	records := make([]Record, 0, len(s.dirty))
-	for _, key := range slices.Sorted(maps.Keys(s.dirty)) {
-		r := Record{Key: []byte(key)}
-		if m := s.record(key); m == nil {
-			r.Delete = true
-		} else {
-			r.Value = pb.Encode(m)
-		}
-		records = append(records, r)
+// Changes are the records that changed between two moments, as of the second.
+// What changed many times is there once. They share nothing that can change
+// with the State, so another goroutine may take the trouble of encoding them.
+type Changes []changedRecord
+
+type changedRecord struct {
+	key   string
+	value pb.Message // nil if it has gone
+}
+
+// TakeChanges returns the changes since it was last called.
+func (s *State) TakeChanges() Changes {
+	changes := make(Changes, 0, len(s.dirty))
+	for key := range s.dirty {
+		changes = append(changes, changedRecord{key, s.record(key)})
 	}
 	s.dirty = map[string]struct{}{}
+	return changes
+}
+
+// Records encodes the changes, in key order.
+func (changes Changes) Records() []Record {
+	slices.SortFunc(changes, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
+	records := make([]Record, len(changes))
+	for i, c := range changes {
+		if records[i] = (Record{Key: []byte(c.key), Delete: c.value == nil}); c.value != nil {
+			records[i].Value = pb.Encode(c.value)
+		}
+	}
 	return records
 }
 
@@ -68,7 +83,7 @@ func (s *State) record(key string) pb.Message {
 		return &pb.CellRecord{Revision: s.revision, Leases: s.leases}
 	case kindSession:
 		if sess := s.sessionIn(rest); sess != nil {
-			return &pb.SessionRecord{Id: sess.ID, Lanes: sess.lanes}
+			return &pb.SessionRecord{Id: sess.ID, Lanes: slices.Clone(sess.lanes)}
 		}
 	case kindInterest:
 		if sess := s.sessionIn(rest); sess != nil {

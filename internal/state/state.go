@@ -26,7 +26,7 @@ type State struct {
 	sessions sessions
 	topics   map[string]*topic // by name
 
-	dirty map[string]struct{} // keys of the records changed since TakeRecords
+	dirty map[string]struct{} // keys of the records changed since TakeChanges
 }
 
 // New returns the state before the first entry: an empty root directory.

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// Written reports that a Write is done, with all before it.
+func (n *Node) Written(now clock.Instant, w consensus.Write) {
+	if w.Install {
+		n.state, n.incoming, n.savedIndex = n.incoming, nil, w.Reset.Index
+	}
+	n.consensus.Written(now, w)
+}
+
+// save hands over the state's changes together with the position that they
+// bring it to, so that no crash can part an entry from its effects.
+func (n *Node) save(now clock.Instant) {
+	if n.saving || n.incoming != nil || now < n.saveAt {
+		return
+	}
+	if at := n.consensus.Position(); at.Index > n.savedIndex || n.flush {
+		n.out.Save(Save{Position: at, Changes: n.state.TakeChanges(), Flush: n.flush})
+		n.saving, n.flush, n.savedIndex, n.saveAt = true, false, at.Index, now.Add(saveEvery)
+	}
+}
+
+// Saved reports that the Save is done.
+func (n *Node) Saved() { n.saving = false }
+
+// Durable reports how far the store would reach after a power cut.
+func (n *Node) Durable(index uint64) { n.consensus.Durable(index) }
+
+// OfferSnapshot offers a snapshot that is staged on disk, with the state that
+// it holds. If it is accepted, a Write will install it; that must come after
+// any Save that is under way.
+func (n *Node) OfferSnapshot(now clock.Instant, from string, term uint64, at consensus.Position, st *state.State) bool {
+	if !n.consensus.OfferSnapshot(now, from, term, at) {
+		return false
+	}
+	n.incoming = st
+	return true
+}
+
+// SnapshotSent reports the end of a SendSnapshot.
+func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
+	n.consensus.SnapshotSent(now, peer, ok)
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A proxy is one link. Every replica has one from every proxy, master or not.
+type proxy struct {
+	link  master.LinkID
+	probe uint64 // the last that it sent
+}
+
+// LinkUp notes a new connection from a proxy.
+func (n *Node) LinkUp(now clock.Instant, link master.LinkID) {
+	n.proxies, n.reportAt = append(n.proxies, &proxy{link: link}), now
+	if n.master != nil {
+		n.master.LinkUp(now, link)
+	}
+}
+
+// LinkDown notes its end.
+func (n *Node) LinkDown(link master.LinkID) {
+	n.proxies = slices.DeleteFunc(n.proxies, func(p *proxy) bool { return p.link == link })
+	if n.master != nil {
+		n.master.LinkDown(link)
+	}
+}
+
+// FromProxy takes a batch from a proxy.
+func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
+	if up.Probe == 0 {
+		if n.master != nil {
+			n.master.Receive(now, link, up)
+		}
+		return
+	}
+	for _, p := range n.proxies {
+		if p.link == link {
+			p.probe, n.reportAt = up.Probe, now
+		}
+	}
+}
+
+// report tells the proxies how this replica is. That is also how a new master
+// announces itself (F3).
+func (n *Node) report(now clock.Instant) {
+	if now < n.reportAt {
+		return
+	}
+	n.reportAt = now.Add(pb.Heartbeat)
+	status, replicas := n.Status(now), n.Replicas()
+	for _, p := range n.proxies {
+		n.out.ToProxy(p.link, &pb.Downlink{Report: &pb.Report{Status: status, Replicas: replicas, Probe: p.probe}})
+	}
+}
+
+// Status describes this replica.
+func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
+	cs := n.consensus.Status(now)
+	status := &pb.ReplicaStatus{
+		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
+		Sessions: uint64(n.state.SessionCount()),
+	}
+	if n.master != nil {
+		status.Epoch = n.master.Epoch()
+	}
+	return status
+}
+
+// Replicas returns the cell's members, as far as this one knows.
+func (n *Node) Replicas() []*pb.Address {
+	members := n.consensus.Position().Members()
+	if len(members) == 0 {
+		return n.cfg.Seeds
+	}
+	replicas := make([]*pb.Address, len(members))
+	for i, m := range members {
+		replicas[i] = &pb.Address{Name: m.Name, Addr: m.Addr}
+	}
+	return replicas
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const minCacheLease = 100 * time.Millisecond
+
+// A Member is one replica of a cell.
+type Member struct{ Name, Addr string }
+
+// Config is what a replica is started with. A zero duration means the default.
+type Config struct {
+	Cell, Name string
+	// Members lists the replicas, this one included. Once the data directory
+	// has a list of its own, that one counts.
+	Members []Member
+	Dir     string
+	Listen  string // by default, this member's address
+
+	SessionLease, CacheLease, Grace time.Duration
+	ElectionTimeout                 time.Duration
+
+	// LogBytes is how much of the log is kept for a replica that falls behind.
+	LogBytes int
+
+	Logger *slog.Logger
+}
+
+// complete fills in the defaults, and says what is wrong with the rest.
+func (c *Config) complete() error {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.SessionLease = cmp.Or(c.SessionLease, pb.DefaultSessionLease)
+	c.CacheLease = cmp.Or(c.CacheLease, min(pb.DefaultCacheLease, c.SessionLease/3))
+	c.Grace = cmp.Or(c.Grace, pb.DefaultGrace)
+	self := slices.IndexFunc(c.Members, func(m Member) bool { return m.Name == c.Name })
+	switch {
+	case c.Cell == "" || c.Name == "" || c.Dir == "":
+		return errors.New("a replica needs the cell's name, its own name, and a data directory")
+	case self < 0:
+		return fmt.Errorf("replica %q is not among the members; add it to the list", c.Name)
+	case c.CacheLease < minCacheLease || c.CacheLease > c.SessionLease:
+		return fmt.Errorf("the cache lease (%v) must be between %v and the session lease (%v)", c.CacheLease, minCacheLease, c.SessionLease)
+	case c.Grace < 0:
+		return fmt.Errorf("the grace period (%v) must not be negative", c.Grace)
+	}
+	c.Listen = cmp.Or(c.Listen, c.Members[self].Addr)
+	for i, m := range c.Members {
+		if _, _, err := net.SplitHostPort(m.Addr); err != nil {
+			return fmt.Errorf("the address %q of member %q is not of the form host:port", m.Addr, m.Name)
+		}
+		if slices.ContainsFunc(c.Members[:i], func(o Member) bool { return o.Name == m.Name || o.Addr == m.Addr }) {
+			return fmt.Errorf("member %s=%s has the name or address of another", m.Name, m.Addr)
+		}
+	}
+	return nil
+}
+
+func (c *Config) leases() *pb.Leases {
+	return &pb.Leases{Session: int64(c.SessionLease), Cache: int64(c.CacheLease), Grace: int64(c.Grace)}
+}
+
+func (c *Config) seeds() []*pb.Address {
+	seeds := make([]*pb.Address, len(c.Members))
+	for i, m := range c.Members {
+		seeds[i] = &pb.Address{Name: m.Name, Addr: m.Addr}
+	}
+	return seeds
+}

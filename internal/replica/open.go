@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/storage"
+)
+
+// A disk is a replica's open data directory.
+type disk struct {
+	dir   *storage.Dir
+	log   *storage.Log
+	store *storage.Store
+}
+
+// Found prepares the data directory of one of a new cell's first replicas.
+// It is a step of its own so that a replica that has lost its disk, and is
+// started as before, can never begin a second cell.
+func Found(cfg Config) (err error) {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	members := make([]consensus.Member, len(cfg.Members))
+	for i, m := range cfg.Members {
+		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
+	}
+	at, err := consensus.Found(members)
+	if err != nil {
+		return err
+	}
+	d, err := lockDisk(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.close()) }()
+	if !d.dir.Empty() {
+		return fmt.Errorf("%s already holds this replica's data; to found a new cell, use a new directory", cfg.Dir)
+	}
+	if _, _, err := d.load(); err != nil {
+		return err
+	}
+	return d.store.Save(at.Marshal(), at.Index, nil)
+}
+
+func lockDisk(cfg Config) (*disk, error) {
+	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{Logger: cfg.Logger})
+	return &disk{dir: dir}, err
+}
+
+// recover loads the disk. If it is damaged, recover sets it aside and starts
+// empty, to catch up from the other replicas (P7).
+func (d *disk) recover(cfg Config) (consensus.Disk, *state.State, error) {
+	found, st, err := d.load()
+	if !errors.Is(err, storage.ErrDamaged) {
+		return found, st, err
+	}
+	cfg.Logger.Error("setting the data aside, to catch up from the other replicas", "dir", cfg.Dir, "error", err)
+	_ = d.unload() // it is damaged already
+	if err := d.dir.Quarantine(err); err != nil {
+		return found, nil, err
+	}
+	found, st, err = d.load()
+	found.Damaged = true
+	return found, st, err
+}
+
+func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
+	if d.dir.Empty() {
+		if err := d.dir.Format(); err != nil {
+			return found, nil, err
+		}
+	}
+	var log *storage.Recovered
+	if d.log, log, err = d.dir.OpenLog(); err != nil {
+		return found, nil, err
+	}
+	if d.store, err = d.dir.OpenStore(log.BaseIndex); err != nil {
+		return found, nil, err
+	}
+	st = state.New()
+	at, err := d.store.Load(st.Restore)
+	if err != nil {
+		return found, nil, err
+	}
+	found = consensus.Disk{HardState: log.HardState, Meta: log.Meta, BaseIndex: log.BaseIndex, BaseTerm: log.BaseTerm, Entries: log.Entries}
+	found.Position, err = consensus.ParsePosition(at.Data)
+	return found, st, err
+}
+
+func (d *disk) unload() (err error) {
+	if d.log != nil {
+		err = d.log.Close()
+	}
+	if d.store != nil {
+		err = errors.Join(err, d.store.Close())
+	}
+	d.log, d.store = nil, nil
+	return err
+}
+
+func (d *disk) close() error { return errors.Join(d.unload(), d.dir.Close()) }

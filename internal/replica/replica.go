@@ -1,0 +1,266 @@
+// Package replica runs a node against a real disk, real sockets and a real clock.
+//
+// One goroutine, the loop, owns the node. All others do I/O, and post what they
+// learn to one of its two queues:
+//
+//	peers, disk, snapshots, KeepAlives and acknowledgements ─ urgent ─┐
+//	clients' calls ─────────────────────────────────────────── bulk ──┴─ loop
+//
+// The loop never waits for I/O: what the node asks for goes to queues whose
+// bounds the node keeps to.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/proxy"
+	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+const (
+	tick     = 10 * time.Millisecond
+	queueLen = 4096
+	// bulkTurn is how long the loop takes calls before it settles them, and
+	// looks for something urgent again.
+	bulkTurn = time.Millisecond
+)
+
+var errStopped = errors.New("the replica has been stopped")
+
+// An input is something for the loop to tell the node.
+type input func(now clock.Instant)
+
+// A Replica is one running member of a cell, with its embedded proxy.
+type Replica struct {
+	cfg      Config
+	listener net.Listener
+	disk     *disk
+	proxy    *proxy.Proxy
+	peers    wire.Mesh
+
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	looped  chan struct{} // closed when the loop has ended
+	done    chan struct{}
+	err     error // why it stopped, once done is closed
+
+	urgent, bulk chan input
+	writes       chan consensus.Write
+	saves        chan node.Save
+	saving       sync.WaitGroup // the Save that is queued or under way
+	staged       chan *storage.Staged
+	receiving    sync.Mutex // held while a snapshot comes in
+	lastLink     atomic.Uint64
+	status       atomic.Pointer[pb.ReplicaStatus]
+
+	// Only the loop uses these.
+	node      *node.Node
+	links     map[master.LinkID]*wire.Conn
+	refreshAt clock.Instant
+}
+
+// Start opens the data directory and begins to serve. With an empty directory
+// the replica joins the cell and catches up; only Found begins a new one.
+func Start(cfg Config) (r *Replica, err error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	r = &Replica{
+		cfg: cfg, looped: make(chan struct{}), done: make(chan struct{}),
+		urgent: make(chan input, queueLen), bulk: make(chan input, queueLen),
+		writes: make(chan consensus.Write, consensus.MaxPendingWrites),
+		saves:  make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
+		links: map[master.LinkID]*wire.Conn{},
+	}
+	if r.disk, err = lockDisk(cfg); err != nil {
+		return nil, err
+	}
+	if err := r.open(); err != nil {
+		return nil, errors.Join(err, r.disk.close())
+	}
+	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	r.proxy = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Logger)
+	r.peers = wire.Mesh{
+		Caller: wire.Caller{Dial: wire.DialerFrom(r.listener.Addr()), Cell: cfg.Cell, Replica: cfg.Name},
+		Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: hearHeartbeats,
+	}
+	r.refresh(clock.Now())
+	r.running.Go(r.loop)
+	r.running.Go(r.writeLog)
+	r.running.Go(r.writeStore)
+	r.running.Go(func() { wire.Serve(r.ctx, r.listener, service{r}) })
+	go r.shutDown()
+	return r, nil
+}
+
+// open takes the port first, so that a mistake there leaves the disk untouched.
+func (r *Replica) open() (err error) {
+	if r.listener, err = wire.Listen(r.cfg.Listen); err != nil {
+		return err
+	}
+	found, st, err := r.disk.recover(r.cfg)
+	if err == nil {
+		r.node, err = node.New(clock.Now(), node.Config{
+			Consensus: consensus.Config{Name: r.cfg.Name, Seed: rand.Uint64(), ElectionTimeout: r.cfg.ElectionTimeout, LogBytes: r.cfg.LogBytes},
+			Leases:    r.cfg.leases(),
+			Seeds:     r.cfg.seeds(),
+		}, found, st, effects{r})
+	}
+	if err != nil {
+		_ = r.listener.Close()
+	}
+	return err
+}
+
+func (r *Replica) loop() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	defer close(r.looped)
+	defer close(r.saves)
+	for r.ctx.Err() == nil {
+		if !r.node.Settle(clock.Now()) {
+			select {
+			case in := <-r.urgent:
+				in(clock.Now())
+			case in := <-r.bulk:
+				in(clock.Now())
+			case <-ticker.C:
+				r.tick()
+			case <-r.ctx.Done():
+			}
+		}
+		for n := len(r.urgent); n > 0; n-- { // L5
+			in := <-r.urgent
+			in(clock.Now())
+		}
+		for end := clock.Now().Add(bulkTurn); len(r.bulk) > 0 && clock.Now() < end; {
+			in := <-r.bulk
+			in(clock.Now())
+		}
+		select {
+		case <-ticker.C:
+			r.tick()
+		default:
+		}
+	}
+}
+
+func (r *Replica) tick() {
+	now := clock.Now()
+	r.node.Tick(now)
+	if now >= r.refreshAt {
+		r.refresh(now)
+	}
+}
+
+// refresh keeps the node and its surroundings in step on what changes slowly.
+func (r *Replica) refresh(now clock.Instant) {
+	r.refreshAt = now.Add(pb.Heartbeat)
+	r.node.Durable(r.disk.store.Durable())
+	r.peers.Connect(r.ctx, r.node.Replicas())
+	r.status.Store(r.node.Status(now))
+}
+
+// post queues an input for the loop, and reports false if that has ended.
+func (r *Replica) post(queue chan input, in input) bool {
+	select {
+	case queue <- in:
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}
+
+// ask runs an input in the loop, and waits until it has been run or never will be.
+func (r *Replica) ask(in input) {
+	ran := make(chan struct{})
+	r.post(r.urgent, func(now clock.Instant) {
+		in(now)
+		close(ran)
+	})
+	select {
+	case <-ran:
+	case <-r.looped:
+	}
+}
+
+// effects carries out what the node asks, from within the loop.
+type effects struct{ r *Replica }
+
+func (e effects) ToPeer(m *pb.PeerMessage) { e.r.peers.Send(m.To, m, false) }
+func (e effects) Write(w consensus.Write)  { e.r.writes <- w }
+func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
+
+func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) { e.r.links[link].Send(d, !d.IsBulk()) }
+
+func (e effects) Save(s node.Save) {
+	e.r.saving.Add(1)
+	e.r.saves <- s
+}
+
+func (e effects) SendSnapshot(req consensus.SnapshotRequest) {
+	replicas := e.r.node.Replicas()
+	e.r.running.Go(func() { e.r.sendSnapshot(req, replicas) })
+}
+
+// Addr returns the address that clients, proxies and peers connect to.
+func (r *Replica) Addr() string { return r.listener.Addr().String() }
+
+// Ready returns nil if the replica has caught up and can reach a master.
+func (r *Replica) Ready() error {
+	if err := context.Cause(r.ctx); err != nil {
+		return err
+	}
+	if s := r.status.Load(); s.State == string(consensus.Unproven) {
+		return fmt.Errorf("unproven: %s", s.Detail)
+	}
+	return r.proxy.Ready()
+}
+
+// Done is closed when the replica has stopped, by Close or by a failure.
+func (r *Replica) Done() <-chan struct{} { return r.done }
+
+// Err returns the failure that stopped the replica, if it has stopped.
+func (r *Replica) Err() error {
+	select {
+	case <-r.done:
+		return r.err
+	default:
+		return nil
+	}
+}
+
+// Close stops the replica, and returns Err.
+func (r *Replica) Close() error {
+	r.stop(errStopped)
+	<-r.done
+	return r.err
+}
+
+func (r *Replica) shutDown() {
+	<-r.ctx.Done()
+	_ = r.proxy.Close() // it cannot fail
+	r.running.Wait()
+	r.peers.Wait()
+	if len(r.staged) > 0 {
+		(<-r.staged).Discard()
+	}
+	if r.err = r.disk.close(); !errors.Is(context.Cause(r.ctx), errStopped) {
+		r.err = context.Cause(r.ctx)
+	}
+	close(r.done)
+}

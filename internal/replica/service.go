@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// service is the replica's one port, for clients, proxies and peers.
+type service struct{ *Replica }
+
+func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
+	w := &pb.Welcome{Cell: s.cfg.Cell, Error: wire.CheckCell(s.cfg.Cell, hello)}
+	switch {
+	case hello.Role == pb.Hello_CLIENT:
+		w = s.proxy.Welcome(hello)
+	case hello.Cell == "":
+		w.Error = pb.Errorf(pb.Code_INVALID, "a server must say which cell it belongs to")
+	}
+	w.Replica = s.cfg.Name
+	return w
+}
+
+func (s service) Serve(nc net.Conn, hello *pb.Hello) {
+	switch hello.Role {
+	case pb.Hello_CLIENT:
+		s.proxy.Serve(nc, hello)
+	case pb.Hello_PROXY:
+		s.serveProxy(wire.NewConn(nc, wire.ServerLimits))
+	case pb.Hello_PEER:
+		s.servePeer(wire.NewConn(nc, wire.ServerLimits))
+	case pb.Hello_SNAPSHOT:
+		s.receiveSnapshot(nc, hello.Replica)
+	}
+}
+
+func (r *Replica) serveProxy(conn *wire.Conn) {
+	defer conn.Close()
+	link := master.LinkID(r.lastLink.Add(1))
+	r.post(r.urgent, func(now clock.Instant) {
+		r.links[link] = conn
+		r.node.LinkUp(now, link)
+	})
+	defer r.post(r.urgent, func(clock.Instant) {
+		r.node.LinkDown(link)
+		delete(r.links, link)
+	})
+	for {
+		up, queue := &pb.Uplink{}, r.urgent
+		if conn.Receive(up) != nil {
+			return
+		}
+		if up.IsBulk() {
+			queue = r.bulk
+		}
+		if !r.post(queue, func(now clock.Instant) { r.node.FromProxy(now, link, up) }) {
+			return
+		}
+	}
+}
+
+// servePeer takes a peer's messages. Ours go by our own connection to it; all
+// that goes back on this one is heartbeats.
+func (r *Replica) servePeer(conn *wire.Conn) {
+	ctx, stop := context.WithCancel(r.ctx)
+	var beating sync.WaitGroup
+	defer conn.Close()
+	defer beating.Wait()
+	defer stop()
+	beating.Go(func() {
+		for wire.Sleep(ctx, pb.Heartbeat) {
+			conn.Send(&pb.PeerMessage{}, true)
+		}
+	})
+	for {
+		m := &pb.PeerMessage{}
+		if conn.Receive(m) != nil || !r.post(r.urgent, func(now clock.Instant) { r.node.FromPeer(now, m) }) {
+			return
+		}
+	}
+}
+
+func hearHeartbeats(_ string, conn *wire.Conn) {
+	for conn.ReceiveWithin(wire.Silence, &pb.PeerMessage{}) == nil {
+		continue
+	}
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/storage"
+)
+
+// A snapshot has a connection of its own, so that it delays no other message.
+// The master sends its term and then its store; one byte back says that the
+// snapshot is on the follower's disk and has been offered to its node.
+const (
+	snapshotRate    = 256 << 20 // bytes a second
+	snapshotSilence = 15 * time.Second
+)
+
+func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Address) {
+	err := errors.New("it is no longer a member")
+	if i := slices.IndexFunc(replicas, func(a *pb.Address) bool { return a.Name == req.To }); i >= 0 {
+		err = r.streamSnapshot(replicas[i], req.Term)
+	}
+	if errors.Is(err, storage.ErrDamaged) {
+		r.stop(fmt.Errorf("%w; start this replica again, and it will repair itself", err))
+	} else if err != nil && r.ctx.Err() == nil {
+		r.cfg.Logger.Warn("could not send a snapshot", "to", req.To, "error", err)
+	}
+	r.post(r.urgent, func(now clock.Instant) { r.node.SnapshotSent(now, req.To, err == nil) })
+}
+
+func (r *Replica) streamSnapshot(to *pb.Address, term uint64) error {
+	nc, err := r.peers.Caller.Call(r.ctx, to, pb.Hello_SNAPSHOT)
+	if err != nil {
+		return err
+	}
+	defer nc.Close()
+	defer context.AfterFunc(r.ctx, func() { _ = nc.Close() })()
+	view, err := r.disk.store.View()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+
+	conn := impatient{nc}
+	if err := binary.Write(conn, binary.BigEndian, term); err != nil {
+		return err
+	}
+	if err := view.WriteSnapshot(r.ctx, conn, snapshotRate); err != nil {
+		return err
+	}
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	return err
+}
+
+func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
+	if !r.receiving.TryLock() {
+		return // the master tries again
+	}
+	defer r.receiving.Unlock()
+	if err := r.stageSnapshot(impatient{nc}, from); err != nil && r.ctx.Err() == nil {
+		r.cfg.Logger.Warn("could not receive a snapshot", "from", from, "error", err)
+	}
+}
+
+func (r *Replica) stageSnapshot(conn io.ReadWriter, from string) error {
+	in := bufio.NewReader(conn)
+	var term uint64
+	if err := binary.Read(in, binary.BigEndian, &term); err != nil {
+		return err
+	}
+	st := state.New()
+	staged, err := r.disk.store.Stage(in, st.Restore)
+	if err != nil {
+		return err
+	}
+	at, err := consensus.ParsePosition(staged.Data)
+	if err != nil {
+		staged.Discard()
+		return err
+	}
+	accepted := false
+	r.ask(func(now clock.Instant) {
+		if accepted = r.node.OfferSnapshot(now, from, term, at, st); accepted {
+			r.staged <- staged // for the Write that installs it
+		}
+	})
+	if !accepted {
+		staged.Discard()
+	}
+	_, err = conn.Write([]byte{1})
+	return err
+}
+
+// impatient is a connection that fails when it has long been stuck.
+type impatient struct{ nc net.Conn }
+
+func (c impatient) Read(p []byte) (int, error) {
+	_ = c.nc.SetReadDeadline(time.Now().Add(snapshotSilence)) // if that fails, so does Read
+	return c.nc.Read(p)
+}
+
+func (c impatient) Write(p []byte) (int, error) {
+	_ = c.nc.SetWriteDeadline(time.Now().Add(snapshotSilence)) // if that fails, so does Write
+	return c.nc.Write(p)
+}
