@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/replica"
+)
+
+func (g *globals) dev() *cobra.Command {
+	// Loading a full cell from disk can take longer than the usual --timeout.
+	cfg := devcell.Config{StartTimeout: 2 * time.Minute}
+	timing := timingFlags(&replica.Config{})
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cell on this machine",
+		Long: `Run a whole cell on this machine, as separate processes on loopback, until stopped.
+
+Once the cell answers, DIR/cell.json lists its processes. Kill some and see what happens:
+dev restarts none, but each one's argv does. Logs are in DIR/logs. A second start on
+the same directory finds the data again.`,
+		Example: `  bastion dev
+  bastion dev --dir /tmp/cell --port 9000 --proxies 2`,
+		Args: argCount(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Program, err = os.Executable(); err != nil {
+				return err
+			}
+			if cmd.Flags().Changed("timeout") {
+				cfg.StartTimeout = g.timeout
+			}
+			timing.VisitAll(func(f *pflag.Flag) {
+				if f.Changed {
+					cfg.ServeFlags = append(cfg.ServeFlags, "--"+f.Name, f.Value.String())
+				}
+			})
+			cfg.Logger = g.logger()
+			return devcell.Run(untilStopped(), cfg, g.printManifest)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "bastion-dev", "`directory` for the data, the logs and cell.json")
+	flags.IntVar(&cfg.Port, "port", 7400, "use ports from `P` to P+99")
+	flags.IntVar(&cfg.Proxies, "proxies", 0, "run `N` proxies, besides the one in each replica")
+	flags.IntVar(&cfg.Replicas, "replicas", 0, "1, 3 or 5 (default: as many as the directory has, or 5)")
+	flags.AddFlagSet(timing)
+	return cmd
+}
+
+func (g *globals) printManifest(m devcell.Manifest) error {
+	rows := []string{"NAME\tROLE\tPID\tADDRESS\tSTATUS PAGE"}
+	for _, p := range m.Processes {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\thttp://%s/", p.Name, p.Role, p.PID, p.Addr, p.HTTP))
+	}
+	return g.print(m, table(rows...)+"\nexport BASTION_CELL="+m.Cell+"\n")
+}

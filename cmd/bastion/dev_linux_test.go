@@ -1,0 +1,119 @@
+package main
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+)
+
+func (c *cell) pids() (pids []int) {
+	for _, p := range c.Processes {
+		pids = append(pids, p.PID)
+	}
+	return pids
+}
+
+func (c *cell) wantValue(path, want string) {
+	c.t.Helper()
+	if got := c.bastion("get", path).wantExit(0); got != want {
+		c.t.Fatalf("%s is %q, want %q", path, got, want)
+	}
+}
+
+func TestDevFindsItsDataAgain(t *testing.T) {
+	t.Parallel()
+	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
+	c.start("--proxies=2")
+	var roles []string
+	for _, p := range c.Processes {
+		roles = append(roles, p.Role)
+		for _, addr := range []string{p.Addr, p.HTTP} {
+			_, text, _ := net.SplitHostPort(addr)
+			if port, _ := strconv.Atoi(text); port < c.port || port > c.port+99 {
+				t.Errorf("%s uses %s, outside its ports", p.Name, addr)
+			}
+		}
+	}
+	if want := append(slices.Repeat([]string{"replica"}, 5), "proxy", "proxy"); !slices.Equal(roles, want) {
+		t.Fatalf("roles %q, want %q", roles, want)
+	}
+	c.bastion("put", "/a", "stopped").wantExit(0)
+
+	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
+	c.dev.signal(syscall.SIGTERM)
+	c.dev.wantExit(0)
+	for _, pid := range c.pids() {
+		if livenessOf(pid) != dead {
+			t.Errorf("process %d outlived dev", pid)
+		}
+	}
+	c.launch("--replicas=3").wantFailure(2, "--replicas 5")
+	c.start()
+	c.wantValue("/a", "stopped")
+	c.bastion("put", "/a", "killed").wantExit(0)
+
+	c.dev.signal(syscall.SIGKILL)
+	awaitAll(t, dead, c.pids()...)
+	c.start()
+	c.wantValue("/a", "killed")
+}
+
+func TestDevLeavesRestartsToArgv(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	c.bastion("put", "/a", "kept").wantExit(0)
+	r1 := c.Processes[0]
+	kill(t, r1.PID, syscall.SIGKILL)
+	c.dev.stderr.await(t, "name=r1")
+	c.bastion("status", "--timeout=200ms").wantExit(3)
+
+	again := start(t, r1.Argv...)
+	c.wantValue("/a", "kept")
+	again.signal(syscall.SIGTERM)
+	again.wantExit(0)
+
+	// P7: with its disk gone, it must not answer that the file is absent.
+	if err := os.RemoveAll(r1.Data); err != nil {
+		t.Fatal(err)
+	}
+	wiped := start(t, r1.Argv...)
+	c.bastion("get", "/a", "--timeout=3s").wantExit(3)
+	wiped.cmd.Process.Kill()
+	<-wiped.done
+	c.dev.signal(syscall.SIGTERM)
+	c.dev.wantExit(0)
+	c.launch("--timeout=3s").wantExit(3)
+}
+
+func TestDevRefusesWhatIsInUse(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	c.launch("--port", strconv.Itoa(reservePorts(t))).wantFailure(2, "in use by another bastion dev")
+	other := t.TempDir()
+	c.launch("--dir", other).wantFailure(2, "choose another --port")
+	if _, err := os.Stat(filepath.Join(other, "data")); err == nil {
+		t.Error("a refused dev founded a cell")
+	}
+	if _, err := os.Stat(filepath.Join(c.dir, "cell.json")); err != nil {
+		t.Errorf("a refused dev disturbed the running one: %v", err)
+	}
+	c.bastion("put", "/a", "b").wantExit(0)
+}
+
+func TestDevSaysWhyAReplicaDidNotStart(t *testing.T) {
+	t.Parallel()
+	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
+	c.launch("--replicas=1", "--cache-lease=1h").wantFailure(2, "r1 did not start (exit status 2): bastion: ")
+}
+
+func TestDevRedoesAnInterruptedFounding(t *testing.T) {
+	t.Parallel()
+	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
+	start(t, "bastion", "init", "--cell-name=half", "--name=r1", "--members=r1="+loopback(c.port), "--data", filepath.Join(c.dir, ".founding", "r1")).wantExit(0)
+	c.start("--replicas=3")
+	c.bastion("put", "/a", "b").wantExit(0)
+}

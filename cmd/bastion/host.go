@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion/internal/web"
+)
+
+// A server is a replica or a proxy.
+type server interface {
+	Addr() string
+	Ready() error
+	Close() error
+}
+
+// A host runs a server beside its HTTP address.
+type host struct {
+	*globals
+	http  string
+	pprof bool
+}
+
+func (g *globals) newHost(cmd *cobra.Command) *host {
+	h := &host{globals: g}
+	cmd.Flags().StringVar(&h.http, "http", "", "`HOST:PORT` for the status page, probes, metrics and /v1/files")
+	cmd.Flags().BoolVar(&h.pprof, "pprof", false, "serve Go's profiles at /debug/pprof/ on the --http address")
+	return h
+}
+
+// run returns when the process is asked to stop, or the server calls fail.
+func (h *host) run(title string, start func(fail func(error)) (server, error)) error {
+	stopped := untilStopped()
+	ctx, fail := context.WithCancelCause(stopped)
+	defer fail(nil)
+	ln, err := h.listen() // first, so that a taken port changes nothing on disk
+	if err != nil {
+		return err
+	}
+	s, err := start(fail)
+	if err != nil {
+		return err
+	}
+	if ln != nil {
+		fail(web.Serve(ctx, ln, web.Config{Title: title, Cell: s.Addr(), Ready: s.Ready, Timeout: h.timeout, Pprof: h.pprof, Logger: h.logger()}))
+	}
+	<-ctx.Done()
+	err = s.Close()
+	if stopped.Err() == nil {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return exitError{exitNo, fmt.Errorf("%s failed: %w", title, err)}
+	}
+	return nil
+}
+
+func (h *host) listen() (net.Listener, error) {
+	if h.http == "" {
+		if h.pprof {
+			return nil, errors.New("--pprof needs --http")
+		}
+		return nil, nil
+	}
+	ln, err := net.Listen("tcp", h.http)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another --http address", err)
+	}
+	return ln, nil
+}

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/tallowmere/bastion"
+)
+
+// A site is one process's HTTP address.
+type site struct {
+	t    *testing.T
+	addr string
+}
+
+type response struct {
+	status     int
+	etag, body string
+}
+
+// do takes headers as names and values in turn. Status 0 means no answer.
+func (s site) do(method, path, body string, headers ...string) response {
+	req, _ := http.NewRequest(method, "http://"+s.addr+path, strings.NewReader(body))
+	for i := 0; i < len(headers); i += 2 {
+		req.Header.Add(headers[i], headers[i+1])
+	}
+	resp, err := http.DefaultTransport.RoundTrip(req)
+	if err != nil {
+		return response{body: err.Error()}
+	}
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(resp.Body)
+	return response{resp.StatusCode, resp.Header.Get("ETag"), string(text)}
+}
+
+func (s site) want(status int, method, path, body string, headers ...string) response {
+	s.t.Helper()
+	r := s.do(method, path, body, headers...)
+	if r.status != status {
+		s.t.Fatalf("%s %s %q: status %d, want %d: %.200s", method, path, headers, r.status, status, r.body)
+	}
+	return r
+}
+
+func (s site) wantText(path, text string) {
+	s.t.Helper()
+	if body := s.want(200, "GET", path, "").body; !strings.Contains(body, text) {
+		s.t.Fatalf("GET %s lacks %q:\n%s", path, text, body)
+	}
+}
+
+func TestHTTPPages(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--proxies=1")
+	for _, p := range c.Processes {
+		s := site{t, p.HTTP}
+		s.wantText("/livez", "ok")
+		s.wantText("/readyz", "ok")
+		s.wantText("/", "master r1")
+		s.wantText("/metrics", "bastion_has_master 1")
+		s.wantText("/metrics", "bastion_sessions 0") // none is opened before a file is asked for
+		s.wantText("/metrics", `bastion_applied_index{replica="r1"}`)
+		s.wantText("/metrics", "go_goroutines")
+		s.want(404, "GET", "/debug/pprof/", "")
+	}
+
+	lonely := site{t, loopback(c.port + 90)}
+	proxy := start(t, "bastion", "proxy", "--cell", loopback(c.port+91), "--listen", loopback(c.port+92), "--http", lonely.addr, "--pprof", "--timeout=200ms")
+	eventually(t, "a proxy with no cell is live", func() bool { return lonely.do("GET", "/livez", "").status == 200 })
+	lonely.want(503, "GET", "/readyz", "")
+	lonely.want(503, "GET", "/v1/files/a", "")
+	lonely.want(200, "GET", "/debug/pprof/heap", "")
+	proxy.signal(syscall.SIGTERM)
+	proxy.wantExit(0)
+}
+
+func TestHTTPFiles(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--proxies=1")
+	a, b := site{t, c.Processes[0].HTTP}, site{t, c.Processes[1].HTTP}
+	const f = "/v1/files/d/f"
+
+	a.want(404, "GET", f, "")
+	a.want(412, "PUT", f, "x", "If-Match", "*")
+	a.want(412, "PUT", f, "x", "If-Match", `"0"`)
+	first := a.want(201, "PUT", f, "one", "If-None-Match", "*").etag
+	if got := b.want(200, "GET", f, ""); got.body != "one" || got.etag != first {
+		t.Fatalf("got %+v, want one with ETag %s", got, first)
+	}
+	b.want(304, "GET", f, "", "If-None-Match", "W/"+first)
+	b.want(412, "PUT", f, "x", "If-None-Match", "*")
+	b.want(412, "PUT", f, "x", "If-Match", "")
+	second := b.want(204, "PUT", f, "two", "If-Match", `"1", `+first).etag
+	a.want(412, "PUT", f, "x", "If-Match", first)
+	a.want(412, "DELETE", f, "", "If-Match", first)
+
+	stale := strings.TrimSpace(c.bastion("lock", "/l", "--", "printenv", "BASTION_SEQUENCER").wantExit(0))
+	a.want(412, "PUT", f, "x", "Bastion-Sequencer", stale)
+	a.want(400, "PUT", f, "x", "Bastion-Sequencer", "nonsense")
+	a.want(413, "PUT", f, strings.Repeat("x", bastion.MaxFileSize+1))
+	a.want(400, "PUT", "/v1/files/d//f", "x")
+	a.want(400, "PUT", "/v1/files/d/x/../f", "x")
+	a.want(405, "POST", f, "x")
+	a.wantText(f, "two")
+
+	a.wantText("/v1/files/d/", `{"path":"/d","entries":[{"name":"f","dir":false,"ephemeral":false}]}`)
+	a.wantText("/v1/files/", `"name":"d"`)
+	a.want(409, "PUT", "/v1/files/d", "x")
+	a.want(409, "DELETE", "/v1/files/d", "")
+	a.want(204, "DELETE", f, "", "If-Match", second)
+	a.want(404, "DELETE", f, "")
+	a.want(201, "PUT", f, strings.Repeat("x", bastion.MaxFileSize))
+}
+
+func TestHTTPCompareAndSwapLosesNoUpdate(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--proxies=1")
+	const counter, writers, each = "/v1/files/counter", 4, 10
+	first := site{t, c.Processes[0].HTTP}
+	first.want(201, "PUT", counter, "0")
+	var wg sync.WaitGroup
+	for i := range writers {
+		s := site{t, c.Processes[i%2].HTTP}
+		wg.Go(func() {
+			for done := 0; done < each; {
+				old := s.do("GET", counter, "")
+				n, _ := strconv.Atoi(old.body)
+				switch r := s.do("PUT", counter, strconv.Itoa(n+1), "If-Match", old.etag); r.status {
+				case 204:
+					done++
+				case 412:
+				default:
+					t.Errorf("PUT: %+v", r)
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+	if got := first.want(200, "GET", counter, "").body; got != strconv.Itoa(writers*each) {
+		t.Errorf("the counter is %s after %d increments", got, writers*each)
+	}
+}
+
+func TestHTTPOutlivesItsSession(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--proxies=1")
+	proxy := c.Processes[1]
+	s := site{t, proxy.HTTP}
+	s.want(201, "PUT", "/v1/files/a", "x")
+
+	kill(t, proxy.PID, syscall.SIGSTOP)
+	eventually(t, "the session expires", func() bool { return query[cellStatus](c, "status", "--cell", c.Processes[0].Addr).Sessions == 0 })
+	kill(t, proxy.PID, syscall.SIGCONT)
+	eventually(t, "files are served again", func() bool { return s.do("GET", "/v1/files/a", "").body == "x" })
+}
+
+func TestGarbageOnTheWireHarmsNobody(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--proxies=1")
+	for _, p := range c.Processes {
+		for _, garbage := range []string{"GET / HTTP/1.1\r\n\r\n", strings.Repeat("\xff", 64), "\x00\x00\x00\x04junk"} {
+			conn, err := net.Dial("tcp", p.Addr)
+			if err != nil {
+				t.Fatal(err)
+			}
+			io.WriteString(conn, garbage)
+			conn.(*net.TCPConn).CloseWrite()
+			io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+		c.bastion("put", "--cell", p.Addr, "/a", "b").wantExit(0)
+	}
+}

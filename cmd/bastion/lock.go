@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/guard"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	guardianName = "lock-guardian"
+	forever      = time.Duration(1<<63 - 1)
+)
+
+// A claim is what the user asks of the lock.
+type claim struct {
+	path   string
+	shared bool
+	wait   time.Duration
+	delay  time.Duration
+}
+
+func (g *globals) lock() *cobra.Command {
+	var want claim
+	var nonblock bool
+	cmd := &cobra.Command{
+		Use:   "lock [flags] PATH -- COMMAND [ARG...]",
+		Short: "Run a command while holding a lock",
+		Long: `Run a command while holding a lock, as flock(1) does, and exit with its status.
+
+PATH is created if need be. The command finds the lock's sequencer in BASTION_SEQUENCER.
+Its process group is stopped while the lock is in doubt, and continued once it is safe.
+The group is killed if the lock is lost (exit status 5), if bastion dies, and before
+the lock is released.`,
+		Example: `  bastion lock /jobs/backup -- ./backup.sh
+  bastion lock -n /jobs/hourly -- ./hourly.sh         # exit 1 if another machine is at it
+  bastion lock --lock-delay 10s /db/primary -- ./db    # for a resource that checks no sequencers`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
+				return usageError(cmd, "give one PATH, then --, then the command")
+			}
+			return name.Check(args[0])
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if want.delay > pb.MaxLockDelay {
+				return fmt.Errorf("--lock-delay may be at most %v", pb.MaxLockDelay)
+			}
+			want.path = args[0]
+			if nonblock {
+				want.wait = 0
+			} else if !cmd.Flags().Changed("wait") {
+				want.wait = forever
+			}
+			return g.runLocked(want, args[1:])
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVarP(&want.shared, "shared", "s", false, "share the lock with other -s holders")
+	flags.BoolVarP(&nonblock, "nonblock", "n", false, "exit 1 at once if the lock is busy")
+	flags.VarP((*duration)(&want.wait), "wait", "w", "exit 1 if the lock is still busy after this long")
+	flags.Var((*duration)(&want.delay), "lock-delay", "if this holder vanishes, keep others out for this much longer (at most 1m)")
+	return cmd
+}
+
+func (g *globals) runLocked(want claim, argv []string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	signals := guard.CatchSignals()
+	ctx, stopWaiting := cancelOnSignal(signals)
+	c, err := g.dial(ctx)
+	if err != nil {
+		return stopWaiting(err)
+	}
+	lock, err := g.acquire(ctx, c, want)
+	if err := stopWaiting(err); err != nil {
+		_ = shutDown(c, farewell) // the error that matters is the first
+		return err
+	}
+	defer g.release(c, want.path)
+
+	cell, _ := g.addresses() // dial has checked them
+	status, err := guard.Run(c, guard.Command{
+		Argv:     argv,
+		Env:      append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell),
+		Guardian: []string{self, guardianName},
+		Signals:  signals,
+		OnState:  announce,
+	})
+	if err == nil && status != exitDone {
+		return exitError{status, errSilent}
+	}
+	return err
+}
+
+// cancelOnSignal returns a context that the next signal cancels. After stop
+// the channel is the caller's again; stop returns err, unless a signal came.
+func cancelOnSignal(signals <-chan os.Signal) (ctx context.Context, stop func(err error) error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	caught := make(chan os.Signal, 1)
+	go func() {
+		defer close(caught)
+		select {
+		case sig := <-signals:
+			caught <- sig
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, func(err error) error {
+		cancel()
+		if sig, ok := <-caught; ok {
+			return exitError{guard.SignalStatus(sig.(syscall.Signal)), errSilent}
+		}
+		return err
+	}
+}
+
+// acquire tries before it waits, so that "busy" is only ever the cell's own
+// word, however short the wait, and a silent cell is reported as silent.
+func (g *globals) acquire(ctx context.Context, c *bastion.Client, want claim) (*bastion.Lock, error) {
+	opts := []bastion.LockOption{bastion.CreateIfAbsent(), bastion.LockDelay(want.delay)}
+	if want.shared {
+		opts = append(opts, bastion.Shared())
+	}
+	wait, cancel := context.WithTimeout(ctx, want.wait)
+	defer cancel()
+	try, cancel := context.WithTimeout(ctx, g.timeout)
+	defer cancel()
+
+	lock, busy := c.TryAcquire(try, want.path, opts...)
+	if !errors.Is(busy, bastion.ErrBusy) || wait.Err() != nil {
+		return lock, busy
+	}
+	lock, err := c.Acquire(wait, want.path, opts...)
+	if err != nil && wait.Err() != nil && c.State() == bastion.Safe {
+		return nil, fmt.Errorf("%w (waited %v)", busy, want.wait)
+	}
+	return lock, err
+}
+
+// release frees the lock by ending the session. A failure must not hide the command's status.
+func (g *globals) release(c *bastion.Client, path string) {
+	patience := g.timeout
+	if c.State() != bastion.Safe {
+		patience = farewell
+	}
+	lost := c.Err() != nil
+	if err := shutDown(c, patience); err != nil && !lost {
+		fmt.Fprintf(os.Stderr, "bastion: %s may stay locked until the session expires: %v\n", path, err)
+	}
+}
+
+func announce(state bastion.State) {
+	if state == bastion.Safe {
+		fmt.Fprintln(os.Stderr, "bastion: the lock is safe again; the command continues")
+	} else {
+		fmt.Fprintln(os.Stderr, "bastion: the lock is in jeopardy; the command is stopped until the cell answers")
+	}
+}
+
+func guardianCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:                guardianName,
+		Hidden:             true,
+		DisableFlagParsing: true,
+		RunE:               func(_ *cobra.Command, args []string) error { return guard.Guardian(args) },
+	}
+}

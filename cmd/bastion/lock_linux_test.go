@@ -1,0 +1,191 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// A job is bastion lock on /l, running a shell that has a child of its own and
+// ends with status 9 when given a line. Both ignore the SIGHUP that the kernel
+// sends to an orphaned group, so only we can be the cause of their death.
+type job struct {
+	*process
+	guardian int
+	group    []int // the shell and its child
+}
+
+func (c *cell) startJob() job {
+	c.t.Helper()
+	j := job{group: make([]int, 2)}
+	j.process = c.bastion("lock", "/l", "--", "sh", "-c", `trap "" HUP; sleep 300 & echo $PPID $$ $!; read line; exit 9`)
+	j.stdout.await(c.t, "\n")
+	if _, err := fmt.Sscan(j.stdout.String(), &j.guardian, &j.group[0], &j.group[1]); err != nil {
+		c.t.Fatal(err)
+	}
+	return j
+}
+
+func (j job) finish() {
+	j.t.Helper()
+	io.WriteString(j.stdin, "\n")
+	j.wantExit(9)
+}
+
+// startWitness queues for /l. Once it has the lock, it prints the state of each of pids that still exists.
+func (c *cell) startWitness(pids []int, flags ...string) *process {
+	c.t.Helper()
+	script := fmt.Sprintf(`cut -d" " -f3 /proc/%d/stat /proc/%d/stat; true`, pids[0], pids[1])
+	p := c.bastion(append(flags, "lock", "/l", "--", "sh", "-c", script)...)
+	c.awaitWaiters(1)
+	return p
+}
+
+func (c *cell) awaitWaiters(n int) {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprintf("%d wait for the lock", n), func() bool { return query[statResult](c, "stat", "/l").LockWaiters == n })
+}
+
+func TestLockKillsLeftoversBeforeTheRelease(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	j := c.startJob()
+	witness := c.startWitness(j.group)
+	j.finish()
+	if states := witness.wantExit(0); states != "" {
+		t.Errorf("the next holder saw processes in states %q", states)
+	}
+}
+
+func TestLockStopsTheCommandOfAFrozenHolder(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	j := c.startJob()
+	witness := c.startWitness(j.group, "--timeout=2s") // which does not bound the wait
+	kill(t, -j.cmd.Process.Pid, syscall.SIGSTOP)
+	if states := witness.wantExit(0); states != "T\nT\n" {
+		t.Fatalf("the next holder saw processes in states %q, want both stopped", states)
+	}
+
+	io.WriteString(j.stdin, "\n") // if it ever runs again, it exits 9
+	j.signal(syscall.SIGCONT)
+	j.wantFailure(5, "lock lost")
+	awaitAll(t, dead, j.group...)
+}
+
+func TestLockPausesInJeopardy(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--grace=45s")
+	j := c.startJob()
+	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
+	j.stderr.await(t, "jeopardy")
+	awaitAll(t, stopped, j.group...)
+
+	kill(t, -j.group[0], syscall.SIGCONT) // nobody else may continue it
+	awaitAll(t, stopped, j.group...)
+
+	kill(t, c.Processes[0].PID, syscall.SIGCONT)
+	awaitAll(t, running, j.group...)
+	c.bastion("lock", "-n", "/l", "--", "true").wantExit(1)
+	j.finish()
+}
+
+func TestLockCanBeEndedInJeopardy(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--grace=5m")
+	j := c.startJob()
+	kill(t, c.Processes[0].PID, syscall.SIGKILL)
+	j.stderr.await(t, "jeopardy")
+	j.signal(syscall.SIGTERM)
+	j.wantExit(137)
+	awaitAll(t, dead, j.group...)
+}
+
+func TestLockIsLostAfterTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	for _, guardian := range []syscall.Signal{syscall.SIGCONT, syscall.SIGSTOP} {
+		t.Run("guardian "+guardian.String(), func(t *testing.T) {
+			t.Parallel()
+			c := startCell(t)
+			j := c.startJob()
+			kill(t, j.guardian, guardian)
+			kill(t, c.Processes[0].PID, syscall.SIGKILL)
+			awaitAll(t, stopped, j.group...)
+			j.wantFailure(5, "lock lost")
+			awaitAll(t, dead, j.group...)
+		})
+	}
+}
+
+func TestLockSurvivesTheMastersDeath(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--replicas=3", "--grace=45s")
+	j := c.startJob()
+	master := query[cellStatus](c, "status").Master
+	for _, p := range c.Processes {
+		if p.Name == master {
+			kill(t, p.PID, syscall.SIGKILL)
+		}
+	}
+	c.bastion("lock", "-w", "4s", "/l", "--", "true").wantExit(1)
+	j.finish()
+	c.bastion("lock", "-n", "/l", "--", "true").wantExit(0)
+}
+
+// The lease is long, so that it is not what ends the command.
+func TestLockCommandDiesWithItsWatchers(t *testing.T) {
+	t.Parallel()
+	for name, crash := range map[string]func(*testing.T, job){
+		"holder": func(t *testing.T, j job) { kill(t, -j.cmd.Process.Pid, syscall.SIGKILL) },
+		"guardian": func(t *testing.T, j job) {
+			kill(t, j.guardian, syscall.SIGKILL)
+			j.wantFailure(5, "guardian")
+		},
+		"both": func(t *testing.T, j job) {
+			j.signal(syscall.SIGSTOP) // so that neither can act on the other's death
+			awaitAll(t, stopped, j.cmd.Process.Pid)
+			kill(t, j.guardian, syscall.SIGKILL)
+			awaitAll(t, dead, j.guardian)
+			j.signal(syscall.SIGKILL)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			j := startCell(t, "--session-lease=1m").startJob()
+			crash(t, j)
+			awaitAll(t, dead, append(j.group, j.guardian)...)
+		})
+	}
+}
+
+func TestLockDelayFollowsAVanishedHolder(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder := c.bastion("lock", "--lock-delay=1m", "/l", "--", "sh", "-c", "echo held; read line")
+	holder.stdout.await(t, "held")
+	holder.signal(syscall.SIGKILL)
+	eventually(t, "the session expires", func() bool { return query[cellStatus](c, "status").Sessions == 0 })
+	c.bastion("lock", "-n", "/l", "--", "true").wantExit(1)
+}
+
+func TestLockForwardsSignals(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder := c.bastion("lock", "/l", "--", "sh", "-c", `trap "echo reload" USR1; trap "exit 42" TERM; echo held; while :; do sleep 0.05; done`)
+	holder.stdout.await(t, "held")
+
+	waiter := c.bastion("lock", "/l", "--", "echo", "ran")
+	c.awaitWaiters(1)
+	waiter.signal(syscall.SIGTERM)
+	if strings.Contains(waiter.wantExit(143), "ran") {
+		t.Error("an interrupted waiter ran its command")
+	}
+
+	holder.signal(syscall.SIGUSR1)
+	holder.stdout.await(t, "reload")
+	holder.signal(syscall.SIGTERM)
+	holder.wantExit(42)
+	c.bastion("lock", "-n", "/l", "--", "true").wantExit(0)
+}

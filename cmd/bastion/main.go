@@ -1,0 +1,80 @@
+// Bastion is the lock service's one program: its servers, and a client for
+// people and scripts. docs/cli.md describes it.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	err := newRoot().Execute()
+	if err != nil && !errors.Is(err, errSilent) {
+		fmt.Fprintln(os.Stderr, "bastion:", err)
+	}
+	os.Exit(exitStatus(err))
+}
+
+// globals are the flags that every command takes.
+type globals struct {
+	cell    string
+	timeout time.Duration
+	json    bool
+}
+
+func newRoot() *cobra.Command {
+	g := &globals{timeout: 10 * time.Second}
+	root := &cobra.Command{
+		Use:   "bastion",
+		Short: "Locks, leaders and small files for many machines",
+		Long: `Bastion lets programs on many machines elect leaders, hold locks and share small files.
+
+Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usage or input;
+3 cell unreachable or outcome unknown; 4 not permitted; 5 lock lost.`,
+		Example: `  bastion dev &
+  export BASTION_CELL=127.0.0.1:7400
+  bastion put /demo/greeting hello
+  bastion lock /demo/primary -- sh -c 'echo I lead, as $BASTION_SEQUENCER'`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(*cobra.Command, []string) error {
+			if g.timeout == 0 {
+				return errors.New("--timeout must be above zero")
+			}
+			return nil
+		},
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
+	flags := root.PersistentFlags()
+	flags.StringVar(&g.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR` (default $BASTION_CELL)")
+	flags.Var((*duration)(&g.timeout), "timeout", "limit on reaching the cell, and on each operation")
+	flags.BoolVar(&g.json, "json", false, "print results, and a server's log, as JSON")
+
+	addGroup(root, "Files", g.get(), g.put(), g.stat(), g.ls(), g.mkdir(), g.rm(), g.watch())
+	addGroup(root, "Locks", g.lock(), g.check(), guardianCommand())
+	addGroup(root, "Cells", g.status(), g.dev(), g.init(), g.serve(), g.proxy())
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+// untilStopped returns a context that ends when the process is asked to stop.
+// A second request is not caught.
+func untilStopped() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
+}

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/view"
+)
+
+// get and ls read past the cache: a session that is about to end gains
+// nothing by it, and one that is killed would hold up writers (C2).
+
+type metadata struct {
+	Path          string `json:"path"`
+	Dir           bool   `json:"dir"`
+	Ephemeral     bool   `json:"ephemeral"`
+	Instance      uint64 `json:"instance"`
+	Generation    uint64 `json:"generation"`
+	ACLGeneration uint64 `json:"acl_generation"`
+	Checksum      string `json:"checksum"` // in hex: many JSON readers round a 64-bit number
+	Size          int    `json:"size"`
+}
+
+func metadataOf(path string, s bastion.Stat) metadata {
+	return metadata{path, s.Dir, s.Ephemeral, s.Instance, s.Generation, s.ACLGeneration, fmt.Sprintf("%016x", s.Checksum), s.Size}
+}
+
+func kindOf(dir, ephemeral bool) string {
+	switch {
+	case dir:
+		return "directory"
+	case ephemeral:
+		return "ephemeral"
+	}
+	return "file"
+}
+
+func (g *globals) get() *cobra.Command {
+	return &cobra.Command{
+		Use:   "get PATH",
+		Short: "Print a file's bytes, exactly",
+		Example: `  bastion get /config/limits > limits.yaml
+  bastion get --json /config/limits    # the value and its generation, read together`,
+		Args: pathArgs(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			path := args[0]
+			file, err := once(g, func(ctx context.Context, c *bastion.Client) (bastion.File, error) { return c.Fetch(ctx, path) })
+			if err != nil {
+				return err
+			}
+			return g.print(struct {
+				metadata
+				contents
+			}{metadataOf(path, file.Stat), contentsOf(file.Data)}, file.Data)
+		},
+	}
+}
+
+type statResult struct {
+	metadata
+	LockGeneration uint64 `json:"lock_generation"`
+	LockHolders    int    `json:"lock_holders"`
+	LockWaiters    int    `json:"lock_waiters"`
+}
+
+func (s statResult) String() string {
+	return table(
+		"path\t"+s.Path,
+		"kind\t"+kindOf(s.Dir, s.Ephemeral),
+		fmt.Sprint("size\t", s.Size),
+		"checksum\t"+s.Checksum,
+		fmt.Sprint("instance\t", s.Instance),
+		fmt.Sprint("content generation\t", s.Generation),
+		fmt.Sprint("lock generation\t", s.LockGeneration),
+		fmt.Sprint("ACL generation\t", s.ACLGeneration),
+		fmt.Sprintf("lock\t%d holding, %d waiting", s.LockHolders, s.LockWaiters),
+	)
+}
+
+func (g *globals) stat() *cobra.Command {
+	return &cobra.Command{
+		Use:     "stat PATH",
+		Short:   "Show a node's generations, checksum, size and lock",
+		Example: `  bastion stat --json /config/limits | jq .generation`,
+		Args:    pathArgs(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			result, err := once(g, func(ctx context.Context, c *bastion.Client) (statResult, error) {
+				stat, err := c.Stat(ctx, args[0])
+				if err != nil {
+					return statResult{}, err
+				}
+				lock, err := c.LockInfo(ctx, args[0])
+				return statResult{metadataOf(args[0], stat), lock.Generation, len(lock.Holders), len(lock.Waiters)}, err
+			})
+			if err != nil {
+				return err
+			}
+			return g.print(result, result.String())
+		},
+	}
+}
+
+func (g *globals) ls() *cobra.Command {
+	var long bool
+	cmd := &cobra.Command{
+		Use:     "ls [PATH]",
+		Short:   "List a directory, a name on each line",
+		Example: `  bastion ls -l /services`,
+		Args:    pathArgs(0, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			dir := view.NewDirectory(append(args, "/")[0])
+			out := bufio.NewWriter(os.Stdout)
+			err := g.eachEntry(dir.Path, func(e bastion.Entry) {
+				switch {
+				case g.json:
+					dir.Add(e)
+				case long:
+					fmt.Fprintf(out, "%-9s  %s\n", kindOf(e.Dir, e.Ephemeral), e.Name)
+				default:
+					fmt.Fprintln(out, e.Name)
+				}
+			})
+			if err != nil {
+				return err
+			}
+			if g.json {
+				return g.print(dir, "")
+			}
+			return out.Flush()
+		},
+	}
+	cmd.Flags().BoolVarP(&long, "long", "l", false, "show what kind of node each name is")
+	return cmd
+}
+
+// eachEntry gives the timeout to each page, so neither a huge directory nor a slow reader uses it up.
+func (g *globals) eachEntry(dir string, visit func(bastion.Entry)) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	c, err := g.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer shutDown(c, farewell)
+	timeout := time.AfterFunc(g.timeout, cancel)
+	defer timeout.Stop()
+	for e, err := range c.Entries(ctx, dir) {
+		if err != nil {
+			return err
+		}
+		timeout.Stop()
+		visit(e)
+		timeout.Reset(g.timeout)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/proxy"
+	"github.com/tallowmere/bastion/internal/replica"
+)
+
+const exampleIdentity = "--cell-name prod --name r1 --members r1=10.0.0.1:7400,r2=10.0.0.2:7400,r3=10.0.0.3:7400 --data /var/lib/bastion"
+
+// members is a flag of the form NAME=HOST:PORT,...
+type members []replica.Member
+
+func (m *members) Set(text string) error {
+	for pair := range strings.SplitSeq(text, ",") {
+		name, addr, _ := strings.Cut(pair, "=")
+		if _, _, err := net.SplitHostPort(addr); err != nil || name == "" {
+			return fmt.Errorf("%q is not NAME=HOST:PORT", pair)
+		}
+		*m = append(*m, replica.Member{Name: name, Addr: addr})
+	}
+	return nil
+}
+
+func (*members) String() string { return "" }
+func (*members) Type() string   { return "NAME=HOST:PORT,..." }
+
+// identityFlags adds the flags that say which replica of which cell this is.
+func identityFlags(cmd *cobra.Command, cfg *replica.Config) {
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Cell, "cell-name", "", "the cell's name, the same on every replica")
+	flags.StringVar(&cfg.Name, "name", "", "this replica's name among the members")
+	flags.Var((*members)(&cfg.Members), "members", "every replica of the cell")
+	flags.StringVar(&cfg.Dir, "data", "", "this replica's data `directory`")
+	require(cmd, "cell-name", "name", "members", "data")
+}
+
+func require(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// timingFlags are those of serve that dev passes on.
+func timingFlags(cfg *replica.Config) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("timing", pflag.ContinueOnError)
+	add := func(value *time.Duration, name, usage string, standard time.Duration) {
+		*value = standard
+		flags.Var((*duration)(value), name, usage)
+	}
+	add(&cfg.SessionLease, "session-lease", "how long a silent client keeps its locks", bastion.DefaultSessionLease)
+	add(&cfg.CacheLease, "cache-lease", "how long a silent client can hold up a write", bastion.DefaultCacheLease)
+	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell", bastion.DefaultGrace)
+	add(&cfg.ElectionTimeout, "election-timeout", "how long the master may be silent before it is replaced", 0)
+	return flags
+}
+
+func (g *globals) init() *cobra.Command {
+	var cfg replica.Config
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Format the data directory of a new cell's replica",
+		Long: `Format the data directory of a new cell's replica.
+
+Run it once on each replica when the cell is founded, and never again: keep it out of
+start-up scripts. A replica that has lost its disk needs only 'bastion serve', and
+catches up from the others before it votes.`,
+		Example: "  bastion init " + exampleIdentity,
+		Args:    argCount(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			cfg.Logger = g.logger()
+			if err := replica.Found(cfg); err != nil {
+				return err
+			}
+			return g.print(map[string]string{"cell": cfg.Cell, "name": cfg.Name, "data": cfg.Dir},
+				fmt.Sprintf("%s is ready for replica %s of cell %s; run 'bastion serve' with the same flags\n", cfg.Dir, cfg.Name, cfg.Cell))
+		},
+	}
+	identityFlags(cmd, &cfg)
+	return cmd
+}
+
+func (g *globals) serve() *cobra.Command {
+	var cfg replica.Config
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one replica",
+		Long: `Run one replica, until SIGTERM or SIGINT.
+
+With an empty data directory it joins the cell and catches up. Only 'bastion init' founds a cell.`,
+		Example: "  bastion serve " + exampleIdentity + " --http :7410",
+		Args:    argCount(0, 0),
+	}
+	identityFlags(cmd, &cfg)
+	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
+	cmd.Flags().AddFlagSet(timingFlags(&cfg))
+	host := g.newHost(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		cfg.Logger = g.logger()
+		return host.run("replica "+cfg.Name, func(fail func(error)) (server, error) {
+			r, err := replica.Start(cfg)
+			if err != nil {
+				return nil, err
+			}
+			go func() {
+				<-r.Done()
+				fail(r.Err())
+			}()
+			return r, nil
+		})
+	}
+	return cmd
+}
+
+func (g *globals) proxy() *cobra.Command {
+	var listen string
+	cmd := &cobra.Command{
+		Use:     "proxy",
+		Short:   "Run one proxy, which holds clients' connections for the cell",
+		Example: "  bastion proxy --cell 10.0.0.1:7400,10.0.0.2:7400 --listen :7400 --http :7410",
+		Args:    argCount(0, 0),
+	}
+	cmd.Flags().StringVar(&listen, "listen", "", "`HOST:PORT` for clients")
+	require(cmd, "listen")
+	host := g.newHost(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		cell, err := g.addresses()
+		if err != nil {
+			return err
+		}
+		return host.run("proxy "+listen, func(func(error)) (server, error) {
+			return proxy.Start(proxy.Config{Listen: listen, Cell: strings.Split(cell, ","), Logger: g.logger()})
+		})
+	}
+	return cmd
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+)
+
+type cellStatus struct {
+	Cell     string          `json:"cell"`
+	Master   string          `json:"master"`
+	Epoch    uint64          `json:"epoch"`
+	Sessions uint64          `json:"sessions"`
+	Replicas []replicaStatus `json:"replicas"`
+}
+
+type replicaStatus struct {
+	Name    string `json:"name"`
+	Addr    string `json:"addr"`
+	State   string `json:"state"`
+	Applied uint64 `json:"applied"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+func cellStatusOf(s bastion.Status) cellStatus {
+	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}}
+	for _, r := range s.Replicas {
+		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
+	}
+	return out
+}
+
+func (s cellStatus) String() string {
+	summary := fmt.Sprintf("cell %s: master %s, epoch %d, sessions %d", s.Cell, s.Master, s.Epoch, s.Sessions)
+	if s.Master == "" {
+		summary = fmt.Sprintf("cell %s: no master", s.Cell)
+	}
+	rows := []string{"REPLICA\tADDRESS\tSTATE\tAPPLIED\t"}
+	for _, r := range s.Replicas {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s", r.Name, r.Addr, r.State, r.Applied, r.Detail))
+	}
+	return summary + "\n\n" + table(rows...)
+}
+
+func (g *globals) status() *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show the master and each replica; works without a master",
+		Example: `  bastion status --json | jq -r .master`,
+		Args:    argCount(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			cell, err := g.addresses()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+			defer cancel()
+			status, err := bastion.FetchStatus(ctx, cell)
+			if err != nil {
+				return err
+			}
+			result := cellStatusOf(status)
+			return g.print(result, result.String())
+		},
+	}
+}

@@ -1,0 +1,159 @@
+// Package devcell runs a whole cell on one machine, as real processes on loopback.
+//
+// Its directory holds:
+//
+//	lock            held while the cell runs
+//	data/name.json  the cell's name and size
+//	data/r1 ...     each replica's disk
+//	logs/r1.log ... each process's output
+//	cell.json       the Manifest, while the cell runs
+package devcell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/tallowmere/bastion"
+)
+
+// Config describes the cell to run.
+type Config struct {
+	Program      string // the absolute path of the bastion program
+	Dir          string
+	Port         int // the first of 100
+	Replicas     int // zero: as many as Dir has, or five
+	Proxies      int
+	ServeFlags   []string // more flags for each replica
+	StartTimeout time.Duration
+	Logger       *slog.Logger
+}
+
+// Run starts the cell, calls ready once it answers, and stops it when ctx ends.
+// However it returns, it leaves none of its processes running.
+func Run(ctx context.Context, cfg Config, ready func(Manifest) error) (err error) {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return err
+	}
+	lock, err := lockDir(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	manifestPath := filepath.Join(cfg.Dir, "cell.json")
+	_ = os.Remove(manifestPath) // left by a run that was killed
+	manifest, err := prepare(cfg)
+	if err != nil {
+		return err
+	}
+
+	runtime.LockOSThread() // children die with the thread that started them
+	defer runtime.UnlockOSThread()
+	family := newFamily(filepath.Join(cfg.Dir, "logs"), len(manifest.Processes))
+	defer family.stop()
+	for i := range manifest.Processes {
+		if err := family.start(&manifest.Processes[i]); err != nil {
+			return err
+		}
+	}
+	if err := awaitCell(ctx, cfg.StartTimeout, manifest, family); err != nil || ctx.Err() != nil {
+		return err
+	}
+	defer os.Remove(manifestPath)
+	if err := errors.Join(writeJSON(manifestPath, manifest), ready(manifest)); err != nil {
+		return err
+	}
+	reportDeaths(ctx, family, cfg.Logger)
+	return nil
+}
+
+// prepare lays the cell out, and founds it if the directory has none.
+func prepare(cfg Config) (Manifest, error) {
+	id, founded, err := loadIdentity(cfg)
+	if err != nil {
+		return Manifest{}, err
+	}
+	manifest := layOut(cfg, id)
+	if err := manifest.checkPorts(); err != nil {
+		return Manifest{}, err
+	}
+	if !founded {
+		err = found(cfg, id)
+	}
+	return manifest, err
+}
+
+// awaitCell returns nil once every process is ready and a session can be opened, or if ctx ends.
+func awaitCell(ctx context.Context, timeout time.Duration, m Manifest, f *family) error {
+	deadline := time.Now().Add(timeout)
+	for {
+		err := answers(ctx, m)
+		if err == nil || ctx.Err() != nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: not up after %v (%w); see the logs in %s", bastion.ErrUnavailable, timeout, err, f.logDir)
+		}
+		select {
+		case c := <-f.deaths:
+			if ctx.Err() == nil {
+				return fmt.Errorf("%s did not start (%v): %s", c.name, c.cmd.ProcessState, c.lastWords())
+			}
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+func answers(ctx context.Context, m Manifest) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for _, p := range m.Processes {
+		if err := isReady(ctx, p); err != nil {
+			return err
+		}
+	}
+	c, err := bastion.Dial(ctx, m.Cell)
+	if err != nil {
+		return err
+	}
+	return c.Shutdown(ctx)
+}
+
+func isReady(ctx context.Context, p Process) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTP+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	req.Close = true
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s is not ready", p.Name)
+	}
+	return nil
+}
+
+// reportDeaths restarts nothing: people kill these processes to see what happens.
+func reportDeaths(ctx context.Context, f *family, log *slog.Logger) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case c := <-f.deaths:
+			if ctx.Err() == nil {
+				log.Warn("a process ended; its argv in cell.json starts it again", "name", c.name, "how", c.cmd.ProcessState.String(), "log", c.logPath)
+			}
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package devcell
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/replica"
+)
+
+// A Manifest is the content of cell.json.
+type Manifest struct {
+	Cell      string    `json:"cell"` // the value for BASTION_CELL
+	Processes []Process `json:"processes"`
+}
+
+// A Process is a replica or proxy of the cell.
+type Process struct {
+	Role string   `json:"role"`
+	Name string   `json:"name"`
+	PID  int      `json:"pid"`
+	Addr string   `json:"addr"`
+	HTTP string   `json:"http"`
+	Data string   `json:"data"` // empty for a proxy
+	Argv []string `json:"argv"` // starts it again, from any directory; never founds a cell (P7)
+}
+
+// Where each kind of port begins, counted from Config.Port.
+const (
+	replicaPorts     = 0
+	replicaHTTPPorts = 10
+	proxyPorts       = 20
+	proxyHTTPPorts   = 60
+	portCount        = 100
+
+	maxProxies = proxyHTTPPorts - proxyPorts
+	maxPort    = 1<<16 - portCount
+)
+
+func (cfg Config) check() error {
+	switch {
+	case cfg.Port < 1 || cfg.Port > maxPort:
+		return fmt.Errorf("--port is %d; give one from 1 to %d", cfg.Port, maxPort)
+	case cfg.Proxies < 0 || cfg.Proxies > maxProxies:
+		return fmt.Errorf("--proxies is %d; give a number from 0 to %d", cfg.Proxies, maxProxies)
+	case !slices.Contains([]int{0, 1, 3, 5}, cfg.Replicas):
+		return fmt.Errorf("--replicas is %d; give 1, 3 or 5", cfg.Replicas)
+	}
+	return nil
+}
+
+func (cfg Config) addr(offset int) string { return fmt.Sprintf("127.0.0.1:%d", cfg.Port+offset) }
+
+func (cfg Config) members(id identity) []replica.Member {
+	members := make([]replica.Member, id.Replicas)
+	for i := range members {
+		members[i] = replica.Member{Name: fmt.Sprintf("r%d", i+1), Addr: cfg.addr(replicaPorts + i)}
+	}
+	return members
+}
+
+func layOut(cfg Config, id identity) Manifest {
+	var m Manifest
+	var addrs, pairs []string
+	members := cfg.members(id)
+	for _, r := range members {
+		addrs, pairs = append(addrs, r.Addr), append(pairs, r.Name+"="+r.Addr)
+	}
+	for i, r := range members {
+		p := Process{Role: "replica", Name: r.Name, Addr: r.Addr, HTTP: cfg.addr(replicaHTTPPorts + i), Data: filepath.Join(cfg.dataDir(), r.Name)}
+		p.Argv = append([]string{
+			cfg.Program, "serve", "--cell-name", id.Name, "--name", p.Name,
+			"--members", strings.Join(pairs, ","), "--data", p.Data, "--http", p.HTTP,
+		}, cfg.ServeFlags...)
+		m.Processes = append(m.Processes, p)
+	}
+	m.Cell = strings.Join(addrs, ",")
+	for i := range cfg.Proxies {
+		p := Process{Role: "proxy", Name: fmt.Sprintf("p%d", i+1), Addr: cfg.addr(proxyPorts + i), HTTP: cfg.addr(proxyHTTPPorts + i)}
+		p.Argv = []string{cfg.Program, "proxy", "--cell", strings.Join(addrs, ","), "--listen", p.Addr, "--http", p.HTTP}
+		m.Processes = append(m.Processes, p)
+		m.Cell += "," + p.Addr
+	}
+	return m
+}
+
+// checkPorts finds a taken port before anything is started. It also keeps us
+// from mistaking another cell's answers for our own.
+func (m Manifest) checkPorts() error {
+	for _, p := range m.Processes {
+		for _, addr := range []string{p.Addr, p.HTTP} {
+			ln, err := net.Listen("tcp", addr)
+			if err != nil {
+				return fmt.Errorf("%w; stop what is using that port, or choose another --port", err)
+			}
+			if err := ln.Close(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

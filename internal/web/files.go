@@ -1,0 +1,214 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/view"
+)
+
+const (
+	filesPrefix = "/v1/files"
+	// sequencerHeader guards a PUT or DELETE with a lock (P3).
+	sequencerHeader = "Bastion-Sequencer"
+)
+
+// files serves the tree. It reads past the cache: were it a cacher, the death
+// of this process would hold up writes to every file it had served (C2).
+type files struct {
+	session *lazySession
+	timeout time.Duration
+}
+
+// A request is an HTTP request for a file, read in full and found well formed.
+type request struct {
+	preconditions
+	path   string
+	body   []byte
+	guards []bastion.WriteOption
+}
+
+type method func(context.Context, *bastion.Client, http.ResponseWriter, request) error
+
+var methods = map[string]method{http.MethodGet: get, http.MethodHead: get, http.MethodPut: put, http.MethodDelete: remove}
+
+func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	serve, ok := methods[r.Method]
+	if !ok {
+		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
+		writeError(w, http.StatusMethodNotAllowed, errors.New("use GET, PUT or DELETE"))
+		return
+	}
+	if err := f.run(serve, w, r); err != nil {
+		writeError(w, statusOf(err), err)
+	}
+}
+
+func (f *files) run(serve method, w http.ResponseWriter, r *http.Request) error {
+	req, err := readRequest(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), f.timeout)
+	defer cancel()
+	c, err := f.session.client(ctx)
+	if err != nil {
+		return err
+	}
+	return serve(ctx, c, w, req)
+}
+
+func readRequest(r *http.Request) (request, error) {
+	req := request{preconditions: preconditionsOf(r), path: strings.TrimPrefix(r.URL.Path, filesPrefix)}
+	if r.Method == http.MethodGet && len(req.path) > len("//") {
+		req.path = strings.TrimSuffix(req.path, "/") // the web's way to name a directory
+	}
+	if err := pb.CheckPath(req.path); err != nil {
+		return req, err
+	}
+	for _, text := range r.Header.Values(sequencerHeader) {
+		seq, err := bastion.ParseSequencer(text)
+		if err != nil {
+			return req, err
+		}
+		req.guards = []bastion.WriteOption{bastion.IfHeld(seq)}
+	}
+	var err error
+	if req.body, err = io.ReadAll(io.LimitReader(r.Body, bastion.MaxFileSize+1)); err != nil {
+		return req, fmt.Errorf("%w: reading the body: %w", bastion.ErrInvalid, err)
+	}
+	if len(req.body) > bastion.MaxFileSize {
+		return req, fmt.Errorf("%w: a file holds at most %d bytes", bastion.ErrTooLarge, bastion.MaxFileSize)
+	}
+	return req, nil
+}
+
+func get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
+	file, err := c.Fetch(ctx, req.path)
+	w.Header().Set("Cache-Control", "no-cache") // a cache on the way would break P4
+	if errors.Is(err, bastion.ErrIsDir) {
+		return list(ctx, c, w, req.path)
+	}
+	if err != nil {
+		return err
+	}
+	w.Header().Set("ETag", etag(file.Generation))
+	if !req.matchHolds(file.Generation) {
+		return errPrecondition(req.path)
+	}
+	if !req.noneMatchHolds(file.Generation) {
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(file.Data)))
+	_, _ = io.WriteString(w, file.Data) // fails only if the caller has gone
+	return nil
+}
+
+func list(ctx context.Context, c *bastion.Client, w http.ResponseWriter, path string) error {
+	dir := view.NewDirectory(path)
+	for e, err := range c.Entries(ctx, path) {
+		if err != nil {
+			return err
+		}
+		dir.Add(e)
+	}
+	writeJSON(w, http.StatusOK, dir)
+	return nil
+}
+
+func put(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
+	return change(ctx, c, req, func(existed bool, opts []bastion.WriteOption) error {
+		generation, err := c.Write(ctx, req.path, req.body, append(opts, bastion.Parents())...)
+		if err != nil {
+			return err
+		}
+		w.Header().Set("ETag", etag(generation))
+		if existed {
+			w.WriteHeader(http.StatusNoContent)
+		} else {
+			w.WriteHeader(http.StatusCreated)
+		}
+		return nil
+	})
+}
+
+func remove(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
+	return change(ctx, c, req, func(_ bool, opts []bastion.WriteOption) error {
+		if _, err := c.Delete(ctx, req.path, opts...); err != nil {
+			return err
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	})
+}
+
+// change tests the preconditions on the file as it is, and has apply act on
+// that very generation. If another change slips between, it tests them again.
+func change(ctx context.Context, c *bastion.Client, req request, apply func(existed bool, opts []bastion.WriteOption) error) error {
+	for {
+		file, err := c.Fetch(ctx, req.path)
+		existed := !errors.Is(err, bastion.ErrNotFound)
+		switch {
+		case !req.conditional() && (err == nil || !existed || errors.Is(err, bastion.ErrIsDir)):
+			return apply(existed, req.guards)
+		case err != nil && existed:
+			return err
+		case !req.matchHolds(file.Generation) || !req.noneMatchHolds(file.Generation):
+			return errPrecondition(req.path)
+		}
+		err = apply(existed, append([]bastion.WriteOption{bastion.IfGeneration(file.Generation)}, req.guards...))
+		if !errors.Is(err, bastion.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func errPrecondition(path string) error {
+	return fmt.Errorf("%w: %s is not as If-Match or If-None-Match requires; GET it again", bastion.ErrConflict, path)
+}
+
+func statusOf(err error) int {
+	for _, kind := range []struct {
+		err    error
+		status int
+	}{
+		{bastion.ErrUnknownOutcome, http.StatusGatewayTimeout},
+		{bastion.ErrTooLarge, http.StatusRequestEntityTooLarge},
+		{bastion.ErrInvalid, http.StatusBadRequest},
+		{bastion.ErrNotFound, http.StatusNotFound},
+		{bastion.ErrConflict, http.StatusPreconditionFailed},
+		{bastion.ErrStale, http.StatusPreconditionFailed},
+		{bastion.ErrNotDir, http.StatusConflict},
+		{bastion.ErrIsDir, http.StatusConflict},
+		{bastion.ErrNotEmpty, http.StatusConflict},
+		{bastion.ErrPermission, http.StatusForbidden},
+		{bastion.ErrLimit, http.StatusTooManyRequests},
+	} {
+		if errors.Is(err, kind.err) {
+			return kind.status
+		}
+	}
+	return http.StatusServiceUnavailable
+}
+
+func writeError(w http.ResponseWriter, status int, err error) {
+	writeJSON(w, status, map[string]string{"error": err.Error()})
+}
+
+func writeJSON(w http.ResponseWriter, status int, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(v) // fails only if the caller has gone
+}

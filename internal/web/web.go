@@ -1,0 +1,89 @@
+// Package web serves the HTTP address of a replica or proxy: probes, a status
+// page, metrics, and files for programs that have no client library. It knows
+// the cell only through the public client, so its answers are as fresh as any.
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+)
+
+// Config describes the process that the address belongs to.
+type Config struct {
+	Title   string        // such as "replica r1"
+	Cell    string        // the process's own address for clients
+	Ready   func() error  // nil while it can serve them
+	Timeout time.Duration // for each request to the cell
+	Pprof   bool          // serve /debug/pprof/ too
+	Logger  *slog.Logger
+}
+
+// drainTime is how long requests in flight may delay a stop.
+const drainTime = time.Second
+
+// Serve answers on ln until ctx ends, and then returns nil.
+func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
+	session := newLazySession(cfg.Cell)
+	srv := &http.Server{
+		Handler:           newHandler(cfg, session),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- srv.Serve(ln) }()
+	var err error
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+	defer cancel()
+	if srv.Shutdown(drain) != nil {
+		err = errors.Join(err, srv.Close())
+	}
+	session.close(drain)
+	return err
+}
+
+func newHandler(cfg Config, session *lazySession) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", statusPage(cfg))
+	mux.Handle("GET /metrics", metrics(cfg))
+	mux.Handle("GET /livez", probe(func() error { return nil }))
+	mux.Handle("GET /readyz", probe(cfg.Ready))
+	if cfg.Pprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	files := &files{session: session, timeout: cfg.Timeout}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The mux would redirect a malformed path to a tidy one, and so to another file.
+		if strings.HasPrefix(r.URL.Path, filesPrefix+"/") {
+			files.ServeHTTP(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}
