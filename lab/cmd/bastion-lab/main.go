@@ -1,0 +1,76 @@
+// Bastion-lab drives a cell with a workload, strikes it with faults, and checks
+// every answer. docs/lab.md describes it.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/figures"
+)
+
+// Exit statuses.
+const (
+	broken  = 1 // a promise was broken, or a session lost
+	trouble = 2 // there is no result
+)
+
+// An exitStatus ends the program, all having been said.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
+
+func main() {
+	cell.EnterNetwork()
+	root := &cobra.Command{
+		Use:           "bastion-lab",
+		Short:         "Drive a cell with a workload, strike it with faults, and check every answer",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.CompletionOptions.DisableDefaultCmd = true
+	root.AddCommand(runCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
+
+	// There are files to remove, even if whoever was reading our output has gone.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		os.Exit(int(status))
+	} else if err != nil {
+		fmt.Fprintln(os.Stderr, "bastion-lab:", err)
+		os.Exit(trouble)
+	}
+}
+
+// report shows progress.
+func report(format string, args ...any) {
+	fmt.Fprintln(os.Stderr, time.Now().UTC().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+}
+
+// conclude prints a result, and writes it as JSON if a file is named.
+func conclude(result *figures.Result, jsonFile string) error {
+	failure := result.Err()
+	if failure != nil {
+		report("the run failed: %v", failure)
+	}
+	err := result.Print(os.Stdout)
+	if jsonFile != "" {
+		text, marshalErr := json.MarshalIndent(result, "", "  ")
+		err = errors.Join(err, marshalErr, os.WriteFile(jsonFile, append(text, '\n'), 0o666))
+	}
+	if err == nil && failure != nil {
+		return exitStatus(broken)
+	}
+	return err
+}

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion/lab/internal/driver"
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/local"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+// driverFlags are those that setup and shard share.
+type driverFlags struct {
+	driver.Config
+	system    systemFlags
+	cell, out string
+}
+
+func (f *driverFlags) register(cmd *cobra.Command) {
+	f.system.register(cmd)
+	flags := cmd.Flags()
+	flags.Float64Var(&f.Scale, "scale", 1, "multiply sessions, rates and counts by this")
+	flags.StringVar(&f.cell, "cell", os.Getenv("BASTION_CELL"), "the `addresses` that clients connect to, with commas")
+	flags.StringVar(&f.Root, "root", "/lab", "the `directory` in the cell for all that the workload makes")
+	flags.StringVar(&f.out, "out", "", "write the history to this `file`, for merge")
+}
+
+func (f *driverFlags) complete(file string) (err error) {
+	if f.cell == "" || f.out == "" {
+		return errors.New("give --cell and --out")
+	}
+	f.Cell = strings.Split(f.cell, ",")
+	if f.System, err = system.New(f.system.name, "", f.system.tls); err != nil {
+		return err
+	}
+	f.Workload, err = readWorkload(file, f.Scale)
+	return err
+}
+
+func setupCommand() *cobra.Command {
+	var f driverFlags
+	cmd := &cobra.Command{
+		Use:   "setup FILE --cell ADDR,ADDR --out PART",
+		Short: "Create a workload's files in a cell that is already up",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := f.complete(args[0]); err != nil {
+				return err
+			}
+			part, err := driver.Setup(cmd.Context(), f.Config, report)
+			if err != nil {
+				return err
+			}
+			return part.Save(f.out)
+		},
+	}
+	f.register(cmd)
+	return cmd
+}
+
+func shardCommand() *cobra.Command {
+	var f driverFlags
+	var start string
+	cmd := &cobra.Command{
+		Use:   "shard FILE --cell ADDR,ADDR --shard I --shards N --start TIME --out PART",
+		Short: "Play one share of a workload's clients against a cell that has been set up",
+		Long:  "Play one share of a workload's clients against a cell that has been set up.\nEvents that befall servers are left to whoever runs them.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := f.complete(args[0]); err != nil {
+				return err
+			}
+			return f.runShard(cmd.Context(), start)
+		},
+	}
+	f.register(cmd)
+	flags := cmd.Flags()
+	flags.IntVar(&f.Shard, "shard", 0, "which shard this is, counting from 0")
+	flags.IntVar(&f.Shards, "shards", 1, "how many there are")
+	flags.StringVar(&f.Board, "board", "", "the `address` at which shard 0 listens for the others")
+	flags.StringVar(&start, "start", "", "the `time` at which the warm-up begins, in Unix seconds or RFC 3339; - reads it from stdin once the sessions are open")
+	return cmd
+}
+
+func (f *driverFlags) runShard(ctx context.Context, startText string) error {
+	supervised := startText == "-"
+	start, err := parseTime(startText)
+	if err != nil && !supervised {
+		return err
+	}
+	shard, err := driver.NewShard(f.Config)
+	if err != nil {
+		return err
+	}
+	defer shard.Close()
+	go showProgress(shard, supervised)
+	if err := shard.Open(ctx); err != nil {
+		return err
+	}
+	if supervised {
+		if start, err = askForStart(shard); err != nil {
+			return err
+		}
+	}
+	part, err := shard.Run(ctx, start)
+	if err != nil {
+		return err
+	}
+	return part.Save(f.out)
+}
+
+// showProgress goes on until the program ends.
+func showProgress(shard *driver.Shard, supervised bool) {
+	if supervised {
+		for range time.Tick(local.BulletinInterval) {
+			_ = sendBulletin(shard, false) // a supervisor that has gone takes us with it
+		}
+	}
+	for range time.Tick(local.ProgressInterval) {
+		report("%s", shard.Progress().Over(local.ProgressInterval))
+	}
+}
+
+func sendBulletin(shard *driver.Shard, ready bool) error {
+	return json.NewEncoder(os.Stdout).Encode(local.Bulletin{Ready: ready, Progress: shard.Progress()})
+}
+
+func askForStart(shard *driver.Shard) (history.Time, error) {
+	if err := sendBulletin(shard, true); err != nil {
+		return 0, err
+	}
+	line, err := bufio.NewReader(os.Stdin).ReadString('\n')
+	if err != nil {
+		return 0, fmt.Errorf("reading the start from stdin: %w", err)
+	}
+	return parseTime(strings.TrimSpace(line))
+}
+
+func parseTime(text string) (history.Time, error) {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return history.Time(seconds * float64(time.Second)), nil
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, fmt.Errorf("the start is %q: give --start in Unix seconds, or like 2027-01-04T15:00:00Z", text)
+	}
+	return history.At(t), nil
+}
+
+func mergeCommand() *cobra.Command {
+	var jsonFile string
+	var clockError time.Duration
+	cmd := &cobra.Command{
+		Use:   "merge PART... --clock-error DURATION",
+		Short: "Check and sum up the histories of a setup and all its shards",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, files []string) (err error) {
+			if clockError < history.LocalClockError {
+				return fmt.Errorf("give --clock-error: the most that any two of the machines' clocks differed by (%v on one machine)", history.LocalClockError)
+			}
+			parts := make([]*figures.Part, len(files))
+			for i, file := range files {
+				if parts[i], err = figures.Load(file); err != nil {
+					return err
+				}
+			}
+			result, err := figures.Merge(parts, clockError)
+			if err != nil {
+				return err
+			}
+			return conclude(result, jsonFile)
+		},
+	}
+	cmd.Flags().StringVar(&jsonFile, "json", "", "write the result to this `file`")
+	cmd.Flags().DurationVar(&clockError, "clock-error", 0, "the most that any two of the machines' clocks differed by")
+	return cmd
+}

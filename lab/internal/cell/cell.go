@@ -1,0 +1,120 @@
+// Package cell runs a cell of real processes on one Linux machine, and does
+// to them what the world would: kills, pauses, cuts off, wipes and slows them.
+// The programs are the shipped ones, and know nothing of it.
+package cell
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// port is below the range that the kernel hands out, so nothing takes it from
+// a server that is down.
+const port = 17400
+
+// maxProcesses is how many fit in one /24.
+const maxProcesses = 254
+
+// A Node is where one server lives.
+type Node struct {
+	Name string
+	Addr netip.AddrPort // no other server has this IP address
+	Data string         // its data directory
+}
+
+// Commands gives the command lines of a system's servers.
+type Commands interface {
+	// Found prepares a founding replica's disk, and exits.
+	Found(self Node, replicas []Node) []string
+	Serve(self Node, replicas []Node) []string
+	Proxy(self Node, replicas []Node) []string
+}
+
+// Config describes a cell.
+type Config struct {
+	Commands
+	Dir               string // for data and logs; the caller removes it
+	Replicas, Proxies int
+	// SlowDisks makes SlowDisk possible, at the price of a detour for every sync.
+	SlowDisks bool
+}
+
+// A Cell is a set of running servers.
+type Cell struct {
+	Replicas, Proxies []*Server
+	failed            chan error
+}
+
+// Start founds a cell and starts its servers. It does not wait for them to answer.
+func Start(cfg Config) (*Cell, error) {
+	if cfg.Replicas+cfg.Proxies > maxProcesses {
+		return nil, fmt.Errorf("one machine can run %d servers at most", maxProcesses)
+	}
+	// A subnet of its own keeps this cell clear of any other on the machine.
+	subnet := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(127)), byte(rand.N(256)), 0})
+	nodes := func(prefix string, n int) (list []Node) {
+		for i := range n {
+			subnet = subnet.Next()
+			name := fmt.Sprint(prefix, i+1)
+			list = append(list, Node{name, netip.AddrPortFrom(subnet, port), filepath.Join(cfg.Dir, name)})
+		}
+		return list
+	}
+	c := &Cell{failed: make(chan error, 1)}
+	replicas := nodes("r", cfg.Replicas)
+	for _, node := range replicas {
+		found := cfg.Found(node, replicas)
+		if out, err := Command(found).CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("%v: %w\n%s", found, err, out)
+		}
+		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, failed: c.failed})
+	}
+	for _, node := range nodes("p", cfg.Proxies) {
+		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), failed: c.failed})
+	}
+	for _, s := range c.Servers() {
+		if err := s.start(); err != nil {
+			c.Stop()
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// Servers returns the replicas and the proxies.
+func (c *Cell) Servers() []*Server { return slices.Concat(c.Replicas, c.Proxies) }
+
+// ClientAddrs returns where clients should connect: the proxies, if there are any.
+func (c *Cell) ClientAddrs() (addrs []string) {
+	servers := c.Proxies
+	if len(servers) == 0 {
+		servers = c.Replicas
+	}
+	for _, s := range servers {
+		addrs = append(addrs, s.Addr.String())
+	}
+	return addrs
+}
+
+// Failed reports the first server to exit without being killed.
+func (c *Cell) Failed() <-chan error { return c.failed }
+
+// Stop kills every server and waits until they are gone.
+func (c *Cell) Stop() {
+	for _, s := range c.Servers() {
+		s.Kill()
+	}
+}
+
+// RemoveData removes the replicas' disks, and leaves the logs.
+func (c *Cell) RemoveData() (err error) {
+	for _, s := range c.Replicas {
+		err = errors.Join(err, os.RemoveAll(s.Data))
+	}
+	return err
+}

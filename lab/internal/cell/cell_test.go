@@ -1,0 +1,198 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The test binary plays three parts: the tests, a server, and a program that
+// isolates one in a network of its own.
+func TestMain(m *testing.M) {
+	EnterNetwork()
+	var err error
+	switch {
+	case InOwnNetwork():
+		err = isolateAndRejoin()
+	case len(os.Args) == 4 && os.Args[1] == "serve":
+		err = serve(os.Args[2], os.Args[3])
+	default:
+		os.Exit(m.Run())
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// serve appends a byte to a file for each connection, syncs it, and answers
+// with the file's length.
+func serve(addr, dir string) error {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	err = os.MkdirAll(dir, 0o700)
+	for err == nil {
+		var conn net.Conn
+		if conn, err = listener.Accept(); err == nil {
+			file, _ := os.OpenFile(filepath.Join(dir, "count"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+			_, err = file.WriteString("x")
+			info, _ := file.Stat()
+			err = errors.Join(err, file.Sync(), file.Close())
+			fmt.Fprintln(conn, info.Size())
+			conn.Close()
+		}
+	}
+	return err
+}
+
+type counters struct{}
+
+func (counters) Found(Node, []Node) []string { return []string{"true"} }
+func (counters) Proxy(Node, []Node) []string {
+	return []string{"sh", "-c", "echo no proxy here; exit 3"}
+}
+func (counters) Serve(self Node, _ []Node) []string {
+	return []string{os.Args[0], "serve", self.Addr.String(), self.Data}
+}
+
+func count(s *Server, timeout time.Duration) (n int, err error) {
+	conn, err := net.DialTimeout("tcp", s.Addr.String(), timeout)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(timeout))
+	_, err = fmt.Fscan(conn, &n)
+	return n, err
+}
+
+// await returns a server's first answer.
+func await(s *Server) (n int, err error) {
+	for range 3000 {
+		if n, err = count(s, 30*time.Second); err == nil {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return n, err
+}
+
+func isSilent(s *Server) bool {
+	_, err := count(s, 200*time.Millisecond)
+	netErr, ok := errors.AsType[net.Error](err)
+	return ok && netErr.Timeout()
+}
+
+func start(t *testing.T, cfg Config) *Cell {
+	t.Helper()
+	cfg.Commands, cfg.Dir = counters{}, t.TempDir()
+	c, err := Start(cfg)
+	if err != nil && cfg.SlowDisks && strings.Contains(err.Error(), "does not permit") {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Stop)
+	return c
+}
+
+func TestKillKeepsTheDiskAndWipeDoesNot(t *testing.T) {
+	s := start(t, Config{Replicas: 1}).Replicas[0]
+	expect := func(err error, want int) {
+		t.Helper()
+		if n, awaitErr := await(s); n != want || errors.Join(err, awaitErr) != nil {
+			t.Fatalf("count %d, want %d; errors %v, %v", n, want, err, awaitErr)
+		}
+	}
+	expect(nil, 1)
+	s.Kill()
+	s.Kill()
+	if err := s.Restart(); err != nil || s.Up() {
+		t.Fatalf("killed twice and restarted once: up %v, error %v", s.Up(), err)
+	}
+	expect(s.Restart(), 2)
+	expect(errors.Join(s.Wipe(), s.Restart()), 1)
+}
+
+func TestPause(t *testing.T) {
+	s := start(t, Config{Replicas: 1}).Replicas[0]
+	if _, err := await(s); err != nil {
+		t.Fatal(err)
+	}
+	s.Pause()
+	// The signal takes a moment to arrive.
+	for tries := 0; !isSilent(s); tries++ {
+		if tries == 1000 {
+			t.Fatal("a paused server goes on answering")
+		}
+	}
+	s.Resume()
+	if _, err := await(s); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSlowDisk(t *testing.T) {
+	s := start(t, Config{Replicas: 1, SlowDisks: true}).Replicas[0]
+	if _, err := await(s); err != nil {
+		t.Fatal(err)
+	}
+	const delay = 300 * time.Millisecond
+	s.SlowDisk(delay)
+	began := time.Now()
+	if _, err := await(s); err != nil || time.Since(began) < delay {
+		t.Errorf("a sync delayed by %v took %v; error %v", delay, time.Since(began), err)
+	}
+}
+
+func TestAServerThatExitsIsReported(t *testing.T) {
+	if err := <-start(t, Config{Proxies: 1}).Failed(); !strings.Contains(err.Error(), "no proxy here") {
+		t.Errorf("the report lacks the log: %v", err)
+	}
+}
+
+func TestIsolationRefusesTheMachinesOwnNetwork(t *testing.T) {
+	if err := start(t, Config{Replicas: 1}).Replicas[0].Isolate(); err == nil {
+		t.Error("it changed the machine's firewall")
+	}
+}
+
+func TestIsolation(t *testing.T) {
+	status, err := RerunInOwnNetwork(context.Background())
+	if errors.Is(err, ErrNoNetwork) {
+		t.Skip(err)
+	}
+	if status != 0 || err != nil {
+		t.Errorf("exit status %d, error %v", status, err)
+	}
+}
+
+func isolateAndRejoin() error {
+	dir, err := os.MkdirTemp("", "cell-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	c, err := Start(Config{Commands: counters{}, Dir: dir, Replicas: 2})
+	if err != nil {
+		return err
+	}
+	defer c.Stop()
+	victim, bystander := c.Replicas[0], c.Replicas[1]
+	if _, err := await(victim); errors.Join(err, victim.Isolate()) != nil || !isSilent(victim) {
+		return errors.New("the server was not silently cut off")
+	}
+	if _, err := await(bystander); errors.Join(err, victim.Rejoin()) != nil {
+		return errors.New("another server was cut off too, or the first could not rejoin")
+	}
+	_, err = await(victim)
+	return err
+}

@@ -1,0 +1,139 @@
+package cell
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"syscall"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// Servers are cut off by a firewall, and the machine's own firewall is not
+// ours to touch. So a program that wants to isolate runs itself again in a
+// network namespace of its own, which goes away with it. A namespace has its
+// own loopback, so nothing else changes.
+
+// networkEnv tells the program why it has been run again.
+const (
+	networkEnv = "BASTION_LAB_NETWORK"
+	toProbe    = "probe"
+	toRun      = "run"
+)
+
+// ErrNoNetwork means that the machine does not let us cut servers off.
+var ErrNoNetwork = errors.New("this machine does not permit a private network namespace with a firewall")
+
+// ownNetwork is set once this process is known to be in its own namespace.
+var ownNetwork bool
+
+// EnterNetwork must be called first thing by a program that uses
+// RerunInOwnNetwork. If this is the rerun, it makes the network ready.
+func EnterNetwork() {
+	purpose := os.Getenv(networkEnv)
+	if purpose == "" {
+		return
+	}
+	ownNetwork = true
+	spare := netip.MustParseAddr("127.255.255.254")
+	if err := errors.Join(os.Unsetenv(networkEnv), raiseLoopback(), dropPackets(spare), passPackets(spare)); err != nil {
+		fmt.Fprint(os.Stderr, err)
+		os.Exit(1)
+	}
+	if purpose == toProbe {
+		os.Exit(0)
+	}
+}
+
+// InOwnNetwork reports whether this process is the rerun.
+func InOwnNetwork() bool { return ownNetwork }
+
+// RerunInOwnNetwork runs this program again, with the same arguments, in a new
+// network namespace, and returns its exit status. The end of ctx asks it to stop.
+func RerunInOwnNetwork(ctx context.Context) (status int, err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return 0, err
+	}
+	probe := Command([]string{self})
+	probe.Env = append(os.Environ(), networkEnv+"="+toProbe)
+	newNamespace(probe.SysProcAttr)
+	if out, err := probe.CombinedOutput(); err != nil {
+		return 0, fmt.Errorf("%w (%w %s)", ErrNoNetwork, err, out)
+	}
+
+	cmd := Command(append([]string{self}, os.Args[1:]...))
+	cmd.Env = append(os.Environ(), networkEnv+"="+toRun)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	newNamespace(cmd.SysProcAttr)
+	// It has files to remove, so it is asked to stop, and may use the terminal.
+	cmd.SysProcAttr.Pdeathsig, cmd.SysProcAttr.Setpgid = syscall.SIGTERM, false
+	exited, err := Spawn(cmd, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })()
+	if err := <-exited; !cmd.ProcessState.Exited() {
+		return 0, err
+	}
+	return cmd.ProcessState.ExitCode(), nil
+}
+
+func newNamespace(attr *syscall.SysProcAttr) {
+	attr.Cloneflags = unix.CLONE_NEWNET
+	if os.Geteuid() != 0 {
+		attr.Cloneflags |= unix.CLONE_NEWUSER
+		attr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+		attr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
+}
+
+func raiseLoopback() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	lo, err := unix.NewIfreq("lo")
+	if err != nil {
+		return err
+	}
+	lo.SetUint16(unix.IFF_UP)
+	return unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, lo)
+}
+
+func tableFor(ip netip.Addr) *nftables.Table {
+	return &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "isolate-" + ip.String()}
+}
+
+// dropPackets drops them as they arrive: a drop on the way out would tell the sender.
+func dropPackets(ip netip.Addr) error {
+	if !ownNetwork {
+		return errors.New("servers can be cut off only inside the lab's own network namespace")
+	}
+	const source, destination = 12, 16 // offsets in an IPv4 header
+	var firewall nftables.Conn
+	table := firewall.AddTable(tableFor(ip))
+	chain := firewall.AddChain(&nftables.Chain{
+		Table: table, Name: "input", Type: nftables.ChainTypeFilter,
+		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
+	})
+	for _, offset := range []uint32{source, destination} {
+		firewall.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: ip.AsSlice()},
+			&expr.Verdict{Kind: expr.VerdictDrop},
+		}})
+	}
+	return firewall.Flush()
+}
+
+func passPackets(ip netip.Addr) error {
+	var firewall nftables.Conn
+	firewall.DelTable(tableFor(ip))
+	return firewall.Flush()
+}

@@ -1,0 +1,170 @@
+package cell
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A Server is one replica or proxy, through all its restarts. It is safe for
+// concurrent use. Faults nest: one done twice must be undone twice.
+type Server struct {
+	Node
+	argv      []string
+	slowable  bool
+	syncDelay atomic.Int64
+	failed    chan<- error
+
+	mu                        sync.Mutex
+	process                   *process // nil while it is killed
+	kills, pauses, isolations int
+	spent                     time.Duration // CPU time of the processes that are gone
+}
+
+type process struct {
+	*os.Process
+	doomed atomic.Bool
+	gone   chan struct{}
+	state  *os.ProcessState // once it is gone
+}
+
+func (s *Server) logFile() string { return s.Data + ".log" }
+
+func (s *Server) start() error {
+	log, err := os.OpenFile(s.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd, p := Command(s.argv), &process{gone: make(chan struct{})}
+	cmd.Stdout, cmd.Stderr = log, log
+	var prepare func() error
+	if s.slowable {
+		prepare = func() error { return delaySyncs(&s.syncDelay, p.gone) }
+	}
+	exited, err := Spawn(cmd, prepare)
+	if err != nil {
+		close(p.gone)
+		return fmt.Errorf("start %s: %w", s.Name, err)
+	}
+	p.Process, s.process = cmd.Process, p
+	go func() {
+		<-exited
+		if p.state = cmd.ProcessState; !p.doomed.Load() {
+			s.reportExit(p.state)
+		}
+		close(p.gone)
+	}()
+	if s.pauses > 0 {
+		s.signal(syscall.SIGSTOP)
+	}
+	return nil
+}
+
+func (s *Server) reportExit(state *os.ProcessState) {
+	const excerpt = 4 << 10
+	log, _ := os.ReadFile(s.logFile()) // without it there is only less to say
+	from := max(0, len(log)-excerpt)
+	for _, crash := range []string{"\npanic: ", "\nfatal error: "} {
+		if i := bytes.LastIndex(log, []byte(crash)); i >= 0 {
+			from = i
+		}
+	}
+	select {
+	case s.failed <- fmt.Errorf("%s ended by itself (%v); its log says:\n%s", s.Name, state, log[from:min(from+excerpt, len(log))]):
+	default:
+	}
+}
+
+func (s *Server) signal(sig syscall.Signal) {
+	if s.process != nil {
+		_ = s.process.Signal(sig) // it fails only if the process has exited, which is reported
+	}
+}
+
+// Kill kills the process with SIGKILL, and waits until it is gone.
+func (s *Server) Kill() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kills++
+	if p := s.process; p != nil {
+		p.doomed.Store(true)
+		s.signal(syscall.SIGKILL)
+		<-p.gone
+		s.spent += p.state.UserTime() + p.state.SystemTime()
+		s.process = nil
+	}
+}
+
+// Wipe kills the process and empties its disk. Restart undoes the killing.
+func (s *Server) Wipe() error {
+	s.Kill()
+	return os.RemoveAll(s.Data)
+}
+
+// Restart undoes Kill, by running the same command again.
+func (s *Server) Restart() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.kills--; s.kills > 0 {
+		return nil
+	}
+	return s.start()
+}
+
+// Pause stops the process with SIGSTOP.
+func (s *Server) Pause() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pauses++
+	s.signal(syscall.SIGSTOP)
+}
+
+// Resume undoes Pause.
+func (s *Server) Resume() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pauses--; s.pauses == 0 {
+		s.signal(syscall.SIGCONT)
+	}
+}
+
+// Isolate silently drops every packet to or from the server. It works only
+// under RerunInOwnNetwork.
+func (s *Server) Isolate() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isolations++; s.isolations > 1 {
+		return nil
+	}
+	return dropPackets(s.Addr.Addr())
+}
+
+// Rejoin undoes Isolate.
+func (s *Server) Rejoin() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isolations--; s.isolations > 0 {
+		return nil
+	}
+	return passPackets(s.Addr.Addr())
+}
+
+// SlowDisk makes each of a replica's syncs take longer by d. A negative d undoes it.
+func (s *Server) SlowDisk(d time.Duration) {
+	if !s.slowable {
+		panic("cell: SlowDisk needs a replica, and Config.SlowDisks")
+	}
+	s.syncDelay.Add(int64(d))
+}
+
+// Up reports whether the server is neither killed, paused nor cut off.
+func (s *Server) Up() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.kills+s.pauses+s.isolations == 0
+}

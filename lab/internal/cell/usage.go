@@ -1,0 +1,44 @@
+package cell
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+)
+
+// Usage returns the CPU time that the servers have used so far, dead ones
+// included, and the bytes that are now resident, as the kernel counts them.
+func (c *Cell) Usage() (cpu time.Duration, resident int64) {
+	for _, s := range c.Servers() {
+		s.mu.Lock()
+		cpu += s.spent
+		if s.process != nil {
+			used, pages := readStat(s.process.Pid)
+			cpu += used
+			resident += pages * int64(os.Getpagesize())
+		}
+		s.mu.Unlock()
+	}
+	return cpu, resident
+}
+
+// readStat returns zeros for a process that has just exited.
+func readStat(pid int) (cpu time.Duration, residentPages int64) {
+	const (
+		tick              = 10 * time.Millisecond // USER_HZ, which is fixed
+		utime, stime, rss = 14, 15, 24            // as proc_pid_stat(5) numbers them
+		afterCommand      = 3                     // the command may hold spaces
+	)
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return 0, 0
+	}
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	field := func(number int) int64 {
+		n, _ := strconv.ParseInt(string(fields[number-afterCommand]), 10, 64) // the kernel writes numbers
+		return n
+	}
+	return time.Duration(field(utime)+field(stime)) * tick, field(rss)
+}

@@ -1,0 +1,104 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/history"
+)
+
+// An order holds revisions against real time.
+//
+// A call that ends with an answer is a proof that the cell had reached some
+// revision by then. The highest proof so far is the floor, and a call must take
+// effect at or above the floor at its start. Where an answer could be true at
+// several revisions the lowest is taken, which asks the least of later calls;
+// so if that choice fails, every choice does.
+type order struct {
+	clockError time.Duration
+	proofs     []*proof
+	questions  []question
+}
+
+type proof struct {
+	by       history.Time
+	revision uint64
+}
+
+func (p proof) String() string {
+	return fmt.Sprintf("revision %d was in effect by %v", p.revision, p.by)
+}
+
+type question struct {
+	start history.Time
+	judge func(floor proof)
+}
+
+// noRevision is above every revision.
+const noRevision = math.MaxUint64
+
+// before reports whether a was surely earlier than b, whichever clocks read them.
+func (o *order) before(a, b history.Time) bool { return a.Add(o.clockError) < b }
+
+// prove notes that revision was in effect by a time. Until the sweep reaches
+// that time, a judge may still raise the proof.
+func (o *order) prove(by history.Time, revision uint64) *proof {
+	p := &proof{by, revision}
+	o.proofs = append(o.proofs, p)
+	return p
+}
+
+// ask has the sweep call judge with the floor at start.
+func (o *order) ask(start history.Time, judge func(floor proof)) {
+	o.questions = append(o.questions, question{start, judge})
+}
+
+func (o *order) sweep() {
+	slices.SortFunc(o.proofs, func(a, b *proof) int { return cmp.Compare(a.by, b.by) })
+	slices.SortFunc(o.questions, func(a, b question) int { return cmp.Compare(a.start, b.start) })
+	var floor proof
+	proofs := o.proofs
+	for _, q := range o.questions {
+		for ; len(proofs) > 0 && o.before(proofs[0].by, q.start); proofs = proofs[1:] {
+			if proofs[0].revision > floor.revision {
+				floor = *proofs[0]
+			}
+		}
+		q.judge(floor)
+	}
+}
+
+// placeChange checks a call that made a new revision.
+func (c *checker) placeChange(kind Kind, path string, start, end history.Time, revision uint64) {
+	c.prove(end, revision)
+	c.ask(start, func(floor proof) {
+		if revision <= floor.revision {
+			c.violation(kind, path, "a call begun at %v got revision %d, but %v", start, revision, floor)
+		}
+	})
+}
+
+// placeAnswer checks an answer that was true from its version until the
+// revision replaced.
+func (c *checker) placeAnswer(a *history.Answer, replaced uint64) {
+	c.prove(a.FirstEnd, a.Version)
+	if replaced == noRevision {
+		return
+	}
+	c.ask(a.LastStart, func(floor proof) {
+		if replaced <= floor.revision {
+			c.violation(staleKind(a.Source), a.Path, "session %d asked at %v and got version %d, which %d replaced; %v",
+				a.Session, a.LastStart, a.Version, replaced, floor)
+		}
+	})
+}
+
+func staleKind(s history.Source) Kind {
+	if s == history.Read {
+		return StaleRead
+	}
+	return StaleWatcher
+}

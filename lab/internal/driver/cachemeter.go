@@ -1,0 +1,48 @@
+package driver
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+// A cacheMeter sums the statistics of sessions as they come and go.
+type cacheMeter struct {
+	mu   sync.Mutex
+	open map[system.Session]struct{}
+	gone system.Stats
+}
+
+func (m *cacheMeter) add(s system.Session) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.open == nil {
+		m.open = map[system.Session]struct{}{}
+	}
+	m.open[s] = struct{}{}
+}
+
+func (m *cacheMeter) remove(s system.Session) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.open, s)
+	m.gone.Add(s.Stats())
+}
+
+func (m *cacheMeter) sessions() []system.Session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Keys(m.open))
+}
+
+func (m *cacheMeter) sum() system.Stats {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	sum := m.gone
+	for s := range m.open {
+		sum.Add(s.Stats())
+	}
+	return sum
+}

@@ -1,0 +1,132 @@
+package driver
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// A group is one shard's part of a workload's group.
+//
+// Whoever takes a session out of live decides its fate, so churn, faults and
+// expiry never act on the same one at once.
+type group struct {
+	*workload.Group
+	name    string
+	streams []*stream
+	seats   []int // those of this shard
+	// silenceable is set if any session of the group may be frozen or crashed.
+	silenceable bool
+
+	mu     sync.Mutex
+	live   []*session
+	bySeat map[int]*session // the live ones
+}
+
+// A stream is a workload's stream, ready to play.
+type stream struct {
+	*workload.Stream
+	index     int // in the group
+	law       *workload.Law
+	paths     []string // by item
+	deletable bool
+}
+
+func (s *stream) target(item int) target {
+	return target{path: s.paths[item], dir: s.Op == workload.List, deletable: s.deletable}
+}
+
+// newGroups deals the seats of all groups to the shards, and returns this one's.
+func (d *driver) newGroups() (groups []*group) {
+	dealt := 0
+	for _, name := range workload.Names(d.w.Groups) {
+		g := &group{Group: d.w.Groups[name], name: name, bySeat: map[int]*session{}}
+		for seat := range g.Sessions {
+			if (dealt+seat)%d.Shards == d.Shard {
+				g.seats = append(g.seats, seat)
+			}
+		}
+		dealt += g.Sessions
+		for i, s := range g.Ops {
+			deletable := s.Op != workload.Leader && d.w.Uses(workload.Delete, s.On)
+			g.streams = append(g.streams, &stream{s, i, d.w.Law(s), d.layout.targets(s), deletable})
+		}
+		g.silenceable = g.Churn.Crash > 0
+		for _, e := range d.w.Events {
+			g.silenceable = g.silenceable || e.Group == name
+		}
+		groups = append(groups, g)
+	}
+	return groups
+}
+
+// share is the part of the group's traffic that falls to this shard.
+func (g *group) share() float64 { return float64(len(g.seats)) / float64(g.Sessions) }
+
+func (g *group) add(s *session) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s.place = len(g.live)
+	g.live = append(g.live, s)
+	g.bySeat[s.seat] = s
+}
+
+// pick returns a random live session, marked busy, or nil if there is none.
+func (g *group) pick(r *rand.Rand) *session {
+	point := r.Float64() // drawn in any case, so that later draws do not depend on it
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.live) == 0 {
+		return nil
+	}
+	s := g.live[int(point*float64(len(g.live)))]
+	s.busy.Add(1)
+	return s
+}
+
+// take removes and returns the session in a seat, or if that is not live, or
+// seat is anySeat, a random one. It returns nil if none is live.
+func (g *group) take(seat int, r *rand.Rand) *session {
+	point := r.Float64()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.bySeat[seat]
+	if s == nil && len(g.live) > 0 {
+		s = g.live[int(point*float64(len(g.live)))]
+	}
+	if s != nil {
+		g.remove(s)
+	}
+	return s
+}
+
+const anySeat = -1
+
+// takeIfLive removes a session, and reports whether it was live.
+func (g *group) takeIfLive(s *session) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	live := g.bySeat[s.seat] == s
+	if live {
+		g.remove(s)
+	}
+	return live
+}
+
+func (g *group) remove(s *session) {
+	last := g.live[len(g.live)-1]
+	g.live[s.place], last.place = last, s.place
+	g.live = g.live[:len(g.live)-1]
+	delete(g.bySeat, s.seat)
+}
+
+// liveSessions returns the sessions that are live in any of the groups.
+func liveSessions(groups []*group) (all []*session) {
+	for _, g := range groups {
+		g.mu.Lock()
+		all = append(all, g.live...)
+		g.mu.Unlock()
+	}
+	return all
+}

@@ -1,0 +1,157 @@
+package driver
+
+import (
+	"fmt"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// What is timed besides the operations of the streams.
+const (
+	opRelease     workload.Op = "release"      // the second half of a lock
+	opHolderCheck workload.Op = "holder_check" // an elected holder's check of its own sequencer
+)
+
+const maxErrorKinds = 20
+
+// A meter gathers one process's figures.
+type meter struct {
+	mu         sync.Mutex
+	begin, end history.Time // only what is due between them is timed
+	part       figures.Part
+	tallies    map[workload.Op]*tally
+	lag        *hdrhistogram.Histogram
+	progress   Progress
+}
+
+type tally struct {
+	figures.Tally
+	waits *hdrhistogram.Histogram
+}
+
+// A timing is the fate of one operation.
+type timing struct {
+	op         workload.Op
+	due, began history.Time
+	path       string // of a change to a file
+	revision   uint64
+	err        error
+	excused    bool // it went down with a session that we silenced
+}
+
+func newMeter() *meter {
+	return &meter{tallies: map[workload.Op]*tally{}, lag: figures.NewHistogram(), part: figures.Part{Errors: map[string]int{}}}
+}
+
+func isChange(op workload.Op) bool {
+	return op == workload.Write || op == workload.CAS || op == workload.Delete || op == workload.Lock || op == opRelease
+}
+
+// record notes that an operation has just ended.
+func (m *meter) record(t timing) {
+	end := history.Now()
+	if t.err != nil && !t.excused {
+		m.problem(string(t.op), t.err)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t.err == nil {
+		m.progress.count(isChange(t.op), end.Sub(t.due))
+	}
+	if t.due < m.begin || t.due >= m.end {
+		return
+	}
+	sum := m.tallies[t.op]
+	if sum == nil {
+		sum = &tally{waits: figures.NewHistogram()}
+		m.tallies[t.op] = sum
+	}
+	sum.Offered++
+	observe(m.lag, t.began.Sub(t.due))
+	switch {
+	case t.err == nil:
+		sum.Completed++
+		observe(sum.waits, end.Sub(t.due))
+	case t.excused:
+		return
+	default:
+		sum.Failed++
+		end = history.Never
+	}
+	if isChange(t.op) {
+		m.part.Changes = append(m.part.Changes, figures.Timing{Path: t.path, Due: t.due, End: end, Revision: t.revision})
+	}
+}
+
+func observe(h *hdrhistogram.Histogram, d time.Duration) {
+	_ = h.RecordValue(min(max(int64(d), 0), h.HighestTrackableValue())) // it is in range
+}
+
+var digits = regexp.MustCompile(`\d+`)
+
+// problem notes an error that a live session should not have met.
+func (m *meter) problem(doing string, err error) {
+	kind := digits.ReplaceAllString(fmt.Sprintf("%s: %v", doing, err), "N")
+	m.update(func(p *figures.Part) {
+		if p.Errors[kind] == 0 && len(p.Errors) >= maxErrorKinds {
+			kind = "other errors"
+		}
+		p.Errors[kind]++
+		m.progress.Errors++
+	})
+}
+
+func (m *meter) update(change func(*figures.Part)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.part)
+}
+
+// finish returns the figures, once nothing records any more.
+func (m *meter) finish() *figures.Part {
+	m.part.Lag, m.part.Ops = m.lag.Export(), map[string]*figures.Tally{}
+	for op, t := range m.tallies {
+		t.Waits = t.waits.Export()
+		m.part.Ops[string(op)] = &t.Tally
+	}
+	return &m.part
+}
+
+// Progress is what has happened since it was last taken.
+type Progress struct {
+	Sessions       int // open now
+	Reads, Changes int
+	Errors         int
+	SlowestChange  time.Duration
+}
+
+func (p *Progress) count(change bool, took time.Duration) {
+	if !change {
+		p.Reads++
+		return
+	}
+	p.Changes++
+	p.SlowestChange = max(p.SlowestChange, took)
+}
+
+// Add adds what another process did, or what this one did later.
+func (p *Progress) Add(other Progress) {
+	p.Sessions += other.Sessions
+	p.Reads += other.Reads
+	p.Changes += other.Changes
+	p.Errors += other.Errors
+	p.SlowestChange = max(p.SlowestChange, other.SlowestChange)
+}
+
+// Over describes the progress made in a stretch of time.
+func (p Progress) Over(d time.Duration) string {
+	return fmt.Sprintf("%d sessions, %.0f reads/s, %.0f changes/s, slowest change %v, %d errors",
+		p.Sessions, float64(p.Reads)/d.Seconds(), float64(p.Changes)/d.Seconds(), p.SlowestChange.Round(100*time.Microsecond), p.Errors)
+}

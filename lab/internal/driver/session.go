@@ -1,0 +1,169 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+)
+
+// A session is one of the workload's clients.
+type session struct {
+	*client
+	shard *Shard
+	group *group
+	seat  int
+	turn  int // how many had the seat before it
+	place int // in group.live, and guarded with it
+	gate  *gate
+
+	ephemeral   string
+	workingSets [][]int // by stream
+	watches     []*watch
+
+	// ctx is that of its operations. It ends if the session crashes.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// stay ends when it should give up its locks and its campaign.
+	stay  context.Context
+	leave context.CancelFunc
+
+	busy     sync.WaitGroup // its operations, its locks and its campaign
+	watching sync.WaitGroup
+	silenced atomic.Bool // ever
+
+	mu     sync.Mutex
+	cached map[string]struct{} // all it has read; nil unless it may be silenced
+}
+
+// open opens a session in a seat, with its ephemeral file. It is not yet
+// watching, campaigning or live.
+func (sh *Shard) open(ctx context.Context, g *group, seat, turn int) (*session, error) {
+	s := &session{shard: sh, group: g, seat: seat, turn: turn, gate: newGate(sh.network.dial)}
+	var err error
+	if s.client, err = sh.dial(ctx, s.gate.dial); err != nil {
+		return nil, err
+	}
+	sh.cache.add(s.conn)
+	s.ctx, s.cancel = context.WithCancel(sh.working)
+	s.stay, s.leave = context.WithCancel(s.ctx)
+	if g.silenceable {
+		s.cached = map[string]struct{}{}
+	}
+	r := sh.w.Rand("session "+g.name, seat, turn)
+	for _, stream := range g.streams {
+		s.workingSets = append(s.workingSets, stream.law.Distinct(r, stream.WorkingSet))
+	}
+	if e := g.Ephemeral; e != nil {
+		s.ephemeral = fmt.Sprintf("%s/%d.%d", sh.layout.groupDirs[g.name][seat%e.Dirs], seat, turn)
+		if _, err := s.write(ctx, history.Change{Path: s.ephemeral, Ephemeral: true}, e.Size.Draw(r), ""); err != nil {
+			s.retire(ctx)
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// begin sets the session campaigning, and has arrivals sent to it.
+func (s *session) begin() {
+	if s.group.Elect != nil {
+		s.busy.Go(s.campaign)
+	}
+	s.group.add(s)
+}
+
+// read is client.read, and notes what the cache may now hold.
+func (s *session) read(ctx context.Context, t target) (uint64, error) {
+	s.noteCached(t.path)
+	return s.client.read(ctx, t)
+}
+
+func (s *session) noteCached(path string) {
+	if s.cached != nil {
+		s.mu.Lock()
+		s.cached[path] = struct{}{}
+		s.mu.Unlock()
+	}
+}
+
+// excused reports whether the session's failures are of our own making.
+func (s *session) excused() bool {
+	return s.silenced.Load() && (s.conn.Err() != nil || s.gate.isShut.Load())
+}
+
+// problem notes the failure of something that is not timed.
+func (s *session) problem(doing string, err error) {
+	if err != nil && !s.excused() {
+		s.meter.problem(doing, err)
+	}
+}
+
+// retire lets the session finish what it is doing, and closes it.
+func (s *session) retire(ctx context.Context) {
+	left := history.Now()
+	s.leave()
+	s.busy.Wait()
+	s.close(ctx)
+	s.forget(left)
+}
+
+// forget lets go of a session that is over.
+func (s *session) forget(left history.Time) {
+	s.cancel()
+	s.busy.Wait()
+	s.watching.Wait()
+	s.cache.remove(s.conn)
+	for _, w := range s.watches {
+		w.report(left)
+	}
+}
+
+// silence shuts the session's gate for d, which may be for ever.
+func (s *session) silence(d time.Duration) figures.Silence {
+	timeouts := s.System.Timeouts()
+	s.silenced.Store(true)
+	if d >= timeouts.Lease-timeouts.Renewal {
+		s.mayExpire.Store(true)
+	}
+	s.noteLease()
+	s.gate.shut()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Cached: slices.Collect(maps.Keys(s.cached))}
+}
+
+func (s *session) report(silence figures.Silence) {
+	s.meter.update(func(p *figures.Part) { p.Silences = append(p.Silences, silence) })
+}
+
+// freeze silences the session for d, and then makes it live again.
+func (s *session) freeze(d time.Duration) {
+	silence := s.silence(d)
+	s.shard.background.Go(func() {
+		sleepUntil(s.ctx, silence.From.Add(d))
+		s.noteLease() // one that it should no longer claim would show as two holders
+		silence.Until = history.Now()
+		s.gate.open()
+		s.report(silence)
+		s.group.add(s)
+	})
+}
+
+// crash silences the session for good. Its connection stays open, as that of a
+// machine that has lost power does.
+func (s *session) crash() {
+	silence := s.silence(time.Duration(history.Never))
+	s.report(silence)
+	s.shard.keepCorpse(s.gate)
+	s.shard.background.Go(func() {
+		s.conn.Abandon()
+		s.recorder.Session(history.Session{ID: s.id, SafeUntil: history.Time(s.safeUntil.Load()), Closed: history.Never})
+		s.forget(silence.From)
+	})
+}

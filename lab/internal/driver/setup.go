@@ -1,0 +1,107 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// A crew is a few sessions for the driver's own errands. They are not counted
+// among the workload's, and never silenced, but what they are told is checked.
+type crew []*client
+
+const crewSize = 4
+
+func (d *driver) newCrew(ctx context.Context) (crew, error) {
+	clients := make(crew, crewSize)
+	err := inParallel(ctx, crewSize, func(ctx context.Context, i int) (err error) {
+		clients[i], err = d.dial(ctx, d.network.dial)
+		return err
+	})
+	if err != nil {
+		clients.abandon()
+		return nil, while("opening a session", err)
+	}
+	return clients, nil
+}
+
+func (c crew) member(i int) *client { return c[i%len(c)] }
+
+func (c crew) close(ctx context.Context) error {
+	return inParallel(ctx, len(c), func(ctx context.Context, i int) error {
+		c[i].close(ctx)
+		return nil
+	})
+}
+
+func (c crew) abandon() {
+	for _, member := range c {
+		if member != nil {
+			member.conn.Abandon()
+		}
+	}
+}
+
+// Setup creates a workload's directories, locks and files. It tells report
+// what it is about to do.
+func Setup(ctx context.Context, cfg Config, report func(format string, args ...any)) (*figures.Part, error) {
+	d, err := newDriver(cfg)
+	if err != nil {
+		return nil, err
+	}
+	crew, err := d.newCrew(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer crew.abandon()
+	if err := d.makeDirs(ctx, crew); err != nil {
+		return nil, err
+	}
+	for _, name := range workload.Names(d.w.Locksets) {
+		locks := d.layout.locks[name]
+		report("creating %d locks of %s", len(locks), name)
+		err := inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
+			_, err := crew.member(i).conn.Write(ctx, locks[i], nil, system.Write{})
+			return err
+		})
+		if err != nil {
+			return nil, while("creating locks", err)
+		}
+	}
+	for _, name := range workload.Names(d.w.Filesets) {
+		report("creating %d files of %s", d.w.Filesets[name].Count, name)
+		if err := d.makeFiles(ctx, crew, name); err != nil {
+			return nil, while("creating files", err)
+		}
+	}
+	err = crew.close(ctx)
+	return d.finish(0), err
+}
+
+func (d *driver) makeDirs(ctx context.Context, crew crew) error {
+	// The checker takes every name to be absent until the history writes it.
+	if _, _, err := crew[0].conn.List(ctx, d.Root); err == nil {
+		return fmt.Errorf("the cell already has %s: give another --root", d.Root)
+	} else if !errors.Is(err, bastion.ErrNotFound) {
+		return err
+	}
+	return while("creating directories", inParallel(ctx, len(d.layout.dirs), func(ctx context.Context, i int) error {
+		return crew.member(i).conn.Mkdir(ctx, d.layout.dirs[i])
+	}))
+}
+
+func (d *driver) makeFiles(ctx context.Context, crew crew, fileset string) error {
+	paths := d.layout.files[fileset]
+	return inParallel(ctx, len(paths), func(ctx context.Context, i int) (err error) {
+		if size, exists := d.w.File(fileset, i); exists {
+			_, err = crew.member(i).write(ctx, history.Change{Path: paths[i]}, size, "")
+		}
+		return err
+	})
+}

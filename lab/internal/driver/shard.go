@@ -1,0 +1,191 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// A Shard is one process's share of a workload's clients.
+type Shard struct {
+	*driver
+	groups    []*group
+	crew      crew
+	board     *board
+	published map[string]bool
+	opened    []*session // from Open until Run
+
+	start      history.Time // of the warm-up
+	begin, end history.Time // of the timed part
+
+	// working ends when operations that are still unanswered are given up.
+	working    context.Context
+	giveUp     context.CancelFunc
+	background sync.WaitGroup // sessions on their way in or out, and publications
+
+	mu      sync.Mutex
+	corpses []*gate // kept, or the collector would close their connections
+}
+
+// NewShard returns a shard that has not yet touched the cell. The caller must
+// Close it.
+func NewShard(cfg Config) (*Shard, error) {
+	if cfg.Shard < 0 || cfg.Shard >= cfg.Shards {
+		return nil, fmt.Errorf("there is no shard %d of %d: they count from 0", cfg.Shard, cfg.Shards)
+	}
+	d, err := newDriver(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Shards > 1 && cfg.Board == "" && NeedsBoard(d.w) {
+		return nil, errors.New("this workload's shards must hear of each other's locks: give all the same --board, an address of shard 0's machine")
+	}
+	sh := &Shard{driver: d, groups: d.newGroups(), board: newBoard(), published: map[string]bool{}}
+	sh.working, sh.giveUp = context.WithCancel(context.Background())
+	for _, e := range d.w.Events {
+		if e.Do == workload.Publish {
+			sh.published[d.layout.files[e.On][e.Item]] = true
+		}
+	}
+	return sh, nil
+}
+
+// Open opens the sessions, with their ephemeral files and their watches.
+func (sh *Shard) Open(ctx context.Context) (err error) {
+	if sh.Shards > 1 && NeedsBoard(sh.w) {
+		if err := sh.board.connect(ctx, sh.Board, sh.Shard, sh.Shards); err != nil {
+			return err
+		}
+	}
+	if sh.crew, err = sh.newCrew(ctx); err != nil {
+		return err
+	}
+	if err := sh.issueFirstSequencers(ctx); err != nil {
+		return while("trying the locks", err)
+	}
+	for _, g := range sh.groups {
+		sessions := make([]*session, len(g.seats))
+		if err := inParallel(ctx, len(sessions), func(ctx context.Context, i int) (err error) {
+			sessions[i], err = sh.open(ctx, g, g.seats[i], 0)
+			return err
+		}); err != nil {
+			return while("opening sessions", err)
+		}
+		sh.opened = append(sh.opened, sessions...)
+	}
+	return while("watching", inParallel(ctx, len(sh.opened), func(ctx context.Context, i int) error {
+		return sh.opened[i].subscribe(ctx)
+	}))
+}
+
+// issueFirstSequencers takes and releases each lock that will be checked, so
+// that from the start there is a sequencer to check and soon an older one.
+func (sh *Shard) issueFirstSequencers(ctx context.Context) error {
+	var locks []string
+	for name, paths := range sh.layout.locks {
+		if sh.w.Uses(workload.Check, name) {
+			for i := sh.Shard; i < len(paths); i += sh.Shards {
+				locks = append(locks, paths[i])
+			}
+		}
+	}
+	return inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
+		c, claim := sh.crew.member(i), history.Claim{Grant: history.Grant{Lock: locks[i]}}
+		lock, err := c.acquire(ctx, &claim)
+		if claim.Outcome == history.Done {
+			sh.board.post(notice{Grant: claim.Grant, Sequencer: lock.Sequencer}, nil)
+			err = c.release(ctx, &claim, lock)
+		}
+		sh.recorder.Claim(claim)
+		return err
+	})
+}
+
+// Run plays the workload, with its warm-up beginning at start, reads
+// everything back, and closes the sessions.
+func (sh *Shard) Run(ctx context.Context, start history.Time) (*figures.Part, error) {
+	if late := history.Now().Sub(start); late > 0 {
+		return nil, fmt.Errorf("the sessions were not open until %v after the start: give a later one", late.Round(time.Millisecond))
+	}
+	sh.start, sh.begin = start, start.Add(sh.w.Warmup.Duration)
+	sh.end = sh.begin.Add(sh.w.Duration.Duration)
+	sh.meter.update(func(*figures.Part) { sh.meter.begin, sh.meter.end = sh.begin, sh.end })
+	defer context.AfterFunc(ctx, sh.giveUp)()
+	defer time.AfterFunc(sh.end.Add(patience).Sub(history.Now()), sh.giveUp).Stop()
+
+	for _, s := range sh.opened {
+		s.begin()
+	}
+	sh.opened = nil
+	if err := sh.play(ctx); err != nil {
+		return nil, err
+	}
+	if err := sh.windUp(ctx); err != nil {
+		return nil, err
+	}
+	return sh.finish(start), nil
+}
+
+// play returns when every operation has ended, and every session is live or over.
+func (sh *Shard) play(ctx context.Context) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	var players sync.WaitGroup
+	players.Go(func() { sh.playEvents(ctx) })
+	players.Go(func() { sh.measure(ctx) })
+	players.Go(func() { sh.patrol(running) })
+	for _, g := range sh.groups {
+		players.Go(func() { sh.churn(running, g) })
+	}
+	workers := newPool(sh.perform)
+	if err := sh.dispatch(ctx, workers); err != nil {
+		return err
+	}
+	sleepUntil(ctx, sh.end)
+	stop()
+	players.Wait()
+	workers.close()
+	sh.background.Wait()
+	return ctx.Err()
+}
+
+// measure takes the figures that are read at the edges of the timed part.
+func (sh *Shard) measure(ctx context.Context) {
+	sleepUntil(ctx, sh.begin)
+	sessions, connections := len(liveSessions(sh.groups)), int(sh.network.open.Load())-len(sh.crew)
+	before := sh.cache.sum()
+	sleepUntil(ctx, sh.end)
+	during := sh.cache.sum()
+	during.Hits -= before.Hits
+	during.Misses -= before.Misses
+	during.Invalidations -= before.Invalidations
+	sh.meter.update(func(p *figures.Part) { p.Sessions, p.Connections, p.Cache = sessions, connections, during })
+}
+
+func (sh *Shard) keepCorpse(g *gate) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.corpses = append(sh.corpses, g)
+}
+
+// Progress returns what has happened since the last call.
+func (sh *Shard) Progress() (p Progress) {
+	sh.meter.update(func(*figures.Part) { p, sh.meter.progress = sh.meter.progress, Progress{} })
+	p.Sessions = len(sh.cache.sessions())
+	return p
+}
+
+// Close drops whatever is still open, without a word to the cell.
+func (sh *Shard) Close() {
+	sh.giveUp()
+	sh.crew.abandon()
+	for _, conn := range sh.cache.sessions() {
+		conn.Abandon()
+	}
+}

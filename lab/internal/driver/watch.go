@@ -1,0 +1,111 @@
+package driver
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+// catchUp is how long watchers have, once all is quiet, to be told the latest.
+const catchUp = 15 * time.Second
+
+// A watch is one session's subscription to one name.
+type watch struct {
+	target
+	session *session
+	last    atomic.Pointer[system.File] // the latest event
+	// timed is nil unless the file is published. It belongs to follow.
+	timed *figures.Watcher
+}
+
+// subscribe watches the working sets of the streams that ask for it.
+func (s *session) subscribe(ctx context.Context) error {
+	for _, stream := range s.group.streams {
+		if !stream.Watch {
+			continue
+		}
+		for _, item := range s.workingSets[stream.index] {
+			w := &watch{target: stream.target(item), session: s}
+			if slices.ContainsFunc(s.watches, func(other *watch) bool { return other.path == w.path }) {
+				continue
+			}
+			s.noteCached(w.path)
+			var events iter.Seq[system.File]
+			if _, err := s.outOfJeopardy(ctx, func() (err error) {
+				events, err = s.conn.Watch(ctx, w.path, w.dir)
+				return err
+			}); err != nil {
+				return err
+			}
+			if s.shard.published[w.path] {
+				w.timed = &figures.Watcher{Session: s.id, Path: w.path, From: history.Now()}
+			}
+			s.watches = append(s.watches, w)
+			s.watching.Go(func() { w.follow(events) })
+		}
+	}
+	return nil
+}
+
+// follow reads again after every event.
+func (w *watch) follow(events iter.Seq[system.File]) {
+	s := w.session
+	for event := range events {
+		if !s.gate.wait(s.ctx.Done()) {
+			return
+		}
+		if !w.dir && event.Version != 0 {
+			s.found(history.Call{Session: s.id, End: history.Now()}, history.Read, w.target, event)
+		}
+		w.last.Store(&event)
+		version, err := s.client.read(s.ctx, w.target)
+		if s.stay.Err() == nil { // a read may lose the race with the session's close
+			s.problem("read after an event", err)
+		}
+		if err == nil && w.timed != nil {
+			w.timed.Sightings = append(w.timed.Sightings, figures.Sighting{At: history.Now(), Version: version})
+		}
+	}
+}
+
+// settle records the watcher's last event as an answer to the question "what
+// is the state now?" (P9). It first waits, until giveUp, for that event to agree
+// with a read.
+func (w *watch) settle(ctx context.Context, giveUp history.Time) error {
+	s := w.session
+	call := history.Call{Session: s.id, Start: history.Now()}
+	for {
+		version, err := s.client.read(ctx, w.target)
+		if err != nil {
+			return err
+		}
+		last := w.last.Load()
+		if (last == nil || last.Version != version) && history.Now() < giveUp {
+			sleep(ctx, 10*time.Millisecond)
+			continue
+		}
+		if last == nil {
+			last = new(system.File)
+		}
+		if call.End = history.Now(); w.dir {
+			s.recorder.Answer(call, history.DirWatch, w.path, history.Value{Version: last.Version})
+		} else {
+			s.found(call, history.FileWatch, w.target, *last)
+		}
+		return nil
+	}
+}
+
+// report hands in the sightings, once follow has returned.
+func (w *watch) report(left history.Time) {
+	if w.timed != nil {
+		w.timed.Until = left
+		w.session.meter.update(func(p *figures.Part) { p.Watchers = append(p.Watchers, *w.timed) })
+	}
+}

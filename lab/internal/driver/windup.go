@@ -1,0 +1,108 @@
+package driver
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// lull keeps the winding up of one shard out of the last timings of another.
+const lull = 500 * time.Millisecond
+
+// windUp asks the last questions: is every lock still held, every watcher
+// current, and every file there? Then it closes the sessions.
+func (sh *Shard) windUp(ctx context.Context) error {
+	sleep(ctx, lull)
+	sessions := liveSessions(sh.groups)
+	for _, s := range sessions {
+		s.leave()
+	}
+	for _, s := range sessions {
+		s.busy.Wait()
+	}
+	var stored atomic.Int64
+	giveUp := history.Now().Add(catchUp)
+	if err := inParallel(ctx, len(sessions), func(one context.Context, i int) error {
+		// One that has expired has no more to show; closing it will tell.
+		if err := sessions[i].readBack(one, giveUp, &stored); sessions[i].conn.Err() == nil {
+			return err
+		}
+		return nil
+	}); err != nil {
+		return while("reading back what the sessions hold", err)
+	}
+	if err := sh.readBackFiles(ctx, &stored); err != nil {
+		return while("reading the files back", err)
+	}
+	sh.meter.update(func(p *figures.Part) { p.StoredBytes = stored.Load() })
+	if err := inParallel(ctx, len(sessions), func(one context.Context, i int) error {
+		sessions[i].retire(one)
+		return ctx.Err()
+	}); err != nil {
+		return err
+	}
+	return sh.crew.close(ctx)
+}
+
+func (s *session) readBack(ctx context.Context, giveUp history.Time, stored *atomic.Int64) error {
+	for _, w := range s.watches {
+		if err := w.settle(ctx, giveUp); err != nil {
+			return err
+		}
+	}
+	if s.ephemeral == "" {
+		return nil
+	}
+	f, err := s.fetch(ctx, target{path: s.ephemeral, deletable: true})
+	stored.Add(int64(len(f.Data)))
+	return err
+}
+
+// readBackFiles reads this shard's share of all files, and any other that it
+// changed: another shard may have read that one too early.
+func (sh *Shard) readBackFiles(ctx context.Context, stored *atomic.Int64) error {
+	type file struct {
+		target
+		ours bool
+	}
+	var files []file
+	changed := map[string]bool{}
+	for _, c := range sh.recorder.History().Changes {
+		changed[c.Path] = true
+	}
+	add := func(paths []string, deletable bool) {
+		for i, path := range paths {
+			if ours := i%sh.Shards == sh.Shard; ours || changed[path] {
+				files = append(files, file{target{path: path, deletable: deletable}, ours})
+			}
+		}
+	}
+	for name, paths := range sh.layout.files {
+		add(paths, sh.w.Uses(workload.Delete, name))
+	}
+	for _, paths := range sh.layout.addresses {
+		add(paths, false)
+	}
+	if err := sh.renewCrew(ctx); err != nil {
+		return err
+	}
+	return inParallel(ctx, len(files), func(ctx context.Context, i int) error {
+		f, err := sh.crew.member(i).fetch(ctx, files[i].target)
+		if files[i].ours {
+			stored.Add(int64(len(f.Data)))
+		}
+		return err
+	})
+}
+
+// renewCrew replaces the crew, so that a run that lost it is still checked.
+func (sh *Shard) renewCrew(ctx context.Context) (err error) {
+	if err = sh.crew.close(ctx); err == nil {
+		sh.crew, err = sh.newCrew(ctx)
+	}
+	return err
+}

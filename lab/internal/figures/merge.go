@@ -1,0 +1,162 @@
+package figures
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/tallowmere/bastion/lab/internal/check"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// infinite is the wait, in milliseconds, of what never succeeded.
+const infinite = 1e9
+
+// A run is the parts of one run, side by side.
+type run struct {
+	*workload.Workload
+	timeouts   system.Timeouts
+	parts      []*Part // the set-up, then the shards in order
+	shards     []*Part
+	begin, end history.Time // of the timed part
+	silences   map[uint64][]Silence
+}
+
+// Merge checks and sums up a run, from its set-up and all its shards. No two
+// of their clocks may have differed by more than clockError.
+func Merge(parts []*Part, clockError time.Duration) (*Result, error) {
+	r, err := assemble(parts)
+	if err != nil {
+		return nil, err
+	}
+	var histories []*history.History
+	for _, p := range r.parts {
+		histories = append(histories, p.History)
+	}
+	report := check.Histories(histories, clockError)
+	result := &Result{
+		Workload: r.Name, Scale: r.Scale, ClockErrorMs: ms(clockError),
+		Violations: report.Total(), ViolationsByKind: report.Violations, ViolationExamples: report.Examples,
+		CheckedOps:  report.Checked,
+		StaleWrites: StaleWrites{Accepted: report.StaleWritesAccepted},
+		Publishes:   r.publishes(),
+		HandoverMs:  r.handovers(),
+	}
+	r.sumCounts(result)
+	r.sumOps(result)
+	r.sumChanges(result)
+	return result, nil
+}
+
+func assemble(parts []*Part) (*run, error) {
+	parts = slices.SortedFunc(slices.Values(parts), func(a, b *Part) int {
+		return cmp.Or(cmp.Compare(a.Shards, b.Shards), cmp.Compare(a.Shard, b.Shard))
+	})
+	if len(parts) < 2 || parts[0].Shards != 0 {
+		return nil, errors.New("give the file of the setup, and that of every shard")
+	}
+	setup, shards := parts[0], parts[1:]
+	w, err := workload.Parse(setup.Workload, setup.Scale)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Workload: w, timeouts: setup.Timeouts, parts: parts, shards: shards, silences: map[uint64][]Silence{}}
+	r.begin = shards[0].Start.Add(w.Warmup.Duration)
+	r.end = r.begin.Add(w.Duration.Duration)
+	for i, p := range shards {
+		switch {
+		case p.Shard != i || p.Shards != len(shards):
+			return nil, fmt.Errorf("give each of the %d shards once: %d were given, with shard %d in place %d", p.Shards, len(shards), p.Shard, i)
+		case !bytes.Equal(p.Workload, setup.Workload) || p.Scale != setup.Scale || p.Start != shards[0].Start:
+			return nil, fmt.Errorf("shard %d is of another run: its workload, scale or start differs", i)
+		}
+		for _, s := range p.Silences {
+			r.silences[s.Session] = append(r.silences[s.Session], s)
+		}
+	}
+	return r, nil
+}
+
+func (r *run) sumCounts(result *Result) {
+	var cache system.Stats
+	result.Errors = map[string]int{}
+	for _, p := range r.parts {
+		cache.Add(p.Cache)
+		result.Sessions += p.Sessions
+		result.Connections += p.Connections
+		result.StoredBytes += p.StoredBytes
+		result.StaleWrites.Attempted += p.StaleWrites
+		for problem, n := range p.Errors {
+			result.Errors[problem] += n
+		}
+		for _, s := range p.History.Sessions {
+			if s.Lost {
+				result.SessionsLost++
+			}
+		}
+	}
+	result.CacheHitRatio = float64(cache.Hits) / float64(max(cache.Hits+cache.Misses, 1))
+	result.InvalidationsPerS = float64(cache.Invalidations) / r.Duration.Seconds()
+}
+
+func (r *run) sumOps(result *Result) {
+	result.Ops = map[string]OpFigures{}
+	lag, waits := NewHistogram(), map[string]*hdrhistogram.Histogram{}
+	for _, p := range r.shards {
+		lag.Merge(hdrhistogram.Import(p.Lag))
+		for op, t := range p.Ops {
+			if waits[op] == nil {
+				waits[op] = NewHistogram()
+			}
+			waits[op].Merge(hdrhistogram.Import(t.Waits))
+			sum := result.Ops[op]
+			result.Ops[op] = OpFigures{Offered: sum.Offered + t.Offered, Completed: sum.Completed + t.Completed, Failed: sum.Failed + t.Failed}
+		}
+	}
+	for op, o := range result.Ops {
+		at := func(q float64) float64 { return histogramQuantile(waits[op], o.Failed, q) }
+		o.P50Ms, o.P99Ms, o.P999Ms, o.MaxMs = at(0.5), at(0.99), at(0.999), at(1)
+		result.Ops[op] = o
+	}
+	result.DriverLagP99Ms = histogramQuantile(lag, 0, 0.99)
+}
+
+// histogramQuantile returns a quantile of h together with some infinite waits.
+func histogramQuantile(h *hdrhistogram.Histogram, failed int64, q float64) float64 {
+	finite := float64(h.TotalCount())
+	switch rank := math.Ceil(q * (finite + float64(failed))); {
+	case rank == 0:
+		return 0
+	case rank > finite:
+		return infinite
+	default:
+		return ms(time.Duration(h.ValueAtPercentile(100 * rank / finite)))
+	}
+}
+
+// quantile sorts waits, and returns the least that a share q do not exceed.
+func quantile(waits []float64, q float64) float64 {
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[int(math.Ceil(q*float64(len(waits))))-1]
+}
+
+func ms(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+// wait returns the milliseconds from due to end, which may be Never.
+func wait(due, end history.Time) float64 {
+	if end == history.Never {
+		return infinite
+	}
+	return ms(end.Sub(due))
+}

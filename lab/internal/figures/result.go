@@ -1,0 +1,142 @@
+package figures
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/tallowmere/bastion/lab/internal/check"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// A Result is the outcome of a run. FORMAT.md and docs/lab.md define its keys.
+type Result struct {
+	Workload     string  `json:"workload"`
+	Scale        float64 `json:"scale"`
+	ClockErrorMs float64 `json:"clock_error_ms"`
+
+	WorstSecondP99Ms float64              `json:"worst_second_p99_ms"`
+	SteadyP99Ms      float64              `json:"steady_p99_ms"`
+	SecondP99Ms      []float64            `json:"second_p99_ms"`
+	Held             Held                 `json:"held"`
+	LongestGapMs     float64              `json:"longest_gap_ms"`
+	Ops              map[string]OpFigures `json:"ops"`
+	Errors           map[string]int       `json:"errors"`
+	Publishes        []Publish            `json:"publishes"`
+	HandoverMs       Handovers            `json:"handover_ms"`
+
+	Violations        int                `json:"violations"`
+	ViolationsByKind  map[check.Kind]int `json:"violations_by_kind"`
+	ViolationExamples []string           `json:"violation_examples,omitempty"`
+	CheckedOps        uint64             `json:"checked_ops"`
+	SessionsLost      int                `json:"sessions_lost"`
+	StaleWrites       StaleWrites        `json:"stale_writes"`
+
+	Sessions          int     `json:"sessions"`
+	Connections       int     `json:"connections"`
+	StoredBytes       int64   `json:"stored_bytes"`
+	CacheHitRatio     float64 `json:"cache_hit_ratio"`
+	InvalidationsPerS float64 `json:"invalidations_per_s"`
+	DriverLagP99Ms    float64 `json:"driver_lag_p99_ms"`
+
+	*Servers // nil unless the lab ran them
+}
+
+// Servers are the figures that only whoever runs the servers can give.
+type Servers struct {
+	UnprovokedElections int     `json:"unprovoked_elections"`
+	CPUSeconds          float64 `json:"server_cpu_s"`
+	RSSMiB              float64 `json:"server_rss_mib"`
+}
+
+// Held sums up the changes that a silent session's cache held up.
+type Held struct {
+	Count int     `json:"count"`
+	P99Ms float64 `json:"p99_ms"`
+	MaxMs float64 `json:"max_ms"`
+}
+
+// OpFigures sum up one kind of operation.
+type OpFigures struct {
+	Offered   int64   `json:"offered"`
+	Completed int64   `json:"completed"`
+	Failed    int64   `json:"failed"`
+	P50Ms     float64 `json:"p50_ms"`
+	P99Ms     float64 `json:"p99_ms"`
+	P999Ms    float64 `json:"p999_ms"`
+	MaxMs     float64 `json:"max_ms"`
+}
+
+// A Publish is the timing of one publish event.
+type Publish struct {
+	AckMs         float64 `json:"ack_ms"`
+	LastWatcherMs float64 `json:"last_watcher_ms"`
+	Watchers      int     `json:"watchers"`
+}
+
+// Handovers sum up the changes of elected holders, by how the last one left.
+type Handovers struct {
+	Resigned Handover `json:"resigned"`
+	Silent   Handover `json:"silent"`
+}
+
+// A Handover sums up the handovers of one kind.
+type Handover struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	Max   float64 `json:"max"`
+}
+
+// StaleWrites counts the writes by woken holders, and those accepted although
+// the lock had been lost.
+type StaleWrites struct {
+	Attempted int `json:"attempted"`
+	Accepted  int `json:"accepted"`
+}
+
+// Err says why the run is a failure, if it is one.
+func (r *Result) Err() error {
+	if r.Violations+r.SessionsLost == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d violations and %d lost sessions", r.Violations, r.SessionsLost)
+}
+
+// Print writes the result for people, with the main figures last.
+func (r *Result) Print(w io.Writer) error {
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	for _, example := range r.ViolationExamples {
+		line("VIOLATION %s", example)
+	}
+	for _, problem := range workload.Names(r.Errors) {
+		line("failed %d times: %s", r.Errors[problem], problem)
+	}
+	line("\n%s at scale %g: %d sessions, %d connections, %.0f MiB stored", r.Workload, r.Scale, r.Sessions, r.Connections, float64(r.StoredBytes)/(1<<20))
+	line("\n%-12s %10s %10s %8s %10s %10s %10s %10s", "op", "offered", "completed", "failed", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
+	var failed int64
+	for _, name := range workload.Names(r.Ops) {
+		o := r.Ops[name]
+		failed += o.Failed
+		line("%-12s %10d %10d %8d %10.2f %10.2f %10.2f %10.2f", name, o.Offered, o.Completed, o.Failed, o.P50Ms, o.P99Ms, o.P999Ms, o.MaxMs)
+	}
+	line("")
+	for i, p := range r.Publishes {
+		line("publish %d: acknowledged in %.1f ms, the last of %d watchers current in %.1f ms", i+1, p.AckMs, p.Watchers, p.LastWatcherMs)
+	}
+	for i, h := range []Handover{r.HandoverMs.Resigned, r.HandoverMs.Silent} {
+		if h.Count > 0 {
+			line("%d handovers after %s: p50 %.1f ms, max %.1f ms", h.Count, []string{"a resignation", "silence"}[i], h.P50, h.Max)
+		}
+	}
+	line("%d changes held by silent cachers: p99 %.1f ms, max %.1f ms", r.Held.Count, r.Held.P99Ms, r.Held.MaxMs)
+	line("cache hit ratio %.3f, %.0f invalidations/s, driver lag p99 %.2f ms", r.CacheHitRatio, r.InvalidationsPerS, r.DriverLagP99Ms)
+	if r.Servers != nil {
+		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
+	}
+	line("%d failed operations, %d of %d writes by woken holders accepted stale", failed, r.StaleWrites.Accepted, r.StaleWrites.Attempted)
+	line("\nchecked_ops          %d\nviolations           %d\nsessions_lost        %d", r.CheckedOps, r.Violations, r.SessionsLost)
+	line("longest_gap_ms       %.1f\nsteady_p99_ms        %.1f\nworst_second_p99_ms  %.1f", r.LongestGapMs, r.SteadyP99Ms, r.WorstSecondP99Ms)
+	_, err := io.WriteString(w, b.String())
+	return err
+}

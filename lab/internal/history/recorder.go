@@ -1,0 +1,161 @@
+package history
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"sync"
+)
+
+// A Recorder builds a History. It is safe for concurrent use, and its zero
+// value is ready.
+type Recorder struct {
+	// All that concerns one name is in one stripe.
+	stripes [256]stripe
+}
+
+type stripe struct {
+	sync.Mutex
+	History
+	answers  map[answerKey]int // indexes into History
+	listings map[answerKey]int
+	verdicts map[verdictKey]int
+	names    map[string][]string // of each directory's latest Listing
+}
+
+type answerKey struct {
+	path   string
+	source Source
+	value  Value
+}
+
+type verdictKey struct {
+	grant Grant
+	valid bool
+}
+
+func (r *Recorder) lock(path string) *stripe {
+	s := &r.stripes[SumString(path)%uint64(len(r.stripes))]
+	s.Lock()
+	if s.answers == nil {
+		s.answers, s.listings = map[answerKey]int{}, map[answerKey]int{}
+		s.verdicts, s.names = map[verdictKey]int{}, map[string][]string{}
+	}
+	return s
+}
+
+// Session records a session that is over.
+func (r *Recorder) Session(session Session) {
+	s := r.lock("")
+	defer s.Unlock()
+	s.Sessions = append(s.Sessions, session)
+}
+
+// Change records a change.
+func (r *Recorder) Change(c Change) {
+	s := r.lock(c.Path)
+	defer s.Unlock()
+	s.Changes = append(s.Changes, c)
+}
+
+// Claim records a claim that is over.
+func (r *Recorder) Claim(c Claim) {
+	s := r.lock(c.Lock)
+	defer s.Unlock()
+	s.Claims = append(s.Claims, c)
+}
+
+// Answer records the state in which a name was found. Use it for an absence
+// only if the name is never deleted.
+func (r *Recorder) Answer(c Call, source Source, path string, v Value) {
+	s := r.lock(path)
+	defer s.Unlock()
+	key := answerKey{path, source, v}
+	i, seen := s.answers[key]
+	if !seen {
+		i = len(s.Answers)
+		s.answers[key] = i
+		s.Answers = append(s.Answers, Answer{Path: path, Source: source, Value: v})
+	}
+	s.Answers[i].add(c)
+}
+
+// Absence records that a name which may be deleted was not found. Two such
+// answers may be of different absences, so they cannot share a Span.
+func (r *Recorder) Absence(c Call, source Source, path string) {
+	a := Answer{Path: path, Source: source}
+	a.add(c)
+	s := r.lock(path)
+	defer s.Unlock()
+	s.Answers = append(s.Answers, a)
+}
+
+// Listing records the names that a directory was found to hold.
+func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[string]) {
+	v := Value{Version: version}
+	for name := range names {
+		v.Sum = bits.RotateLeft64(v.Sum, 23)*31 + SumString(name)
+	}
+	s := r.lock(dir)
+	defer s.Unlock()
+	key := answerKey{dir, Read, v}
+	i, seen := s.listings[key]
+	if !seen {
+		given := slices.Collect(names)
+		sorted := slices.Compact(slices.Sorted(names))
+		i = len(s.Listings)
+		s.listings[key] = i
+		s.Listings = append(s.Listings, Listing{
+			Answer:     Answer{Path: dir, Value: v},
+			Added:      without(sorted, s.names[dir]),
+			Removed:    without(s.names[dir], sorted),
+			Disordered: !slices.Equal(given, sorted),
+		})
+		s.names[dir] = sorted
+	}
+	s.Listings[i].add(c)
+}
+
+// without returns what is in a but not in b. Both are sorted.
+func without(a, b []string) (rest []string) {
+	for _, name := range a {
+		for len(b) > 0 && b[0] < name {
+			b = b[1:]
+		}
+		if len(b) == 0 || b[0] != name {
+			rest = append(rest, name)
+		}
+	}
+	return rest
+}
+
+// Verdict records the answer to a check of a sequencer.
+func (r *Recorder) Verdict(c Call, g Grant, valid bool) {
+	s := r.lock(g.Lock)
+	defer s.Unlock()
+	key := verdictKey{g, valid}
+	i, seen := s.verdicts[key]
+	if !seen {
+		i = len(s.Verdicts)
+		s.verdicts[key] = i
+		s.Verdicts = append(s.Verdicts, Verdict{Grant: g, Valid: valid})
+	}
+	s.Verdicts[i].add(c)
+}
+
+// History returns a copy of all that has been recorded.
+func (r *Recorder) History() *History {
+	h := new(History)
+	for i := range r.stripes {
+		s := &r.stripes[i]
+		s.Lock()
+		h.Sessions = append(h.Sessions, s.Sessions...)
+		h.Changes = append(h.Changes, s.Changes...)
+		h.Answers = append(h.Answers, s.Answers...)
+		h.Listings = append(h.Listings, s.Listings...)
+		h.Claims = append(h.Claims, s.Claims...)
+		h.Verdicts = append(h.Verdicts, s.Verdicts...)
+		s.Unlock()
+	}
+	return h
+}

@@ -1,0 +1,195 @@
+// Package local runs a workload on one machine. It starts a cell, sets it up,
+// runs the shards as child processes just as they would run on other machines,
+// strikes the servers on schedule, and merges what comes back.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/driver"
+	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+const (
+	replicas = 5
+	root     = "/lab"
+	// leadTime lets every shard hear the start, and the first elections end.
+	leadTime = time.Second
+)
+
+// Config describes a run.
+type Config struct {
+	Workload []byte // the file
+	Scale    float64
+	System   system.System
+	// Shard is the command that runs a shard, less what this package adds.
+	Shard []string
+	// Proxies and Shards are numbers of processes, or Enough.
+	Proxies, Shards int
+	// Dir is where the run makes its temporary directory, "" for the usual
+	// place. With Keep the logs and histories are left there.
+	Dir  string
+	Keep bool
+	// PauseToIsolate pauses the servers that the workload would cut off.
+	PauseToIsolate bool
+	Report         func(format string, args ...any)
+}
+
+type run struct {
+	Config
+	w       *workload.Workload
+	dir     string
+	cell    *cell.Cell
+	masters *masterWatch
+}
+
+// Run runs a workload. Whatever it returns, it leaves no process behind.
+func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
+	r := &run{Config: cfg}
+	if r.w, err = workload.Parse(cfg.Workload, cfg.Scale); err != nil {
+		return nil, err
+	}
+	if err := r.plan(); err != nil {
+		return nil, err
+	}
+	if r.dir, err = os.MkdirTemp(cfg.Dir, "bastion-lab-"); err != nil {
+		return nil, err
+	}
+	if cfg.Keep {
+		r.Report("logs and histories will be kept in %s", r.dir)
+	} else {
+		defer func() { err = errors.Join(err, os.RemoveAll(r.dir)) }()
+	}
+	parts, servers, err := r.withCell(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.Report("checking every answer")
+	if result, err = figures.Merge(parts, history.LocalClockError); err != nil {
+		return nil, err
+	}
+	result.Servers = servers
+	return result, nil
+}
+
+func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *figures.Servers, err error) {
+	r.Report("%s at scale %g: %d sessions in %d drivers, against %d replicas and %d proxies",
+		r.w.Name, r.Scale, r.w.Sessions(), r.Shards, replicas, r.Proxies)
+	r.cell, err = cell.Start(cell.Config{
+		Commands: r.System, Dir: r.dir, Replicas: replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.SlowDisk),
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	var watchers sync.WaitGroup
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		abort(nil)
+		watchers.Wait()
+		r.cell.Stop()
+		err = errors.Join(err, r.cell.RemoveData())
+	}()
+	watchers.Go(func() {
+		select {
+		case err := <-r.cell.Failed():
+			abort(err)
+		case <-ctx.Done():
+		}
+	})
+	r.masters = &masterWatch{system: r.System, replicas: r.cell.Replicas, report: r.Report}
+	watchers.Go(func() { r.masters.watch(ctx) })
+
+	setup, err := r.setUp(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	parts, servers, err = r.play(ctx, abort)
+	return append(parts, setup), servers, err
+}
+
+func (r *run) setUp(ctx context.Context) (*figures.Part, error) {
+	if err := r.masters.await(ctx); err != nil {
+		return nil, err
+	}
+	cfg := driver.Config{Workload: r.Workload, Scale: r.Scale, System: r.System, Cell: r.cell.ClientAddrs(), Root: root}
+	setup, err := driver.Setup(ctx, cfg, r.Report)
+	if err == nil && r.Keep {
+		err = setup.Save(filepath.Join(r.dir, "setup.part"))
+	}
+	return setup, err
+}
+
+func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figures.Part, *figures.Servers, error) {
+	r.Report("opening sessions")
+	fleet, err := r.startShards(ctx, abort)
+	defer fleet.stop()
+	if err != nil {
+		return nil, nil, err
+	}
+	playing, stop := context.WithCancel(ctx)
+	var players sync.WaitGroup
+	defer players.Wait()
+	defer stop()
+	players.Go(func() { fleet.showProgress(playing, r.w, r.Report) })
+	if err := fleet.awaitReady(ctx); err != nil {
+		return nil, nil, err
+	}
+	start := time.Now().Add(leadTime)
+	if err := fleet.start(start); err != nil {
+		return nil, nil, err
+	}
+	begin := start.Add(r.w.Warmup.Duration)
+	players.Go(func() {
+		if err := r.strike(playing, begin); err != nil {
+			abort(err)
+		}
+	})
+	servers := r.measure(ctx, start, begin)
+	parts, err := fleet.finish(ctx)
+	return parts, servers, err
+}
+
+// measure watches the servers from the start of the warm-up to the end of the
+// timed part, and counts CPU time for the timed part only.
+func (r *run) measure(ctx context.Context, start, begin time.Time) *figures.Servers {
+	sleepUntil(ctx, start)
+	unprovoked := r.masters.unprovokedSoFar()
+	sleepUntil(ctx, begin)
+	before, peak := r.cell.Usage()
+	cpu, end := before, begin.Add(r.w.Duration.Duration)
+	for time.Now().Before(end) && sleepUntil(ctx, time.Now().Add(min(time.Second, time.Until(end)))) {
+		var resident int64
+		cpu, resident = r.cell.Usage()
+		peak = max(peak, resident)
+	}
+	return &figures.Servers{
+		UnprovokedElections: r.masters.unprovokedSoFar() - unprovoked,
+		CPUSeconds:          (cpu - before).Seconds(),
+		RSSMiB:              float64(peak >> 20),
+	}
+}
+
+// sleepUntil returns false if ctx ends first.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-time.After(time.Until(t)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func seconds(d time.Duration) string { return fmt.Sprintf("%+.1fs", d.Seconds()) }

@@ -1,0 +1,47 @@
+package local
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/workload"
+	"github.com/tallowmere/bastion/lab/workloads"
+)
+
+func TestProcessesLeaveRoomForADeadProxysClients(t *testing.T) {
+	for _, c := range []struct {
+		events          string
+		proxies, shards int
+	}{
+		{"", 6, 5},
+		{"  - {at: 1s, do: kill_proxy, count: 2, for: 1s}\n  - {at: 9s, do: pause_proxy, for: 1s}\n", 8, 5},
+	} {
+		w, err := workload.Parse([]byte(string(workloads.Tallowmere)+c.events), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if proxies, shards := proxiesFor(w, 19_000), shardsFor(w, 19_000); proxies != c.proxies || shards != c.shards {
+			t.Errorf("with %q: %d proxies and %d shards, want %d and %d", c.events, proxies, shards, c.proxies, c.shards)
+		}
+	}
+}
+
+func TestAFaultAccountsForOneElection(t *testing.T) {
+	m := &masterWatch{report: t.Logf, replicas: []*cell.Server{{Node: cell.Node{Name: "r1"}}, {Node: cell.Node{Name: "r2"}}}}
+	now := time.Now()
+	expect := func(what, master string, epoch uint64, after time.Duration, unprovoked int) {
+		t.Helper()
+		if m.observe(master, epoch, now.Add(after)); m.unprovokedSoFar() != unprovoked {
+			t.Fatalf("after %s: %d unprovoked elections, want %d", what, m.unprovokedSoFar(), unprovoked)
+		}
+	}
+	expect("the first master", "r1", 1, 0, 0)
+	m.excuseOne(now)
+	expect("a failover", "r2", 2, 0, 0)
+	expect("old news", "r1", 1, 0, 0)
+	expect("a second failover", "r1", 3, 0, 1)
+	m.excuseOne(now)
+	expect("a fault survived", "r1", 3, 2*aftermath, 1)
+	expect("a failover long after it", "r2", 4, 3*aftermath, 2)
+}

@@ -1,0 +1,106 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+	startTimeout = time.Minute
+	// aftermath is how long after a fault is undone it may still cause an election.
+	aftermath = 3 * time.Second
+)
+
+// A masterWatch follows who is master, and counts the changes that no fault
+// accounts for. A fault that could depose the master accounts for one.
+type masterWatch struct {
+	system   system.System
+	replicas []*cell.Server
+	report   func(string, ...any)
+
+	mu         sync.Mutex
+	master     *cell.Server
+	epoch      uint64
+	excuses    []time.Time // when each lapses, if the master is then seen to have survived
+	unprovoked int
+}
+
+// watch asks every replica, since any of them may be the one that is cut off.
+func (m *masterWatch) watch(ctx context.Context) {
+	var polls sync.WaitGroup
+	for _, r := range m.replicas {
+		polls.Go(func() {
+			for sleepUntil(ctx, time.Now().Add(pollInterval)) {
+				asked := time.Now()
+				poll, cancel := context.WithTimeout(ctx, pollTimeout)
+				name, epoch, err := m.system.Master(poll, r.Addr.String())
+				cancel()
+				if err == nil {
+					m.observe(name, epoch, asked)
+				}
+			}
+		})
+	}
+	polls.Wait()
+}
+
+func (m *masterWatch) observe(name string, epoch uint64, asked time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	i := slices.IndexFunc(m.replicas, func(r *cell.Server) bool { return r.Name == name })
+	switch {
+	case i < 0 || epoch < m.epoch:
+		return
+	case epoch == m.epoch && m.master != nil:
+		m.excuses = slices.DeleteFunc(m.excuses, asked.After)
+		return
+	case m.master == nil:
+		m.report("%s is master", name)
+	case len(m.excuses) > 0:
+		m.excuses = m.excuses[1:]
+		m.report("%s is master now, in epoch %d", name, epoch)
+	default:
+		m.unprovoked++
+		m.report("%s is master now, in epoch %d, and no event caused that", name, epoch)
+	}
+	m.master, m.epoch = m.replicas[i], epoch
+}
+
+// excuseOne allows for one election, by a fault that lasts until a time.
+func (m *masterWatch) excuseOne(until time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.excuses = append(m.excuses, until.Add(aftermath))
+	slices.SortFunc(m.excuses, time.Time.Compare)
+}
+
+// latest returns the most recent winner of an election.
+func (m *masterWatch) latest() *cell.Server {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.master
+}
+
+func (m *masterWatch) unprovokedSoFar() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.unprovoked
+}
+
+// await waits for the first master.
+func (m *masterWatch) await(ctx context.Context) error {
+	for giveUp := time.Now().Add(startTimeout); m.latest() == nil; {
+		if time.Now().After(giveUp) || !sleepUntil(ctx, time.Now().Add(pollInterval/4)) {
+			return errors.New("the cell elected no master: run again with --keep, and read its logs")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package local
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/lab/internal/workload"
+)
+
+// Enough asks for as many processes as the workload needs.
+const Enough = -1
+
+const (
+	maxDescriptors = 20_000
+	// imbalance is how much more than its share of the clients a proxy may draw.
+	imbalance = 1.05
+	// arrivalsPerShard is what one dispatcher can deal out in a second with time to spare.
+	arrivalsPerShard = 100_000
+	maxShards        = 200
+)
+
+// connectionsPerProcess leaves a process some descriptors for other things.
+func connectionsPerProcess() float64 {
+	limit := unix.Rlimit{Max: maxDescriptors}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // if it will not say, assume the usual
+	most := float64(min(limit.Max, maxDescriptors))
+	return max(most-max(100, most/20), 1)
+}
+
+func (r *run) plan() error {
+	room := connectionsPerProcess()
+	if r.Proxies == Enough {
+		r.Proxies = proxiesFor(r.w, room)
+	}
+	if r.Shards == Enough {
+		r.Shards = shardsFor(r.w, room)
+	}
+	if r.Proxies < 0 || r.Shards < 1 || r.Shards > maxShards {
+		return fmt.Errorf("cannot run %d proxies and %d drivers on one machine: lower the scale, or run shards on several", r.Proxies, r.Shards)
+	}
+	return nil
+}
+
+// connections returns the most that the drivers may have open. That of a
+// crashed session is never closed.
+func connections(w *workload.Workload) float64 {
+	n := float64(w.Sessions())
+	for _, g := range w.Groups {
+		n += g.Churn.Rate * (1 + g.Churn.Crash*(w.Warmup.Duration+w.Duration.Duration).Seconds())
+	}
+	for _, o := range w.Schedule() {
+		if o.Do == workload.CrashClients {
+			n += float64(min(o.Count, w.Groups[o.Group].Sessions))
+		}
+	}
+	return n
+}
+
+func shardsFor(w *workload.Workload, room float64) int {
+	rate := 0.0
+	for _, g := range w.Groups {
+		for _, s := range g.Ops {
+			rate += s.Rate
+		}
+	}
+	return int(math.Ceil(max(connections(w)/room, rate/arrivalsPerShard)))
+}
+
+// proxiesFor adds spares for the clients of those that fail. A proxy that
+// comes back is empty, so it does not make up for the next to fail.
+func proxiesFor(w *workload.Workload, room float64) int {
+	needed := int(math.Ceil(connections(w) * imbalance / room))
+	var earlier []workload.Occurrence
+	inAll, atOnce := 0, 1
+	for _, o := range w.Schedule() {
+		if o.Do != workload.KillProxy && o.Do != workload.PauseProxy {
+			continue
+		}
+		earlier = append(earlier, o)
+		down := 0
+		for _, e := range earlier {
+			if e.End >= o.Begin {
+				down += e.Count
+			}
+		}
+		inAll, atOnce = inAll+o.Count, max(atOnce, down)
+	}
+	return needed + max(atOnce, min(inAll, needed))
+}
+
+// DemoScale returns a scale at which this machine can run the main job with
+// ease, with its data under dir.
+func DemoScale(dir string) float64 {
+	// What scale 1 is allowed, with a wide margin.
+	const cores, memory, disk, sessions = 100, 96 << 30, 60 << 30, 90_000
+	const mostDrivers = 8
+	scale := min(1, float64(runtime.GOMAXPROCS(0))/cores, freeMemory()/memory, mostDrivers*connectionsPerProcess()/sessions)
+	var fs unix.Statfs_t
+	if unix.Statfs(dir, &fs) == nil {
+		scale = min(scale, float64(fs.Bavail)*float64(fs.Bsize)/disk)
+	}
+	return max(math.Floor(scale*1000)/1000, 0.001)
+}
+
+// freeMemory returns the bytes on offer, or infinity if nothing says.
+func freeMemory() float64 {
+	number := func(file, after string) float64 {
+		text, _ := os.ReadFile(file) // a missing file sets no limit
+		if _, rest, found := bytes.Cut(text, []byte(after)); found {
+			for field := range bytes.FieldsSeq(rest) {
+				if n, err := strconv.ParseFloat(string(field), 64); err == nil {
+					return n
+				}
+			}
+		}
+		return math.Inf(1)
+	}
+	return min(1024*number("/proc/meminfo", "MemAvailable:"), number("/sys/fs/cgroup/memory.max", ""))
+}

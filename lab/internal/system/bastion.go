@@ -1,0 +1,201 @@
+package system
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/cell"
+)
+
+// Bastion is the shipped program and the public client, with their defaults.
+type Bastion struct {
+	Program string
+}
+
+// Found implements cell.Commands.
+func (b Bastion) Found(self cell.Node, replicas []cell.Node) []string {
+	return b.replica("init", self, replicas)
+}
+
+// Serve implements cell.Commands.
+func (b Bastion) Serve(self cell.Node, replicas []cell.Node) []string {
+	return b.replica("serve", self, replicas)
+}
+
+func (b Bastion) replica(command string, self cell.Node, replicas []cell.Node) []string {
+	var members []string
+	for _, r := range replicas {
+		members = append(members, r.Name+"="+r.Addr.String())
+	}
+	return []string{b.Program, command, "--cell-name", "lab", "--name", self.Name, "--members", strings.Join(members, ","), "--data", self.Data}
+}
+
+// Proxy implements cell.Commands.
+func (b Bastion) Proxy(self cell.Node, replicas []cell.Node) []string {
+	var addrs []string
+	for _, r := range replicas {
+		addrs = append(addrs, r.Addr.String())
+	}
+	return []string{b.Program, "proxy", "--cell", strings.Join(addrs, ","), "--listen", self.Addr.String()}
+}
+
+// Timeouts implements System.
+func (Bastion) Timeouts() Timeouts {
+	return Timeouts{Lease: bastion.DefaultSessionLease, Renewal: bastion.DefaultCacheLease / 2, Grace: bastion.DefaultGrace}
+}
+
+// Master implements System.
+func (Bastion) Master(ctx context.Context, addr string) (string, uint64, error) {
+	status, err := bastion.FetchStatus(ctx, addr)
+	return status.Master, status.Epoch, err
+}
+
+// Dial implements System.
+func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer) (Session, error) {
+	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), bastion.WithDialer(dial))
+	if err != nil {
+		return nil, err
+	}
+	return client{c}, nil
+}
+
+type client struct{ c *bastion.Client }
+
+func (c client) Read(ctx context.Context, path string) (File, error) {
+	f, err := c.c.Read(ctx, path)
+	return File{f.Generation, f.Data}, err
+}
+
+func (c client) Fetch(ctx context.Context, path string) (File, error) {
+	f, err := c.c.Fetch(ctx, path)
+	return File{f.Generation, f.Data}, err
+}
+
+func (c client) List(ctx context.Context, dir string) (uint64, iter.Seq[string], error) {
+	l, err := c.c.List(ctx, dir)
+	return l.Version, func(yield func(string) bool) {
+		for i := range l.Len() {
+			if !yield(l.At(i).Name) {
+				return
+			}
+		}
+	}, err
+}
+
+func (c client) Watch(ctx context.Context, path string, children bool) (iter.Seq[File], error) {
+	watch := c.c.Watch
+	if children {
+		watch = c.c.WatchChildren
+	}
+	w, err := watch(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	return func(yield func(File) bool) {
+		defer w.Close()
+		for e := range w.Events() {
+			if !yield(File{e.Version, e.File.Data}) {
+				return
+			}
+		}
+	}, nil
+}
+
+func (c client) Write(ctx context.Context, path string, data []byte, how Write) (uint64, error) {
+	var options []bastion.WriteOption
+	if how.Ephemeral {
+		options = append(options, bastion.Ephemeral())
+	}
+	if how.Swap {
+		options = append(options, bastion.IfGeneration(how.Expected))
+	}
+	if how.IfHeld != "" {
+		sequencer, err := bastion.ParseSequencer(how.IfHeld)
+		if err != nil {
+			return 0, err
+		}
+		options = append(options, bastion.IfHeld(sequencer))
+	}
+	return c.c.Write(ctx, path, data, options...)
+}
+
+func (c client) Delete(ctx context.Context, path string) (uint64, error) {
+	return c.c.Delete(ctx, path)
+}
+
+func (c client) Mkdir(ctx context.Context, path string) error {
+	_, err := c.c.Mkdir(ctx, path, bastion.Parents())
+	return err
+}
+
+func (c client) Acquire(ctx context.Context, path string, shared, wait bool) (Lock, error) {
+	acquire := c.c.TryAcquire
+	if wait {
+		acquire = c.c.Acquire
+	}
+	var options []bastion.LockOption
+	if shared {
+		options = append(options, bastion.Shared())
+	}
+	l, err := acquire(ctx, path, options...)
+	if err != nil {
+		return Lock{}, err
+	}
+	return Lock{l.Sequencer().String(), l.Sequencer().Number, l.Release}, nil
+}
+
+func (c client) Check(ctx context.Context, text string) error {
+	sequencer, err := bastion.ParseSequencer(text)
+	if err != nil {
+		return err
+	}
+	return c.c.Check(ctx, sequencer)
+}
+
+func (c client) SafeFor() time.Duration {
+	if state, left, _ := c.c.Lease(); state == bastion.Safe {
+		return left
+	}
+	return 0
+}
+
+func (c client) AwaitSafe(ctx context.Context) error {
+	for {
+		state, _, changed := c.c.Lease()
+		if state != bastion.Jeopardy {
+			return ctx.Err()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c client) Err() error { return c.c.Err() }
+
+func (c client) Stats() Stats {
+	s := c.c.Stats()
+	return Stats{s.Hits, s.Misses, s.Invalidations}
+}
+
+func (c client) Close(ctx context.Context) error {
+	if err := c.c.Shutdown(ctx); err != nil {
+		return err
+	}
+	if err := c.c.Err(); !errors.Is(err, bastion.ErrClosed) {
+		return err // it expired first
+	}
+	return nil
+}
+
+func (c client) Abandon() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = c.c.Shutdown(ctx) // it can only say that the close was not sent
+}

@@ -1,0 +1,108 @@
+// Package system is all that the lab knows of a system under test.
+//
+// Whatever the system, its answers are put in Bastion's words: errors wrap
+// those of package bastion, and versions and sequencer numbers come from one
+// rising counter.
+package system
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+)
+
+// A System is a coordination service: its servers and its client library.
+type System interface {
+	cell.Commands
+	// Dial opens a session with some of the addresses, on connections from dial.
+	Dial(ctx context.Context, addrs []string, dial Dialer) (Session, error)
+	// Master asks one server who is master. The name is empty if nobody is.
+	Master(ctx context.Context, addr string) (name string, epoch uint64, err error)
+	Timeouts() Timeouts
+}
+
+// A Dialer makes a connection.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+// Timeouts are a system's shipped defaults.
+type Timeouts struct {
+	Lease   time.Duration // of a session
+	Renewal time.Duration // between renewals of it
+	Grace   time.Duration // that a failover adds to it
+}
+
+// A Session is one client. It is safe for concurrent use.
+type Session interface {
+	Read(ctx context.Context, path string) (File, error)  // through the cache
+	Fetch(ctx context.Context, path string) (File, error) // past it
+	List(ctx context.Context, dir string) (version uint64, names iter.Seq[string], err error)
+	// Watch returns the events of a file, or of a directory's children: first
+	// the present state, and then changes until the session ends.
+	Watch(ctx context.Context, path string, children bool) (iter.Seq[File], error)
+
+	Write(ctx context.Context, path string, data []byte, how Write) (revision uint64, err error)
+	Delete(ctx context.Context, path string) (revision uint64, err error)
+	Mkdir(ctx context.Context, path string) error // with its parents
+
+	Acquire(ctx context.Context, path string, shared, wait bool) (Lock, error)
+	Check(ctx context.Context, sequencer string) error
+
+	// SafeFor returns how long the library vouches that the session will last.
+	SafeFor() time.Duration
+	// AwaitSafe waits until the session is out of jeopardy, either way.
+	AwaitSafe(ctx context.Context) error
+	// Err is non-nil once the session is over.
+	Err() error
+	Stats() Stats
+	Close(ctx context.Context) error
+	// Abandon stops the client without a word to the servers.
+	Abandon()
+}
+
+// A File is one version of a file. In an event, version 0 is its absence.
+type File struct {
+	Version uint64
+	Data    string
+}
+
+// A Write qualifies a write.
+type Write struct {
+	Ephemeral bool
+	Swap      bool   // only if the generation is Expected
+	Expected  uint64 // 0 is absent
+	IfHeld    string // only while this sequencer is valid
+}
+
+// A Lock is a grant.
+type Lock struct {
+	Sequencer string
+	Number    uint64
+	Release   func(context.Context) error
+}
+
+// Stats count what a session's cache has done.
+type Stats struct{ Hits, Misses, Invalidations uint64 }
+
+// Add adds other to s.
+func (s *Stats) Add(other Stats) {
+	s.Hits += other.Hits
+	s.Misses += other.Misses
+	s.Invalidations += other.Invalidations
+}
+
+// New returns the system of that name, whose servers are the given program.
+func New(name, program string, tls bool) (System, error) {
+	switch {
+	case name == "etcd" || name == "zookeeper":
+		return nil, fmt.Errorf("the lab cannot drive %s yet: use --system bastion", name)
+	case name != "bastion":
+		return nil, fmt.Errorf("there is no system %q: use bastion, etcd or zookeeper", name)
+	case tls:
+		return nil, fmt.Errorf("the lab cannot run %s with TLS yet: leave out --tls", name)
+	}
+	return Bastion{Program: program}, nil
+}

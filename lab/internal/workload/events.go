@@ -1,0 +1,86 @@
+package workload
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// An Action is what an event does.
+type Action string
+
+// The actions.
+const (
+	KillMaster     Action = "kill_master"
+	PauseMaster    Action = "pause_master"
+	IsolateMaster  Action = "isolate_master"
+	KillReplica    Action = "kill_replica"
+	PauseReplica   Action = "pause_replica"
+	IsolateReplica Action = "isolate_replica"
+	SlowDisk       Action = "slow_disk"
+	WipeReplica    Action = "wipe_replica"
+	KillCell       Action = "kill_cell"
+	KillProxy      Action = "kill_proxy"
+	PauseProxy     Action = "pause_proxy"
+	FreezeClients  Action = "freeze_clients"
+	CrashClients   Action = "crash_clients"
+	Publish        Action = "publish"
+)
+
+// StrikesMaster reports whether the action may be expected to depose the master.
+func (a Action) StrikesMaster() bool {
+	return a == KillMaster || a == PauseMaster || a == IsolateMaster || a == SlowDisk || a == KillCell
+}
+
+// StrikesServers reports whether the action is done to the cell, not by its clients.
+func (a Action) StrikesServers() bool {
+	return a != FreezeClients && a != CrashClients && a != Publish
+}
+
+// An Event is a fault, or a publication.
+type Event struct {
+	At    Duration
+	Do    Action
+	Every Duration
+	For   *Duration // nil lasts to the end of the run
+	Count int
+	Delay Duration
+	Group string
+	On    string
+	Item  int
+}
+
+// An Occurrence is one happening of an event. Its times count from the end of
+// the warm-up.
+type Occurrence struct {
+	*Event
+	Begin, End time.Duration
+}
+
+// overtime is how long a fault may outlast the run. The cell must be whole in
+// the end, so that everything can be read back.
+const overtime = 30 * time.Second
+
+// Schedule returns the occurrences of all events, earliest first.
+func (w *Workload) Schedule() []Occurrence {
+	var all []Occurrence
+	for _, e := range w.Events {
+		for at := e.At.Duration; at < w.Duration.Duration; at += e.Every.Duration {
+			end := w.Duration.Duration
+			if e.For != nil {
+				end = min(at+e.For.Duration, end+overtime)
+			}
+			all = append(all, Occurrence{e, at, end})
+			if e.Every.Duration == 0 {
+				break
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Occurrence) int { return cmp.Compare(a.Begin, b.Begin) })
+	return all
+}
+
+// Has reports whether any of the actions occurs.
+func (w *Workload) Has(actions ...Action) bool {
+	return slices.ContainsFunc(w.Schedule(), func(o Occurrence) bool { return slices.Contains(actions, o.Do) })
+}

@@ -1,0 +1,148 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
+)
+
+const maxRate = 1e9
+
+// The optional fields that each operation and action takes, beyond those that all take.
+var (
+	opFields = map[Op][]string{
+		Read: {"watch"}, List: {"watch"}, Leader: {"watch"},
+		Write: nil, CAS: nil, Delete: nil,
+		Lock: {"shared", "hold"}, Check: {"stale"},
+	}
+	actionFields = map[Action][]string{
+		KillMaster: {"for"}, PauseMaster: {"for"}, IsolateMaster: {"for"},
+		KillReplica: {"count", "for"}, PauseReplica: {"count", "for"}, IsolateReplica: {"count", "for"},
+		SlowDisk: {"delay", "for"}, WipeReplica: {"for"}, KillCell: {"for"},
+		KillProxy: {"count", "for"}, PauseProxy: {"count", "for"},
+		FreezeClients: {"group", "count", "for"}, CrashClients: {"group", "count", "for"},
+		Publish: {"on", "item"},
+	}
+)
+
+func (w *Workload) validate() error {
+	if w.Duration.Duration == 0 || len(w.Groups) == 0 {
+		return errors.New("a workload needs a duration and at least one group")
+	}
+	// Groups and events refer to the sets, so those come first.
+	err := errors.Join(
+		validateEach("fileset", w.Filesets, validateFileset),
+		validateEach("lockset", w.Locksets, func(l *Lockset) error { return need(l.Count > 0, "count must be 1 or more") }),
+	)
+	if err != nil {
+		return err
+	}
+	err = validateEach("group", w.Groups, w.validateGroup)
+	for i, e := range w.Events {
+		err = errors.Join(err, within(fmt.Sprint("event ", i), w.validateEvent(e)))
+	}
+	return err
+}
+
+func validateEach[T any](kind string, sets map[string]*T, validate func(*T) error) (err error) {
+	for _, n := range Names(sets) {
+		problem := need(n != "" && !strings.Contains(n, "/") && name.Check("/"+n) == nil, "the name must be fit for a directory")
+		if problem == nil {
+			problem = need(sets[n] != nil, "it is empty")
+		}
+		if problem == nil {
+			problem = validate(sets[n])
+		}
+		err = errors.Join(err, within(kind+" "+n, problem))
+	}
+	return err
+}
+
+func validateFileset(f *Fileset) error {
+	return errors.Join(
+		need(f.Count > 0, "count must be 1 or more"),
+		need(f.PerDir >= 0, "per_dir must be 1 or more"),
+		need(inRange(f.Absent, 1), "absent must be from 0 to 1"),
+	)
+}
+
+func (w *Workload) validateGroup(g *Group) error {
+	err := errors.Join(
+		need(g.Sessions > 0, "sessions must be 1 or more"),
+		need(g.Ephemeral == nil || g.Ephemeral.Dirs > 0, "ephemeral needs dirs of 1 or more"),
+		need(inRange(g.Churn.Rate, maxRate) && inRange(g.Churn.Crash, 1), "churn needs a rate of 0 or more, and crash from 0 to 1"),
+		need(g.Elect == nil || w.Locksets[g.Elect.On] != nil, "elect must be on a lockset"),
+	)
+	for i, s := range g.Ops {
+		err = errors.Join(err, within(fmt.Sprint("op ", i), w.validateStream(s)))
+	}
+	return err
+}
+
+func (w *Workload) validateStream(s *Stream) error {
+	if s == nil {
+		return errors.New("it is empty")
+	}
+	fields, known := opFields[s.Op]
+	if !known {
+		return fmt.Errorf("op is %q: use one of %v", s.Op, slices.Sorted(maps.Keys(opFields)))
+	}
+	listsFiles := s.Op == List && w.Filesets[s.On] != nil // whose per_dir may not be filled in yet
+	return errors.Join(
+		need(listsFiles || w.Items(s) > 0, fmt.Sprintf("on is %q, which names nothing that %s can use", s.On, s.Op)),
+		need(inRange(s.Rate, maxRate) && inRange(s.Zipf, 100), "rate and zipf must be 0 or more"),
+		need(s.WorkingSet >= 0 && s.Offset >= 0, "working_set and offset must be 0 or more"),
+		need(inRange(s.Shared, 1) && inRange(s.Stale, 1), "shared and stale must be from 0 to 1"),
+		need(!s.Watch || s.WorkingSet > 0, "watch needs a working_set to subscribe to"),
+		need(s.From == nil || s.Until == nil || s.From.Duration <= s.Until.Duration, "from must not be after until"),
+		onlyFields(string(s.Op), fields, map[string]bool{
+			"watch": s.Watch, "shared": s.Shared != 0, "hold": s.Hold.Duration != 0, "stale": s.Stale != 0,
+		}),
+	)
+}
+
+func (w *Workload) validateEvent(e *Event) error {
+	if e == nil {
+		return errors.New("it is empty")
+	}
+	fields, known := actionFields[e.Do]
+	if !known {
+		return fmt.Errorf("do is %q: use one of %v", e.Do, slices.Sorted(maps.Keys(actionFields)))
+	}
+	files := w.Filesets[e.On]
+	return errors.Join(
+		need(e.Count >= 0, "count must be 1 or more"),
+		need(e.Do != SlowDisk || e.Delay.Duration > 0, "slow_disk needs a delay"),
+		need(!slices.Contains(fields, "group") || w.Groups[e.Group] != nil, "group must name a group"),
+		need(e.Do != Publish || files != nil && e.Item >= 0 && e.Item < files.Count, "on and item must name a file of a fileset"),
+		onlyFields(string(e.Do), fields, map[string]bool{
+			"for": e.For != nil, "count": e.Count != 0, "delay": e.Delay.Duration != 0,
+			"group": e.Group != "", "on": e.On != "", "item": e.Item != 0,
+		}),
+	)
+}
+
+func onlyFields(what string, allowed []string, given map[string]bool) (err error) {
+	for _, field := range Names(given) {
+		err = errors.Join(err, need(!given[field] || slices.Contains(allowed, field), what+" takes no "+field))
+	}
+	return err
+}
+
+func need(ok bool, problem string) error {
+	if ok {
+		return nil
+	}
+	return errors.New(problem)
+}
+
+func within(place string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", place, err)
+}

@@ -1,0 +1,133 @@
+package workload
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const small = `
+duration: 10s
+filesets: {f: {count: 1000, size: {median: 2KiB, sigma: 1.5}, absent: 0.25}}
+locksets: {l: {count: 3}}
+groups:
+  g:
+    sessions: 200
+    ephemeral: {dirs: 20, size: 200}
+    churn: {rate: 20}
+    ops: [{op: read, on: f, rate: 50, zipf: 0.5, offset: 100, working_set: 7}]
+events:
+  - {at: 1s, do: freeze_clients, group: g, count: 30, every: 4s, for: 2s}
+  - {at: 2s, do: kill_replica, count: 2}
+  - {at: 3s, do: publish, on: f, item: 999}
+`
+
+func parse(t *testing.T, text string, scale float64) *Workload {
+	t.Helper()
+	w, err := Parse([]byte(text), scale)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func TestShippedFilesParse(t *testing.T) {
+	files, _ := filepath.Glob("../../workloads/*.yaml")
+	if len(files) == 0 {
+		t.Fatal("found no workloads")
+	}
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		parse(t, string(text), 1)
+	}
+}
+
+func TestBadFilesAreRefused(t *testing.T) {
+	for _, c := range []struct{ from, to, want string }{
+		{"duration", "length", "field length not found"},
+		{"zipf", "skew", "field skew not found"},
+		{"sigma", "spread", "either fixed, or median and sigma"},
+		{"2KiB", "257KiB", "not a size"},
+		{"10s", "10", "not a duration"},
+		{"op: read", "op: peek", "use one of"},
+		{"on: f, rate", "on: l, rate", "nothing that read can use"},
+		{"working_set: 7", "watch: true", "watch needs a working_set"},
+		{"working_set: 7", "stale: 0.5", "read takes no stale"},
+		{"kill_replica", "kill_master", "kill_master takes no count"},
+		{"group: g", "group: h", "must name a group"},
+		{"item: 999", "item: 1000", "must name a file"},
+		{"absent: 0.25", "absent: .nan", "absent must be"},
+		{"{count: 3}", "", "it is empty"},
+	} {
+		_, err := Parse([]byte(strings.Replace(small, c.from, c.to, 1)), 1)
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %q for %q: error %v, want %q", c.to, c.from, err, c.want)
+		}
+	}
+}
+
+func TestScale(t *testing.T) {
+	w := parse(t, small, 0.1)
+	g, f := w.Groups["g"], w.Filesets["f"]
+	s := g.Ops[0]
+	got := []int{
+		f.Count, w.Locksets["l"].Count, g.Sessions, g.Ephemeral.Dirs, int(g.Churn.Rate), int(s.Rate), s.Offset, w.Events[0].Count, w.Events[2].Item,
+		f.PerDir, f.Size.Median, s.WorkingSet, w.Events[1].Count,
+	}
+	if want := []int{100, 1, 20, 2, 2, 5, 10, 3, 99, 1000, 2048, 7, 2}; !slices.Equal(got, want) {
+		t.Errorf("scaled to %v, want %v", got, want)
+	}
+}
+
+func TestSchedule(t *testing.T) {
+	var got [][2]time.Duration
+	for _, o := range parse(t, small, 1).Schedule() {
+		got = append(got, [2]time.Duration{o.Begin / time.Second, o.End / time.Second})
+	}
+	if want := [][2]time.Duration{{1, 3}, {2, 10}, {3, 10}, {5, 7}, {9, 11}}; !slices.Equal(got, want) {
+		t.Errorf("schedule %v, want %v", got, want)
+	}
+}
+
+func TestFilesFollowTheirLaw(t *testing.T) {
+	w := parse(t, small, 10)
+	var sizes []int
+	absent := 0
+	for i := range 10_000 {
+		size, exists := w.File("f", i)
+		if sizes = append(sizes, size); !exists {
+			absent++
+		}
+	}
+	slices.Sort(sizes)
+	if median := sizes[5000]; median < 1900 || median > 2200 || sizes[9999] != MaxSize || absent < 2300 || absent > 2700 {
+		t.Errorf("median %d, largest %d, %d absent", median, sizes[9999], absent)
+	}
+}
+
+func TestZipfBelowOneWithOffset(t *testing.T) {
+	w := parse(t, small, 1)
+	law, r := w.Law(w.Groups["g"].Ops[0]), w.Rand("test")
+	counts := make([]float64, 1000)
+	for range 1_000_000 {
+		counts[law.Draw(r)]++
+	}
+	if ratio := counts[100] / counts[103]; math.Abs(ratio-2) > 0.1 || counts[99] == 0 {
+		t.Errorf("rank 1 came %.2f times as often as rank 4, want 2; the last came %v times", ratio, counts[99])
+	}
+}
+
+func TestWorkingSetUnderASteepLaw(t *testing.T) {
+	w := parse(t, strings.Replace(small, "zipf: 0.5", "zipf: 40", 1), 1)
+	items := w.Law(w.Groups["g"].Ops[0]).Distinct(w.Rand("test"), 5000)
+	if distinct := len(slices.Compact(slices.Sorted(slices.Values(items)))); distinct != 1000 || len(items) != 1000 {
+		t.Errorf("drew %d items, %d distinct, want all 1000", len(items), distinct)
+	}
+}
