@@ -58,13 +58,17 @@ func (m *Master) standing(sess *state.Session) *standing {
 	return &m.leases.bySlot[sess.Slot]
 }
 
-func (m *Master) inheritLeases(want *pb.Leases) {
+func (m *Master) inheritLeases(want *pb.Leases, bequest *pb.Bequest) {
 	old := m.state.Leases()
+	grace := old.GetSession() + old.GetGrace()
+	if bequest != nil {
+		grace = max(old.GetSession(), bequest.Grace)
+	}
 	m.leases = leases{
 		want: want, lastTick: m.now,
 		inheritedID:    m.state.Revision(),
 		inheritedCache: m.now.Add(time.Duration(old.GetCache())),
-		inheritedGrace: m.now.Add(clock.PlusDrift(time.Duration(old.GetSession() + old.GetGrace()))),
+		inheritedGrace: m.now.Add(clock.PlusDrift(time.Duration(grace))),
 	}
 	m.adoptLeases()
 	m.commitLeases(&pb.Leases{
@@ -72,6 +76,11 @@ func (m *Master) inheritLeases(want *pb.Leases) {
 		Cache:   max(want.Cache, old.GetCache()),
 		Grace:   max(want.Grace, old.GetGrace()),
 	})
+}
+
+// Bequest returns what a successor needs so as to start no new grace period (F2).
+func (m *Master) Bequest(now clock.Instant) *pb.Bequest {
+	return &pb.Bequest{Grace: max(int64(m.leases.inheritedGrace.Sub(now)), 1)} // never empty, which is no bequest
 }
 
 // shortenLeases commits the configured lengths once no longer lease can be running.

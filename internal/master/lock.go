@@ -2,6 +2,7 @@ package master
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -33,27 +34,35 @@ func (m *Master) claimMoved(c *state.Claim) {
 		m.await(from, claim)
 	}
 	if c.Delayed {
-		m.startDelay(c)
+		m.startDelay(c.Delay, &pb.Command{EndDelay: c.Sequencer()})
 	}
 }
 
-// A lockDelay is the time for which an expired holder keeps others out. A new
-// master cannot know how much of it has passed, and counts it all again.
+// A lockDelay is a time for which a holder that has gone keeps others out. A
+// new master cannot know how much of it has passed, and counts it all again.
 type lockDelay struct {
-	holder *pb.Sequencer
-	until  clock.Instant
+	until clock.Instant
+	end   *pb.Command
 }
 
-func (m *Master) startDelay(c *state.Claim) {
-	m.delays = append(m.delays, lockDelay{c.Sequencer(), m.now.Add(clock.PlusDrift(c.Delay))})
+func (m *Master) inheritDelays() {
+	for _, c := range m.state.Delayed() {
+		m.startDelay(c.Delay, &pb.Command{EndDelay: c.Sequencer()})
+	}
+	if m.state.Barred() { // any lock may have been held in the cell that we were restored from
+		m.startDelay(time.Duration(m.state.Leases().GetSession())+pb.MaxLockDelay, &pb.Command{Unbar: true})
+	}
+}
+
+func (m *Master) startDelay(d time.Duration, end *pb.Command) {
+	m.delays = append(m.delays, lockDelay{m.now.Add(clock.PlusDrift(d)), end})
 }
 
 func (m *Master) endDelays() {
 	m.delays = slices.DeleteFunc(m.delays, func(d lockDelay) bool {
-		if m.now < d.until {
-			return false
+		if m.now >= d.until {
+			m.accept(&change{command: d.end})
 		}
-		m.accept(&change{command: &pb.Command{EndDelay: d.holder}})
-		return true
+		return m.now >= d.until
 	})
 }

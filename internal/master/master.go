@@ -39,28 +39,30 @@ type Master struct {
 	delays      []lockDelay
 
 	unproposed, proposed []*proposal
+
+	auditAt   clock.Instant
+	auditSlot int
 }
 
 // A request names one request of one session.
 type request struct{ session, id uint64 }
 
 // New takes over at now, which must be after the L1 wait, and will grant the
-// given leases. It does no work for each session or file (F1).
-func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases) *Master {
+// given leases. The bequest is nil unless this is a planned handover. It does
+// no work for each session or file (F1).
+func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequest *pb.Bequest) *Master {
 	m := &Master{
 		epoch: epoch, state: st, now: now,
 		contested: map[string]*contest{},
 		changes:   map[request]*change{},
 		awaited:   map[request]caller{},
 	}
-	m.inheritLeases(want)
-	for _, c := range st.Delayed() {
-		m.startDelay(c)
-	}
+	m.inheritLeases(want, bequest)
+	m.inheritDelays()
 	return m
 }
 
-// Epoch returns the term that this master serves in.
+// Epoch returns the number of this master's time in office.
 func (m *Master) Epoch() uint64 { return m.epoch }
 
 // Receive takes a batch from a proxy.
@@ -128,4 +130,5 @@ func (m *Master) Tick(now clock.Instant) {
 	m.endDelays()
 	m.expireSessions()
 	m.shortenLeases()
+	m.audit()
 }

@@ -39,6 +39,8 @@ type Effects interface {
 	SendSnapshot(consensus.SnapshotRequest)
 	// Notice is for the operator's log.
 	Notice(string)
+	// Diverged says that the state is wrong. The replica must stop, and its disk must not be used again.
+	Diverged(error)
 }
 
 // A Save brings the store up to a position, atomically.
@@ -57,6 +59,10 @@ type Node struct {
 	master    *master.Master // nil unless serving
 	ticked    bool           // since the last Settle
 
+	pulse    pulse
+	audits   audits
+	diverged bool
+
 	proxies  []*proxy
 	reportAt clock.Instant
 
@@ -72,7 +78,7 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 	if err != nil {
 		return nil, err
 	}
-	return &Node{cfg: cfg, out: out, consensus: c, state: st, savedIndex: disk.Position.Index}, nil
+	return &Node{cfg: cfg, out: out, consensus: c, state: st, audits: audits{}, savedIndex: disk.Position.Index}, nil
 }
 
 // Tick lets time pass. Call it every few milliseconds.
@@ -82,7 +88,13 @@ func (n *Node) Tick(now clock.Instant) {
 }
 
 // FromPeer takes a message from another replica.
-func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) { n.consensus.Step(now, m) }
+func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
+	if m.Digest != nil {
+		n.compare(m.From, m.Digest)
+	} else {
+		n.consensus.Step(now, m)
+	}
+}
 
 // Settle works out all that follows from the inputs so far. The caller must
 // read now after the last of them arrived. It reports whether there is more to
@@ -107,15 +119,15 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 // the master decides or reads is let out until this has been true after it.
 func (n *Node) serving(now clock.Instant) bool {
 	m := n.consensus.Mastership(now)
-	if n.master != nil && (!m.Serving || m.Term != n.master.Epoch()) {
+	if n.master != nil && (!m.Serving || n.state.Epoch(m.Term) != n.master.Epoch()) {
 		n.master, n.reportAt = nil, now // proxies send the next master all that is unanswered
 	}
-	return n.master != nil && m.Holds(now)
+	return n.master != nil && m.Holds(now) && !n.diverged
 }
 
 func (n *Node) takeOffice(now clock.Instant) {
 	if m := n.consensus.Mastership(now); !n.serving(now) && n.master == nil && m.Holds(now) {
-		n.master, n.reportAt = master.New(now, m.Term, n.state, n.cfg.Leases), now
+		n.master, n.reportAt = master.New(now, n.state.Epoch(m.Term), n.state, n.cfg.Leases, n.bequest(now, m.Note)), now
 		for _, p := range n.proxies {
 			n.master.LinkUp(now, p.link)
 		}
@@ -162,10 +174,10 @@ func (n *Node) advance(now clock.Instant) (more bool) {
 }
 
 func (n *Node) apply(now clock.Instant, e consensus.Entry) {
-	if n.master != nil && e.Term != n.master.Epoch() {
+	if n.master != nil && n.state.Epoch(e.Term) != n.master.Epoch() {
 		n.master, n.reportAt = nil, now // a successor's entry must not meet our bookkeeping
 	}
-	if e.Data == nil {
+	if n.pulse.beat(now); e.Data == nil {
 		return
 	}
 	batch := &pb.Batch{}
@@ -175,5 +187,8 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	outcomes := n.state.Apply(e.Term, batch)
 	if n.master != nil {
 		n.master.Applied(now, outcomes)
+	}
+	if batch.Audit != nil {
+		n.audit(e.Index, batch.Audit)
 	}
 }

@@ -31,6 +31,7 @@ const (
 	Hello_PROXY    Hello_Role = 1
 	Hello_PEER     Hello_Role = 2
 	Hello_SNAPSHOT Hello_Role = 3
+	Hello_ADMIN    Hello_Role = 4
 )
 
 // Enum value maps for Hello_Role.
@@ -40,12 +41,14 @@ var (
 		1: "PROXY",
 		2: "PEER",
 		3: "SNAPSHOT",
+		4: "ADMIN",
 	}
 	Hello_Role_value = map[string]int32{
 		"CLIENT":   0,
 		"PROXY":    1,
 		"PEER":     2,
 		"SNAPSHOT": 3,
+		"ADMIN":    4,
 	}
 )
 
@@ -657,19 +660,20 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xcc\x01\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xd7\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.bastion.v1.Hello.RoleR\x04role\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x06R\asession\"5\n" +
+	"\asession\x18\x05 \x01(\x06R\asession\"@\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
 	"\x05PROXY\x10\x01\x12\b\n" +
 	"\x04PEER\x10\x02\x12\f\n" +
-	"\bSNAPSHOT\x10\x03\"\x91\x01\n" +
+	"\bSNAPSHOT\x10\x03\x12\t\n" +
+	"\x05ADMIN\x10\x04\"\x91\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +

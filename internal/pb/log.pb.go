@@ -30,6 +30,7 @@ type Batch struct {
 	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	Gained        []*Interest            `protobuf:"bytes,3,rep,name=gained,proto3" json:"gained,omitempty"`
 	Lost          []*Interest            `protobuf:"bytes,4,rep,name=lost,proto3" json:"lost,omitempty"`
+	Audit         *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +93,103 @@ func (x *Batch) GetLost() []*Interest {
 	return nil
 }
 
+func (x *Batch) GetAudit() *Audit {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+// An Audit has every replica hash the next part of the tree, and these sessions.
+type Audit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audit) Reset() {
+	*x = Audit{}
+	mi := &file_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audit) ProtoMessage() {}
+
+func (x *Audit) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
+func (*Audit) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Audit) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+// A Bequest is what a master tells its successor in a planned handover.
+type Bequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grace         int64                  `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // nanoseconds for which it would have expired no session (F2)
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bequest) GetGrace() int64 {
+	if x != nil {
+		return x.Grace
+	}
+	return 0
+}
+
 // A Command sets exactly one of the fields from change on.
 type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -103,13 +201,14 @@ type Command struct {
 	Expire        bool                   `protobuf:"varint,6,opt,name=expire,proto3" json:"expire,omitempty"`
 	EndDelay      *Sequencer             `protobuf:"bytes,7,opt,name=end_delay,json=endDelay,proto3" json:"end_delay,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,8,opt,name=leases,proto3" json:"leases,omitempty"`
+	Unbar         bool                   `protobuf:"varint,9,opt,name=unbar,proto3" json:"unbar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -121,7 +220,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -134,7 +233,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Command) GetSession() uint64 {
@@ -193,17 +292,26 @@ func (x *Command) GetLeases() *Leases {
 	return nil
 }
 
+func (x *Command) GetUnbar() bool {
+	if x != nil {
+		return x.Unbar
+	}
+	return false
+}
+
 type CellRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
+	Barred        bool                   `protobuf:"varint,3,opt,name=barred,proto3" json:"barred,omitempty"`
+	Audited       string                 `protobuf:"bytes,4,opt,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellRecord) Reset() {
 	*x = CellRecord{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +323,7 @@ func (x *CellRecord) String() string {
 func (*CellRecord) ProtoMessage() {}
 
 func (x *CellRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +336,7 @@ func (x *CellRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRecord.ProtoReflect.Descriptor instead.
 func (*CellRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CellRecord) GetRevision() uint64 {
@@ -245,6 +353,20 @@ func (x *CellRecord) GetLeases() *Leases {
 	return nil
 }
 
+func (x *CellRecord) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
+func (x *CellRecord) GetAudited() string {
+	if x != nil {
+		return x.Audited
+	}
+	return ""
+}
+
 type SessionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -255,7 +377,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +389,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +402,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -314,7 +436,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +448,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +461,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeRecord) GetDir() bool {
@@ -416,7 +538,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +550,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +563,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockRecord) GetGeneration() uint64 {
@@ -481,7 +603,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +615,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +628,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClaimRecord) GetToken() uint64 {
@@ -571,12 +693,17 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xa6\x01\n" +
+	"link.proto\x1a\rrequest.proto\"\xcf\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12,\n" +
 	"\x06gained\x18\x03 \x03(\v2\x14.bastion.v1.InterestR\x06gained\x12(\n" +
-	"\x04lost\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x04lost\"\xa9\x02\n" +
+	"\x04lost\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x04lost\x12'\n" +
+	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\"#\n" +
+	"\x05Audit\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
+	"\aBequest\x12\x14\n" +
+	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xbf\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -585,11 +712,14 @@ const file_log_proto_rawDesc = "" +
 	"\x04open\x18\x05 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12\x16\n" +
 	"\x06expire\x18\x06 \x01(\bR\x06expire\x122\n" +
 	"\tend_delay\x18\a \x01(\v2\x15.bastion.v1.SequencerR\bendDelay\x12*\n" +
-	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\"T\n" +
+	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
+	"\x05unbar\x18\t \x01(\bR\x05unbar\"\x86\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
-	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\"H\n" +
+	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x16\n" +
+	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
+	"\aaudited\x18\x04 \x01(\tR\aaudited\"H\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\"\x85\x02\n" +
@@ -635,39 +765,42 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),         // 0: bastion.v1.Batch
-	(*Command)(nil),       // 1: bastion.v1.Command
-	(*CellRecord)(nil),    // 2: bastion.v1.CellRecord
-	(*SessionRecord)(nil), // 3: bastion.v1.SessionRecord
-	(*NodeRecord)(nil),    // 4: bastion.v1.NodeRecord
-	(*LockRecord)(nil),    // 5: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),   // 6: bastion.v1.ClaimRecord
-	(*Interest)(nil),      // 7: bastion.v1.Interest
-	(*Change)(nil),        // 8: bastion.v1.Change
-	(*Open)(nil),          // 9: bastion.v1.Open
-	(*Sequencer)(nil),     // 10: bastion.v1.Sequencer
-	(*Leases)(nil),        // 11: bastion.v1.Leases
-	(*Reply)(nil),         // 12: bastion.v1.Reply
+	(*Audit)(nil),         // 1: bastion.v1.Audit
+	(*Bequest)(nil),       // 2: bastion.v1.Bequest
+	(*Command)(nil),       // 3: bastion.v1.Command
+	(*CellRecord)(nil),    // 4: bastion.v1.CellRecord
+	(*SessionRecord)(nil), // 5: bastion.v1.SessionRecord
+	(*NodeRecord)(nil),    // 6: bastion.v1.NodeRecord
+	(*LockRecord)(nil),    // 7: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),   // 8: bastion.v1.ClaimRecord
+	(*Interest)(nil),      // 9: bastion.v1.Interest
+	(*Change)(nil),        // 10: bastion.v1.Change
+	(*Open)(nil),          // 11: bastion.v1.Open
+	(*Sequencer)(nil),     // 12: bastion.v1.Sequencer
+	(*Leases)(nil),        // 13: bastion.v1.Leases
+	(*Reply)(nil),         // 14: bastion.v1.Reply
 }
 var file_log_proto_depIdxs = []int32{
-	1,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	7,  // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
-	7,  // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
-	8,  // 3: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	9,  // 4: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	10, // 5: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	11, // 6: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	11, // 7: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	12, // 8: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	6,  // 9: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	6,  // 10: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
+	9,  // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
+	9,  // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
+	1,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
+	10, // 4: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	11, // 5: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	12, // 6: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	13, // 7: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	13, // 8: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	14, // 9: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	8,  // 10: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	8,  // 11: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -683,7 +816,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

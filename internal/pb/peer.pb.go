@@ -183,7 +183,9 @@ type PeerMessage struct {
 	// On PRE_VOTE: the master has left office, so don't wait for it.
 	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On PRE_VOTE: the term of the entry at commit.
-	CommitTerm    uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// A message with a digest has nothing else, and is not for consensus.
+	Digest        *PeerDigest `protobuf:"bytes,100,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,66 @@ func (x *PeerMessage) GetCommitTerm() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetDigest() *PeerDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// A PeerDigest is the hash that the sender got from the audit at a log index.
+type PeerDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerDigest) Reset() {
+	*x = PeerDigest{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerDigest) ProtoMessage() {}
+
+func (x *PeerDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerDigest.ProtoReflect.Descriptor instead.
+func (*PeerDigest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerDigest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PeerDigest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // A PeerEntry is a log entry. Its index follows from its place in the message.
 type PeerEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +412,7 @@ type PeerEntry struct {
 
 func (x *PeerEntry) Reset() {
 	*x = PeerEntry{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +424,7 @@ func (x *PeerEntry) String() string {
 func (*PeerEntry) ProtoMessage() {}
 
 func (x *PeerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +437,7 @@ func (x *PeerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEntry.ProtoReflect.Descriptor instead.
 func (*PeerEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerEntry) GetTerm() uint64 {
@@ -411,7 +473,7 @@ type PeerMember struct {
 
 func (x *PeerMember) Reset() {
 	*x = PeerMember{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +485,7 @@ func (x *PeerMember) String() string {
 func (*PeerMember) ProtoMessage() {}
 
 func (x *PeerMember) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +498,7 @@ func (x *PeerMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMember.ProtoReflect.Descriptor instead.
 func (*PeerMember) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerMember) GetName() string {
@@ -470,7 +532,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +544,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +557,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerMembership) GetMembers() []*PeerMember {
@@ -519,7 +581,7 @@ type PeerLease struct {
 
 func (x *PeerLease) Reset() {
 	*x = PeerLease{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +593,7 @@ func (x *PeerLease) String() string {
 func (*PeerLease) ProtoMessage() {}
 
 func (x *PeerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +606,7 @@ func (x *PeerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLease.ProtoReflect.Descriptor instead.
 func (*PeerLease) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerLease) GetNanos() int64 {
@@ -581,7 +643,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +655,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +668,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerPosition) GetIndex() uint64 {
@@ -643,7 +705,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\"\xfa\x05\n" +
+	"bastion.v1\"\xaa\x06\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -664,7 +726,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06proven\x18\x0f \x01(\bR\x06proven\x12\x16\n" +
 	"\x06urgent\x18\x10 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vcommit_term\x18\x11 \x01(\x04R\n" +
-	"commitTerm\"\xc2\x01\n" +
+	"commitTerm\x12.\n" +
+	"\x06digest\x18d \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\xc2\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -685,7 +748,11 @@ const file_peer_proto_rawDesc = "" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02\"S\n" +
+	"\x04LOST\x10\x02\"6\n" +
+	"\n" +
+	"PeerDigest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"S\n" +
 	"\tPeerEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +
@@ -724,29 +791,31 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),     // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_Standing)(0), // 1: bastion.v1.PeerMessage.Standing
 	(*PeerMessage)(nil),       // 2: bastion.v1.PeerMessage
-	(*PeerEntry)(nil),         // 3: bastion.v1.PeerEntry
-	(*PeerMember)(nil),        // 4: bastion.v1.PeerMember
-	(*PeerMembership)(nil),    // 5: bastion.v1.PeerMembership
-	(*PeerLease)(nil),         // 6: bastion.v1.PeerLease
-	(*PeerPosition)(nil),      // 7: bastion.v1.PeerPosition
+	(*PeerDigest)(nil),        // 3: bastion.v1.PeerDigest
+	(*PeerEntry)(nil),         // 4: bastion.v1.PeerEntry
+	(*PeerMember)(nil),        // 5: bastion.v1.PeerMember
+	(*PeerMembership)(nil),    // 6: bastion.v1.PeerMembership
+	(*PeerLease)(nil),         // 7: bastion.v1.PeerLease
+	(*PeerPosition)(nil),      // 8: bastion.v1.PeerPosition
 }
 var file_peer_proto_depIdxs = []int32{
 	0, // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1, // 1: bastion.v1.PeerMessage.standing:type_name -> bastion.v1.PeerMessage.Standing
-	3, // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
-	4, // 3: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	5, // 4: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	6, // 5: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
+	3, // 3: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	5, // 4: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	6, // 5: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	7, // 6: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -760,7 +829,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

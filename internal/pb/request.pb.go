@@ -1462,11 +1462,10 @@ func (x *LockInfo) GetWaiters() []*LockInfo_Claim {
 
 type CellStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Master        string                 `protobuf:"bytes,2,opt,name=master,proto3" json:"master,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sessions      uint64                 `protobuf:"varint,4,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Replicas      []*ReplicaStatus       `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Master        string                 `protobuf:"bytes,1,opt,name=master,proto3" json:"master,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,13 +1498,6 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
 	return file_request_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *CellStatus) GetCell() string {
-	if x != nil {
-		return x.Cell
-	}
-	return ""
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -1817,14 +1809,13 @@ const file_request_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\bR\x06shared\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
-	"\adelayed\x18\x04 \x01(\bR\adelayed\"\xa1\x01\n" +
+	"\adelayed\x18\x04 \x01(\bR\adelayed\"\x8d\x01\n" +
 	"\n" +
-	"CellStatus\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
-	"\x06master\x18\x02 \x01(\tR\x06master\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsessions\x18\x04 \x01(\x04R\bsessions\x125\n" +
-	"\breplicas\x18\x05 \x03(\v2\x19.bastion.v1.ReplicaStatusR\breplicas\"\xb1\x01\n" +
+	"CellStatus\x12\x16\n" +
+	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsessions\x18\x03 \x01(\x04R\bsessions\x125\n" +
+	"\breplicas\x18\x04 \x03(\v2\x19.bastion.v1.ReplicaStatusR\breplicas\"\xb1\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +

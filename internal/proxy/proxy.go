@@ -100,11 +100,16 @@ func maxClients() int {
 // Addr returns the address that clients connect to.
 func (p *Proxy) Addr() string { return p.addr.String() }
 
-// Ready returns nil if the proxy is in touch with a master.
-func (p *Proxy) Ready() error {
+// Master returns the name of the master that the proxy is in touch with, or "".
+func (p *Proxy) Master() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.relay.Master() == "" {
+	return p.relay.Master()
+}
+
+// Ready returns nil if the proxy is in touch with a master.
+func (p *Proxy) Ready() error {
+	if p.Master() == "" {
 		return errors.New("not in touch with a master")
 	}
 	return nil

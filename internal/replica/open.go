@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/state"
@@ -14,35 +13,6 @@ type disk struct {
 	dir   *storage.Dir
 	log   *storage.Log
 	store *storage.Store
-}
-
-// Found prepares the data directory of one of a new cell's first replicas.
-// It is a step of its own so that a replica that has lost its disk, and is
-// started as before, can never begin a second cell.
-func Found(cfg Config) (err error) {
-	if err := cfg.complete(); err != nil {
-		return err
-	}
-	members := make([]consensus.Member, len(cfg.Members))
-	for i, m := range cfg.Members {
-		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
-	}
-	at, err := consensus.Found(members)
-	if err != nil {
-		return err
-	}
-	d, err := lockDisk(cfg)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, d.close()) }()
-	if !d.dir.Empty() {
-		return fmt.Errorf("%s already holds this replica's data; to found a new cell, use a new directory", cfg.Dir)
-	}
-	if _, _, err := d.load(); err != nil {
-		return err
-	}
-	return d.store.Save(at.Marshal(), at.Index, nil)
 }
 
 func lockDisk(cfg Config) (*disk, error) {
@@ -58,13 +28,17 @@ func (d *disk) recover(cfg Config) (consensus.Disk, *state.State, error) {
 		return found, st, err
 	}
 	cfg.Logger.Error("setting the data aside, to catch up from the other replicas", "dir", cfg.Dir, "error", err)
-	_ = d.unload() // it is damaged already
-	if err := d.dir.Quarantine(err); err != nil {
+	if err := d.quarantine(err); err != nil {
 		return found, nil, err
 	}
 	found, st, err = d.load()
 	found.Damaged = true
 	return found, st, err
+}
+
+func (d *disk) quarantine(cause error) error {
+	_ = d.unload() // it is damaged already
+	return d.dir.Quarantine(cause)
 }
 
 func (d *disk) load() (found consensus.Disk, st *state.State, err error) {

@@ -11,6 +11,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -207,6 +208,8 @@ func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
 
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) { e.r.links[link].Send(d, !d.IsBulk()) }
 
+func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }
+
 func (e effects) Save(s node.Save) {
 	e.r.saving.Add(1)
 	e.r.saves <- s
@@ -244,8 +247,9 @@ func (r *Replica) Err() error {
 	}
 }
 
-// Close stops the replica, and returns Err.
+// Close hands over the mastership, stops the replica, and returns Err.
 func (r *Replica) Close() error {
+	r.stepDown()
 	r.stop(errStopped)
 	<-r.done
 	return r.err
@@ -259,8 +263,12 @@ func (r *Replica) shutDown() {
 	if len(r.staged) > 0 {
 		(<-r.staged).Discard()
 	}
-	if r.err = r.disk.close(); !errors.Is(context.Cause(r.ctx), errStopped) {
-		r.err = context.Cause(r.ctx)
+	switch cause := context.Cause(r.ctx); {
+	case errors.Is(cause, storage.ErrDamaged):
+		r.err = errors.Join(fmt.Errorf("%w; start it again, and it will repair itself from the others", cause), r.disk.quarantine(cause))
+	case !errors.Is(cause, errStopped):
+		r.err = cause
 	}
+	r.err = cmp.Or(r.err, r.disk.close())
 	close(r.done)
 }

@@ -34,6 +34,8 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello) {
 		s.serveProxy(wire.NewConn(nc, wire.ServerLimits))
 	case pb.Hello_PEER:
 		s.servePeer(wire.NewConn(nc, wire.ServerLimits))
+	case pb.Hello_ADMIN:
+		s.serveAdmin(nc)
 	case pb.Hello_SNAPSHOT:
 		s.receiveSnapshot(nc, hello.Replica)
 	}

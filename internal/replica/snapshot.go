@@ -5,38 +5,41 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A snapshot has a connection of its own, so that it delays no other message.
 // The master sends its term and then its store; one byte back says that the
 // snapshot is on the follower's disk and has been offered to its node.
-const (
-	snapshotRate    = 256 << 20 // bytes a second
-	snapshotSilence = 15 * time.Second
-)
+const snapshotRate = 256 << 20 // bytes a second
 
 func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Address) {
 	err := errors.New("it is no longer a member")
 	if i := slices.IndexFunc(replicas, func(a *pb.Address) bool { return a.Name == req.To }); i >= 0 {
 		err = r.streamSnapshot(replicas[i], req.Term)
 	}
-	if errors.Is(err, storage.ErrDamaged) {
-		r.stop(fmt.Errorf("%w; start this replica again, and it will repair itself", err))
-	} else if err != nil && r.ctx.Err() == nil {
-		r.cfg.Logger.Warn("could not send a snapshot", "to", req.To, "error", err)
+	if err != nil {
+		r.snapshotFailed("could not send a snapshot", req.To, err)
 	}
 	r.post(r.urgent, func(now clock.Instant) { r.node.SnapshotSent(now, req.To, err == nil) })
+}
+
+// snapshotFailed stops the replica if the fault is its own disk's.
+func (r *Replica) snapshotFailed(what, peer string, err error) {
+	if errors.Is(err, storage.ErrDamaged) {
+		r.stop(err)
+	} else if r.ctx.Err() == nil {
+		r.cfg.Logger.Warn(what, "peer", peer, "error", err)
+	}
 }
 
 func (r *Replica) streamSnapshot(to *pb.Address, term uint64) error {
@@ -52,7 +55,7 @@ func (r *Replica) streamSnapshot(to *pb.Address, term uint64) error {
 	}
 	defer view.Close()
 
-	conn := impatient{nc}
+	conn := wire.Impatient(nc)
 	if err := binary.Write(conn, binary.BigEndian, term); err != nil {
 		return err
 	}
@@ -68,8 +71,8 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 		return // the master tries again
 	}
 	defer r.receiving.Unlock()
-	if err := r.stageSnapshot(impatient{nc}, from); err != nil && r.ctx.Err() == nil {
-		r.cfg.Logger.Warn("could not receive a snapshot", "from", from, "error", err)
+	if err := r.stageSnapshot(wire.Impatient(nc), from); err != nil {
+		r.snapshotFailed("could not receive a snapshot", from, err)
 	}
 }
 
@@ -100,17 +103,4 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, from string) error {
 	}
 	_, err = conn.Write([]byte{1})
 	return err
-}
-
-// impatient is a connection that fails when it has long been stuck.
-type impatient struct{ nc net.Conn }
-
-func (c impatient) Read(p []byte) (int, error) {
-	_ = c.nc.SetReadDeadline(time.Now().Add(snapshotSilence)) // if that fails, so does Read
-	return c.nc.Read(p)
-}
-
-func (c impatient) Write(p []byte) (int, error) {
-	_ = c.nc.SetWriteDeadline(time.Now().Add(snapshotSilence)) // if that fails, so does Write
-	return c.nc.Write(p)
 }

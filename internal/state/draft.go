@@ -29,22 +29,31 @@ type draft struct {
 
 // draft works out what a command does to the tree.
 func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
-	if !ends(c) && c.Change.Txn == nil {
+	switch {
+	case ends(c):
+		return s.draftEnd(sess), nil
+	case c.Change.Txn == nil:
 		return nil, nil
 	}
-	d := &draft{state: s, session: sess, revision: s.revision + 1, nodes: map[string]*node{}, ephemerals: len(sess.ephemerals)}
-	if ends(c) {
-		for path := range sess.ephemerals {
-			d.unlink(path)
-		}
-		return d, nil
-	}
+	d := s.newDraft(sess)
 	for _, op := range c.Change.Txn.Ops {
 		if err := d.do(op); err != nil {
 			return nil, err
 		}
 	}
 	return d, nil
+}
+
+func (s *State) draftEnd(sess *Session) *draft {
+	d := s.newDraft(sess)
+	for path := range sess.ephemerals {
+		d.unlink(path)
+	}
+	return d
+}
+
+func (s *State) newDraft(sess *Session) *draft {
+	return &draft{state: s, session: sess, revision: s.revision + 1, nodes: map[string]*node{}, ephemerals: len(sess.ephemerals)}
 }
 
 // touched returns, in order, the names whose answers the draft changes.

@@ -59,8 +59,8 @@ func (sess *Session) addClaim(c *Claim) {
 }
 
 // admits is P2.
-func (l *lock) admits(c *Claim) bool {
-	return len(l.holders) == 0 || c.shared && l.holders[0].shared
+func (s *State) admits(l *lock, c *Claim) bool {
+	return !s.barred && (len(l.holders) == 0 || c.shared && l.holders[0].shared)
 }
 
 func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
@@ -81,17 +81,19 @@ func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer,
 		l = &lock{}
 		s.locks[a.Path] = l
 	}
+	s.dirty[lockKey(a.Path)] = struct{}{}
 	c := &Claim{Token: sess.Token, ID: id, Delay: time.Duration(a.LockDelay), path: a.Path, session: sess.ID, shared: a.Shared}
 	switch {
-	case len(l.waiters) == 0 && l.admits(c):
+	case len(l.waiters) == 0 && s.admits(l, c):
 		s.grant(l, c)
 	case a.Wait:
 		l.waiters = append(l.waiters, c)
+	case s.barred:
+		return nil, pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; wait a minute", a.Path)
 	default:
 		return nil, pb.Errorf(pb.Code_BUSY, "%s is locked", a.Path)
 	}
 	sess.addClaim(c)
-	s.dirty[lockKey(a.Path)] = struct{}{}
 	return c.Sequencer(), nil
 }
 
@@ -122,13 +124,19 @@ func (s *State) withdraw(c *Claim, out *Outcome) {
 	}
 	c.Delayed = false
 	out.Claims = append(out.Claims, c)
-	for len(l.waiters) > 0 && l.admits(l.waiters[0]) {
+	s.promote(c.path, out)
+}
+
+// promote grants a lock to the waiters at the head of its queue, if it can.
+func (s *State) promote(path string, out *Outcome) {
+	l := s.locks[path]
+	for len(l.waiters) > 0 && s.admits(l, l.waiters[0]) {
 		s.grant(l, l.waiters[0])
 		out.Claims = append(out.Claims, l.waiters[0])
 		l.waiters = l.waiters[1:]
 	}
-	s.dirty[lockKey(c.path)] = struct{}{}
-	s.pruneLock(c.path)
+	s.dirty[lockKey(path)] = struct{}{}
+	s.pruneLock(path)
 }
 
 func (s *State) delay(c *Claim, out *Outcome) {
@@ -150,9 +158,9 @@ func (s *State) Delayed() []*Claim {
 	return slices.SortedFunc(maps.Keys(s.delayed), func(a, b *Claim) int { return cmp.Compare(a.number, b.number) })
 }
 
-// pruneLock forgets a lock that has neither a node nor a holder.
+// pruneLock forgets a lock that has neither a node nor a claim.
 func (s *State) pruneLock(path string) {
-	if l := s.locks[path]; l != nil && len(l.holders) == 0 && s.tree.nodes[path] == nil {
+	if l := s.locks[path]; l != nil && len(l.holders)+len(l.waiters) == 0 && s.tree.nodes[path] == nil {
 		delete(s.locks, path)
 		s.dirty[lockKey(path)] = struct{}{}
 	}

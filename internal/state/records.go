@@ -80,7 +80,7 @@ func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
 	case kindCell:
-		return &pb.CellRecord{Revision: s.revision, Leases: s.leases}
+		return &pb.CellRecord{Revision: s.revision, Leases: s.leases, Barred: s.barred, Audited: s.audited}
 	case kindSession:
 		if sess := s.sessionIn(rest); sess != nil {
 			return &pb.SessionRecord{Id: sess.ID, Lanes: slices.Clone(sess.lanes)}
@@ -148,7 +148,7 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 	case kind == kindCell:
 		var r pb.CellRecord
 		err := r.UnmarshalVT(value)
-		s.revision, s.leases = r.Revision, r.Leases
+		s.revision, s.leases, s.barred, s.audited = r.Revision, r.Leases, r.Barred, r.Audited
 		return err
 	case kind == kindSession && len(rest) == tokenLen:
 		var r pb.SessionRecord

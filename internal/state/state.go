@@ -19,6 +19,8 @@ import (
 type State struct {
 	revision uint64
 	leases   *pb.Leases // the longest that any master may have granted
+	barred   bool       // from granting locks, after a restore
+	audited  string     // the path at which the next audit begins
 
 	tree     tree
 	locks    map[string]*lock // by path
@@ -73,7 +75,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	}
 	outcomes := make([]Outcome, len(b.Commands))
 	for i, c := range b.Commands {
-		if b.Epoch != term {
+		if b.Epoch != s.Epoch(term) {
 			outcomes[i].Redo = true // its invalidations were another master's (C2)
 			continue
 		}
@@ -89,6 +91,8 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 	case c.Leases != nil:
 		s.leases = c.Leases
 		s.dirty[cellKey] = struct{}{}
+	case c.Unbar:
+		s.unbar(out)
 	case c.EndDelay != nil:
 		s.endDelay(c.EndDelay, out)
 	default:

@@ -48,8 +48,8 @@ func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.C
 	stop := context.AfterFunc(ctx, func() { _ = nc.Close() })
 	hello.Version = Version
 	welcome := &pb.Welcome{}
-	if err = writeFrame(nc, hello); err == nil {
-		err = readFrame(nc, welcome, maxGreeting)
+	if err = WriteMessage(nc, hello); err == nil {
+		err = ReadMessage(nc, welcome)
 	}
 	if !stop() {
 		err = ctx.Err()
@@ -70,7 +70,7 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 		return nil, err
 	}
 	hello, welcome := &pb.Hello{}, &pb.Welcome{}
-	switch err := readFrame(nc, hello, maxGreeting); {
+	switch err := ReadMessage(nc, hello); {
 	case errors.Is(err, ErrMalformed):
 		welcome.Error = pb.Errorf(pb.Code_INVALID, "this port speaks Bastion's frames: %v", err)
 	case err != nil:
@@ -80,10 +80,14 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 	default:
 		welcome = decide(hello)
 	}
-	return hello, errors.Join(writeFrame(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
+	return hello, errors.Join(WriteMessage(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
 }
 
-func writeFrame(nc net.Conn, m pb.Message) error {
+// ReadMessage reads one small message, and nothing beyond it.
+func ReadMessage(nc net.Conn, m pb.Message) error { return readFrame(nc, m, maxGreeting) }
+
+// WriteMessage writes one message, and waits for that.
+func WriteMessage(nc net.Conn, m pb.Message) error {
 	_, err := nc.Write(appendFrame(nil, frame{m, m.SizeVT()}))
 	return err
 }

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion/internal/admin"
+)
+
+// operate runs an operator's task against the cell, within --timeout.
+func (g *globals) operate(task func(context.Context, admin.Cell) error) error {
+	cell, err := g.addresses()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	defer cancel()
+	return task(ctx, admin.Cell(cell))
+}
+
+func (g *globals) handover() *cobra.Command {
+	return &cobra.Command{
+		Use:     "handover [NAME]",
+		Short:   "Move the mastership to the replica named, or to any other",
+		Example: "  bastion handover r2",
+		Args:    argCount(0, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+				master, err := cell.HandOver(ctx, append(args, "")[0])
+				if err != nil {
+					return err
+				}
+				return g.print(map[string]string{"master": master}, master+" is master\n")
+			})
+		},
+	}
+}
+
+func (g *globals) member() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "member",
+		Short: "Add or remove a replica",
+		Long: `Add or remove a replica, one at a time. To replace one, add the new and then remove the old.
+A replica that has only lost its disk needs neither: start it again as it was.`,
+		Args: argCount(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error { return usageError(cmd, "say add or remove") },
+	}
+	cmd.AddCommand(g.memberAdd(), g.memberRemove())
+	return cmd
+}
+
+func (g *globals) memberAdd() *cobra.Command {
+	return &cobra.Command{
+		Use:   "add NAME=HOST:PORT",
+		Short: "Add a replica, and wait until it has caught up and votes",
+		Long: `Add a replica, and wait until it has caught up and votes.
+
+Start it first, with 'bastion serve' on an empty directory and itself among the --members.
+If --timeout passes, the catching up goes on; run this again to wait for it.`,
+		Example: "  bastion member add r6=10.0.0.6:7400 --timeout 5m",
+		Args:    argCount(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var m members
+			if err := m.Set(args[0]); err != nil || len(m) != 1 {
+				return usageError(cmd, fmt.Sprintf("%q is not NAME=HOST:PORT", args[0]))
+			}
+			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+				if err := cell.AddMember(ctx, m[0].Name, m[0].Addr); err != nil {
+					return err
+				}
+				return g.print(map[string]string{"added": m[0].Name}, m[0].Name+" is a voting member\n")
+			})
+		},
+	}
+}
+
+func (g *globals) memberRemove() *cobra.Command {
+	return &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Remove a replica; then stop it, and delete its data",
+		Example: "  bastion member remove r3",
+		Args:    argCount(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+				if err := cell.RemoveMember(ctx, args[0]); err != nil {
+					return err
+				}
+				return g.print(map[string]string{"removed": args[0]}, args[0]+" is not a member\n")
+			})
+		},
+	}
+}
+
+func (g *globals) vouch() *cobra.Command {
+	return &cobra.Command{
+		Use:   "vouch NAME...",
+		Short: "Declare that replicas' disks are current, so that a waiting cell can elect",
+		Long: `Declare that replicas' disks are current, so that a waiting cell can elect.
+
+A restarted replica cannot know that its disk was not rolled back, so after a restart of the
+whole cell an election needs all of them; 'bastion status' says for whom it waits. If one will
+not return, vouch for a majority. If a disk that you vouch for is in fact an old copy,
+acknowledged writes may be lost and a lock may be granted twice.`,
+		Example: "  bastion vouch r1 r2 r3",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, names []string) error {
+			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+				for _, name := range names {
+					if err := cell.Vouch(ctx, name); err != nil {
+						return fmt.Errorf("%s: %w", name, err)
+					}
+				}
+				return g.print(map[string][]string{"vouched": names}, fmt.Sprintf("vouched for %d of the replicas\n", len(names)))
+			})
+		},
+	}
+}

@@ -1,0 +1,129 @@
+// Package admin does an operator's work on a running cell: handover, changes
+// of membership, vouching for a disk, and backups.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+const (
+	pause         = 20 * time.Millisecond // between attempts
+	replyDeadline = 7 * time.Second       // above the longest that a replica takes to say no
+)
+
+var errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
+
+// A Cell is the comma-separated addresses of any of its replicas or proxies.
+// Its methods try, through failovers, until they are done or ctx ends.
+type Cell string
+
+// HandOver moves the mastership to the replica named, or to any other if that
+// is empty, and returns the new master's name.
+func (c Cell) HandOver(ctx context.Context, to string) (master string, err error) {
+	var first string
+	err = c.retry(ctx, func(status bastion.Status) error {
+		master, first = status.Master, cmp.Or(first, status.Master)
+		if master != "" && (master == to || to == "" && master != first) {
+			return nil
+		}
+		_, err := ask(ctx, status, master, &pb.AdminRequest{HandOver: &to})
+		return cmp.Or(err, error(errNoMaster))
+	})
+	return master, err
+}
+
+// AddMember adds a replica, which must be running on an empty disk, and
+// returns once it has caught up and votes.
+func (c Cell) AddMember(ctx context.Context, name, addr string) error {
+	return c.askMaster(ctx, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
+}
+
+// RemoveMember removes a replica. If that is the master, it hands over first.
+func (c Cell) RemoveMember(ctx context.Context, name string) error {
+	return c.askMaster(ctx, &pb.AdminRequest{Remove: name})
+}
+
+// Vouch tells a replica that its disk has forgotten nothing. If that is not
+// so, acknowledged writes may be lost.
+func (c Cell) Vouch(ctx context.Context, name string) error {
+	return c.retry(ctx, func(status bastion.Status) error {
+		_, err := ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
+		return err
+	})
+}
+
+func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
+	return c.retry(ctx, func(status bastion.Status) error {
+		_, err := ask(ctx, status, status.Master, r)
+		return err
+	})
+}
+
+// retry makes attempts, each with a fresh status, until one succeeds or the cell says no.
+func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) error {
+	var last error
+	for ok := true; ok; ok = wire.Sleep(ctx, pause) {
+		status, err := bastion.FetchStatus(ctx, string(c))
+		if err != nil {
+			if last == nil {
+				return err
+			}
+			break
+		}
+		if last = attempt(status); !passing(last) {
+			return last
+		}
+	}
+	return fmt.Errorf("%w: %w (last attempt: %v)", bastion.ErrUnknownOutcome, ctx.Err(), last) //nolint:errorlint // only the first gives the kind
+}
+
+// passing reports whether another attempt may not meet the same error.
+func passing(err error) bool {
+	refusal, refused := errors.AsType[*pb.Error](err)
+	return err != nil && (!refused || refusal.Code == pb.Code_OVERLOADED)
+}
+
+func ask(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (*pb.AdminReply, error) {
+	nc, reply, err := open(ctx, status, replica, r)
+	if err == nil {
+		_ = nc.Close()
+	}
+	return reply, err
+}
+
+// open sends a replica a request. If that succeeds it leaves the connection open.
+func open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (net.Conn, *pb.AdminReply, error) {
+	i := slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == replica })
+	switch {
+	case replica == "":
+		return nil, nil, errNoMaster
+	case i < 0:
+		return nil, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
+	}
+	caller := wire.Caller{Dial: wire.DialerFrom(nil), Cell: status.Cell}
+	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: status.Replicas[i].Addr}, pb.Hello_ADMIN)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+	_ = nc.SetDeadline(time.Now().Add(replyDeadline)) // if that fails, so does what follows
+	reply := &pb.AdminReply{}
+	if err = wire.WriteMessage(nc, r); err == nil {
+		err = cmp.Or(wire.ReadMessage(nc, reply), reply.Error.Err())
+	}
+	if err != nil {
+		_ = nc.Close()
+		return nil, nil, err
+	}
+	return nc, reply, nil
+}

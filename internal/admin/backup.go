@@ -1,0 +1,146 @@
+package admin
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// A backup file is a line that names the cell, and then a snapshot of its store.
+const headerFormat = "bastion backup 1 of %q %08x\n"
+
+func header(cell string) string {
+	return fmt.Sprintf(headerFormat, cell, crc32.ChecksumIEEE([]byte(cell)))
+}
+
+// A Summary says what a backup holds.
+type Summary struct {
+	Cell        string `json:"cell"`
+	Incarnation uint64 `json:"incarnation"`
+	Revision    uint64 `json:"revision"`
+	Nodes       int    `json:"nodes"`
+	Bytes       int    `json:"bytes"`
+}
+
+// Backup writes a file that holds every change acknowledged before the call.
+// The file appears whole and verified, or not at all. Only the wait for the
+// first byte is bounded by start; the rest ends with ctx or a stalled stream.
+func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
+	var source net.Conn
+	var cell string
+	err := c.retry(start, func(status bastion.Status) error {
+		at, err := ask(start, status, status.Master, &pb.AdminRequest{Locate: true})
+		if err == nil {
+			cell = status.Cell
+			source, _, err = open(start, status, backupSource(status), &pb.AdminRequest{Backup: at.Index})
+		}
+		return err
+	})
+	if err != nil {
+		return Summary{}, err
+	}
+	defer source.Close()
+	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
+	return save(file, cell, wire.Impatient(source))
+}
+
+// backupSource prefers a follower: the master's outgoing bytes are scarce.
+func backupSource(status bastion.Status) string {
+	var followers []string
+	for _, r := range status.Replicas {
+		if r.State == "follower" {
+			followers = append(followers, r.Name)
+		}
+	}
+	if len(followers) == 0 {
+		return status.Master
+	}
+	return followers[rand.N(len(followers))]
+}
+
+func save(file, cell string, snapshot io.Reader) (Summary, error) {
+	f, err := os.CreateTemp(filepath.Dir(file), filepath.Base(file)+".*.partial")
+	if err != nil {
+		return Summary{}, err
+	}
+	defer os.Remove(f.Name())
+	_, err = io.WriteString(f, header(cell))
+	if err == nil {
+		_, err = io.Copy(f, snapshot)
+	}
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return Summary{}, err
+	}
+	summary, err := Verify(f.Name())
+	if err != nil {
+		return Summary{}, fmt.Errorf("the backup did not arrive whole; try again: %w", err)
+	}
+	if err := os.Rename(f.Name(), file); err != nil {
+		return Summary{}, err
+	}
+	dir, err := os.Open(filepath.Dir(file))
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, errors.Join(dir.Sync(), dir.Close())
+}
+
+// Verify reads a backup as a restore would.
+func Verify(file string) (Summary, error) {
+	summary, _, err := load(file)
+	return summary, err
+}
+
+// Restore founds one replica of a new cell from a backup. Every founder must be
+// given the same file and incarnation.
+func Restore(file string, incarnation uint64, cfg replica.Config) (Summary, error) {
+	summary, st, err := load(file)
+	if err != nil {
+		return summary, err
+	}
+	if cfg.Cell == summary.Cell {
+		return summary, fmt.Errorf("give the new cell a name other than %q, so that no replica of the old one can join it", cfg.Cell)
+	}
+	if err := st.Reincarnate(incarnation); err != nil {
+		return summary, err
+	}
+	return summary, replica.FoundWith(cfg, st)
+}
+
+func load(file string) (Summary, *state.State, error) {
+	f, err := os.Open(file)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	defer f.Close()
+	in := bufio.NewReaderSize(f, 1<<20)
+	line, _ := in.ReadSlice('\n')
+	var summary Summary
+	if _, err := fmt.Sscanf(string(line), headerFormat, &summary.Cell, new(uint32)); err != nil || string(line) != header(summary.Cell) {
+		return Summary{}, nil, fmt.Errorf("%s: %w: it does not begin as a Bastion backup does", file, storage.ErrBadSnapshot)
+	}
+	st := state.New()
+	if _, err := storage.ReadSnapshot(in, st.Restore); err != nil {
+		return Summary{}, nil, fmt.Errorf("%s: %w", file, err)
+	}
+	if _, err := in.ReadByte(); !errors.Is(err, io.EOF) {
+		return Summary{}, nil, fmt.Errorf("%s: %w: it goes on after its end", file, storage.ErrBadSnapshot)
+	}
+	summary.Revision, summary.Incarnation = st.Revision(), state.Incarnation(st.Revision())
+	summary.Nodes, summary.Bytes = st.FileCount()
+	return summary, st, nil
+}

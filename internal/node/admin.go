@@ -1,0 +1,107 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A handover that the cell was slow to finish is a failover to its clients,
+// and they are owed the whole grace period. So a successor accepts a bequest
+// only if it has seen entries commit without a long gap, for some time.
+const (
+	longGap   = time.Second
+	steadyFor = 2 * time.Second
+)
+
+// A pulse is the recent rhythm of commits. Even an idle master makes them.
+type pulse struct{ last, steadySince clock.Instant }
+
+func (p *pulse) beat(now clock.Instant) {
+	if p.last == 0 || now.Sub(p.last) > longGap {
+		p.steadySince = now
+	}
+	p.last = now
+}
+
+// bequest returns what the last master left us, or nil if it did not hand over in good order.
+func (n *Node) bequest(now clock.Instant, note []byte) *pb.Bequest {
+	b := &pb.Bequest{}
+	if len(note) == 0 || b.UnmarshalVT(note) != nil || now.Sub(n.pulse.last) > longGap || now.Sub(n.pulse.steadySince) < steadyFor {
+		return nil
+	}
+	return b
+}
+
+// HandOver passes the mastership to the replica named, or the best placed if
+// that is empty, with no wait for a lease and no new grace period.
+func (n *Node) HandOver(now clock.Instant, to string) error {
+	if !n.serving(now) {
+		return consensus.ErrNotMaster
+	}
+	if to == n.cfg.Consensus.Name {
+		return nil
+	}
+	return n.consensus.HandOver(now, to, pb.Encode(n.master.Bequest(now)))
+}
+
+// AddMember starts to add a replica. It is a voter once it has caught up.
+func (n *Node) AddMember(now clock.Instant, name, addr string) error {
+	return n.consensus.AddMember(now, name, addr)
+}
+
+// RemoveMember starts to remove a replica other than the master.
+func (n *Node) RemoveMember(now clock.Instant, name string) error {
+	return n.consensus.RemoveMember(now, name)
+}
+
+// Vouch takes an operator's word that this replica's disk has forgotten nothing.
+func (n *Node) Vouch() error { return n.consensus.Vouch() }
+
+// errPending says that a change of members has begun, and is not yet complete.
+var errPending = errors.New("the change has begun: it is complete when the replicas have caught up")
+
+// Administer answers an operator's request, other than for a backup.
+func (n *Node) Administer(now clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
+	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
+	switch err := n.administer(now, r); {
+	case err == nil:
+	case errors.Is(err, errPending), errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
+		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
+	default:
+		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)
+	}
+	return reply
+}
+
+func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
+	members := n.consensus.Position().Members()
+	switch {
+	case r.Vouch:
+		return n.Vouch()
+	case !n.serving(now):
+		return consensus.ErrNotMaster
+	case r.Locate:
+		return nil
+	case r.HandOver != nil:
+		return n.HandOver(now, *r.HandOver)
+	case r.Add != nil:
+		if slices.Contains(members, consensus.Member{Name: r.Add.Name, Addr: r.Add.Addr}) {
+			return nil
+		}
+		return cmp.Or(n.AddMember(now, r.Add.Name, r.Add.Addr), errPending)
+	case r.Remove == n.cfg.Consensus.Name:
+		return cmp.Or(n.HandOver(now, ""), errPending)
+	case r.Remove != "":
+		if !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Remove }) {
+			return nil
+		}
+		return cmp.Or(n.RemoveMember(now, r.Remove), errPending)
+	}
+	return errors.New("this replica does not know that request; upgrade it")
+}

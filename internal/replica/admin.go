@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+const (
+	backupWait   = 5 * time.Second // for the store to reach the index asked for
+	handoverWait = time.Second     // on Close, for a successor to take over
+)
+
+func (r *Replica) serveAdmin(nc net.Conn) {
+	conn, request := wire.Impatient(nc), &pb.AdminRequest{}
+	if wire.ReadMessage(conn, request) != nil {
+		return
+	}
+	if request.Backup != 0 {
+		if err := r.sendBackup(conn, request.Backup); err != nil {
+			r.snapshotFailed("could not send a backup", nc.RemoteAddr().String(), err)
+		}
+		return
+	}
+	reply := &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "%v", errStopped)}
+	r.ask(func(now clock.Instant) { reply = r.node.Administer(now, request) })
+	if reply.Error == nil && !request.Locate {
+		r.cfg.Logger.Info("done for an operator", "request", request.String(), "from", nc.RemoteAddr())
+	}
+	_ = wire.WriteMessage(conn, reply) // if it has gone, it asks again
+}
+
+func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
+	view, err := r.viewAt(index)
+	if err != nil {
+		return err
+	}
+	if view == nil {
+		return wire.WriteMessage(conn, &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s is behind", r.cfg.Name)})
+	}
+	defer view.Close()
+	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index}); err != nil {
+		return err
+	}
+	return view.WriteSnapshot(r.ctx, conn, snapshotRate)
+}
+
+// viewAt returns a view of the store that reaches index, or nil if none soon does.
+func (r *Replica) viewAt(index uint64) (*storage.View, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, backupWait)
+	defer cancel()
+	for ok := true; ok; ok = wire.Sleep(ctx, 5*tick) {
+		view, err := r.disk.store.View()
+		if err != nil || view.Index >= index {
+			return view, err
+		}
+		_ = view.Close()
+	}
+	return nil, nil
+}
+
+// stepDown hands over the mastership, if this replica has it and another can take it.
+func (r *Replica) stepDown() {
+	err := errStopped
+	r.ask(func(now clock.Instant) { err = r.node.HandOver(now, "") })
+	ctx, cancel := context.WithTimeout(r.ctx, handoverWait)
+	defer cancel()
+	for err == nil && wire.Sleep(ctx, tick) {
+		if master := r.proxy.Master(); master != "" && master != r.cfg.Name {
+			return
+		}
+	}
+}

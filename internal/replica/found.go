@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// foundChunk is how many records are saved at a time.
+const foundChunk = 128
+
+// Found prepares the data directory of one of a new cell's first replicas.
+// It is a step of its own so that a replica that has lost its disk, and is
+// started as before, can never begin a second cell.
+func Found(cfg Config) error { return FoundWith(cfg, state.New()) }
+
+// FoundWith is Found for a cell that begins with the changes in st, which must
+// be the same on every founder.
+func FoundWith(cfg Config, st *state.State) (err error) {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	members := make([]consensus.Member, len(cfg.Members))
+	for i, m := range cfg.Members {
+		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
+	}
+	at, err := consensus.Found(members)
+	if err != nil {
+		return err
+	}
+	d, err := lockDisk(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.close()) }()
+	if !d.dir.Empty() {
+		return fmt.Errorf("%s already holds this replica's data; to found a new cell, use a new directory", cfg.Dir)
+	}
+	if _, _, err := d.load(); err != nil {
+		return err
+	}
+	// The position comes last: without one the disk counts as empty.
+	for chunk := range slices.Chunk(st.TakeChanges(), foundChunk) {
+		if err := d.store.Save(nil, 0, chunk.Records()); err != nil {
+			return err
+		}
+	}
+	return d.store.Save(at.Marshal(), at.Index, nil)
+}

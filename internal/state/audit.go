@@ -1,0 +1,98 @@
+package state
+
+import (
+	"encoding/binary"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An audit hashes about this much of the tree, and as much again of sessions:
+// well under a millisecond's work.
+const (
+	auditBytes    = 1 << 20
+	auditOverhead = 2 << 10 // for each record, so that small ones count too
+)
+
+// Audit hashes a part of the state, as it is in memory: the counts of
+// everything, the next nodes after the last audit with their locks, and the
+// sessions named. Replicas that do so at one place in the log must agree.
+// One audit after another goes round the whole state, and none takes long.
+func (s *State) Audit(a *pb.Audit) uint64 {
+	h := &auditor{state: s, sum: xxhash.New()}
+	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(len(s.topics)), uint64(s.SessionCount()))
+	h.record(cellKey)
+	h.node(name.Root)
+
+	h.room = auditBytes
+	var from child
+	if s.audited != "" {
+		from.parent, from.base = name.Split(s.audited)
+	}
+	s.audited, s.dirty[cellKey] = "", struct{}{}
+	s.tree.index.AscendGreaterOrEqual(from, func(c child) bool {
+		if at := path.Join(c.parent, c.base); h.room > 0 {
+			h.node(at)
+		} else {
+			s.audited = at
+		}
+		return s.audited == ""
+	})
+
+	h.room = auditBytes
+	for _, token := range a.Sessions {
+		if sess := s.Session(token); sess != nil && h.room > 0 {
+			h.session(sess)
+		}
+	}
+	return h.sum.Sum64()
+}
+
+type auditor struct {
+	state *State
+	sum   *xxhash.Digest
+	room  int
+}
+
+func (h *auditor) write(b []byte) {
+	_, _ = h.sum.Write(b) // never fails
+	h.room -= len(b)
+}
+
+func (h *auditor) numbers(ns ...uint64) {
+	var b [8]byte
+	for _, n := range ns {
+		h.write(binary.BigEndian.AppendUint64(b[:0], n))
+	}
+}
+
+func (h *auditor) record(key string) {
+	if m := h.state.record(key); m != nil {
+		h.write([]byte(key))
+		h.write(pb.Encode(m))
+		h.room -= auditOverhead
+	}
+}
+
+func (h *auditor) node(path string) {
+	h.record(nodeKey(path))
+	h.record(lockKey(path))
+}
+
+// session leaves out the wording of errors, which may differ between releases.
+func (h *auditor) session(sess *Session) {
+	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)))
+	h.numbers(slices.Sorted(maps.Keys(sess.claims))...)
+	for _, r := range sess.lanes {
+		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber())
+	}
+	for _, in := range sess.interests {
+		h.write([]byte(in.topic.name))
+		h.numbers(in.number, uint64(len(in.topic.sessions)), in.topic.sessions[in.at].Token)
+	}
+}

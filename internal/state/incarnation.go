@@ -1,0 +1,60 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A cell's incarnation is 0 when it is founded, and rises when it is restored
+// from a backup. It is the top of every revision and epoch, so all that a
+// restored cell issues is above all that its past could have.
+const (
+	incarnationShift = 48
+	maxIncarnation   = 1<<(63-incarnationShift) - 1
+)
+
+// Incarnation returns that of a revision or an epoch.
+func Incarnation(number uint64) uint64 { return number >> incarnationShift }
+
+// Epoch returns the epoch of the master of a term.
+func (s *State) Epoch(term uint64) uint64 { return Incarnation(s.revision)<<incarnationShift | term }
+
+// Reincarnate turns the state that a backup held into the first state of a new
+// cell, all of which the next TakeChanges returns. No session, lock or
+// ephemeral file survives. Holders in the old cell may not know that yet, so
+// the new one is barred from granting locks until its master lifts the bar.
+func (s *State) Reincarnate(incarnation uint64) error {
+	if old := Incarnation(s.revision); incarnation <= old || incarnation > maxIncarnation {
+		return fmt.Errorf("the incarnation must be between %d and %d, and above any that this data has been restored as before", old+1, maxIncarnation)
+	}
+	s.revision, s.barred = incarnation<<incarnationShift, true
+	for _, token := range slices.Sorted(maps.Keys(s.sessions.byToken)) {
+		s.commit(s.draftEnd(s.Session(token)))
+	}
+	fresh := New()
+	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty
+	s.dirty[cellKey] = struct{}{}
+	for path := range s.tree.nodes {
+		s.dirty[nodeKey(path)] = struct{}{}
+	}
+	return nil
+}
+
+// Barred reports whether a restored cell has yet to start granting locks.
+func (s *State) Barred() bool { return s.barred }
+
+func (s *State) unbar(out *Outcome) {
+	s.barred, s.dirty[cellKey] = false, struct{}{}
+	for _, path := range slices.Sorted(maps.Keys(s.locks)) {
+		s.promote(path, out)
+	}
+}
+
+// FileCount returns how many nodes there are, and the bytes in them.
+func (s *State) FileCount() (nodes, bytes int) {
+	for _, n := range s.tree.nodes {
+		bytes += len(n.contents)
+	}
+	return len(s.tree.nodes), bytes
+}
