@@ -33,10 +33,12 @@ type cell struct {
 
 	history   map[uint64]uint64 // the state's hash at each index applied by anyone
 	masters   map[uint64]uint64 // the boot that led each term
+	committed uint64            // the highest index that a master has committed
 	lastData  uint64            // the highest index at which anyone has applied a proposal
 	lastTerm  uint64            // the highest term of such a proposal
 	revealed  uint64            // the highest index that a serving master has applied
 	proposals int
+	padding   int // bytes added to each proposal
 	installs  int
 	journal   []string
 }
@@ -163,6 +165,16 @@ func (c *cell) master() *replica {
 	return nil
 }
 
+// write has the master propose count entries, and waits until it has applied them.
+func (c *cell) write(master *replica, count int) {
+	c.t.Helper()
+	for range count {
+		c.await("the master takes a proposal", master.propose)
+		last := master.node.master.last
+		c.await("the master applies it", func() bool { return master.store.at.Index >= last })
+	}
+}
+
 func (c *cell) hasMaster() bool { return c.master() != nil }
 
 func (c *cell) awaitMaster() *replica {
@@ -247,18 +259,35 @@ func (c *cell) checkLeases() {
 	}
 }
 
+// checkMaster sees that no term has two masters, and holds r to P1 at the moment
+// it commits. A disk that has gone bad may have had a copy.
 func (c *cell) checkMaster(r *replica) {
-	if m := r.node.master; m != nil {
-		if boot := c.masters[m.term]; boot != 0 && boot != r.node.boot {
-			c.fail("term %d has a second master, %s", m.term, r.name)
+	n := r.node
+	if n.master == nil {
+		return
+	}
+	if boot := c.masters[n.term]; boot != 0 && boot != n.boot {
+		c.fail("term %d has a second master, %s", n.term, r.name)
+	}
+	c.masters[n.term] = n.boot
+	if n.commit <= c.committed || !n.tail.holds(n.commit, n.term) {
+		return
+	}
+	c.committed = n.commit
+	copies := 0
+	for _, holder := range c.replicas {
+		if log := holder.disk.tail(); holder.bad || log.holds(n.commit, n.term) {
+			copies++
 		}
-		c.masters[m.term] = r.node.boot
+	}
+	if copies < n.position.members.majority() {
+		c.fail("%s committed index %d, which is on %d disks", r.name, n.commit, copies)
 	}
 }
 
 // apply adds e to r's state, which must come out as everyone else's did.
 func (c *cell) apply(r *replica, e Entry) {
-	r.store.hash = xxhash.Sum64(fmt.Append(nil, r.store.hash, e.Index, e.Term, string(e.Data)))
+	r.store.hash = xxhash.Sum64(fmt.Append(nil, r.store.hash, e.Index, e.Term, xxhash.Sum64(e.Data)))
 	if hash, ok := c.history[e.Index]; ok && hash != r.store.hash {
 		c.fail("%s applied a different history at index %d", r.name, e.Index)
 	}

@@ -6,9 +6,9 @@
 //
 //   - lease.go: the master lease, L1.
 //   - rejoin.go: P7, for replicas that return with an old, damaged or empty disk.
-//   - election.go: timers drawn from a seed, and quorums that allow for bad disks.
+//   - election.go, voter.go: timers drawn from a seed, and quorums that allow for bad disks.
 //   - master.go, handover.go: when and how a master leaves office.
-//   - members.go: adding and removing replicas.
+//   - reconfigure.go: adding and removing replicas.
 //   - tail.go, snapshot.go: bounding the log, and catching up without it.
 //
 // A Node is a pure core: it has no goroutines, does no I/O and reads no clock.

@@ -59,12 +59,10 @@ func (n *Node) successor(now clock.Instant, name string) *follower {
 	return best
 }
 
-// keepsUp reports whether f is proven, and within one window of the commit index.
+// keepsUp reports whether f is proven, and within one window of what we have applied.
 func (n *Node) keepsUp(now clock.Instant, f *follower) bool {
-	if f.benched || !n.answers(now, f) || f.match < n.tail.base {
-		return false
-	}
-	return f.match >= n.position.Index || sizeOf(n.tail.between(f.match, n.position.Index)...) <= maxInflightBytes
+	return !f.benched && n.answers(now, f) && f.match >= n.tail.base &&
+		n.tail.bytesAfter(f.match)-n.tail.bytesAfter(n.position.Index) <= maxInflightBytes
 }
 
 // abdicate leaves office as gently as circumstances allow.

@@ -131,20 +131,18 @@ func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
 			n.received = now
 		}
 	}
-	if msg.Kind == pb.PeerMessage_HEARTBEAT {
+	beat := msg.Kind == pb.PeerMessage_HEARTBEAT
+	if beat && (msg.ToBoot != n.boot || msg.Commit > n.tail.last()) {
 		// A heartbeat's commit index rests on what the master thinks we hold,
 		// which it may have learned before we lost it.
-		n.drain(now)
-		if msg.ToBoot != n.boot || msg.Commit > n.tail.last() {
-			m.Commit = nil
-		}
-	} else if n.installing != nil {
-		return
+		m.Commit = nil
 	}
-	if n.backlogged() && (msg.Kind == pb.PeerMessage_APPEND || msg.Term != n.term) {
+	// Only a heartbeat of the present term needs nothing of the disk.
+	if needsDisk := !beat || msg.Term != n.term; needsDisk && (n.backlogged() || n.installing != nil) {
 		return
 	}
 	n.step(now, m)
+	n.drain(now) // so that the next message finds the tail and the backlog as they are
 	if msg.Proven && msg.ToBoot == n.boot && msg.Term == n.term {
 		n.prove("the master vouches for this replica")
 	}

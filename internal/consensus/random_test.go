@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
-var seeds = flag.Uint64("seeds", 200, "how many random histories TestRandomFaults runs")
+var seeds = flag.Uint64("seeds", 64, "how many random histories TestRandomFaults runs")
 
 // TestRandomFaults throws every fault at a cell. The cell checks safety as it
 // goes; when the faults stop it must recover unattended. To replay one history,

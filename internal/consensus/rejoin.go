@@ -116,7 +116,7 @@ func (n *Node) meet(f *follower, msg *pb.PeerMessage, bar uint64) {
 	restarted := f.boot != 0
 	n.master.round++
 	f.probation = probation{boot: msg.FromBoot, met: n.master.round, bar: bar}
-	f.match = 0
+	f.match, f.catchUp = 0, catchUp{pinned: f.pinned}
 	if restarted || msg.Standing != proven {
 		// Raft never lowers what it believes a follower to hold, except by
 		// forgetting the follower altogether.

@@ -17,7 +17,7 @@ type replica struct {
 	syncTime time.Duration
 	disk     image // what would survive a power cut
 	bad      bool  // the disk has forgotten something, and the replica is not yet proven
-	unflush  bool  // the store is never flushed
+	noFlush  bool  // the store is never flushed
 
 	// These are lost in a crash.
 	node    *Node
@@ -30,6 +30,7 @@ type replica struct {
 	tickAt  time.Duration
 	wakeAt  time.Duration // it is paused until then
 	more    bool
+	owed    uint64 // what had been revealed when it started
 }
 
 type store struct {
@@ -40,6 +41,10 @@ type store struct {
 type image struct {
 	store store
 	log   Disk
+}
+
+func (d image) tail() tail {
+	return tail{base: d.log.BaseIndex, baseTerm: d.log.BaseTerm, entries: d.log.Entries}
 }
 
 func (r *replica) addr() string { return r.name + ":1" }
@@ -57,7 +62,7 @@ func (r *replica) holdsLease() bool {
 func (r *replica) propose() bool {
 	r.proposals++
 	r.more = true
-	return r.node.Propose(r.clock(), fmt.Append(nil, r.proposals))
+	return r.node.Propose(r.clock(), fmt.Append(make([]byte, r.padding), r.proposals))
 }
 
 func (r *replica) pause(d time.Duration) { r.wakeAt = r.now + d }
@@ -74,7 +79,7 @@ func (r *replica) start() {
 	r.check(err)
 	r.node, err = New(cfg, disk, r.clock())
 	r.check(err)
-	r.store, r.more = r.disk.store, true
+	r.store, r.more, r.owed = r.disk.store, true, r.revealed
 }
 
 // crash cuts the power. Some of the unsynced Writes survive, and the next may
@@ -127,7 +132,13 @@ func (r *replica) work() {
 	}
 	r.inbox = r.inbox[:0]
 	r.carryOut(r.node.Ready(r.clock()))
-	r.bad = r.bad && !r.proven()
+	r.checkMaster(r)
+	if r.proven() {
+		r.bad = false
+		if log := r.disk.tail(); log.last() < r.owed {
+			r.fail("%s is proven with a log that ends at %d, though %d was revealed before it started", r.name, log.last(), r.owed)
+		}
+	}
 }
 
 func (r *replica) carryOut(rd Ready) {
@@ -146,7 +157,7 @@ func (r *replica) carryOut(rd Ready) {
 	for _, request := range rd.Snapshots {
 		r.stream(request)
 	}
-	if !r.unflush && (rd.Flush || r.chance(0.002)) {
+	if !r.noFlush && (rd.Flush || r.chance(0.002)) {
 		r.disk.store = r.store
 		r.node.Durable(r.store.at.Index)
 	}

@@ -51,11 +51,12 @@ func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
 	}
 	n.drain(now)
 	f := n.master.followers[peer]
-	f.wanted, f.retryAt = 0, now.Add(n.cfg.ElectionTimeout)
-	status := raft.SnapshotFailure
+	status, pause := raft.SnapshotFailure, n.cfg.ElectionTimeout
 	if ok {
-		status = raft.SnapshotFinish
+		// Until it has installed this one, it may seem to need another.
+		status, pause = raft.SnapshotFinish, 10*pause
 	}
+	f.wanted, f.retryAt = 0, now.Add(pause)
 	n.raft.ReportSnapshot(idOf(peer), status)
 }
 

@@ -15,7 +15,8 @@ type tail struct {
 	// Slices of entries are shared with messages and Writes, so no element is
 	// ever overwritten.
 	entries []*raftpb.Entry
-	bytes   int
+	starts  []int // the running total of bytes before each entry
+	end     int   // and after the last
 }
 
 // entryOverhead is roughly the memory that an entry takes beside its data.
@@ -42,35 +43,43 @@ func (t *tail) between(lo, hi uint64) []*raftpb.Entry {
 	return slices.Clip(t.entries[lo-t.base : hi-t.base])
 }
 
+// bytesAfter returns the size of the entries after index.
+func (t *tail) bytesAfter(index uint64) int {
+	if index == t.last() {
+		return 0
+	}
+	return t.end - t.starts[index-t.base]
+}
+
+func (t *tail) bytes() int { return t.bytesAfter(t.base) }
+
 // append adds entries, in place of any from their first index on.
 func (t *tail) append(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
 	if keep := entries[0].GetIndex() - 1; keep != t.last() {
-		t.bytes -= sizeOf(t.between(keep, t.last())...)
-		t.entries = t.between(t.base, keep)
+		t.end -= t.bytesAfter(keep)
+		t.entries, t.starts = t.between(t.base, keep), t.starts[:keep-t.base]
 	}
 	t.entries = append(t.entries, entries...)
-	t.bytes += sizeOf(entries...)
+	for _, e := range entries {
+		t.starts = append(t.starts, t.end)
+		t.end += sizeOf(e)
+	}
 }
 
-// cutFor returns the least index, up to limit, at which compacting would leave
-// at most the given bytes.
-func (t *tail) cutFor(bytes int, limit uint64) uint64 {
-	index := t.base
-	for left := t.bytes; left > bytes && index < limit; index++ {
-		left -= sizeOf(t.entries[index-t.base])
-	}
-	return index
+// cutFor returns the least index after which there are at most the given bytes.
+func (t *tail) cutFor(bytes int) uint64 {
+	i, _ := slices.BinarySearch(t.starts, t.end-bytes)
+	return t.base + uint64(i)
 }
 
 // compact forgets the entries up to and including index.
 func (t *tail) compact(index uint64) {
-	gone := t.between(t.base, index)
-	t.entries = slices.Clone(t.between(index, t.last()))
-	t.bytes -= sizeOf(gone...)
-	t.base, t.baseTerm = index, gone[len(gone)-1].GetTerm()
+	gone := index - t.base
+	t.base, t.baseTerm = index, t.entries[gone-1].GetTerm()
+	t.entries, t.starts = slices.Clone(t.entries[gone:]), slices.Clone(t.starts[gone:])
 }
 
 // Entries implements raft.Storage.
@@ -119,20 +128,22 @@ func (n *Node) Durable(index uint64) {
 	n.durable = max(n.durable, min(index, n.position.Index))
 }
 
-// compact trims the log once it is over its bound. It waits until it can take
-// a quarter of the bound, so that the cost of copying the rest is spread thin.
+// compact trims the log once it is over its bound, sparing if it can the entries
+// after keepAfter. It waits until it can take a quarter of the bound, so that
+// the cost of copying the rest is spread thin.
 func (n *Node) compact(keepAfter uint64) {
-	if n.installing != nil || n.tail.bytes <= n.cfg.LogBytes {
+	if n.installing != nil || n.tail.bytes() <= n.cfg.LogBytes {
 		return
 	}
-	if n.tail.bytes > n.cfg.catchUpBytes() {
+	if n.tail.bytes() > n.cfg.catchUpBytes() {
 		keepAfter = n.position.Index // that follower is not gaining on us
 	}
-	cut := n.tail.cutFor(n.cfg.LogBytes/2, min(keepAfter, n.durable))
-	if cut == n.durable && cut < min(keepAfter, n.position.Index) {
+	cut := min(n.tail.cutFor(n.cfg.LogBytes/2), keepAfter)
+	if cut > n.durable {
+		cut = n.durable
 		n.askForFlush()
 	}
-	if cut > n.tail.base && sizeOf(n.tail.between(n.tail.base, cut)...) >= n.cfg.LogBytes/4 {
+	if n.tail.bytes()-n.tail.bytesAfter(cut) > n.cfg.LogBytes/4 {
 		n.tail.compact(cut)
 		n.write(Write{Compact: cut})
 	}

@@ -80,7 +80,7 @@ func (n *Node) write(w Write) *pendingWrite {
 func (n *Node) backlogged() bool {
 	q := &n.writes
 	return max(len(q.pending), q.held) >= MaxPendingWrites/2 || q.bytes > maxBacklogBytes ||
-		n.tail.bytes > n.cfg.catchUpBytes()+maxBacklogBytes
+		n.tail.bytes() > n.cfg.catchUpBytes()+maxBacklogBytes
 }
 
 // persist turns raft's request to its storage into a Write.

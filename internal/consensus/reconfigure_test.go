@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func (c *cell) join(master *replica) *replica {
+	c.t.Helper()
+	r := c.addReplica()
+	r.start()
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.await(r.name+" is a voter", func() bool { return master.store.at.members.isVoter(r.name) })
+	return r
+}
+
+func (c *cell) remove(master, r *replica) {
+	c.t.Helper()
+	c.check(master.node.RemoveMember(master.clock(), r.name))
+	c.await(r.name+" is removed", func() bool { return master.store.at.members.find(r.name) < 0 })
+}
+
+func TestEveryReplicaIsReplaced(t *testing.T) {
+	c, master, _ := servingCell(t, 3)
+	for _, old := range c.except() {
+		joined := c.join(master)
+		if old == master {
+			c.check(master.node.HandOver(master.clock(), joined.name, nil))
+		}
+		master = c.settle()
+		c.remove(master, old)
+		old.crash()
+	}
+	c.settle()
+	c.crash(c.replicas...)
+	c.start(c.replicas[3:]...)
+	c.settle()
+}
+
+func TestCellGrowsFromOneAndShrinksBack(t *testing.T) {
+	c, master, _ := servingCell(t, 1)
+	for range 4 {
+		c.join(master)
+	}
+	for _, r := range c.except(master) {
+		c.remove(master, r)
+	}
+	c.never("a removed replica disturbed the master", func() bool { return !master.holdsLease() })
+}
+
+func TestAbsentLearnerIsNotPromoted(t *testing.T) {
+	c, master, _ := servingCell(t, 1)
+	r := c.addReplica()
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.never("it got a vote", func() bool { return master.store.at.members.isVoter(r.name) })
+	c.remove(master, r)
+}
+
+func TestUnwiseChangesAreRefused(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	rest[0].crash()
+	c.run(2 * timeout)
+	n, now := master.node, master.clock()
+	for why, err := range map[string]error{
+		"removes the master":      n.RemoveMember(now, master.name),
+		"leaves no quorum":        n.RemoveMember(now, rest[1].name),
+		"reuses a name":           n.AddMember(now, rest[0].name, "elsewhere:1"),
+		"reuses an address":       n.AddMember(now, "z", rest[0].addr()),
+		"has no address":          n.AddMember(now, "z", ""),
+		"is asked of a follower ": rest[1].node.RemoveMember(now, rest[0].name),
+	} {
+		if err == nil {
+			c.fail("accepted a change that %s", why)
+		}
+	}
+	c.check(n.RemoveMember(now, rest[0].name))
+	if err := n.AddMember(now, "z", "z:1"); !errors.Is(err, ErrBusy) {
+		c.fail("a second change at once got %v", err)
+	}
+}
+
+// After a full restart the newest voter has the longest log, so only it can
+// win; but its store does not yet say that it is a voter.
+func TestNewVoterLearnsOfItsVoteFromACandidate(t *testing.T) {
+	c, master, _ := servingCell(t, 3)
+	r := c.addReplica()
+	r.noFlush = true
+	r.start()
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.run(10 * time.Millisecond)
+	master.disk.store = master.store // so that the snapshot is past the first change
+	c.await("it is a voter", func() bool { return master.store.at.members.isVoter(r.name) })
+	c.settle()
+
+	c.hold(func(m *pb.PeerMessage) bool { return m.To != r.name })
+	master.syncTime = time.Hour
+	master.propose()
+	c.run(10 * time.Millisecond)
+	master.queue, master.syncTime, c.intercept = nil, r.syncTime, nil
+	c.crash(c.replicas...)
+	c.start(c.replicas...)
+	if c.settle() != r {
+		c.fail("%s was to have the longest log", r.name)
+	}
+}
+
+func TestRestartRecallsThatAnEarlierChangeCommitted(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	r := rest[0]
+	r.noFlush = true
+	c.remove(master, rest[2])
+	c.remove(master, rest[3])
+	c.run(10 * time.Millisecond)
+	c.crash(c.replicas...)
+	r.start()
+	c.run(time.Millisecond)
+	if got := len(r.status().Members); got != 4 {
+		c.fail("with two removals in its log it would campaign among %d members, want 4", got)
+	}
+}

@@ -1,0 +1,237 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func (r *replica) awaitDetail(want string) {
+	r.t.Helper()
+	r.await(fmt.Sprintf("%s says %q", r.name, want), func() bool { return strings.Contains(r.status().Detail, want) })
+}
+
+func TestTwoReplicasReturnWithoutDisturbingTheMaster(t *testing.T) {
+	disks := map[string]func(now, old image) image{
+		"intact":      func(now, _ image) image { return now },
+		"rolled back": func(_, old image) image { return old },
+		"empty":       func(_, _ image) image { return image{} },
+		"damaged":     func(now, _ image) image { now.log.Entries, now.log.Damaged = nil, true; return now },
+		"no store":    func(now, _ image) image { return image{log: now.log} },
+		"no log":      func(now, _ image) image { return image{store: now.store} },
+	}
+	for name, disk := range disks {
+		t.Run(name, func(t *testing.T) {
+			c, master, rest := servingCell(t, 5)
+			old := []image{rest[0].disk, rest[1].disk}
+			c.write(master, 20)
+			for i, r := range rest[:2] {
+				r.restartWith(disk(r.disk, old[i]))
+			}
+			c.never("the master was disturbed", func() bool { return !master.holdsLease() })
+
+			// They count again: the cell goes on without the other two.
+			c.crash(rest[2:]...)
+			c.write(master, 1)
+		})
+	}
+}
+
+func TestUnprovenReplicaDoesNotCountTowardACommit(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	c.crash(rest[:3]...)
+	rest[0].start()
+	before := c.lastData
+	master.propose()
+	c.never("two proven replicas and an unproven one committed", func() bool { return c.lastData > before || rest[0].proven() })
+	master.awaitDetail(fmt.Sprintf("waiting for %s, %s: those that answer have restarted", rest[1].name, rest[2].name))
+	c.start(rest...)
+	c.settle()
+}
+
+// An entry is on the master and one follower, which then loses it. Another copy
+// makes two, not three: whether the first acknowledgement came before the loss
+// was known, or arrives after.
+func TestLostCopyDoesNotCount(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		c, master, rest := servingCell(t, 5)
+		wiped, other := rest[0], rest[1]
+		acks := c.hold(func(m *pb.PeerMessage) bool { return late && m.Kind == pb.PeerMessage_APPEND_REPLY })
+		c.split(master, wiped)
+		before := c.lastData
+		master.propose()
+		c.run(10 * time.Millisecond)
+
+		c.streamTime, c.intercept = time.Hour, nil
+		boot := wiped.node.boot
+		wiped.restartWith(image{})
+		c.await("the master meets the new boot", func() bool { return master.node.master.followers[wiped.name].boot != boot })
+		c.deliver(*acks...)
+		c.split(master, other)
+		if c.within(timeout/2, func() bool { return c.lastData > before }) {
+			c.fail("committed on two real copies")
+		}
+		if other.node.tail.last() != master.node.tail.last() {
+			c.fail("the second copy was never made")
+		}
+	}
+}
+
+// The master believes that a follower holds its entries. The follower has been
+// rolled back to a log with other entries in those places.
+func TestHeartbeatDoesNotCommitARolledBackLog(t *testing.T) {
+	c, first, rest := servingCell(t, 5)
+	c.split(first)
+	for range 50 {
+		first.propose()
+	}
+	c.run(10 * time.Millisecond)
+	diverged := first.disk
+	c.await("another serves", func() bool { return slices.Contains(rest, c.master()) })
+	c.heal()
+	c.settle()
+	c.hold(func(m *pb.PeerMessage) bool { return m.To == first.name && m.Kind == pb.PeerMessage_APPEND })
+	first.restartWith(diverged)
+	c.run(timeout)
+	c.intercept = nil
+	c.settle()
+}
+
+// A voter votes, is rolled back, and is proven again by the old master. Then
+// the candidate gets what would be its third vote.
+func TestVoteFromBeforeACrashCannotCompleteAQuorum(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	candidate, voter, third := rest[0], rest[1], rest[2]
+	old := voter.disk
+	c.split(candidate, voter, third)
+	request := c.hold(func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_VOTE && m.To == third.name })
+	candidate.input(func() { candidate.node.campaign(candidate.clock(), true) })
+	c.await("it has two votes", func() bool {
+		e := candidate.node.election
+		return e != nil && e.expect == pb.PeerMessage_VOTE_REPLY && len(e.votes) == 2
+	})
+	candidate.tickAt += time.Hour // it does not give up
+
+	c.split(candidate)
+	voter.restartWith(old)
+	c.await("the old master proves the voter", voter.proven)
+	c.split(candidate, third)
+	c.write(master, 1)
+
+	// The third voter's log must not give the game away.
+	stale := (*request)[0]
+	stale.Index = third.node.tail.last()
+	c.deliver(stale)
+	c.await("it has three votes", func() bool { return candidate.node.election == nil || len(candidate.node.election.votes) == 3 })
+	c.never("it won", func() bool { return candidate.node.master != nil })
+}
+
+func TestRolledBackMasterDoesNotLeadItsTermAgain(t *testing.T) {
+	c, _, rest := servingCell(t, 5)
+	twice, old := rest[0], rest[0].disk
+	// It wins, but nobody receives its entries, so their logs are no longer than its old one.
+	c.hold(func(m *pb.PeerMessage) bool { return m.From == twice.name && m.Kind == pb.PeerMessage_APPEND })
+	twice.forceElection()
+	twice.restartWith(old)
+	twice.input(func() { twice.node.campaign(twice.clock(), true) })
+	c.run(timeout / 2)
+	c.intercept = nil
+	c.settle()
+}
+
+func TestDeposedMasterProvesNobody(t *testing.T) {
+	c, deposed, rest := servingCell(t, 5)
+	old := rest[0].disk
+	c.split(deposed)
+	rest[1].forceElection()
+	c.run(10 * time.Millisecond)
+	rest[0].restartWith(old)
+	c.split(deposed, rest[0])
+	c.await("it follows the deposed master", func() bool { return rest[0].status().Master == deposed.name })
+	c.never("it was proven", rest[0].proven)
+}
+
+func TestElectionsAllowForBadDisks(t *testing.T) {
+	// Each letter is a replica: proven, unproven, lost (empty) or down.
+	for cellState, elects := range map[string]bool{
+		"u": true, "l": false,
+		"pp-": true, "pu-": false, "puu": true, "uuu": true, "uu-": false, "uul": true, "pll": false,
+		"ppp--": true, "ppu--": false, "pppu-": true, "ppuu-": false, "ppuuu": true,
+		"uuuuu": true, "uuuu-": false, "uuuul": true, "uuul-": false, "pppl-": true, "ppul-": false,
+		"uuull": true, "pplll": false, "lllll": false,
+	} {
+		t.Run(cellState, func(t *testing.T) {
+			c, master, rest := servingCell(t, len(cellState))
+			// The master goes last, and is never left proven, so that there must be an election.
+			for i, r := range append(rest, master) {
+				switch cellState[i] {
+				case 'u':
+					r.crash()
+					r.start()
+				case 'l':
+					r.restartWith(image{})
+				case '-':
+					r.crash()
+				}
+			}
+			if elects {
+				c.settle()
+			} else {
+				c.never("there was an election", c.hasMaster)
+			}
+		})
+	}
+}
+
+func TestTwoRolledBackDisksLoseNothingInAFullRestart(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	old := []image{rest[0].disk, rest[1].disk}
+	c.split(master, rest[0], rest[1])
+	c.write(master, 3)
+	c.crash(c.replicas...)
+	c.heal()
+	rest[0].restartWith(old[0])
+	rest[1].restartWith(old[1])
+	c.start(rest...)
+	c.never("four replicas without the writes elected a master", c.hasMaster)
+	rest[3].awaitDetail("waiting for " + master.name + ":")
+	master.start()
+	c.settle()
+}
+
+func TestOperatorVouchesForAWaitingCell(t *testing.T) {
+	c, _, rest := servingCell(t, 5)
+	c.crash(c.replicas...)
+	c.start(rest[:3]...)
+	rest[3].restartWith(image{})
+	c.never("there was an election", c.hasMaster)
+	if rest[3].node.Vouch() == nil {
+		c.fail("vouched for an empty disk")
+	}
+	for _, r := range rest[:3] {
+		c.check(r.node.Vouch())
+	}
+	c.settle()
+}
+
+func TestDamageIsRememberedUntilMended(t *testing.T) {
+	c, r, _ := servingCell(t, 1)
+	r.crash()
+	r.disk.log.Damaged = true
+	for range 2 {
+		r.start()
+		c.never("a damaged replica served", c.hasMaster)
+		r.awaitDetail("the disk has lost data")
+		r.crash()
+	}
+	r.start()
+	c.check(r.node.Vouch())
+	c.settle()
+	r.crash()
+	r.start()
+	c.settle()
+}

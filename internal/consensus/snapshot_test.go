@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+)
+
+const smallLog = 4 << 10
+
+func cellWithSmallLogs(t *testing.T) (*cell, *replica, []*replica) {
+	c := newCell(t, 1, 3)
+	for _, r := range c.replicas {
+		r.cfg.LogBytes = smallLog
+	}
+	c.start(c.replicas...)
+	master := c.settle()
+	return c, master, c.except(master)
+}
+
+func TestLogIsCompactedOnlyAsFarAsTheStoreIsDurable(t *testing.T) {
+	c, master, rest := cellWithSmallLogs(t)
+	rest[0].noFlush = true
+	c.write(master, 200)
+	if kept, stuck := master.node.tail.bytes(), rest[0].node.tail.bytes(); kept > 2*smallLog || stuck < 200*entryOverhead {
+		c.fail("logs of %d bytes with a flushing store, and %d without", kept, stuck)
+	}
+}
+
+func TestLogIsKeptWhileASnapshotIsSent(t *testing.T) {
+	c, master, rest := cellWithSmallLogs(t)
+	c.streamTime = time.Second
+	rest[0].restartWith(image{})
+	c.await("the stream begins", func() bool { return master.node.streaming[rest[0].name] })
+	c.write(master, 3*smallLog/entryOverhead)
+	c.settle()
+	if c.installs != 1 {
+		c.fail("it took %d snapshots", c.installs)
+	}
+}
+
+func TestLogIsNotKeptWithoutBound(t *testing.T) {
+	c, master, rest := cellWithSmallLogs(t)
+	c.streamTime = 10 * time.Second
+	rest[0].restartWith(image{})
+	c.write(master, 20*smallLog/entryOverhead)
+	if kept := master.node.tail.bytes(); kept > 9*smallLog {
+		c.fail("kept %d bytes", kept)
+	}
+	c.streamTime = time.Millisecond
+	c.settle()
+}
+
+func TestCrashBetweenSwappingTheStoreAndResettingTheLog(t *testing.T) {
+	c, master, rest := cellWithSmallLogs(t)
+	r := rest[0]
+	r.crash()
+	c.write(master, 200)
+	r.start()
+	c.await("it accepts a snapshot", func() bool { return r.node.installing != nil })
+	r.queue = nil
+	r.crash()
+	r.disk.store = r.staged
+	r.start()
+	if r.node.standing == lost || r.node.Position().Index != r.staged.at.Index {
+		c.fail("it did not start from the snapshot")
+	}
+	c.settle()
+}
+
+func TestStoreMayBeFlushedAheadOfTheLog(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	master.syncTime = time.Hour
+	c.write(master, 5)
+	master.disk.store, master.queue = master.store, nil
+	c.crash(c.replicas...)
+	master.syncTime = rest[0].syncTime
+	c.start(c.replicas...)
+	if master.node.standing == lost {
+		c.fail("that was taken for damage")
+	}
+	c.settle()
+}
+
+func TestNeedlessSnapshotsAreRefused(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	r, term := rest[0], master.node.term
+	ahead := master.store.at
+	ahead.Index += 100
+	for why, offer := range map[string]struct {
+		term uint64
+		at   Position
+	}{
+		"empty":                    {term, Position{}},
+		"already applied":          {term, r.store.at},
+		"from a deposed master":    {term - 1, Position{Index: ahead.Index, Term: term - 1, members: ahead.members}},
+		"from beyond its own term": {term, Position{Index: ahead.Index, Term: term + 1, members: ahead.members}},
+	} {
+		if r.node.OfferSnapshot(r.clock(), master.name, offer.term, offer.at) {
+			c.fail("accepted a snapshot that is %s", why)
+		}
+	}
+	if !r.node.OfferSnapshot(r.clock(), master.name, term, ahead) {
+		c.fail("refused a snapshot that is ahead")
+	}
+	if ahead.Index++; r.node.OfferSnapshot(r.clock(), master.name, term, ahead) {
+		c.fail("accepted a second snapshot before the first was installed")
+	}
+}
