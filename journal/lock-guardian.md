@@ -46,3 +46,8 @@ are both the terminal, and otherwise when the kernel stops the command for touch
 **Not covered**, and left to sequencers: a process that leaves the group (`setsid`, a job of an interactive shell) or
 becomes another user; holder and guardian frozen together while the command is not; up to 50 ms after a suspended
 machine wakes.
+
+**A false alarm.** One of eight runs under the race detector failed two terminal tests at once, and one test's screen showed
+the other's output: they had been given the same terminal. `creack/pty` v1.1.24 passes the address that receives the terminal's
+number as a `uintptr`, which a moving stack invalidates; that is the likely cause. The tests now open their terminals
+themselves, with the same assertions.

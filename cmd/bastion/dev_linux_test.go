@@ -52,7 +52,8 @@ func TestDevFindsItsDataAgain(t *testing.T) {
 		}
 	}
 	c.launch("--replicas=3").wantFailure(2, "--replicas 5")
-	c.start()
+	c.launch("--port=9999").wantFailure(2, "--port "+strconv.Itoa(c.port))
+	c.start("--port=0")
 	c.wantValue("/a", "stopped")
 	c.bastion("put", "/a", "killed").wantExit(0)
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/proxy"
 	"github.com/tallowmere/bastion/internal/replica"
 )
@@ -51,17 +52,17 @@ func require(cmd *cobra.Command, flags ...string) {
 	}
 }
 
-// timingFlags are those of serve that dev passes on.
+// timingFlags are those of serve that dev passes on. The replica fills in the defaults.
 func timingFlags(cfg *replica.Config) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("timing", pflag.ContinueOnError)
-	add := func(value *time.Duration, name, usage string, standard time.Duration) {
-		*value = standard
-		flags.Var((*duration)(value), name, usage)
+	add := func(value *time.Duration, name, usage string, standard any) {
+		flags.Var((*duration)(value), name, fmt.Sprintf("%s (default %v)", usage, standard))
 	}
 	add(&cfg.SessionLease, "session-lease", "how long a silent client keeps its locks", bastion.DefaultSessionLease)
-	add(&cfg.CacheLease, "cache-lease", "how long a silent client can hold up a write", bastion.DefaultCacheLease)
+	add(&cfg.CacheLease, "cache-lease", "how long a silent client can hold up a write",
+		bastion.DefaultCacheLease.String()+", or a third of a shorter session lease")
 	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell", bastion.DefaultGrace)
-	add(&cfg.ElectionTimeout, "election-timeout", "how long the master may be silent before it is replaced", 0)
+	add(&cfg.ElectionTimeout, "election-timeout", "how long the master may be silent before it is replaced", consensus.DefaultElectionTimeout)
 	return flags
 }
 

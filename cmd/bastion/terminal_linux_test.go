@@ -1,12 +1,14 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 
-	"github.com/creack/pty"
+	"golang.org/x/sys/unix"
 )
 
 // A console is a shell script on a terminal of its own.
@@ -19,9 +21,12 @@ type console struct {
 func startConsole(t *testing.T, script string) *console {
 	sh := exec.Command("sh", "-c", script)
 	sh.Env = append(os.Environ(), "BASTION_CELL="+startCell(t).Cell)
-	tty, err := pty.Start(sh)
-	if err != nil {
-		t.Skipf("no terminals here: %v", err)
+	tty, inside := openPseudoterminal(t)
+	defer inside.Close()
+	sh.Stdin, sh.Stdout, sh.Stderr = inside, inside, inside
+	sh.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true}
+	if err := sh.Start(); err != nil {
+		t.Fatal(err)
 	}
 	c := &console{t: t, keyboard: tty}
 	go io.Copy(&c.screen, tty)
@@ -34,6 +39,24 @@ func startConsole(t *testing.T, script string) *console {
 		}
 	})
 	return c
+}
+
+func openPseudoterminal(t *testing.T) (outside, inside *os.File) {
+	outside, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
+	if err != nil {
+		t.Skipf("no terminals here: %v", err)
+	}
+	n, err := unix.IoctlGetUint32(int(outside.Fd()), unix.TIOCGPTN)
+	if err == nil {
+		err = unix.IoctlSetPointerInt(int(outside.Fd()), unix.TIOCSPTLCK, 0)
+	}
+	if err == nil {
+		inside, err = os.OpenFile(fmt.Sprintf("/dev/pts/%d", n), os.O_RDWR|syscall.O_NOCTTY, 0)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return outside, inside
 }
 
 // answer types keys once the prompt has appeared.

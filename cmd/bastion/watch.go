@@ -70,6 +70,9 @@ func (g *globals) register(ctx context.Context, c *bastion.Client, path string, 
 	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
 		return nil, false, err
 	}
+	if children && err == nil && !stat.Dir {
+		return nil, false, fmt.Errorf("%s: %w; leave out --children", path, bastion.ErrNotDir)
+	}
 	if children || stat.Dir {
 		w, err = c.WatchChildren(ctx, path)
 		return w, true, err

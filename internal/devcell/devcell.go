@@ -3,7 +3,7 @@
 // Its directory holds:
 //
 //	lock            held while the cell runs
-//	data/name.json  the cell's name and size
+//	data/identity   the cell's name, size and ports
 //	data/r1 ...     each replica's disk
 //	logs/r1.log ... each process's output
 //	cell.json       the Manifest, while the cell runs
@@ -27,7 +27,7 @@ import (
 type Config struct {
 	Program      string // the absolute path of the bastion program
 	Dir          string
-	Port         int // the first of 100
+	Port         int // the first of 100; zero: as Dir has it, or 7400
 	Replicas     int // zero: as many as Dir has, or five
 	Proxies      int
 	ServeFlags   []string // more flags for each replica

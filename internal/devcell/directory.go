@@ -17,7 +17,8 @@ import (
 
 const (
 	defaultReplicas = 5
-	identityFile    = "name.json"
+	defaultPort     = 7400
+	identityFile    = "identity"
 )
 
 // identity is what stays the same from one start of a directory to the next.
@@ -25,6 +26,7 @@ const (
 type identity struct {
 	Name     string `json:"name"`
 	Replicas int    `json:"replicas"`
+	Port     int    `json:"port"` // the replicas' addresses are in their log
 }
 
 func (cfg Config) dataDir() string { return filepath.Join(cfg.Dir, "data") }
@@ -48,7 +50,8 @@ func lockDir(dir string) (*os.File, error) {
 // loadIdentity returns the directory's cell, or else a new one that is yet to be founded.
 func loadIdentity(cfg Config) (id identity, founded bool, err error) {
 	if _, err := os.Stat(cfg.dataDir()); errors.Is(err, fs.ErrNotExist) {
-		return identity{"dev-" + strings.ToLower(rand.Text()[:8]), cmp.Or(cfg.Replicas, defaultReplicas)}, false, nil
+		name := "dev-" + strings.ToLower(rand.Text()[:8])
+		return identity{name, cmp.Or(cfg.Replicas, defaultReplicas), cmp.Or(cfg.Port, defaultPort)}, false, nil
 	}
 	text, err := os.ReadFile(filepath.Join(cfg.dataDir(), identityFile))
 	if err == nil {
@@ -57,8 +60,8 @@ func loadIdentity(cfg Config) (id identity, founded bool, err error) {
 	if err != nil {
 		return id, false, fmt.Errorf("%s is not the data of a dev cell (%w); choose another --dir", cfg.dataDir(), err)
 	}
-	if cfg.Replicas != 0 && cfg.Replicas != id.Replicas {
-		return id, false, fmt.Errorf("the cell in %s was made with --replicas %d; leave the flag out, or choose another --dir", cfg.Dir, id.Replicas)
+	if cmp.Or(cfg.Replicas, id.Replicas) != id.Replicas || cmp.Or(cfg.Port, id.Port) != id.Port {
+		return id, false, fmt.Errorf("the cell in %s was made with --replicas %d --port %d; leave those flags out, or choose another --dir", cfg.Dir, id.Replicas, id.Port)
 	}
 	return id, true, nil
 }
@@ -71,7 +74,7 @@ func found(cfg Config, id identity) error {
 	if err := errors.Join(os.RemoveAll(aside), os.Mkdir(aside, 0o750)); err != nil {
 		return err
 	}
-	members := cfg.members(id)
+	members := id.members()
 	for _, m := range members {
 		disk := replica.Config{Cell: id.Name, Name: m.Name, Members: members, Dir: filepath.Join(aside, m.Name), Logger: cfg.Logger}
 		if err := replica.Found(disk); err != nil {

@@ -27,7 +27,7 @@ type Process struct {
 	Argv []string `json:"argv"` // starts it again, from any directory; never founds a cell (P7)
 }
 
-// Where each kind of port begins, counted from Config.Port.
+// Where each kind of port begins, counted from the cell's first.
 const (
 	replicaPorts     = 0
 	replicaHTTPPorts = 10
@@ -41,7 +41,7 @@ const (
 
 func (cfg Config) check() error {
 	switch {
-	case cfg.Port < 1 || cfg.Port > maxPort:
+	case cfg.Port < 0 || cfg.Port > maxPort:
 		return fmt.Errorf("--port is %d; give one from 1 to %d", cfg.Port, maxPort)
 	case cfg.Proxies < 0 || cfg.Proxies > maxProxies:
 		return fmt.Errorf("--proxies is %d; give a number from 0 to %d", cfg.Proxies, maxProxies)
@@ -51,12 +51,12 @@ func (cfg Config) check() error {
 	return nil
 }
 
-func (cfg Config) addr(offset int) string { return fmt.Sprintf("127.0.0.1:%d", cfg.Port+offset) }
+func (id identity) addr(offset int) string { return fmt.Sprintf("127.0.0.1:%d", id.Port+offset) }
 
-func (cfg Config) members(id identity) []replica.Member {
+func (id identity) members() []replica.Member {
 	members := make([]replica.Member, id.Replicas)
 	for i := range members {
-		members[i] = replica.Member{Name: fmt.Sprintf("r%d", i+1), Addr: cfg.addr(replicaPorts + i)}
+		members[i] = replica.Member{Name: fmt.Sprintf("r%d", i+1), Addr: id.addr(replicaPorts + i)}
 	}
 	return members
 }
@@ -64,12 +64,12 @@ func (cfg Config) members(id identity) []replica.Member {
 func layOut(cfg Config, id identity) Manifest {
 	var m Manifest
 	var addrs, pairs []string
-	members := cfg.members(id)
+	members := id.members()
 	for _, r := range members {
 		addrs, pairs = append(addrs, r.Addr), append(pairs, r.Name+"="+r.Addr)
 	}
 	for i, r := range members {
-		p := Process{Role: "replica", Name: r.Name, Addr: r.Addr, HTTP: cfg.addr(replicaHTTPPorts + i), Data: filepath.Join(cfg.dataDir(), r.Name)}
+		p := Process{Role: "replica", Name: r.Name, Addr: r.Addr, HTTP: id.addr(replicaHTTPPorts + i), Data: filepath.Join(cfg.dataDir(), r.Name)}
 		p.Argv = append([]string{
 			cfg.Program, "serve", "--cell-name", id.Name, "--name", p.Name,
 			"--members", strings.Join(pairs, ","), "--data", p.Data, "--http", p.HTTP,
@@ -78,7 +78,7 @@ func layOut(cfg Config, id identity) Manifest {
 	}
 	m.Cell = strings.Join(addrs, ",")
 	for i := range cfg.Proxies {
-		p := Process{Role: "proxy", Name: fmt.Sprintf("p%d", i+1), Addr: cfg.addr(proxyPorts + i), HTTP: cfg.addr(proxyHTTPPorts + i)}
+		p := Process{Role: "proxy", Name: fmt.Sprintf("p%d", i+1), Addr: id.addr(proxyPorts + i), HTTP: id.addr(proxyHTTPPorts + i)}
 		p.Argv = []string{cfg.Program, "proxy", "--cell", strings.Join(addrs, ","), "--listen", p.Addr, "--http", p.HTTP}
 		m.Processes = append(m.Processes, p)
 		m.Cell += "," + p.Addr
