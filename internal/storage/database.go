@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -26,6 +27,7 @@ type database struct {
 	flushSize int64
 
 	users     atomic.Int32 // the owner and open views; the last to leave closes Pebble
+	waiters   atomic.Int32 // in awaitDurable
 	flushWish chan struct{}
 	flusher   sync.WaitGroup
 
@@ -47,14 +49,17 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		dir: dir, fuse: newFuse(), flushSize: opts.FlushSize,
 		flushWish: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
-	o := pebbleOptions(opts, db.fuse)
+	o := pebbleOptions(opts, db.fuse, db.yieldDisk)
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
-	if create {
-		if err := dir.create(); err != nil {
-			return nil, err
-		}
-	}
 	var err error
+	if create {
+		err = dir.create()
+	} else {
+		err = checkBlobsExist(dir, o)
+	}
+	if err != nil {
+		return nil, db.fail(err)
+	}
 	if db.pebble, err = pebble.Open(dir.path, o); err != nil {
 		return nil, db.fail(err)
 	}
@@ -68,7 +73,10 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	db.mu.Lock()
 	db.saved.index, db.durable.index = view.Index, view.Index
 	db.mu.Unlock()
-	return db, view.Close()
+	if err := errors.Join(view.Close(), db.err()); err != nil {
+		return nil, errors.Join(err, db.close())
+	}
+	return db, nil
 }
 
 // fail stops the database for an error from Pebble, and returns the first cause.
@@ -149,7 +157,16 @@ func (db *database) sync() error {
 	return db.awaitDurable(saved.bytes)
 }
 
+// yieldDisk slows background writing while there is no hurry.
+func (db *database) yieldDisk() {
+	if db.waiters.Load() == 0 {
+		time.Sleep(writeBackPause)
+	}
+}
+
 func (db *database) awaitDurable(bytes int64) error {
+	db.waiters.Add(1)
+	defer db.waiters.Add(-1)
 	for {
 		db.mu.Lock()
 		done, flushed := db.durable.bytes >= bytes, db.flushed

@@ -4,19 +4,16 @@ package storage
 // panicking, depending on the file. We want one answer: stop, and report it. So a
 // database reaches the disk through a fuse. The first failure blows it, and from
 // then on nothing on disk changes, just as if the process had died there. Pebble
-// is not told that writes and syncs fail; the Store asks the fuse before it
-// believes that anything is durable.
+// is told that every change succeeds, so that it can still be closed; the Store
+// asks the fuse before it believes that anything is durable.
 
 import (
+	"errors"
+	"os"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// retryBrake slows Pebble's retries, which have no pause of their own, from when
-// the fuse blows until the database is closed.
-const retryBrake = 5 * time.Millisecond
 
 // A fuse remembers the first failure.
 type fuse struct {
@@ -53,45 +50,51 @@ func (f *fuse) guard(change func() error) {
 // fusedFS covers the changes that Pebble makes when it has no WAL and ingests nothing.
 type fusedFS struct {
 	vfs.FS
-	fuse *fuse
+	fuse  *fuse
+	pause func() // called between the steps in which a large file is written back
 }
 
 func (fs fusedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.fuse.err(); err != nil {
-		time.Sleep(retryBrake)
-		return nil, err
-	}
-	return fs.wrap(fs.FS.Create(name, category))
+	file := vfs.NewMemFile(nil) // stands in if the fuse blows, and so is never written
+	fs.fuse.guard(func() error {
+		created, err := fs.FS.Create(name, category)
+		if err == nil {
+			file = created
+		}
+		return err
+	})
+	return &fusedFile{file, fs.fuse, fs.pause}, nil
 }
 
-func (fs fusedFS) OpenDir(name string) (vfs.File, error) { return fs.wrap(fs.FS.OpenDir(name)) }
-
-func (fs fusedFS) wrap(file vfs.File, err error) (vfs.File, error) {
+func (fs fusedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
 	if err != nil {
-		fs.fuse.blow(err)
 		return nil, err
 	}
-	return &fusedFile{File: file, fuse: fs.fuse}, nil
+	return &fusedFile{dir, fs.fuse, fs.pause}, nil
 }
 
 func (fs fusedFS) Rename(from, to string) error {
 	fs.fuse.guard(func() error { return fs.FS.Rename(from, to) })
-	return fs.fuse.err()
+	return nil
 }
 
-// Remove does not blow the fuse: Pebble also removes files that may not exist.
 func (fs fusedFS) Remove(name string) error {
-	if err := fs.fuse.err(); err != nil {
-		return err
-	}
-	return fs.FS.Remove(name)
+	fs.fuse.guard(func() error {
+		if err := fs.FS.Remove(name); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+	return nil
 }
 
 type fusedFile struct {
 	vfs.File
-	fuse *fuse
+	fuse  *fuse
+	pause func()
 }
 
 func (f *fusedFile) Write(p []byte) (int, error) {
@@ -114,6 +117,7 @@ func (f *fusedFile) SyncData() error {
 
 func (f *fusedFile) SyncTo(length int64) (fullSync bool, _ error) {
 	f.fuse.guard(func() (err error) {
+		defer f.pause()
 		fullSync, err = f.File.SyncTo(length)
 		return err
 	})

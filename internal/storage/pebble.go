@@ -11,13 +11,20 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// Flushes and compactions pause after each step, unless somebody is waiting for
+// them. At full speed they queue ahead of the Log's syncs.
+const (
+	writeBackStep  = 256 << 10
+	writeBackPause = 8 * time.Millisecond
+)
+
 // pebbleOptions tunes Pebble for a database that is written all the time and
 // read only from end to end. journal/storage.md has the measurements.
-func pebbleOptions(opts Options, fuse *fuse) *pebble.Options {
+func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 	// Room for a flush's worth of records and their index, so that we choose when to flush.
 	memTable := max(opts.FlushSize*3/2, 256<<10)
 	o := &pebble.Options{
-		FS:                 fusedFS{opts.FS, fuse},
+		FS:                 blobCheckingFS{fusedFS{opts.FS, fuse, pause}},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		MemTableSize:       uint64(memTable),
@@ -28,7 +35,7 @@ func pebbleOptions(opts Options, fuse *fuse) *pebble.Options {
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
 
-		BytesPerSync:           256 << 10,
+		BytesPerSync:           writeBackStep,
 		TargetByteDeletionRate: 64 << 20,
 		MaxManifestFileSize:    8 << 20,
 
@@ -42,16 +49,7 @@ func pebbleOptions(opts Options, fuse *fuse) *pebble.Options {
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
-	// Contents go to blob files, which compactions mostly leave where they are.
-	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           512,
-			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     time.Minute,
-			TargetGarbageRatio:    0.4,
-		}
-	}
+	o.Experimental.ValueSeparationPolicy = blobPolicy
 	return o
 }
 
