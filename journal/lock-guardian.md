@@ -43,6 +43,9 @@ Its price is a needless pause if a renewal comes in the last second of twelve.
 would stop the pager in `bastion lock /x -- make | less`. So it is handed over at the start only when stdin and stdout
 are both the terminal, and otherwise when the kernel stops the command for touching it.
 
+**The tests can fail.** With the guardian's stop, the holder's stop, the killing of leftovers and the tripwire each taken
+out in turn, the test of that guarantee failed.
+
 **Not covered**, and left to sequencers: a process that leaves the group (`setsid`, a job of an interactive shell) or
 becomes another user; holder and guardian frozen together while the command is not; up to 50 ms after a suspended
 machine wakes.

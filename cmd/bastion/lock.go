@@ -84,7 +84,7 @@ func (g *globals) runLocked(want claim, argv []string) error {
 	}
 	lock, err := g.acquire(ctx, c, want)
 	if err := stopWaiting(err); err != nil {
-		_ = shutDown(c, farewell) // the error that matters is the first
+		leave(c)
 		return err
 	}
 	defer g.release(c, want.path)

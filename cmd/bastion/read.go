@@ -147,7 +147,7 @@ func (g *globals) eachEntry(dir string, visit func(bastion.Entry)) error {
 	if err != nil {
 		return err
 	}
-	defer shutDown(c, farewell)
+	defer leave(c)
 	timeout := time.AfterFunc(g.timeout, cancel)
 	defer timeout.Stop()
 	for e, err := range c.Entries(ctx, dir) {

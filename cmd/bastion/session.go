@@ -10,8 +10,7 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-// farewell is how long a command waits to close a session that holds no lock.
-// If the cell does not answer by then, the session expires by itself.
+// farewell is how long a command waits to close a session that no longer matters.
 const farewell = time.Second
 
 // addresses returns the cell's addresses, from the flag or the environment.
@@ -39,13 +38,16 @@ func shutDown(c *bastion.Client, patience time.Duration) error {
 	return c.Shutdown(ctx)
 }
 
+// leave closes a session that holds no lock. If that fails, it expires by itself.
+func leave(c *bastion.Client) { _ = shutDown(c, farewell) }
+
 // once runs one operation in a session of its own.
 func once[T any](g *globals, op func(context.Context, *bastion.Client) (T, error)) (result T, err error) {
 	c, err := g.dial(context.Background())
 	if err != nil {
 		return result, err
 	}
-	defer shutDown(c, farewell)
+	defer leave(c)
 	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
 	defer cancel()
 	return op(ctx, c)

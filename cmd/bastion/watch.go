@@ -45,7 +45,7 @@ func (g *globals) follow(ctx context.Context, path string, children bool) error 
 	if err != nil {
 		return err
 	}
-	defer shutDown(c, farewell)
+	defer leave(c)
 	w, children, err := g.register(ctx, c, path, children)
 	if err != nil {
 		return err
