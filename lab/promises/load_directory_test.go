@@ -1,0 +1,176 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/tallowmere/bastion"
+)
+
+// A directory is the model of /shared, whose files are named 0, 1 and 2.
+type directory struct {
+	files    [3]version
+	revision uint64
+}
+
+// A version is one state of a file. The zero version is absent.
+type version struct {
+	data                 string
+	instance, generation uint64
+}
+
+// A step is one call with its answer.
+type step struct {
+	verb     string
+	file     int
+	data     string
+	guard    uint64 // the generation that swap expects
+	err      error
+	revision uint64
+	saw      version
+	listed   [3]bool
+}
+
+func sharedPath(file int) string { return fmt.Sprint("/shared/", file) }
+
+// shareDirectory tests P4: three writers and five caching readers share one
+// directory, and Porcupine must find one order that explains every answer.
+func (l *load) shareDirectory() {
+	var history record[porcupine.Operation]
+	var readers []*bastion.Client
+	for id := range 8 {
+		client, verbs, rest := l.dial(), []string{"read", "read", "stat", "list"}, 20*time.Millisecond
+		if id == 0 {
+			got(client.Mkdir(within(l.t, patience), "/shared")).ok(l.t)
+		}
+		if id < 3 {
+			verbs, rest = []string{"write", "create", "swap", "delete", "move", "fetch", "read", "list"}, 40*time.Millisecond
+		} else {
+			readers = append(readers, client)
+		}
+		var known [3]uint64
+		l.repeat("sharer", rest, func(ctx context.Context) error {
+			file, began := rand.N(3), l.now()
+			s := step{verb: verbs[rand.N(len(verbs))], file: file, data: fmt.Sprint(id, "@", began), guard: known[file]}
+			if s.do(ctx, client); errors.Is(s.err, bastion.ErrJeopardy) {
+				return nil
+			}
+			history.add(porcupine.Operation{ClientId: id, Input: s, Call: int64(began), Return: int64(l.now())})
+			known[file] = max(s.revision, s.saw.generation)
+			if !isAny(s.err, nil, bastion.ErrNotFound, bastion.ErrExists, bastion.ErrConflict) {
+				return fmt.Errorf("%s: %w", s.verb, s.err)
+			}
+			return nil
+		})
+	}
+	l.judge("P4 fresh", func(_ context.Context, t *testing.T, _ *bastion.Client) {
+		var hits uint64
+		for _, r := range readers {
+			hits += r.Stats().Hits
+		}
+		if hits == 0 {
+			t.Error("no read came from a cache")
+		}
+		judgeLinearizable(t, history.entries)
+		t.Logf("%d operations, %d cache hits", len(history.entries), hits)
+	})
+}
+
+func (s *step) do(ctx context.Context, c *bastion.Client) {
+	path, data := sharedPath(s.file), []byte(s.data)
+	var f bastion.File
+	switch s.verb {
+	case "write":
+		s.revision, s.err = c.Write(ctx, path, data)
+	case "create":
+		s.revision, s.err = c.Create(ctx, path, data)
+	case "swap":
+		s.revision, s.err = c.Write(ctx, path, data, bastion.IfGeneration(s.guard))
+	case "delete":
+		s.revision, s.err = c.Delete(ctx, path)
+	case "move": // the step that can fail comes last, so that there is something to undo
+		s.revision, s.err = c.Commit(ctx, bastion.OpWrite(sharedPath((s.file+1)%3), data), bastion.OpDelete(path))
+	case "read":
+		f, s.err = c.Read(ctx, path)
+	case "fetch":
+		f, s.err = c.Fetch(ctx, path)
+	case "stat":
+		f.Stat, s.err = c.Stat(ctx, path)
+	case "list":
+		var listing bastion.Listing
+		listing, s.err = c.List(ctx, "/shared")
+		for _, name := range listing.Names() {
+			i, _ := strconv.Atoi(name)
+			s.listed[i] = true
+		}
+	}
+	s.saw = version{f.Data, f.Instance, f.Generation}
+}
+
+// apply says whether s could have had its answer in state d, and what it leaves.
+func (d directory) apply(s step) (bool, directory) {
+	f := d.files[s.file]
+	exists := f != version{}
+	switch {
+	case s.verb == "list":
+		for i, f := range d.files {
+			if s.listed[i] != (f != version{}) {
+				return false, d
+			}
+		}
+		return s.err == nil, d
+	case s.verb == "create" && exists:
+		return errors.Is(s.err, bastion.ErrExists), d
+	case s.verb == "swap" && s.guard != f.generation:
+		return errors.Is(s.err, bastion.ErrConflict), d
+	case s.verb == "write" || s.verb == "create" || s.verb == "swap":
+		d.write(s.file, s)
+	case !exists:
+		return errors.Is(s.err, bastion.ErrNotFound), d
+	case s.verb == "move":
+		d.write((s.file+1)%3, s)
+		d.files[s.file] = version{}
+	case s.verb == "delete":
+		d.files[s.file] = version{}
+	case s.verb == "stat":
+		return s.saw == version{"", f.instance, f.generation}, d
+	default:
+		return s.saw == f, d
+	}
+	return s.err == nil && s.revision > d.revision, directory{d.files, s.revision}
+}
+
+func (d *directory) write(file int, s step) {
+	f := &d.files[file]
+	if f.instance == 0 {
+		f.instance = s.revision
+	}
+	f.data, f.generation = s.data, s.revision
+}
+
+var directoryModel = porcupine.Model{
+	Init:              func() any { return directory{} },
+	Step:              func(state, input, _ any) (bool, any) { return state.(directory).apply(input.(step)) },
+	DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
+}
+
+func judgeLinearizable(t *testing.T, history []porcupine.Operation) {
+	result, info := porcupine.CheckOperationsVerbose(directoryModel, history, patience)
+	if result == porcupine.Ok {
+		return
+	}
+	page := got(os.CreateTemp("", "bastion-history-*.html")).ok(t)
+	defer page.Close()
+	must(t, porcupine.Visualize(directoryModel, info, page))
+	t.Errorf("Porcupine's verdict is %s; the history is drawn in %s", result, page.Name())
+}

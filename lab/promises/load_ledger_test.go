@@ -1,0 +1,124 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+)
+
+// A receipt is one attempt to create a file under a name that is never used
+// again. Done twice it would find itself there, so ErrExists shows a repeat.
+type receipt struct {
+	path     string
+	counted  bool // whether the same commit added one to the counter
+	revision uint64
+	err      error
+}
+
+const counter = "/ledger/counter"
+
+// keepLedger tests P1 and P8, and that commits are atomic. Half of its clients
+// keep losing answers and connections, and all sometimes give up early.
+func (l *load) keepLedger() {
+	var receipts record[receipt]
+	for i := range 4 {
+		g := newGate(l.t)
+		client, serial := l.dial(g.option()), 0
+		if i == 0 {
+			got(client.Create(within(l.t, patience), counter, []byte("0"), bastion.Parents())).ok(l.t)
+		}
+		l.repeat("ledger", 30*time.Millisecond, func(ctx context.Context) error {
+			serial++
+			r, err := post(ctx, client, fmt.Sprintf("/ledger/%d-%d", i, serial))
+			receipts.add(r)
+			return err
+		})
+		if i%2 == 0 {
+			l.repeat("loser of answers", 600*time.Millisecond, func(context.Context) error {
+				g.deaf.Store(true)
+				time.Sleep(rand.N(60 * time.Millisecond))
+				g.cut()
+				g.open()
+				return nil
+			})
+		}
+	}
+	l.judge("P1 durable", func(ctx context.Context, t *testing.T, c *bastion.Client) {
+		judgeDurable(ctx, t, c, receipts.entries)
+	})
+	l.judge("P8 once", func(ctx context.Context, t *testing.T, c *bastion.Client) {
+		judgeOnce(ctx, t, c, receipts.entries)
+	})
+}
+
+func post(ctx context.Context, c *bastion.Client, path string) (receipt, error) {
+	r := receipt{path: path, counted: rand.N(2) == 0}
+	ops := []bastion.Op{bastion.OpCreate(path, []byte(path))}
+	allowed := []error{nil}
+	if r.counted {
+		old := read(ctx, c.Fetch, counter)
+		n, err := strconv.Atoi(old.value.Data)
+		if err != nil {
+			return r, errors.Join(old.err, err)
+		}
+		ops = append(ops, bastion.OpWrite(counter, []byte(strconv.Itoa(n+1)), bastion.IfGeneration(old.value.Generation)))
+		allowed = append(allowed, bastion.ErrConflict)
+	}
+	if rand.N(4) == 0 {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, rand.N(3*time.Millisecond))
+		defer cancel()
+		allowed = append(allowed, bastion.ErrUnavailable, bastion.ErrUnknownOutcome)
+	}
+	if r.revision, r.err = c.Commit(ctx, ops...); !isAny(r.err, allowed...) {
+		return r, fmt.Errorf("P8: the only attempt to create %s got: %w", path, r.err)
+	}
+	return r, nil
+}
+
+func judgeDurable(ctx context.Context, t *testing.T, c *bastion.Client, receipts []receipt) {
+	for _, r := range receipts {
+		if r.err != nil {
+			continue
+		}
+		f := read(ctx, c.Fetch, r.path)
+		if f.err != nil || f.value.Data != r.path || f.value.Generation != r.revision {
+			t.Fatalf("%s was acknowledged at revision %d, and now reads %+v, %v", r.path, r.revision, f.value, f.err)
+		}
+	}
+}
+
+func judgeOnce(ctx context.Context, t *testing.T, c *bastion.Client, receipts []receipt) {
+	// A change of unknown outcome may yet happen; this makes the counted ones conflict.
+	var total bastion.File
+	eventually(t, "the counter is sealed", func() bool {
+		total = read(ctx, c.Fetch, counter).ok(t)
+		return got(c.Write(ctx, counter, total.Bytes(), bastion.IfGeneration(total.Generation))).err == nil
+	})
+	present := map[string]bool{}
+	for entry, err := range c.Entries(ctx, "/ledger") {
+		must(t, err)
+		present["/ledger/"+entry.Name] = true
+	}
+	counted, unknown := 0, 0
+	for _, r := range receipts {
+		if errors.Is(r.err, bastion.ErrUnknownOutcome) {
+			unknown++
+		} else if r.err != nil && present[r.path] {
+			t.Errorf("%s exists, though its caller was told: %v", r.path, r.err)
+		}
+		if r.counted && present[r.path] {
+			counted++
+		}
+	}
+	equal(t, "the counter", total.Data, strconv.Itoa(counted))
+	t.Logf("%d commits, %d of unknown outcome", len(receipts), unknown)
+}

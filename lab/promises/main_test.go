@@ -1,0 +1,148 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+)
+
+// patience bounds every wait for something that must happen. It is there to end
+// a hung test, and says nothing about speed.
+const patience = 90 * time.Second
+
+var (
+	program string // the bastion binary under test
+	// slots bounds the cells that run at once, since each is five processes or more.
+	slots = make(chan struct{}, min(runtime.GOMAXPROCS(0), 16))
+)
+
+func TestMain(m *testing.M) {
+	if err := buildAndRun(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func buildAndRun(m *testing.M) error {
+	if program = os.Getenv("BASTION_BIN"); program == "" {
+		dir, err := os.MkdirTemp("", "bastion-promises")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		program = filepath.Join(dir, "bastion")
+		build := exec.Command("go", "build", "-o", program, "./cmd/bastion")
+		build.Dir = "../.."
+		if out, err := build.CombinedOutput(); err != nil {
+			return fmt.Errorf("building bastion: %w\n%s", err, out)
+		}
+	}
+	m.Run()
+	return nil
+}
+
+// parallel runs t beside other tests once there is room for its cell, and
+// returns a context for all of its calls.
+func parallel(t *testing.T) context.Context {
+	t.Parallel()
+	slots <- struct{}{}
+	t.Cleanup(func() { <-slots })
+	return within(t, 3*patience)
+}
+
+func within(t *testing.T, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
+		if t.Failed() {
+			t.FailNow()
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// An answer is what a call returned, waiting for a test's opinion of it.
+type answer[T any] struct {
+	value T
+	err   error
+}
+
+func got[T any](value T, err error) answer[T] { return answer[T]{value, err} }
+
+// read is got for reads and checks, which fail at once in jeopardy: it asks
+// again until the session is safe or over.
+func read[A, T any](ctx context.Context, call func(context.Context, A) (T, error), arg A) answer[T] {
+	for {
+		value, err := call(ctx, arg)
+		if !errors.Is(err, bastion.ErrJeopardy) || ctx.Err() != nil {
+			return got(value, err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func check(ctx context.Context, c *bastion.Client, s bastion.Sequencer) answer[struct{}] {
+	return read(ctx, func(ctx context.Context, s bastion.Sequencer) (struct{}, error) {
+		return struct{}{}, c.Check(ctx, s)
+	}, s)
+}
+
+func (a answer[T]) ok(t *testing.T) T {
+	t.Helper()
+	must(t, a.err)
+	return a.value
+}
+
+func (a answer[T]) fails(t *testing.T, want error) {
+	t.Helper()
+	if !errors.Is(a.err, want) {
+		t.Fatalf("got %.200v and error %v, want error %q", fmt.Sprint(a.value), a.err, want)
+	}
+}
+
+// later makes a call in the background.
+func later[T any](call func() (T, error)) <-chan answer[T] {
+	done := make(chan answer[T], 1)
+	go func() { done <- got(call()) }()
+	return done
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func equal[T comparable](t *testing.T, what string, have, want T) {
+	t.Helper()
+	if have != want {
+		t.Fatalf("%s is %.300v, want %.300v", what, fmt.Sprint(have), fmt.Sprint(want))
+	}
+}
+
+func isAny(err error, kinds ...error) bool {
+	for _, kind := range kinds {
+		if errors.Is(err, kind) {
+			return true
+		}
+	}
+	return false
+}
