@@ -11,9 +11,14 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// retryBrake keeps Pebble from spinning on a compaction that cannot succeed, from
+// when the fuse blows until the database is closed.
+const retryBrake = time.Millisecond
 
 // A fuse remembers the first failure.
 type fuse struct {
@@ -57,6 +62,9 @@ type fusedFS struct {
 func (fs fusedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.fuse.err() != nil {
+		time.Sleep(retryBrake)
+	}
 	file := vfs.NewMemFile(nil) // stands in if the fuse blows, and so is never written
 	fs.fuse.guard(func() error {
 		created, err := fs.FS.Create(name, category)

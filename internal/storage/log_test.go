@@ -271,6 +271,14 @@ func TestLogNoticesLostSegments(t *testing.T) {
 	}
 }
 
+func TestLogOfOnlyASpareIsNotANewLog(t *testing.T) {
+	fs := newLogDisk().mem
+	writeFile(fs, filesIn(fs, logName)[0], make([]byte, 100))
+	if _, err := recoverLog(fs); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestLogCutsAndReportsTornTail(t *testing.T) {
 	disk := newLogDisk()
 	l := newLogScript(0, 0).reopen(t, testOptions(disk))

@@ -27,7 +27,8 @@ type Recovered struct {
 }
 
 // OpenLog recovers the Log. It fails with ErrDamaged if a segment is missing or
-// anything before the last sync is corrupt.
+// anything before the last sync is corrupt. A Log whose end has vanished without
+// trace is one that was rolled back: only other replicas can tell.
 func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 	if d.unusable != nil {
 		return nil, nil, d.unusable
