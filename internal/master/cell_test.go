@@ -1,0 +1,221 @@
+package master_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/session"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+const (
+	tick = 10 * time.Millisecond
+	link = master.LinkID(1)
+)
+
+// A cell is sessions, a relay, a master and the state, joined by a network and
+// a log that take no time unless a script says so.
+type cell struct {
+	t          *testing.T
+	now, began clock.Instant // began: when the present command did
+	out        strings.Builder
+
+	state  *state.State
+	disk   map[string][]byte
+	log    [][]byte
+	term   uint64
+	leases *pb.Leases
+	master *master.Master // nil while there is none
+	relay  *relay.Relay
+
+	logHeld, stalled bool
+	uplinks, sent    []*pb.Uplink // on their way; ever
+	clients          []*client
+	lastConn         relay.ClientID
+}
+
+type client struct {
+	name    string
+	session *session.Session
+	state   session.State
+	conn    relay.ClientID
+	inbox   []*pb.ServerFrame
+	claims  map[string]*session.Claim
+	grants  map[string]*pb.Sequencer
+	last    *session.Call
+
+	frozen    bool // does nothing, and finds its frames when it wakes
+	cut       bool // runs, but all that it sends and is sent is lost
+	mute      bool // never acknowledges
+	deaf      bool // misses invalidations, unless a renewal carries them
+	slow      bool // replies wait, while urgent frames overtake them
+	slowInbox []*pb.ServerFrame
+}
+
+func newCell(t *testing.T) *cell {
+	c := &cell{t: t, now: 1, state: state.New(), disk: map[string][]byte{}}
+	c.leases = &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	c.relay = relay.New(c)
+	c.elect(nil)
+	return c
+}
+
+func (c *cell) say(who *client, format string, args ...any) {
+	if c.now > c.began {
+		fmt.Fprintf(&c.out, "+%v ", c.now.Sub(c.began).Round(100*time.Millisecond))
+	}
+	fmt.Fprintf(&c.out, "%s: %s\n", who.name, fmt.Sprintf(format, args...))
+}
+
+func (c *cell) ToReplica(_ string, up *pb.Uplink) {
+	c.uplinks, c.sent = append(c.uplinks, up), append(c.sent, up)
+}
+
+func (c *cell) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
+	for _, cl := range c.clients {
+		switch {
+		case cl.conn != id || cl.cut || cl.deaf && len(f.Invalidations) > 0:
+		case cl.slow && !urgent:
+			cl.slowInbox = append(cl.slowInbox, f)
+		default:
+			cl.inbox = append(cl.inbox, f)
+		}
+	}
+}
+
+// depose ends the master, with whatever it had not yet committed.
+func (c *cell) depose() {
+	c.master, c.log, c.uplinks = nil, nil, nil
+	c.relay.LinkDown("master")
+}
+
+// elect starts a master on a state read back from its records, so that every
+// failover also shows that nothing was left unsaved.
+func (c *cell) elect(bequest *pb.Bequest) {
+	for _, r := range c.state.TakeChanges().Records() {
+		if c.disk[string(r.Key)] = r.Value; r.Delete {
+			delete(c.disk, string(r.Key))
+		}
+	}
+	c.state = state.New()
+	for _, key := range slices.Sorted(maps.Keys(c.disk)) {
+		if err := c.state.Restore([]byte(key), c.disk[key]); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	c.term++
+	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, c.leases, bequest)
+	c.master.LinkUp(c.now, link)
+	c.relay.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
+}
+
+func (c *cell) open(name string) {
+	cl := &client{name: name, claims: map[string]*session.Claim{}, grants: map[string]*pb.Sequencer{}, state: session.Safe}
+	cl.session = session.New(c.now, session.Config{
+		CacheBytes: 1 << 20,
+		Rand:       rand.New(rand.NewPCG(uint64(len(c.clients)), 1)),
+		Notify: func(s session.State) {
+			if s != cl.state {
+				cl.state = s
+				c.say(cl, "%s", []string{"opening", "safe", "jeopardy", "expired", "closed"}[s])
+			}
+		},
+	})
+	c.clients = append(c.clients, cl)
+	c.connect(cl)
+}
+
+func (c *cell) connect(cl *client) {
+	if cl.conn != 0 {
+		c.relay.Disconnect(cl.conn)
+	}
+	c.lastConn++
+	cl.conn, cl.inbox, cl.slowInbox = c.lastConn, nil, nil
+	c.relay.Connect(cl.conn, cl.session.Token())
+	cl.session.Connected(c.now)
+}
+
+func (c *cell) advance(d time.Duration) {
+	for end := c.now.Add(d); c.now < end; c.settle() {
+		c.now = c.now.Add(tick)
+		for _, cl := range c.clients {
+			if !cl.frozen && c.now >= cl.session.Deadline() && cl.session.Tick(c.now) {
+				c.connect(cl)
+			}
+		}
+		if c.master != nil && !c.stalled {
+			c.master.Tick(c.now)
+		}
+	}
+}
+
+// settle passes messages until there are none.
+func (c *cell) settle() {
+	for busy := true; busy; {
+		busy = false
+		for _, cl := range c.clients {
+			busy = c.runClient(cl) || busy
+		}
+		c.relay.Tick(c.now)
+		c.relay.Flush()
+		busy = c.runMaster() || busy
+	}
+}
+
+func (c *cell) runClient(cl *client) (busy bool) {
+	if cl.frozen {
+		return false
+	}
+	for _, f := range cl.inbox {
+		cl.session.Receive(c.now, f)
+	}
+	cl.inbox = nil
+	cl.session.Flush(func(f *pb.ClientFrame, _ bool) {
+		if busy = true; cl.mute {
+			f.Acks = nil
+		}
+		if !cl.cut {
+			c.relay.FromClient(c.now, cl.conn, f)
+		}
+	})
+	return busy
+}
+
+func (c *cell) runMaster() (busy bool) {
+	if c.master == nil || c.stalled {
+		return false
+	}
+	for _, up := range c.uplinks {
+		c.master.Receive(c.now, link, up)
+	}
+	c.uplinks = nil
+	c.master.Propose(func(data []byte) bool {
+		c.log = append(c.log, data)
+		return true
+	})
+	for ; len(c.log) > 0 && !c.logHeld; c.log, busy = c.log[1:], true {
+		c.master.Applied(c.now, c.apply(c.log[0]))
+	}
+	c.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
+		busy = true
+		c.relay.FromReplica("master", d)
+	})
+	return busy
+}
+
+func (c *cell) apply(entry []byte) []state.Outcome {
+	batch := &pb.Batch{}
+	if err := batch.UnmarshalVT(entry); err != nil {
+		c.t.Fatal(err)
+	}
+	return c.state.Apply(c.term, batch)
+}

@@ -1,0 +1,96 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// wires records what a relay sends.
+type wires struct {
+	*Relay
+	up      []*pb.Uplink
+	refused map[ClientID]int
+}
+
+func newWires(clients int) *wires {
+	w := &wires{refused: map[ClientID]int{}}
+	w.Relay = New(w)
+	for id := range ClientID(clients) {
+		w.Connect(id, 100+uint64(id))
+	}
+	return w
+}
+
+func (w *wires) ToReplica(_ string, batch *pb.Uplink) { w.up = append(w.up, batch) }
+
+func (w *wires) ToClient(id ClientID, f *pb.ServerFrame, _ bool) {
+	if len(f.Replies) > 0 && f.Replies[0].Error.GetCode() == pb.Code_OVERLOADED {
+		w.refused[id]++
+	}
+}
+
+func (w *wires) announce(name string, epoch uint64) {
+	w.FromReplica(name, &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: epoch}}})
+}
+
+func (w *wires) ask(id ClientID, r *pb.Request) {
+	w.FromClient(1, id, &pb.ClientFrame{Requests: []*pb.Request{r}})
+}
+
+// callers flushes, and returns whose calls were sent.
+func (w *wires) callers() (ids []uint64) {
+	w.up = nil
+	w.Flush()
+	for _, batch := range w.up {
+		for _, c := range batch.Calls {
+			ids = append(ids, c.Client)
+		}
+	}
+	return ids
+}
+
+func TestFloodIsBoundedAndDelaysNobody(t *testing.T) {
+	w := newWires(2)
+	w.announce("r1", 1)
+	const flood = 2 * maxClientCalls
+	for id := range uint64(flood) {
+		w.ask(0, &pb.Request{Id: id, Read: &pb.Read{Name: "/"}})
+	}
+	w.ask(1, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+	if w.refused[0] != flood-maxClientCalls || w.refused[1] != 0 {
+		t.Fatalf("refused %v", w.refused)
+	}
+	if sent := w.callers(); len(sent) != window*batchCalls || sent[1] != 1 {
+		t.Fatalf("sent %d calls, beginning %v; want one window, with the other client's second", len(sent), sent[:3])
+	}
+
+	// The window is full, yet KeepAlives pass; acknowledgements of nothing do not.
+	w.FromClient(1, 1, &pb.ClientFrame{KeepAlive: 5})
+	w.FromClient(1, 0, &pb.ClientFrame{Acks: []*pb.Ack{{Epoch: 1, Round: 1}}})
+	sent := w.callers()
+	if w.Tick(2); len(sent) != 0 || len(w.up) != 1 || !slices.Equal(w.up[0].KeepAlives.GetSessions(), []uint64{101}) {
+		t.Fatalf("sent %v", w.up)
+	}
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1})
+	if sent := w.callers(); len(sent) != batchCalls {
+		t.Fatalf("sent %d calls for one batch taken", len(sent))
+	}
+}
+
+func TestNewMasterGetsWhatIsUnansweredChangesFirst(t *testing.T) {
+	w := newWires(3)
+	w.announce("r1", 1)
+	w.ask(0, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+	w.ask(1, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+	w.ask(2, &pb.Request{Id: 1, Change: &pb.Change{Close: true}})
+	w.callers()
+	w.FromReplica("r1", &pb.Downlink{Replies: []*pb.Replies{{Reply: &pb.Reply{}, Clients: []uint64{1}, Ids: []uint64{1}}}})
+
+	w.announce("r2", 2)
+	w.announce("r1", 1) // the old master has yet to find out
+	if sent := w.callers(); w.Master() != "r2" || !slices.Equal(sent, []uint64{2, 0}) {
+		t.Fatalf("sent %s the calls of clients %v", w.Master(), sent)
+	}
+}

@@ -1,0 +1,151 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.uber.org/goleak"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/admin"
+	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/testcell"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func start(t *testing.T, cfg replica.Config) (context.Context, *testcell.Cell, *bastion.Client) {
+	cell, err := testcell.Start(3, cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	ctx, cancel := context.WithTimeout(context.Background(), 2*testcell.Patience)
+	t.Cleanup(cancel)
+	c, err := bastion.Dial(ctx, cell.Addrs())
+	must(t, err)
+	t.Cleanup(func() { must(t, c.Close()) })
+	awaitWhole(t, cell)
+	return ctx, cell, c
+}
+
+func awaitWhole(t *testing.T, cell *testcell.Cell) {
+	t.Helper()
+	_, err := cell.Await(func(s bastion.Status) bool {
+		return s.Master != "" && !slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return r.State != "master" && r.State != "follower" })
+	})
+	must(t, err)
+}
+
+func contents(i int) string { return strings.Repeat(fmt.Sprint(i), 50_000) }
+
+func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		t.Run(fmt.Sprint("wiped=", wiped), func(t *testing.T) {
+			ctx, cell, c := start(t, replica.Config{LogBytes: 64 << 10})
+			must(t, cell.Replicas[2].Close())
+			for i := range 100 {
+				_, err := c.Write(ctx, fmt.Sprint("/", i), []byte(contents(i)))
+				must(t, err)
+			}
+			if wiped {
+				must(t, os.RemoveAll(cell.Configs[2].Dir))
+			}
+			must(t, cell.Restart(2))
+			awaitWhole(t, cell)
+
+			_, err := admin.Cell(cell.Addrs()).HandOver(ctx, "r2")
+			must(t, err)
+			for i := range 100 {
+				if f, err := c.Fetch(ctx, fmt.Sprint("/", i)); err != nil || f.Data != contents(i) {
+					t.Fatalf("file %d came back with %d bytes, %v", i, len(f.Data), err)
+				}
+			}
+		})
+	}
+}
+
+// The store's checksums cannot see a state that is wrong but well formed.
+func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
+	ctx, cell, c := start(t, replica.Config{})
+	_, err := c.Write(ctx, "/f", []byte("the true contents"))
+	must(t, err)
+	_, err = admin.Cell(cell.Addrs()).HandOver(ctx, "r2") // so it has applied the write
+	must(t, err)
+	for !tamper(t, cell) {
+		must(t, cell.Restart(2)) // it had yet to save the write
+		awaitWhole(t, cell)
+	}
+
+	must(t, cell.Restart(2))
+	select {
+	case <-cell.Replicas[2].Done():
+	case <-ctx.Done():
+		t.Fatal("the replica went on with a wrong state")
+	}
+	if err := cell.Replicas[2].Err(); !errors.Is(err, storage.ErrDamaged) || !strings.Contains(err.Error(), "the majority's") {
+		t.Fatalf("it stopped with %v", err)
+	}
+
+	must(t, cell.Restart(2))
+	awaitWhole(t, cell)
+	_, err = admin.Cell(cell.Addrs()).HandOver(ctx, "r2")
+	must(t, err)
+	if f, err := c.Fetch(ctx, "/f"); err != nil || f.Data != "the true contents" {
+		t.Fatalf("read %q, %v", f.Data, err)
+	}
+}
+
+// tamper stops r2 and rewrites the file in its store, if it is there.
+func tamper(t *testing.T, cell *testcell.Cell) bool {
+	must(t, cell.Replicas[2].Close())
+	cfg := cell.Configs[2]
+	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{})
+	must(t, err)
+	store, err := dir.OpenStore(0)
+	must(t, err)
+	var forged []storage.Record
+	at, err := store.Load(func(key, value []byte) error {
+		if wrong := strings.Replace(string(value), "true", "fake", 1); wrong != string(value) {
+			forged = append(forged, storage.Record{Key: slices.Clone(key), Value: []byte(wrong)})
+		}
+		return nil
+	})
+	must(t, errors.Join(err, store.Save(at.Data, at.Index, forged), store.Close(), dir.Close()))
+	return len(forged) > 0
+}
+
+func TestMistakesAreRefused(t *testing.T) {
+	_, cell, _ := start(t, replica.Config{})
+	must(t, cell.Replicas[2].Close())
+	for want, mistake := range map[string]func(*replica.Config){
+		"in use":                 func(c *replica.Config) { *c, c.Listen = cell.Configs[0], testcell.FreeAddr() },
+		"address already in use": func(c *replica.Config) { c.Listen = c.Members[0].Addr },
+		"wrong data directory":   func(c *replica.Config) { c.Cell = "another" },
+		"not among the members":  func(c *replica.Config) { c.Name, c.Dir = "r9", filepath.Join(t.TempDir(), "r9") },
+		"cache lease":            func(c *replica.Config) { c.CacheLease = 2 * bastion.DefaultSessionLease },
+	} {
+		cfg := cell.Configs[2]
+		mistake(&cfg)
+		if _, err := replica.Start(cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+	if replica.Found(cell.Configs[2]) == nil {
+		t.Error("a cell was founded over a replica's data")
+	}
+	must(t, cell.Restart(2))
+	awaitWhole(t, cell)
+}

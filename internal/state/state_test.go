@@ -1,0 +1,187 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var paths = []string{"/a", "/b", "/a/a", "/a/b", "/b/a", "/a/a/a"}
+
+// A player makes random commands, as a master would prepare them.
+type player struct {
+	*State
+	rand    *rand.Rand
+	request uint64
+	disk    map[string][]byte
+}
+
+func newPlayer(seed uint64) *player {
+	return &player{State: New(), rand: rand.New(rand.NewPCG(seed, 0)), disk: map[string][]byte{}}
+}
+
+func (p *player) path() string { return paths[p.rand.IntN(len(paths))] }
+func (p *player) coin() bool   { return p.rand.IntN(2) == 0 }
+
+func (p *player) batch() *pb.Batch {
+	p.request++
+	tokens := slices.Sorted(maps.Keys(p.sessions.byToken))
+	if len(tokens) < 3 {
+		return &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}}
+	}
+	sess := p.Session(tokens[p.rand.IntN(len(tokens))])
+	c := &pb.Command{Session: sess.Token, Request: p.request, Change: &pb.Change{Lane: p.rand.Uint32N(3)}}
+	interest := []*pb.Interest{{Session: sess.Token, Name: p.path(), Number: p.request}}
+	switch n := p.rand.IntN(40); {
+	case n == 0:
+		c.Change, c.Expire = nil, true
+	case n == 1 && len(p.delayed) > 0:
+		c = &pb.Command{EndDelay: p.Delayed()[0].Sequencer()}
+	case n < 6:
+		return &pb.Batch{Gained: interest}
+	case n < 9:
+		return &pb.Batch{Lost: interest}
+	case n < 14:
+		c.Change.Acquire = &pb.Acquire{Path: p.path(), Shared: p.coin(), Wait: p.coin(), LockDelay: p.rand.Int64N(2)}
+	case n < 19 && len(sess.claims) > 0:
+		c.Change.Release = slices.Min(slices.Collect(maps.Keys(sess.claims)))
+	default:
+		c.Change.Txn = &pb.Txn{}
+		for range 1 + p.rand.IntN(3) {
+			op := &pb.Op{Kind: pb.Op_Kind(1 + p.rand.IntN(4)), Path: p.path(), Parents: p.coin()}
+			if op.Kind <= pb.Op_CREATE {
+				op.Contents, op.Ephemeral = fmt.Append(nil, p.request), p.coin()
+			}
+			c.Change.Txn.Ops = append(c.Change.Txn.Ops, op)
+		}
+	}
+	c.Invalidated = p.Touches(c)
+	return &pb.Batch{Commands: []*pb.Command{c}}
+}
+
+func (p *player) play(steps int) {
+	for range steps {
+		p.Apply(0, p.batch())
+	}
+}
+
+func (p *player) answers() map[string]string {
+	all := map[string]string{}
+	for _, path := range append(paths, name.Root) {
+		for _, name := range []string{path, name.Listing(path)} {
+			all[name] = string(pb.Encode(p.Read(&pb.Read{Name: name})))
+		}
+	}
+	return all
+}
+
+// reload saves the changes, and returns the state that the disk then holds.
+func (p *player) reload(t *testing.T) *State {
+	for _, r := range p.TakeChanges().Records() {
+		if p.disk[string(r.Key)] = r.Value; r.Delete {
+			delete(p.disk, string(r.Key))
+		}
+	}
+	s := New()
+	for _, key := range slices.Sorted(maps.Keys(p.disk)) {
+		if err := s.Restore([]byte(key), p.disk[key]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s
+}
+
+func auditAll(s *State) uint64 {
+	return s.Audit(&pb.Audit{Sessions: slices.Sorted(maps.Keys(s.sessions.byToken))})
+}
+
+func TestTouchesNamesExactlyTheAnswersThatChange(t *testing.T) {
+	p := newPlayer(1)
+	for range 20_000 {
+		before, b := p.answers(), p.batch()
+		outcomes := p.Apply(0, b)
+		var changed []string
+		for name, answer := range p.answers() {
+			if answer != before[name] {
+				changed = append(changed, name)
+			}
+		}
+		if slices.Sort(changed); len(outcomes) > 0 && !slices.Equal(changed, b.Commands[0].Invalidated) {
+			t.Fatalf("%v changed %q", b.Commands[0], changed)
+		}
+	}
+}
+
+func TestRecordsHoldTheWholeState(t *testing.T) {
+	p := newPlayer(2)
+	for range 2000 {
+		p.play(1 + p.rand.IntN(20))
+		loaded := p.reload(t)
+		if auditAll(loaded) != auditAll(p.State) {
+			t.Fatalf("after request %d the state read back differs", p.request)
+		}
+		if p.coin() {
+			p.State = loaded
+		}
+	}
+}
+
+func TestEntryOfAnotherTermHasNoEffect(t *testing.T) {
+	s := New()
+	if out := s.Apply(3, &pb.Batch{Epoch: 2, Commands: []*pb.Command{{Open: &pb.Open{}}}}); !out[0].Redo || s.SessionCount() != 0 {
+		t.Fatalf("outcome %+v, with %d sessions", out[0], s.SessionCount())
+	}
+}
+
+func TestAuditsGoRoundAndFindOneBit(t *testing.T) {
+	good, bad := New(), New()
+	for _, s := range []*State{good, bad} {
+		for i := range 100 {
+			s.put(fmt.Sprintf("/%03d", i), &node{instance: 2, contents: make([]byte, 100<<10)})
+		}
+	}
+	bad.tree.nodes["/095"].contents[7] ^= 1
+	var differed []int
+	for i := range 10 {
+		if auditAll(good) != auditAll(bad) {
+			differed = append(differed, i)
+		}
+	}
+	if len(differed) != 1 || differed[0] == 0 {
+		t.Fatalf("audits %v differed; want only the one that covers the file", differed)
+	}
+}
+
+func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
+	for seed := range uint64(50) {
+		p := newPlayer(seed)
+		p.play(200)
+		old, files := p.revision, maps.Clone(p.tree.nodes)
+		maps.DeleteFunc(files, func(_ string, n *node) bool { return n.owner != 0 })
+		if p.Reincarnate(0) == nil {
+			t.Fatal("the incarnation need not rise")
+		}
+		if err := p.Reincarnate(1); err != nil {
+			t.Fatal(err)
+		}
+		p.State = p.reload(t)
+		same := func(a, b *node) bool { return a.version() == b.version() && a.checksum == b.checksum }
+		if !maps.EqualFunc(files, p.tree.nodes, same) || p.SessionCount()+len(p.locks)+len(p.topics) > 0 {
+			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.SessionCount(), len(p.locks))
+		}
+
+		sess := p.open(0)
+		if grant, err := p.acquire(sess, 1, &pb.Acquire{Path: name.Root, Wait: true}); grant != nil || err != nil {
+			t.Fatalf("while barred: grant %v, error %v", grant, err)
+		}
+		p.Apply(0, &pb.Batch{Epoch: p.Epoch(0), Commands: []*pb.Command{{Unbar: true}}})
+		if n := sess.Claim(1).Sequencer().GetNumber(); n <= old || Incarnation(n) != 1 {
+			t.Fatalf("the first grant has number %d", n)
+		}
+	}
+}
