@@ -60,18 +60,20 @@ func (n *Node) awaitMaster(now clock.Instant) {
 	members := n.position.members
 	turn := n.cfg.ElectionTimeout / time.Duration(2*max(1, members.voters()))
 	wait := n.cfg.ElectionTimeout + turn*time.Duration(members.votersBetween(n.following.name, n.cfg.Name))
-	n.campaignAt = now.Add(n.backOff(wait + n.upTo(turn/4)))
+	n.campaignIn(now, wait+n.upTo(turn/4))
 }
 
 // awaitVotes sets the timer for the next campaign, should this one fail.
 func (n *Node) awaitVotes(now clock.Instant) {
 	half := n.cfg.ElectionTimeout / 2
-	n.campaignAt = now.Add(n.backOff(half + n.upTo(half)))
+	n.campaignIn(now, half+n.upTo(half))
 }
 
-// backOff lengthens a wait after repeated elections, which may be failing
-// because the disks need longer than that to save a vote.
-func (n *Node) backOff(d time.Duration) time.Duration { return d << min(max(0, n.fruitless-1), 3) }
+// campaignIn sets the timer. It waits longer after repeated elections, which may
+// be failing because the disks need longer than that to save a vote.
+func (n *Node) campaignIn(now clock.Instant, wait time.Duration) {
+	n.campaignAt, n.yielded = now.Add(wait<<min(max(0, n.fruitless-1), 3)), false
+}
 
 func (n *Node) upTo(d time.Duration) time.Duration { return time.Duration(n.rand.Int64N(int64(d))) }
 

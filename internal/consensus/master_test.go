@@ -126,3 +126,20 @@ func TestStuckFollowerQueuesOnlySoMuch(t *testing.T) {
 		c.fail("%d replies wait for the disk", held)
 	}
 }
+
+func TestEagerLosersDoNotHoldBackTheOnlyWinner(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	c.split(master)
+	master.propose()
+	c.run(10 * time.Millisecond)
+	c.crash(c.replicas...)
+	c.heal()
+	master.cfg.ElectionTimeout = 10 * timeout
+	for _, r := range rest {
+		r.cfg.ElectionTimeout = timeout / 3
+	}
+	c.start(c.replicas...)
+	if c.settle() != master {
+		c.fail("%s was to have the longest log", master.name)
+	}
+}

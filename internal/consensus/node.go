@@ -17,6 +17,7 @@ type Node struct {
 	id       uint64 // raft's name for us
 	boot     uint64 // tells this run of the replica from all others; never zero
 	standing standing
+	mended   bool // it was lost, and the Write that says otherwise is under way or done
 	rand     *rand.Rand
 
 	raft         *raft.RawNode
@@ -41,6 +42,7 @@ type Node struct {
 	waiting   string // why the last campaign failed
 
 	campaignAt clock.Instant
+	yielded    bool          // campaignAt has been put off for another candidate
 	ticked     clock.Instant // the last Tick
 	alertAt    clock.Instant // when we will have had time to read our inbox after a stall
 	actAt      clock.Instant // when to act on a deadline that has passed; zero if none has

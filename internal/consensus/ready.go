@@ -68,7 +68,7 @@ func (n *Node) drain(now clock.Instant) {
 			case raftpb.MsgStorageApply:
 				n.unapplied = append(n.unapplied, m)
 			case raftpb.MsgSnap:
-				n.wantSnapshot(m.GetTo())
+				// requestSnapshots sends one when the follower is ready for it.
 			default:
 				if msg := n.fromRaft(m); msg != nil {
 					n.send(msg)

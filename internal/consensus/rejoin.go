@@ -29,7 +29,8 @@ import (
 // With too few proven replicas for (a), elections count unproven voters at a
 // discount: see sufficient in election.go.
 //
-// A disk is bad from when it forgets something until its replica is proven.
+// A disk is bad from when it forgets something, or is reported damaged, until
+// its replica is proven.
 // The rule is safe while no more than a minority are bad at once.
 
 type standing = pb.PeerMessage_Standing
@@ -47,21 +48,28 @@ const (
 )
 
 func (n *Node) meta() []byte {
-	if n.standing == lost {
+	if n.standing == lost && !n.mended {
 		return []byte(metaLost)
 	}
 	return []byte(metaWhole)
 }
 
+// prove makes the replica proven. A lost one must first durably cease to be
+// lost: if a crash undid that, it would claim a place among the bad disks that
+// another may since have taken.
 func (n *Node) prove(why string) {
-	before := n.standing
+	switch {
+	case n.standing == unproven:
+		n.becomeProven(why)
+	case n.standing == lost && !n.mended:
+		n.mended = true
+		n.write(Write{Meta: n.meta(), Sync: true}).then = func(clock.Instant) { n.becomeProven(why) }
+	}
+}
+
+func (n *Node) becomeProven(why string) {
 	n.standing = proven
-	if before == lost {
-		n.write(Write{Meta: n.meta(), Sync: true})
-	}
-	if before != proven {
-		n.notice("proven: %s", why)
-	}
+	n.notice("proven: %s", why)
 }
 
 // Vouch takes an operator's word that this replica's disk has forgotten
@@ -116,7 +124,7 @@ func (n *Node) meet(f *follower, msg *pb.PeerMessage, bar uint64) {
 	restarted := f.boot != 0
 	n.master.round++
 	f.probation = probation{boot: msg.FromBoot, met: n.master.round, bar: bar}
-	f.match, f.catchUp = 0, catchUp{pinned: f.pinned}
+	f.match, f.retryAt = 0, 0
 	if restarted || msg.Standing != proven {
 		// Raft never lowers what it believes a follower to hold, except by
 		// forgetting the follower altogether.

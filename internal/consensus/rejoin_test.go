@@ -235,3 +235,15 @@ func TestDamageIsRememberedUntilMended(t *testing.T) {
 	r.start()
 	c.settle()
 }
+
+func TestProofOfALostReplicaSurvivesACrash(t *testing.T) {
+	c, _, rest := servingCell(t, 3)
+	r := rest[0]
+	r.restartWith(image{})
+	c.await("it is proven", r.proven)
+	r.queue = nil
+	r.crash()
+	if r.start(); r.node.standing == lost {
+		c.fail("it is lost again")
+	}
+}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
@@ -18,27 +19,21 @@ type SnapshotRequest struct {
 
 // catchUp is the master's record of a follower that needs a snapshot.
 type catchUp struct {
-	wanted  uint64        // raft is waiting for a snapshot at or past this index; zero if not
 	pinned  uint64        // the last snapshot asked for was at or past this index
 	retryAt clock.Instant // no snapshot is sent before this
 }
 
-func (n *Node) wantSnapshot(id uint64) {
-	if n.master == nil {
-		return
-	}
-	if f := n.master.followers[n.nameOf(id)]; f != nil {
-		f.wanted = n.tail.base
-	}
-}
-
+// requestSnapshots starts a stream to each follower for which raft awaits one.
 func (n *Node) requestSnapshots(now clock.Instant) {
-	for _, f := range n.followers() {
-		if f.match < f.wanted && !n.streaming[f.name] && now >= f.retryAt && n.answers(now, f) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if p.State != tracker.StateSnapshot {
+			return
+		}
+		if f := n.master.followers[n.nameOf(id)]; f != nil && !n.streaming[f.name] && now >= f.retryAt && n.answers(now, f) {
 			n.streaming[f.name], f.pinned = true, n.tail.base
 			n.out.Snapshots = append(n.out.Snapshots, SnapshotRequest{To: f.name, Term: n.term})
 		}
-	}
+	})
 }
 
 // SnapshotSent ends the stream to peer. It must be called once for each
@@ -49,14 +44,13 @@ func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
 	if n.master == nil || n.master.followers[peer] == nil {
 		return
 	}
-	n.drain(now)
 	f := n.master.followers[peer]
 	status, pause := raft.SnapshotFailure, n.cfg.ElectionTimeout
 	if ok {
 		// Until it has installed this one, it may seem to need another.
 		status, pause = raft.SnapshotFinish, 10*pause
 	}
-	f.wanted, f.retryAt = 0, now.Add(pause)
+	f.retryAt = now.Add(pause)
 	n.raft.ReportSnapshot(idOf(peer), status)
 }
 

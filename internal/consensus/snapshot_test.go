@@ -106,3 +106,23 @@ func TestNeedlessSnapshotsAreRefused(t *testing.T) {
 		c.fail("accepted a second snapshot before the first was installed")
 	}
 }
+
+// The master takes a stream for failed, though it arrived. By the time it is
+// acknowledged the log has moved on, so the follower needs another after all.
+func TestSnapshotOvertakenWhileItIsInstalled(t *testing.T) {
+	c, master, rest := cellWithSmallLogs(t)
+	r := rest[0]
+	c.streamTime, c.padding = time.Hour, smallLog
+	r.restartWith(image{})
+	c.await("the stream begins", func() bool { return master.node.streaming[r.name] })
+	r.syncTime, r.staged = timeout/2, master.store
+	r.node.OfferSnapshot(r.clock(), master.name, master.node.term, r.staged.at)
+	master.node.SnapshotSent(master.clock(), r.name, false)
+	c.run(timeout / 4)
+	c.write(master, 10)
+	if master.node.tail.base <= r.staged.at.Index || r.node.installing == nil {
+		c.fail("the log was to overtake the snapshot")
+	}
+	r.syncTime, c.streamTime = master.syncTime, time.Millisecond
+	c.settle()
+}

@@ -32,7 +32,7 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 		n.send(refusal)
 	case pre:
 		n.learnMembership(now, msg)
-		n.campaignAt = max(n.campaignAt, now.Add(n.cfg.heartbeat())) // let it finish
+		n.yield(now)
 		n.step(now, toRaft(msg))
 	default:
 		n.step(now, toRaft(msg))
@@ -41,6 +41,14 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 			n.fruitless++
 			n.awaitMaster(now)
 		}
+	}
+}
+
+// yield puts our own campaign off, to let another finish. It does so only once,
+// or candidates that cannot win might for ever hold back the one that can.
+func (n *Node) yield(now clock.Instant) {
+	if until := now.Add(n.cfg.heartbeat()); until > n.campaignAt && !n.yielded {
+		n.campaignAt, n.yielded = until, true
 	}
 }
 

@@ -54,10 +54,10 @@ type writeQueue struct {
 type pendingWrite struct {
 	seq       uint64
 	bytes     int
-	last      uint64        // its last entry's index, or zero
-	overtaken clock.Instant // when the master saw it committed by the others alone
-	installed *raftpb.Message
-	promises  []*pb.PeerMessage // votes and acknowledgements that are true only once it is done
+	last      uint64                  // its last entry's index, or zero
+	overtaken clock.Instant           // when the master saw it committed by the others alone
+	then      func(now clock.Instant) // what to do once it is done, if anything
+	promises  []*pb.PeerMessage       // votes and acknowledgements that are true only once it is done
 }
 
 func (n *Node) write(w Write) *pendingWrite {
@@ -108,7 +108,7 @@ func (n *Node) persist(now clock.Instant, m *raftpb.Message) {
 		case response.GetType() != raftpb.MsgStorageAppendResp:
 			n.promise(now, n.fromRaft(response))
 		case w.Install:
-			pending.installed = response
+			pending.then = func(now clock.Instant) { n.finishInstall(now, response) }
 		default:
 			n.step(now, response)
 		}
@@ -149,8 +149,8 @@ func (n *Node) Written(now clock.Instant, w Write) {
 		q.pending = q.pending[1:]
 		q.bytes -= done.bytes
 		q.held -= len(done.promises)
-		if done.installed != nil {
-			n.finishInstall(now, done.installed)
+		if done.then != nil {
+			done.then(now)
 		}
 		for _, msg := range done.promises {
 			n.deliver(now, msg)
