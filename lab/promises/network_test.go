@@ -36,9 +36,32 @@ func carry(dst, src net.Conn, held func() bool) {
 	}
 }
 
+// A bundle is connections that can be broken together.
+type bundle struct {
+	mu    sync.Mutex
+	conns []net.Conn
+}
+
+func (b *bundle) add(conns ...net.Conn) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.conns = append(b.conns, conns...)
+}
+
+// cut breaks the connections, and loses whatever was held up in them.
+func (b *bundle) cut() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, conn := range b.conns {
+		conn.Close()
+	}
+	b.conns = nil
+}
+
 // A network stands between replicas, which it tells apart by the address that
 // they dial from. Clients pass freely.
 type network struct {
+	bundle
 	blocked sync.Map // of link
 }
 
@@ -63,6 +86,7 @@ func (n *network) attach(t *testing.T, r *process) {
 				near.Close()
 				continue
 			}
+			n.add(near, far)
 			peer, _, _ := net.SplitHostPort(near.RemoteAddr().String())
 			go carry(far, near, func() bool { return n.holds(peer, r.host) })
 			go carry(near, far, func() bool { return n.holds(r.host, peer) })
@@ -88,10 +112,8 @@ func (n *network) isolate(r *process) {
 
 // A gate stands between one client and the cell.
 type gate struct {
+	bundle
 	mute, deaf atomic.Bool // whether requests, and answers, are held up
-
-	mu    sync.Mutex
-	conns []net.Conn
 }
 
 func newGate(t *testing.T) *gate {
@@ -105,16 +127,6 @@ func newGate(t *testing.T) *gate {
 
 func (g *gate) shut() { g.mute.Store(true); g.deaf.Store(true) }
 func (g *gate) open() { g.mute.Store(false); g.deaf.Store(false) }
-
-// cut breaks the connections, and loses whatever was held up in them.
-func (g *gate) cut() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, conn := range g.conns {
-		conn.Close()
-	}
-	g.conns = nil
-}
 
 func (g *gate) option() bastion.Option { return bastion.WithDialer(g.dial) }
 
@@ -131,9 +143,7 @@ func (g *gate) dial(ctx context.Context, addr string) (net.Conn, error) {
 		far.Close()
 		return nil, err
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.conns = append(g.conns, near, far)
+	g.add(near, far)
 	go carry(far, near, g.mute.Load)
 	go carry(near, far, g.deaf.Load)
 	return client, nil

@@ -17,6 +17,8 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
+const repository = "../../.."
+
 // bin holds the bastion program, built for these tests.
 var bin string
 
@@ -30,7 +32,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	build := exec.Command("go", "build", "-o", bin, "./cmd/bastion")
-	build.Dir, build.Stderr = "../../..", os.Stderr
+	build.Dir, build.Stderr = repository, os.Stderr
 	status := 1
 	if build.Run() == nil {
 		status = m.Run()
@@ -49,7 +51,7 @@ func lab(t *testing.T, args ...string) (string, int) {
 
 func write(t *testing.T, text []byte) string {
 	t.Helper()
-	file := filepath.Join(t.TempDir(), "workload.yaml")
+	file := filepath.Join(t.TempDir(), "file")
 	if err := os.WriteFile(file, text, 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -54,6 +54,15 @@ func TestRetriedWrites(t *testing.T) {
 			s.read(50, 60, 7, "b")
 			s.read(70, 80, 8, "b")
 		}},
+		{"unknown swap seen, though it could not win", WrongOutcome, func(s *story) {
+			s.change(30, 40, 0, history.Change{Outcome: history.Unknown, Swap: true, Expected: 3, Sum: history.SumString("")})
+			s.read(50, 60, 7, "")
+		}},
+		{"one of two unknown swaps to the same bytes", "", func(s *story) {
+			s.change(30, 40, 0, history.Change{Outcome: history.Unknown, Swap: true, Expected: 3, Sum: history.SumString("")})
+			s.change(35, 40, 0, history.Change{Outcome: history.Unknown, Swap: true, Expected: 5, Sum: history.SumString("")})
+			s.read(50, 60, 7, "")
+		}},
 		{"failed and yet applied", RefusedApplied, func(s *story) { s.attempt(30, 40, history.Failed, "b"); s.read(50, 60, 7, "b") }},
 	})
 }

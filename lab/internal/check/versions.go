@@ -105,24 +105,31 @@ func (c *checker) addChange(change *history.Change) {
 }
 
 // adopt makes a version of the write of unknown outcome that v shows to have
-// taken effect, if there is one. Each can be adopted only once.
+// taken effect, if there is one. That write can then explain nothing else.
 func (f *file) adopt(v history.Value) {
 	after := f.at(v.Version)
 	if f.versions[after].Revision == v.Version {
 		return
 	}
-	// Only very short values can be alike; then the earliest explains the most.
-	found := -1
-	for i, w := range f.others {
-		if w.Outcome == history.Unknown && !w.Delete && w.Sum == v.Sum && (found < 0 || w.Start < f.others[found].Start) {
-			found = i
+	var writers []*history.Change
+	for _, w := range f.others {
+		if w.Outcome == history.Unknown && !w.Delete && w.Sum == v.Sum {
+			writers = append(writers, w)
 		}
 	}
-	if found < 0 {
+	var seen history.Change
+	switch len(writers) {
+	case 0:
 		return
+	case 1:
+		seen = *writers[0]
+		f.others = slices.DeleteFunc(f.others, func(w *history.Change) bool { return w == writers[0] })
+	default:
+		// Values too short to hold their number can be alike. It was one of
+		// these writes, so only what is true of them all is known.
+		first := slices.MinFunc(writers, func(a, b *history.Change) int { return cmp.Compare(a.Start, b.Start) })
+		seen = history.Change{Path: first.Path, Start: first.Start, Sum: v.Sum}
 	}
-	seen := *f.others[found]
 	seen.Revision, seen.End = v.Version, history.Never
-	f.others = slices.Delete(f.others, found, found+1)
 	f.versions = slices.Insert(f.versions, after+1, &seen)
 }

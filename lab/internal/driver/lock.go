@@ -24,7 +24,7 @@ type tenure struct {
 
 func (s *session) newTenure(lockset string, item int) *tenure {
 	return &tenure{
-		session: s, frozen: s.gate.shutting(), address: s.layout.addresses[lockset][item],
+		session: s, address: s.layout.addresses[lockset][item],
 		claim: history.Claim{Grant: history.Grant{Lock: s.layout.locks[lockset][item]}},
 	}
 }
@@ -37,7 +37,7 @@ func (s *session) tryLock(stream *stream, item int, shared bool) (err error) {
 		s.recorder.Claim(t.claim)
 		return err
 	}
-	t.announce(false)
+	t.begin()
 	s.busy.Go(func() {
 		due := t.hold(t.claim.End.Add(stream.Hold.Duration), false)
 		began, err := history.Now(), t.end()
@@ -72,7 +72,7 @@ func (s *session) campaign() {
 
 func (t *tenure) lead(until history.Time, check bool) {
 	s := t.session
-	t.announce(false)
+	t.begin()
 	written, err := t.write(s.client, false)
 	s.problem("publishing an address", err)
 	if written.Outcome == history.Done {
@@ -80,6 +80,12 @@ func (t *tenure) lead(until history.Time, check bool) {
 		t.hold(until, check)
 	}
 	s.problem("resigning", t.end())
+}
+
+// begin follows the grant. A silence while it waited was not a holder's.
+func (t *tenure) begin() {
+	t.frozen = t.session.gate.shutting()
+	t.announce(false)
 }
 
 func (t *tenure) announce(over bool) {

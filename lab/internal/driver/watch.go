@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
-// catchUp is how long watchers have, once all is quiet, to be told the latest.
+// catchUp is how long watchers have, once the traffic is over, to be told the latest.
 const catchUp = 15 * time.Second
 
 // A watch is one session's subscription to one name.
@@ -75,18 +75,18 @@ func (w *watch) follow(events iter.Seq[system.File]) {
 }
 
 // settle records the watcher's last event as an answer to the question "what
-// is the state now?" (P9). It first waits, until giveUp, for that event to agree
-// with a read.
-func (w *watch) settle(ctx context.Context, giveUp history.Time) error {
+// is the state now?", asked at quiet (P9). It first waits, until catchUp after
+// that, for the event to agree with a read.
+func (w *watch) settle(ctx context.Context, quiet history.Time) error {
 	s := w.session
-	call := history.Call{Session: s.id, Start: history.Now()}
+	call := history.Call{Session: s.id, Start: quiet}
 	for {
 		version, err := s.client.read(ctx, w.target)
 		if err != nil {
 			return err
 		}
 		last := w.last.Load()
-		if (last == nil || last.Version != version) && history.Now() < giveUp {
+		if (last == nil || last.Version != version) && history.Now() < quiet.Add(catchUp) {
 			sleep(ctx, 10*time.Millisecond)
 			continue
 		}

@@ -25,10 +25,10 @@ func (sh *Shard) windUp(ctx context.Context) error {
 		s.busy.Wait()
 	}
 	var stored atomic.Int64
-	giveUp := history.Now().Add(catchUp)
+	quiet := history.Now()
 	if err := inParallel(ctx, len(sessions), func(one context.Context, i int) error {
 		// One that has expired has no more to show; closing it will tell.
-		if err := sessions[i].readBack(one, giveUp, &stored); sessions[i].conn.Err() == nil {
+		if err := sessions[i].readBack(one, quiet, &stored); sessions[i].conn.Err() == nil {
 			return err
 		}
 		return nil
@@ -48,9 +48,9 @@ func (sh *Shard) windUp(ctx context.Context) error {
 	return sh.crew.close(ctx)
 }
 
-func (s *session) readBack(ctx context.Context, giveUp history.Time, stored *atomic.Int64) error {
+func (s *session) readBack(ctx context.Context, quiet history.Time, stored *atomic.Int64) error {
 	for _, w := range s.watches {
-		if err := w.settle(ctx, giveUp); err != nil {
+		if err := w.settle(ctx, quiet); err != nil {
 			return err
 		}
 	}

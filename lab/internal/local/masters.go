@@ -99,7 +99,7 @@ func (m *masterWatch) unprovokedSoFar() int {
 func (m *masterWatch) await(ctx context.Context) error {
 	for giveUp := time.Now().Add(startTimeout); m.latest() == nil; {
 		if time.Now().After(giveUp) || !sleepUntil(ctx, time.Now().Add(pollInterval/4)) {
-			return errors.New("the cell elected no master: run again with --keep, and read its logs")
+			return errors.New("no replica named a master: see that both programs are of one build, or run again with --keep and read the logs")
 		}
 	}
 	return nil

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/lab/internal/check"
+)
+
+const contended = `
+duration: 2s
+filesets: {f: {count: 20, size: {fixed: 100}}}
+locksets: {l: {count: 2}}
+groups:
+  g:
+    sessions: 10
+    ops:
+      - {op: read,  on: f, rate: 2000}
+      - {op: write, on: f, rate: 100}
+      - {op: lock,  on: l, rate: 50, hold: 200ms}
+`
+
+// sabotaged builds bastion with one line of one file changed. The change is
+// only ever in the compiler's overlay, so the shipped program has no such switch.
+func sabotaged(t *testing.T, file, line, instead string) string {
+	t.Helper()
+	original, err := filepath.Abs(filepath.Join(repository, file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(original)
+	if err != nil || strings.Count(string(source), line) != 1 {
+		t.Fatalf("%s must have %q exactly once: if it has moved, change this test to follow (%v)", file, line, err)
+	}
+	changed := write(t, []byte(strings.Replace(string(source), line, instead, 1)))
+	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	program := filepath.Join(t.TempDir(), "bastion")
+	build := exec.Command("go", "build", "-overlay", write(t, overlay), "-o", program, "./cmd/bastion")
+	build.Dir = repository
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return program
+}
+
+func TestSabotageIsCaught(t *testing.T) {
+	for _, c := range []struct {
+		name, file, line, instead string
+		want                      check.Kind
+	}{
+		{
+			"invalidation is skipped", "internal/master/round.go",
+			"if len(cachers) == 0 {", "if len(cachers) >= 0 {", check.StaleRead,
+		},
+		{
+			"a lock is granted twice", "internal/state/lock.go",
+			"len(l.holders) == 0 || c.shared", "len(l.holders) < 2 || c.shared", check.TwoHolders,
+		},
+		{
+			"an acknowledged write is dropped", "internal/state/draft.go",
+			"d.nodes[op.Path] = &n", "if d.revision%7 != 0 { d.nodes[op.Path] = &n }", check.StaleRead,
+		},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			program, result := sabotaged(t, c.file, c.line, c.instead), filepath.Join(t.TempDir(), "result.json")
+			out, status := lab(t, "run", write(t, []byte(contended)), "--bastion", program, "--json", result)
+			if status != broken || readResult(t, result).ViolationsByKind[c.want] == 0 {
+				t.Errorf("exit status %d, want %d and a %s:\n%s", status, broken, c.want, out)
+			}
+		})
+	}
+}

@@ -1,0 +1,135 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+// searches is how many rooms are searched at once.
+const searches = 2
+
+func (t *trial) linearize(rooms []*room, opts Options) {
+	slices.SortFunc(rooms, func(a, b *room) int { return cmp.Compare(a.name, b.name) })
+	found := make([]*record.Violation, len(rooms))
+	var group errgroup.Group
+	group.SetLimit(searches)
+	for i, r := range rooms {
+		group.Go(func() error {
+			found[i] = t.search(r, opts)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+
+	t.Rooms = len(rooms)
+	for i, r := range rooms {
+		if found[i] != nil {
+			t.Violations = append(t.Violations, *found[i])
+			continue
+		}
+		for _, m := range r.moves {
+			if m.Kind != record.Lapse && m.Kind != record.Vanish {
+				t.Checked[m.Kind]++
+			}
+		}
+	}
+}
+
+// search returns nil if the room's history is linearizable.
+func (t *trial) search(r *room, opts Options) *record.Violation {
+	ops := r.operations()
+	result := porcupine.CheckOperationsTimeout(model, ops, opts.Patience)
+	if result == porcupine.Ok {
+		return nil
+	}
+	// Again, at the greater cost of remembering how far it got.
+	_, info := porcupine.CheckOperationsVerbose(model, ops, opts.Patience)
+	v := &record.Violation{Promise: "unfinished", What: fmt.Sprintf("the search of room %s's %d operations took over %v", r.name, len(ops), opts.Patience)}
+	if stuck := firstUnexplained(r.moves, info); result == porcupine.Illegal && stuck != nil {
+		v.Promise, v.What = promiseAtStake(stuck), "no order of events explains "+stuck.Describe()
+	}
+	info.AddAnnotations(t.faultsDuring(r))
+	page := filepath.Join(opts.Pages, "room-"+r.name+".html")
+	if err := porcupine.VisualizePath(model, info, page); err != nil {
+		v.What += fmt.Sprintf(" (and it could not be drawn: %v)", err)
+	} else {
+		v.Page = page
+	}
+	return v
+}
+
+// operations puts the moves in order of call, each on the first row of the page that is free.
+func (r *room) operations() []porcupine.Operation {
+	slices.SortStableFunc(r.moves, func(a, b move) int { return cmp.Compare(a.Call, b.Call) })
+	var busyUntil []history.Time
+	ops := make([]porcupine.Operation, len(r.moves))
+	for i, m := range r.moves {
+		end := m.Return.Add(history.LocalClockError)
+		row := slices.IndexFunc(busyUntil, func(t history.Time) bool { return t < m.Call })
+		if row < 0 {
+			row, busyUntil = len(busyUntil), append(busyUntil, 0)
+		}
+		busyUntil[row] = end
+		ops[i] = porcupine.Operation{
+			ClientId: row, Input: m, Call: int64(m.Call), Return: int64(end),
+			Metadata: fmt.Sprintf("session %d, %v to %v", m.Session, m.Call, m.Return),
+		}
+	}
+	return ops
+}
+
+// firstUnexplained returns the first move to return of those that the best
+// attempt left out, or nil.
+func firstUnexplained(moves []move, info porcupine.LinearizationInfo) (first *record.Op) {
+	var best []int
+	for _, attempt := range slices.Concat(info.PartialLinearizations()...) {
+		if len(attempt) > len(best) {
+			best = attempt
+		}
+	}
+	slices.Sort(best)
+	for i, m := range moves {
+		if _, explained := slices.BinarySearch(best, i); !explained && (first == nil || m.Return < first.Return) {
+			first = m.Op
+		}
+	}
+	return first
+}
+
+// promiseAtStake names the promise that a wrong answer most likely breaks.
+func promiseAtStake(op *record.Op) string {
+	guarded := op.Kind == record.Check || slices.ContainsFunc(op.Steps, func(s record.Step) bool { return s.IfHeld != 0 })
+	switch {
+	case op.Kind == record.Acquire || op.Kind == record.Hold:
+		return "P2"
+	case op.Outcome == record.Stale:
+		return "P6"
+	case guarded:
+		return "P3"
+	}
+	return "P4"
+}
+
+// faultsDuring returns the faults that overlap the room's changes, for its page.
+func (t *trial) faultsDuring(r *room) (notes []porcupine.Annotation) {
+	from, to := r.moves[0].Call, r.moves[0].Call
+	for _, m := range r.moves {
+		if m.Kind == record.Change {
+			to = max(to, m.Call)
+		}
+	}
+	for _, f := range t.Faults {
+		if f.Begin <= to && from <= f.End {
+			notes = append(notes, porcupine.Annotation{Tag: f.Kind, Description: f.Victims, Start: int64(f.Begin), End: int64(f.End)})
+		}
+	}
+	return notes
+}

@@ -1,0 +1,66 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+// A tenure is what can be said of when the cell ended a session.
+type tenure struct {
+	record.Session
+	owed    history.Time // it may not be expired before then (P6)
+	closing history.Time // nor closed before then
+	over    history.Time // it had surely ended by then
+}
+
+func tenures(h *record.History) map[uint64]*tenure {
+	var blackouts []history.Time
+	for _, f := range h.Faults {
+		if f.Blackout != 0 {
+			blackouts = append(blackouts, f.Blackout)
+		}
+	}
+	slices.Sort(blackouts)
+
+	all := map[uint64]*tenure{}
+	for _, s := range h.Sessions {
+		t := &tenure{Session: s, owed: s.SafeUntil, closing: orNever(s.Closing), over: orNever(s.Closed)}
+		// Whoever is master after a blackout took over after it, and owes every
+		// session that was then alive a whole lease and the grace period (F2).
+		for _, at := range blackouts {
+			if s.Opened < at && at < t.owed {
+				t.owed = max(t.owed, at.Add(h.Leases.Session+h.Leases.Grace))
+			}
+		}
+		all[s.ID] = t
+	}
+	return all
+}
+
+func orNever(t history.Time) history.Time {
+	if t == 0 {
+		return history.Never
+	}
+	return t
+}
+
+// checkExpiries sees that no client was told too soon that it had expired, and
+// that none lost its session to mere deaths of servers or to operators' work (P6).
+func (t *trial) checkExpiries() {
+	for _, s := range t.Sessions {
+		gaveUp := s.SafeUntil.Add(t.Leases.Grace)
+		switch owed := t.sessions[s.ID].owed; {
+		case s.Expired == 0 || s.Expired >= gaveUp:
+		case s.Expired < owed:
+			t.violate("P6", "session %d was expired by %v, though it was owed until %v", s.ID, s.Expired, owed)
+		case !t.silenced(s.SafeUntil.Add(-t.Leases.Session), s.Expired):
+			t.violate("P6", "session %d was expired by %v, though nothing kept it from the master", s.ID, s.Expired)
+		}
+	}
+}
+
+func (t *trial) silenced(from, to history.Time) bool {
+	return slices.ContainsFunc(t.Faults, func(f record.Fault) bool { return f.Silences && f.Begin <= to && from <= f.End })
+}

@@ -1,0 +1,107 @@
+// Package load is a torture run's clients, and the audit that follows them.
+// It knows the cell only through the public client.
+package load
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+// paces are how long the writers of each suite of rooms rest between changes.
+// Where they are quick changes overlap, and where they are slow caches fill.
+var paces = [...]time.Duration{15 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond}
+
+// Config describes one client process. It has one session in each suite.
+type Config struct {
+	Layout
+	Cell   string
+	From   netip.Addr // the address to dial from, if valid
+	Seed   uint64
+	Start  history.Time // of the run, from which rooms are numbered
+	Leases record.Leases
+	// Steady sessions never close or crash of their own accord.
+	Steady bool
+}
+
+// A Layout is the directory that a run has to itself.
+type Layout struct{ Root string }
+
+func (l Layout) rooms() string                  { return l.Root + "/rooms" }
+func (l Layout) room(name string) string        { return l.rooms() + "/" + name }
+func (l Layout) file(room string, i int) string { return l.room(room) + "/" + record.Files[i] }
+func (l Layout) sessions() string               { return l.Root + "/sessions" }
+func (l Layout) receipts(session uint64) string { return fmt.Sprint(l.Root, "/receipts/", session) }
+
+// Serve is the body of a Process. It reads a Config and works until it reads
+// another line. Then it rests, with its sessions open, until the input ends,
+// and last writes its history.
+func Serve(in io.Reader, out io.Writer) error {
+	lines := bufio.NewScanner(in)
+	var cfg Config
+	if lines.Scan(); json.Unmarshal(lines.Bytes(), &cfg) != nil {
+		return errors.New("this command is for torture to run, not for people")
+	}
+	working, rest := context.WithCancel(context.Background())
+	living, leave := context.WithCancel(context.Background())
+	log := &journal{}
+	var suites sync.WaitGroup
+	for suite := range paces {
+		suites.Go(func() { occupy(working, living, cfg, suite, log) })
+	}
+	lines.Scan()
+	rest()
+	lines.Scan()
+	leave()
+	suites.Wait()
+	return gob.NewEncoder(out).Encode(log.History)
+}
+
+// occupy keeps one session after another at work in a suite.
+func occupy(working, living context.Context, cfg Config, suite int, log *journal) {
+	seeds := rand.New(rand.NewPCG(cfg.Seed, uint64(suite)))
+	for working.Err() == nil {
+		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial))
+		if err != nil {
+			sleep(working, time.Second)
+			continue
+		}
+		s := &session{Config: cfg, reader: reader{cfg.Layout, client, log}, suite: suite}
+		s.live(working, living, seeds)
+	}
+}
+
+func (cfg Config) dial(ctx context.Context, addr string) (net.Conn, error) {
+	var d net.Dialer
+	if cfg.From.IsValid() {
+		d.LocalAddr = &net.TCPAddr{IP: cfg.From.AsSlice()}
+	}
+	return d.DialContext(ctx, "tcp", addr)
+}
+
+// sleep reports whether ctx lives on.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// about returns a time between none and twice d.
+func about(rng *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(rng.Int64N(int64(2 * d)))
+}

@@ -1,0 +1,178 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+const (
+	roomLife    = 8 * time.Second
+	sessionLife = 20 * time.Second // on average, unless it is steady
+	readPace    = 8 * time.Millisecond
+)
+
+// A session is one client, shared by a reader, a writer and a locker. The
+// reader goes on with its cache while the other two wait for the cell.
+type session struct {
+	Config
+	reader
+	suite   int
+	visit   atomic.Pointer[visit]
+	changes atomic.Int64
+
+	watchers []*watcher // the writer's, until it has stopped
+	watching sync.WaitGroup
+}
+
+// A visit is what a session remembers of the room that it is in.
+type visit struct {
+	room        string
+	generations [len(record.Files)]atomic.Uint64 // as last read
+	// sequencer is the last that it was granted or has read, stale or not.
+	sequencer atomic.Pointer[bastion.Sequencer]
+}
+
+// live works until the session expires, its time is up or the work is over,
+// and then ends it.
+func (s *session) live(working, living context.Context, seeds *rand.Rand) {
+	life := record.Session{ID: s.client.ID(), Opened: history.Now()}
+	var following sync.WaitGroup
+	following.Go(func() { life.SafeUntil, life.Expired = s.followLease() })
+	crash := seeds.IntN(2) == 0
+
+	ctx, stop := context.WithCancel(working)
+	var workers sync.WaitGroup
+	workers.Go(func() { s.work(ctx, seeds) })
+	select {
+	case <-s.client.Done():
+	case <-s.timeUp(life.ID):
+	case <-working.Done():
+	}
+	if working.Err() != nil {
+		workers.Wait()
+		<-living.Done()
+		s.catchUp()
+	} else if crash {
+		s.crash()
+	}
+	if s.client.Err() == nil {
+		life.Closing = history.Now()
+		if s.client.Close() == nil {
+			life.Closed = history.Now()
+		}
+	}
+	stop()
+	s.crash()
+	workers.Wait()
+	s.watching.Wait()
+	following.Wait()
+	if life.Closed > life.SafeUntil {
+		life.Closed = 0 // Close also returns when the client gives the session up for lost
+	}
+	s.log.addSession(life)
+}
+
+// timeUp tells when a session is to end of its own accord.
+func (s *session) timeUp(id uint64) <-chan time.Time {
+	if s.Steady {
+		return nil
+	}
+	return time.After(about(rand.New(rand.NewPCG(s.Seed, id)), sessionLife))
+}
+
+// crash stops the client without a word to the cell.
+func (s *session) crash() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = s.client.Shutdown(ctx) // it can only say that nothing was sent
+}
+
+// followLease notes what the client is promised, until the session ends.
+func (s *session) followLease() (safeUntil, expired history.Time) {
+	for {
+		asked := history.Now()
+		switch state, left, changed := s.client.Lease(); state {
+		case bastion.Closed:
+			return safeUntil, 0
+		case bastion.Expired:
+			return safeUntil, history.Now()
+		case bastion.Safe:
+			safeUntil = max(safeUntil, asked.Add(left))
+			<-changed
+		default:
+			<-changed
+		}
+	}
+}
+
+func (s *session) work(ctx context.Context, seeds *rand.Rand) {
+	// The audit knows that a session can do no more when this file has gone.
+	_, err := s.client.Commit(ctx,
+		bastion.OpCreate(fmt.Sprint(s.sessions(), "/", s.client.ID()), nil, bastion.Parents(), bastion.Ephemeral()),
+		bastion.OpMkdir(s.receipts(s.client.ID()), bastion.Parents()))
+	if err != nil || !s.moveOn(ctx) {
+		return
+	}
+	var workers sync.WaitGroup
+	repeat := func(pace time.Duration, act func(context.Context, *rand.Rand, *visit)) {
+		rng := rand.New(rand.NewPCG(seeds.Uint64(), 0))
+		workers.Go(func() {
+			for sleep(ctx, about(rng, pace)) {
+				act(ctx, rng, s.visit.Load())
+			}
+		})
+	}
+	repeat(readPace, s.readOnce)
+	repeat(paces[s.suite], s.writeOnce)
+	repeat(2*paces[s.suite], s.lockOnce)
+	workers.Wait()
+}
+
+// moveOn enters the room whose time it is, and reports whether it is there.
+// That takes a round trip, so a client that wakes from a pause first reads the
+// room that it has in its cache.
+func (s *session) moveOn(ctx context.Context) bool {
+	room := fmt.Sprintf("%03d-%d", history.Now().Sub(s.Start)/roomLife, s.suite)
+	if v := s.visit.Load(); v != nil && v.room == room {
+		return true
+	}
+	if _, err := s.client.Mkdir(ctx, s.room(room), bastion.Parents()); err != nil {
+		return false
+	}
+	s.visit.Store(&visit{room: room})
+	s.watch(ctx, record.ListEvent, room, 0)
+	s.watch(ctx, record.FileEvent, room, int(s.client.ID())%len(record.Files))
+	return true
+}
+
+// patience bounds one call. Some give up with the request in flight, and some
+// last through several failovers.
+func patience(ctx context.Context, rng *rand.Rand) (context.Context, context.CancelFunc) {
+	limits := [...]time.Duration{2 * time.Millisecond, 200 * time.Millisecond, time.Second, time.Second, 5 * time.Second, 15 * time.Second}
+	return context.WithTimeout(ctx, about(rng, limits[rng.IntN(len(limits))]))
+}
+
+func (s *session) readOnce(ctx context.Context, rng *rand.Rand, v *visit) {
+	// A miss must not keep the reader from what it has cached for long.
+	ctx, cancel := context.WithTimeout(ctx, about(rng, 100*time.Millisecond))
+	defer cancel()
+	kinds := [...]record.Kind{record.Read, record.Read, record.Read, record.Read, record.Stat, record.List, record.List}
+	v.learn(s.read(ctx, kinds[rng.IntN(len(kinds))], v.room, rng.IntN(len(record.Files))))
+}
+
+func (v *visit) learn(op *record.Op, contents string) {
+	if op.Kind != record.List && (op.Outcome == record.OK || op.Outcome == record.NotFound) {
+		v.generations[op.File].Store(op.Revision)
+	}
+	if sequencer, ok := sequencerIn(contents); ok {
+		v.sequencer.Store(&sequencer)
+	}
+}

@@ -1,0 +1,90 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+// catchUpWithin is how long a session's watchers have, in a cell that is well.
+const catchUpWithin = 20 * time.Second
+
+var errBehind = errors.New("the watcher is behind")
+
+// A watcher stays with its room for as long as the session lives. So each room's
+// last change, which nothing later can make up for, is made among faults.
+type watcher struct {
+	like record.Op // what each of its events begins as
+	told atomic.Pointer[uint64]
+}
+
+// watch follows a file or a listing, according to the kind of event.
+func (s *session) watch(ctx context.Context, kind record.Kind, room string, file int) {
+	w := &watcher{like: *s.begin(kind, room)}
+	w.like.File, w.like.Watcher = file, len(s.watchers)
+	s.watchers = append(s.watchers, w)
+	watch, path := s.client.Watch, s.file(room, file)
+	if kind == record.ListEvent {
+		watch, path = s.client.WatchChildren, s.room(room)
+	}
+	s.watching.Go(func() {
+		events, err := watch(context.WithoutCancel(ctx), path) // it ends with the session
+		if err != nil {
+			return
+		}
+		for e := range events.Events() {
+			s.noteEvent(w.like, e)
+			w.told.Store(&e.Version)
+		}
+	})
+}
+
+func (s *session) noteEvent(op record.Op, e bastion.Event) {
+	var err error
+	if !e.Exists {
+		err = bastion.ErrNotFound
+	} else if op.Kind == record.FileEvent {
+		noteFile(&op, e.File)
+	}
+	op.Revision = e.Version
+	s.log.finish(&op, err)
+}
+
+// catchUp waits for each watcher to agree with a read, which is judged like any other.
+func (s *session) catchUp() {
+	ctx, cancel := context.WithTimeout(context.Background(), catchUpWithin)
+	defer cancel()
+	for _, w := range s.watchers {
+		op := s.begin(record.CatchUp, w.like.Room)
+		err := s.compare(ctx, w)
+		for err != nil && s.client.Err() == nil && sleep(ctx, 50*time.Millisecond) {
+			err = s.compare(ctx, w)
+		}
+		if s.client.Err() != nil {
+			return // P9 is for live sessions
+		}
+		if s.log.finish(op, err); ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+func (s *session) compare(ctx context.Context, w *watcher) error {
+	kind := record.Fetch
+	if w.like.Kind == record.ListEvent {
+		kind = record.List
+	}
+	latest, _ := s.read(ctx, kind, w.like.Room, w.like.File)
+	switch told := w.told.Load(); {
+	case told == nil:
+		return fmt.Errorf("%w: it has had no event", errBehind)
+	case *told != latest.Revision || latest.Outcome == record.NoEffect:
+		return fmt.Errorf("%w: it is at %d, against %q", errBehind, *told, latest)
+	}
+	return nil
+}
