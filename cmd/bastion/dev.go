@@ -45,7 +45,7 @@ the same directory finds the data again.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "bastion-dev", "`directory` for the data, the logs and cell.json")
-	flags.IntVar(&cfg.Port, "port", 0, "use ports from `P` to P+99 (default: those the directory had, or 7400)")
+	flags.IntVar(&cfg.Port, "port", 0, "use ports from `P` to P+99 (default: those the directory began with, or 7400)")
 	flags.IntVar(&cfg.Proxies, "proxies", 0, "run `N` proxies, besides the one in each replica")
 	flags.IntVar(&cfg.Replicas, "replicas", 0, "1, 3 or 5 (default: as many as the directory has, or 5)")
 	flags.AddFlagSet(timing)

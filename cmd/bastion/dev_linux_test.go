@@ -52,13 +52,13 @@ func TestDevFindsItsDataAgain(t *testing.T) {
 		}
 	}
 	c.launch("--replicas=3").wantFailure(2, "--replicas 5")
-	c.launch("--port=9999").wantFailure(2, "--port "+strconv.Itoa(c.port))
 	c.start("--port=0")
 	c.wantValue("/a", "stopped")
 	c.bastion("put", "/a", "killed").wantExit(0)
 
 	c.dev.signal(syscall.SIGKILL)
 	awaitAll(t, dead, c.pids()...)
+	c.port = reservePorts(t) // the whole cell moves
 	c.start()
 	c.wantValue("/a", "killed")
 }

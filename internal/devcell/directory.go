@@ -60,9 +60,10 @@ func loadIdentity(cfg Config) (id identity, founded bool, err error) {
 	if err != nil {
 		return id, false, fmt.Errorf("%s is not the data of a dev cell (%w); choose another --dir", cfg.dataDir(), err)
 	}
-	if cmp.Or(cfg.Replicas, id.Replicas) != id.Replicas || cmp.Or(cfg.Port, id.Port) != id.Port {
-		return id, false, fmt.Errorf("the cell in %s was made with --replicas %d --port %d; leave those flags out, or choose another --dir", cfg.Dir, id.Replicas, id.Port)
+	if cmp.Or(cfg.Replicas, id.Replicas) != id.Replicas {
+		return id, false, fmt.Errorf("the cell in %s was made with --replicas %d; leave that flag out, or choose another --dir", cfg.Dir, id.Replicas)
 	}
+	id.Port = cmp.Or(cfg.Port, id.Port)
 	return id, true, nil
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -72,6 +73,10 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 }
 
 // Replicas returns the cell's members, as far as this one knows.
+//
+// Their addresses are the log's. But if this replica has been started at an
+// address other than its own there, the whole cell has been moved, and the
+// addresses that it was started with are the newer.
 func (n *Node) Replicas() []*pb.Address {
 	members := n.consensus.Position().Members()
 	if len(members) == 0 {
@@ -81,5 +86,20 @@ func (n *Node) Replicas() []*pb.Address {
 	for i, m := range members {
 		replicas[i] = &pb.Address{Name: m.Name, Addr: m.Addr}
 	}
+	if self := n.cfg.Consensus.Name; addrOf(self, replicas) != "" && addrOf(self, replicas) != addrOf(self, n.cfg.Seeds) {
+		for _, r := range replicas {
+			r.Addr = cmp.Or(addrOf(r.Name, n.cfg.Seeds), r.Addr)
+		}
+	}
 	return replicas
+}
+
+// addrOf returns the address of the replica named, or "".
+func addrOf(name string, among []*pb.Address) string {
+	for _, a := range among {
+		if a.Name == name {
+			return a.Addr
+		}
+	}
+	return ""
 }

@@ -21,7 +21,7 @@ type Member struct{ Name, Addr string }
 type Config struct {
 	Cell, Name string
 	// Members lists the replicas, this one included. Once the data directory
-	// has a list of its own, that one counts.
+	// has a list of its own that one counts, unless this replica has moved.
 	Members []Member
 	Dir     string
 	Listen  string // by default, this member's address
