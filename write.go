@@ -10,7 +10,8 @@ import (
 )
 
 // A WriteOption qualifies or guards a change. A guard is tested at the very
-// moment at which the change takes effect.
+// moment at which the change takes effect. A step takes one guard of each kind;
+// for more, Commit it with OpCheck.
 type WriteOption struct{ apply func(*pb.Op) }
 
 // Parents makes any missing directories above the path. With it, Mkdir does
@@ -31,14 +32,22 @@ func IfHeld(s Sequencer) WriteOption { return WriteOption{func(op *pb.Op) { op.I
 func ifInstance(n uint64) WriteOption { return WriteOption{func(op *pb.Op) { op.IfInstance = n }} }
 
 // An Op is one step of a Commit.
-type Op struct{ op *pb.Op }
+type Op struct {
+	op        *pb.Op
+	lostGuard bool // an option replaced an earlier guard, which would go untested
+}
 
 func newOp(kind pb.Op_Kind, path string, data []byte, opts []WriteOption) Op {
 	op := &pb.Op{Kind: kind, Path: path, Contents: bytes.Clone(data)}
+	lostGuard := false
 	for _, opt := range opts {
+		generation, held := op.IfGeneration, op.IfHeld
 		opt.apply(op)
+		if generation != nil && generation != op.IfGeneration || held != nil && held != op.IfHeld {
+			lostGuard = true
+		}
 	}
-	return Op{op}
+	return Op{op, lostGuard}
 }
 
 // OpWrite is Write as a step of a Commit.
@@ -72,6 +81,9 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (revision uint64, err er
 	for i, op := range ops {
 		if txn.Ops[i] = op.op; op.op == nil {
 			return 0, pb.Errorf(pb.Code_INVALID, "step %d of the commit is the zero Op", i)
+		}
+		if op.lostGuard {
+			return 0, pb.Errorf(pb.Code_INVALID, "step %d has two guards of one kind: give the second to an OpCheck in the same Commit", i)
 		}
 	}
 	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
