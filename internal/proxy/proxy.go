@@ -18,8 +18,13 @@ import (
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
-// tick is the longest that a KeepAlive waits for others to share its batch.
-const tick = 10 * time.Millisecond
+const (
+	// tick is the longest that a KeepAlive waits for others to share its batch.
+	tick = 10 * time.Millisecond
+	// silence frees the descriptor of a client whose machine has vanished.
+	// One that was only frozen connects again, and loses nothing by it.
+	silence = 2 * time.Minute
+)
 
 // Config is what a proxy on its own needs.
 type Config struct {
@@ -156,7 +161,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
 	})
 	for {
 		f := &pb.ClientFrame{}
-		if err := conn.Receive(f); err != nil {
+		if err := conn.ReceiveWithin(silence, f); err != nil {
 			if errors.Is(err, wire.ErrMalformed) {
 				conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", err)}}})
 			}
