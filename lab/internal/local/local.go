@@ -24,7 +24,7 @@ const (
 	replicas = 5
 	root     = "/lab"
 	// leadTime lets every shard hear the start, and the first elections end.
-	leadTime = time.Second
+	leadTime = 2 * time.Second
 )
 
 // Config describes a run.
