@@ -38,7 +38,8 @@ func main() {
 		SilenceUsage:  true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(runCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
+	root.AddCommand(runCommand(), simCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
+	root.AddCommand(tortureCommand())
 
 	// There are files to remove, even if whoever was reading our output has gone.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)

@@ -33,7 +33,6 @@ type Verdict struct {
 	// Unknown counts the changes that got no answer, and UnknownDone those of
 	// them that turned out to have taken effect.
 	Unknown, UnknownDone int
-	Rooms                int
 }
 
 type trial struct {

@@ -29,7 +29,6 @@ func (t *trial) linearize(rooms []*room, opts Options) {
 	}
 	_ = group.Wait() // none fails
 
-	t.Rooms = len(rooms)
 	for i, r := range rooms {
 		if found[i] != nil {
 			t.Violations = append(t.Violations, *found[i])
@@ -46,16 +45,16 @@ func (t *trial) linearize(rooms []*room, opts Options) {
 // search returns nil if the room's history is linearizable.
 func (t *trial) search(r *room, opts Options) *record.Violation {
 	ops := r.operations()
-	result := porcupine.CheckOperationsTimeout(model, ops, opts.Patience)
-	if result == porcupine.Ok {
+	result, info := porcupine.CheckOperationsVerbose(model, ops, opts.Patience)
+	switch result {
+	case porcupine.Ok:
 		return nil
+	case porcupine.Unknown:
+		what := fmt.Sprintf("no order of events for room %s's %d operations was found in %v", r.name, len(ops), opts.Patience)
+		return &record.Violation{Promise: "unfinished", What: what}
 	}
-	// Again, at the greater cost of remembering how far it got.
-	_, info := porcupine.CheckOperationsVerbose(model, ops, opts.Patience)
-	v := &record.Violation{Promise: "unfinished", What: fmt.Sprintf("the search of room %s's %d operations took over %v", r.name, len(ops), opts.Patience)}
-	if stuck := firstUnexplained(r.moves, info); result == porcupine.Illegal && stuck != nil {
-		v.Promise, v.What = promiseAtStake(stuck), "no order of events explains "+stuck.Describe()
-	}
+	stuck := firstUnexplained(r.moves, info)
+	v := &record.Violation{Promise: promiseAtStake(stuck), What: "no order of events explains " + stuck.Describe()}
 	info.AddAnnotations(t.faultsDuring(r))
 	page := filepath.Join(opts.Pages, "room-"+r.name+".html")
 	if err := porcupine.VisualizePath(model, info, page); err != nil {
@@ -68,18 +67,18 @@ func (t *trial) search(r *room, opts Options) *record.Violation {
 
 // operations puts the moves in order of call, each on the first row of the page that is free.
 func (r *room) operations() []porcupine.Operation {
-	slices.SortStableFunc(r.moves, func(a, b move) int { return cmp.Compare(a.Call, b.Call) })
+	slices.SortStableFunc(r.moves, func(a, b *move) int { return cmp.Compare(a.earliest, b.earliest) })
 	var busyUntil []history.Time
 	ops := make([]porcupine.Operation, len(r.moves))
 	for i, m := range r.moves {
 		end := m.Return.Add(history.LocalClockError)
-		row := slices.IndexFunc(busyUntil, func(t history.Time) bool { return t < m.Call })
+		row := slices.IndexFunc(busyUntil, func(t history.Time) bool { return t < m.earliest })
 		if row < 0 {
 			row, busyUntil = len(busyUntil), append(busyUntil, 0)
 		}
 		busyUntil[row] = end
 		ops[i] = porcupine.Operation{
-			ClientId: row, Input: m, Call: int64(m.Call), Return: int64(end),
+			ClientId: row, Input: m, Call: int64(m.earliest), Return: int64(end),
 			Metadata: fmt.Sprintf("session %d, %v to %v", m.Session, m.Call, m.Return),
 		}
 	}
@@ -87,8 +86,8 @@ func (r *room) operations() []porcupine.Operation {
 }
 
 // firstUnexplained returns the first move to return of those that the best
-// attempt left out, or nil.
-func firstUnexplained(moves []move, info porcupine.LinearizationInfo) (first *record.Op) {
+// attempt left out.
+func firstUnexplained(moves []*move, info porcupine.LinearizationInfo) (first *record.Op) {
 	var best []int
 	for _, attempt := range slices.Concat(info.PartialLinearizations()...) {
 		if len(attempt) > len(best) {

@@ -16,7 +16,7 @@ var model = porcupine.Model{
 	Init: func() any { return state{tree: tree{listingUnseen: true}} },
 	Step: func(before, input, _ any) (bool, any) {
 		s := before.(state)
-		if !s.step(input.(move)) {
+		if !s.step(input.(*move)) {
 			return false, nil
 		}
 		return true, s
@@ -25,7 +25,7 @@ var model = porcupine.Model{
 		x, y := a.(state), b.(state)
 		return x.tree == y.tree && slices.Equal(x.holders, y.holders)
 	},
-	DescribeOperation: func(input, _ any) string { return input.(move).String() },
+	DescribeOperation: func(input, _ any) string { return input.(*move).String() },
 	DescribeState:     func(s any) string { return s.(state).String() },
 }
 
@@ -52,7 +52,7 @@ type holder struct {
 }
 
 // step makes a move, and reports whether its outcome is the right one.
-func (s *state) step(m move) bool {
+func (s *state) step(m *move) bool {
 	switch m.Kind {
 	case record.Read, record.Stat, record.Fetch, record.FileEvent:
 		f := s.files[m.File]
@@ -101,13 +101,13 @@ func (s *state) seeListing(version uint64) bool {
 }
 
 // draw takes the move's revision, if it is its turn.
-func (s *state) draw(m move) bool {
+func (s *state) draw(m *move) bool {
 	ok := m.after == s.revision && m.Revision > max(s.revision, s.listing)
 	s.revision = m.Revision
 	return ok
 }
 
-func (s *state) change(m move) bool {
+func (s *state) change(m *move) bool {
 	for _, step := range m.Steps {
 		if objections := s.objections(step, m.Session); len(objections) > 0 {
 			return slices.Contains(objections, m.Outcome)
@@ -156,7 +156,7 @@ func (s *state) vanish(instance uint64) bool {
 	return there
 }
 
-func (s *state) grant(m move) bool {
+func (s *state) grant(m *move) bool {
 	free := len(s.holders) == 0 || m.Shared && s.holders[0].shared
 	s.holders = append(slices.Clip(s.holders), holder{m.Revision, m.Shared})
 	return m.Outcome == record.OK && free && s.draw(m)

@@ -10,7 +10,8 @@ import (
 // A room is the part of a history that one search covers.
 type room struct {
 	name   string
-	moves  []move
+	moves  []*move
+	drawn  []*move               // the changes and grants among them, in order of revision
 	claims []*record.Op          // every Acquire, whatever came of it
 	ends   map[uint64]*record.Op // the Release or Lapse of each grant
 	// letGo is when each grant's holder first asked to release it or to close.
@@ -23,6 +24,8 @@ type move struct {
 	// after is the revision that the room drew last before this one. The
 	// revisions fix the order of changes, so the search need not guess it.
 	after uint64
+	// earliest is no sooner than Call: see narrow.go.
+	earliest history.Time
 }
 
 func (t *trial) newRoom(name string, ops []*record.Op) *room {
@@ -36,13 +39,14 @@ func (t *trial) newRoom(name string, ops []*record.Op) *room {
 		case op.Kind == record.Release:
 			releases[op.Revision] = op
 		case op.Kind != record.CatchUp && !drawsRevision(op) && tellsOfState(op.Outcome):
-			r.moves = append(r.moves, move{Op: op})
+			r.moves = append(r.moves, &move{Op: op})
 		}
 	}
 	var after uint64
 	var ephemeral *record.Op // the change that made the one that is there
 	for _, op := range inOrderOfRevision(ops) {
-		r.moves = append(r.moves, move{op, after})
+		m := &move{Op: op, after: after}
+		r.moves, r.drawn = append(r.moves, m), append(r.drawn, m)
 		after = op.Revision
 		if op.Kind == record.Acquire {
 			r.endGrant(op, releases[op.Revision], t.sessions[op.Session])
@@ -56,6 +60,7 @@ func (t *trial) newRoom(name string, ops []*record.Op) *room {
 		}
 	}
 	t.vanish(r, ephemeral)
+	r.narrow()
 	return r
 }
 
@@ -76,14 +81,14 @@ func (r *room) endGrant(grant, release *record.Op, holder *tenure) {
 		end = withSession(record.Lapse, grant, min(letGo, holder.owed), holder.over)
 	}
 	r.ends[grant.Revision], r.letGo[grant.Revision] = end, letGo
-	r.moves = append(r.moves, move{Op: end})
+	r.moves = append(r.moves, &move{Op: end})
 }
 
 // vanish adds the end of an ephemeral file that its owner did not delete.
 func (t *trial) vanish(r *room, created *record.Op) {
 	if created != nil {
 		owner := t.sessions[created.Session]
-		r.moves = append(r.moves, move{Op: withSession(record.Vanish, created, min(owner.closing, owner.owed), owner.over)})
+		r.moves = append(r.moves, &move{Op: withSession(record.Vanish, created, min(owner.closing, owner.owed), owner.over)})
 	}
 }
 

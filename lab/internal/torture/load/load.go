@@ -28,11 +28,10 @@ var paces = [...]time.Duration{15 * time.Millisecond, 40 * time.Millisecond, 120
 // Config describes one client process. It has one session in each suite.
 type Config struct {
 	Layout
-	Cell   string
-	From   netip.Addr // the address to dial from, if valid
-	Seed   uint64
-	Start  history.Time // of the run, from which rooms are numbered
-	Leases record.Leases
+	Cell  string
+	From  netip.Addr // the address to dial from, if valid
+	Seed  uint64
+	Start history.Time // of the run, from which rooms are numbered
 	// Steady sessions never close or crash of their own accord.
 	Steady bool
 }

@@ -77,6 +77,7 @@ func (s *session) live(working, living context.Context, seeds *rand.Rand) {
 	if life.Closed > life.SafeUntil {
 		life.Closed = 0 // Close also returns when the client gives the session up for lost
 	}
+	life.CacheHits = s.client.Stats().Hits
 	s.log.addSession(life)
 }
 

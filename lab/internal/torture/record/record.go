@@ -46,6 +46,8 @@ type Session struct {
 	Closing, Closed history.Time
 	// Expired is when it learned that it had expired.
 	Expired history.Time
+
+	CacheHits uint64
 }
 
 // A Fault is one thing done to the cell or its clients.

@@ -1,0 +1,55 @@
+package cell
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+)
+
+// AddSpare adds a replica that is no founder. It begins as if killed, with no disk.
+func (c *Cell) AddSpare(node Node, argv []string) *Server {
+	s := &Server{Node: node, argv: argv, slowable: c.Replicas[0].slowable, failed: c.failed, kills: 1}
+	c.Replicas = append(c.Replicas, s)
+	return s
+}
+
+// Terminate is Kill, after SIGTERM and some time to act on it. It returns an
+// error if the process took the hint and failed.
+func (s *Server) Terminate(patience time.Duration) error {
+	s.mu.Lock()
+	p := s.process
+	if p != nil {
+		p.doomed.Store(true)
+		s.signal(syscall.SIGTERM)
+	}
+	s.mu.Unlock()
+	if p != nil {
+		select {
+		case <-p.gone:
+		case <-time.After(patience):
+		}
+	}
+	if s.Kill(); p != nil && p.state.ExitCode() > 0 {
+		return fmt.Errorf("%s failed as it stopped (%v)", s.Name, p.state)
+	}
+	return nil
+}
+
+// Log returns all that the server's processes have written.
+func (s *Server) Log() string {
+	log, _ := os.ReadFile(s.logFile()) // there is none until it first starts
+	return string(log)
+}
+
+// ProbeSlowDisks returns nil if the machine permits Config.SlowDisks. It runs argv to find out.
+func ProbeSlowDisks(argv []string) error {
+	s := &Server{}
+	stop := make(chan struct{})
+	defer close(stop)
+	exited, err := Spawn(Command(argv), func() error { return delaySyncs(&s.syncDelay, stop) })
+	if err != nil {
+		return err
+	}
+	return <-exited
+}

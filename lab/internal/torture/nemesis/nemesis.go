@@ -1,0 +1,198 @@
+// Package nemesis does random faults to a cell and its clients.
+//
+// Several strikers work at once, each with its own menu and its own stream of
+// the seed, and each undoes one fault before it does the next. So faults
+// overlap in every way but one: there are never more bad disks than the cell
+// promises to survive.
+package nemesis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/torture/load"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+// Each cycle ends in a lull for the servers. A master expires no session for
+// a long while after a failover, so without one no session would ever expire.
+const (
+	cycle = 30 * time.Second
+	lull  = 8 * time.Second
+)
+
+// Config is what there is to strike, and with what.
+type Config struct {
+	Seed    uint64
+	Program string     // bastion, for the operator's commands
+	Cell    *cell.Cell // whose last replica is a spare
+	Clients []*load.Process
+	Leases  record.Leases
+	// Network and SlowDisks say whether the machine permits those faults.
+	Network, SlowDisks bool
+	Report             func(format string, args ...any)
+}
+
+// A Nemesis strikes one cell.
+type Nemesis struct {
+	Config
+	start time.Time
+
+	mu         sync.Mutex
+	members    []*cell.Server
+	spare      *cell.Server // nil while the members are being changed
+	leaver     *cell.Server // the member that is being replaced, if any
+	sightings  map[*cell.Server]sighting
+	bad        map[*cell.Server]history.Time // since when each has been running on its bad disk
+	damaged    map[*cell.Server]bool         // its disk may hold damage that it has yet to find
+	faults     []record.Fault
+	violations []record.Violation
+}
+
+// New makes a Nemesis. Watch must be running for the rest to work.
+func New(cfg Config) *Nemesis {
+	last := len(cfg.Cell.Replicas) - 1
+	return &Nemesis{
+		Config: cfg, members: slices.Clone(cfg.Cell.Replicas[:last]), spare: cfg.Cell.Replicas[last],
+		sightings: map[*cell.Server]sighting{}, bad: map[*cell.Server]history.Time{}, damaged: map[*cell.Server]bool{},
+	}
+}
+
+// A fault is one entry in a menu. Its do returns once it is undone.
+type fault struct {
+	kind     string
+	weight   int
+	silences bool
+	do       func(*striker) error
+}
+
+// errNotNow is returned by a fault that was not done.
+var errNotNow = errors.New("not now")
+
+// A striker does one fault at a time.
+type striker struct {
+	*Nemesis
+	ctx  context.Context // ends when faults are to stop
+	rng  *rand.Rand
+	note *record.Fault // of the one in hand
+}
+
+// Strike does faults until ctx ends, and returns when all are undone.
+func (n *Nemesis) Strike(ctx context.Context) error {
+	servers, clients := processFaults, clientFaults
+	if n.Network {
+		servers, clients = slices.Concat(servers, networkFaults), slices.Concat(clients, clientNetworkFaults)
+	}
+	if n.SlowDisks {
+		servers = slices.Concat(servers, slowDiskFaults)
+	}
+	n.start = time.Now()
+	group, ctx := errgroup.WithContext(ctx)
+	for i, shift := range []struct {
+		menu  []fault
+		rest  time.Duration
+		lulls bool
+	}{
+		{servers, 2500 * time.Millisecond, true},
+		{servers, 2500 * time.Millisecond, true},
+		{diskFaults, 4 * time.Second, true},
+		{diskFaults, 4 * time.Second, true},
+		{operatorFaults, 5 * time.Second, true},
+		{clients, 4 * time.Second, false},
+	} {
+		s := &striker{Nemesis: n, ctx: ctx, rng: rand.New(rand.NewPCG(n.Seed, uint64(i)))}
+		group.Go(func() error {
+			for s.wait(shift.rest) {
+				if shift.lulls && time.Since(n.start)%cycle > cycle-lull {
+					continue
+				}
+				if err := s.strike(s.draw(shift.menu)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *striker) draw(menu []fault) fault {
+	var weighted []fault
+	for _, f := range menu {
+		weighted = append(weighted, slices.Repeat([]fault{f}, f.weight)...)
+	}
+	return pick(s.rng, weighted)
+}
+
+func (s *striker) strike(f fault) error {
+	s.note = &record.Fault{Kind: f.kind, Silences: f.silences, Begin: history.Now()}
+	if err := f.do(s); errors.Is(err, errNotNow) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s %s: %w", f.kind, s.note.Victims, err)
+	}
+	s.note.End = history.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.faults = append(s.faults, *s.note)
+	return nil
+}
+
+// aim notes whom the fault in hand strikes, and returns them.
+func (s *striker) aim(victims ...*cell.Server) []*cell.Server {
+	for _, v := range victims {
+		s.note.Victims = strings.TrimSpace(s.note.Victims + " " + v.Name)
+	}
+	return victims
+}
+
+// wait waits for up to longest, and reports whether faults are to go on.
+func (s *striker) wait(longest time.Duration) bool {
+	return sleep(s.ctx, time.Duration(s.rng.Int64N(int64(longest))))
+}
+
+// hold waits while a fault is in force. Half are over within about an election timeout.
+func (s *striker) hold() {
+	s.wait(pick(s.rng, []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second, 5 * time.Second}))
+}
+
+// Findings returns the faults done so far, and what the servers did that they should not have.
+func (n *Nemesis) Findings() ([]record.Fault, []record.Violation) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.faults), slices.Concat(n.violations, n.panics())
+}
+
+func (n *Nemesis) violate(promise string, what error) {
+	n.Report("%v", what)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.violations = append(n.violations, record.Violation{Promise: promise, What: what.Error()})
+}
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+func shuffled[T any](rng *rand.Rand, s []T) []T {
+	s = slices.Clone(s)
+	rng.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
+	return s
+}
+
+// sleep reports whether ctx lives on.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

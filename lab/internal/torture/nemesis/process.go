@@ -1,0 +1,85 @@
+package nemesis
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/history"
+)
+
+var processFaults = []fault{
+	{"kill_master", 6, false, func(s *striker) error { return s.kill(s.masterFirst()[:1]) }},
+	{"kill_minority", 3, false, func(s *striker) error { return s.kill(s.someMembers()[:2]) }},
+	{"kill_majority", 1, false, func(s *striker) error { return s.kill(s.someMembers()[:3]) }},
+	{"kill_cell", 2, false, (*striker).killCell},
+	{"kill_proxy", 2, false, func(s *striker) error { return s.kill(shuffled(s.rng, s.Cell.Proxies)[:1]) }},
+	{"pause_master", 5, true, func(s *striker) error { return s.pause(s.masterFirst()[0]) }},
+	{"pause_replica", 2, true, func(s *striker) error { return s.pause(s.masterFirst()[1]) }},
+	{"pause_proxy", 3, true, func(s *striker) error { return s.pause(pick(s.rng, s.Cell.Proxies)) }},
+}
+
+var slowDiskFaults = []fault{{"slow_disk", 3, true, (*striker).slowDisk}}
+
+var clientFaults = []fault{{"pause_clients", 2, true, (*striker).pauseClients}}
+
+func (s *striker) kill(victims []*cell.Server) error {
+	killAtOnce(s.aim(victims...))
+	s.hold()
+	return restart(victims)
+}
+
+func (s *striker) killCell() error {
+	killAtOnce(s.Cell.Replicas)
+	s.note.Blackout = history.Now()
+	s.wait(time.Second)
+	return restart(shuffled(s.rng, s.Cell.Replicas))
+}
+
+func killAtOnce(victims []*cell.Server) {
+	var kills sync.WaitGroup
+	for _, v := range victims {
+		kills.Go(v.Kill)
+	}
+	kills.Wait()
+}
+
+func restart(victims []*cell.Server) (err error) {
+	for _, v := range victims {
+		err = errors.Join(err, v.Restart())
+	}
+	return err
+}
+
+func (s *striker) pause(victim *cell.Server) error {
+	s.aim(victim)
+	victim.Pause()
+	defer victim.Resume()
+	s.hold()
+	return nil
+}
+
+func (s *striker) slowDisk() error {
+	victim := s.aim(s.someMembers()[0])[0]
+	delay := pick(s.rng, []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 2 * time.Second})
+	s.note.Victims += " by " + delay.String()
+	victim.SlowDisk(delay)
+	defer victim.SlowDisk(-delay)
+	s.hold()
+	return nil
+}
+
+func (s *striker) pauseClients() error {
+	victim := pick(s.rng, s.Clients)
+	s.note.Victims = victim.Name
+	victim.Pause()
+	defer victim.Resume()
+	s.outlastLease()
+	return nil
+}
+
+// outlastLease waits for a time that may well be longer than one of the leases.
+func (s *striker) outlastLease() {
+	s.wait(2 * pick(s.rng, []time.Duration{s.Leases.Cache, s.Leases.Cache, s.Leases.Session}))
+}

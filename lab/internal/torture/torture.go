@@ -1,0 +1,148 @@
+// Package torture runs real clients against real servers while faults rain on
+// both, and then judges what the clients were told. docs/torture.md describes it.
+//
+//	load     the clients, and the audit that follows them
+//	nemesis  the faults
+//	record   what both write down
+//	judge    the checks
+package torture
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/torture/judge"
+	"github.com/tallowmere/bastion/lab/internal/torture/load"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+const (
+	clientProcesses = 4
+	searchPatience  = 30 * time.Second
+)
+
+// Config describes a run.
+type Config struct {
+	Seed     uint64
+	Duration time.Duration
+	Timing
+	// Cell, if set, has the addresses of a cell that is already up, and that
+	// something else strikes. Otherwise the run starts one from Program.
+	Cell    string
+	Program string
+	// Clients is a command that calls load.Serve.
+	Clients []string
+	// NoNetwork is why links cannot be cut, or nil if they can.
+	NoNetwork error
+	// Dir is where the run makes its temporary directory, "" for the usual
+	// place. The logs are left there after a violation, and always with Keep.
+	Dir    string
+	Keep   bool
+	Report func(format string, args ...any)
+}
+
+type run struct {
+	Config
+	dir     string
+	layout  load.Layout
+	clients []*load.Process
+	history record.History
+	result  Result
+}
+
+// Run returns an error only if it could reach no verdict. It leaves no process behind.
+func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
+	r := &run{Config: cfg, layout: load.Layout{Root: fmt.Sprintf("/torture/%d-%08x", cfg.Seed, rand.Uint32())}}
+	r.history.Leases = cfg.Leases
+	r.result = Result{Seed: cfg.Seed, Timing: cfg.Timing.String(), FaultsByKind: map[string]int{}}
+	if r.dir, err = os.MkdirTemp(cfg.Dir, "bastion-torture-"); err != nil {
+		return nil, err
+	}
+	if cfg.Cell != "" {
+		err = r.againstOtherCell(ctx)
+	} else {
+		err = r.againstOwnCell(ctx)
+	}
+	if err = errors.Join(err, ctx.Err()); err == nil {
+		r.judge()
+	}
+	if cfg.Keep || r.result.Violations > 0 {
+		r.result.Kept = r.dir
+		return &r.result, errors.Join(err, r.listFaults(), r.saveHistory())
+	}
+	return &r.result, errors.Join(err, os.RemoveAll(r.dir))
+}
+
+// againstOtherCell knows nothing of the faults, so allows for any at any time.
+func (r *run) againstOtherCell(ctx context.Context) error {
+	defer r.killClients()
+	if err := awaitHealth(ctx, r.Cell, nil); err != nil {
+		return fmt.Errorf("the cell must be well to begin with: %w", err)
+	}
+	if err := r.startClients(func(int) (string, netip.Addr) { return r.Cell, netip.Addr{} }); err != nil {
+		return err
+	}
+	begin := history.Now()
+	r.Report("the load has begun, under %s: faults may start, and must be over in %v", r.layout.Root, r.Duration)
+	select {
+	case <-time.After(r.Duration):
+	case <-ctx.Done():
+		return nil
+	}
+	r.history.Faults = []record.Fault{{Kind: "unknown", Begin: begin, End: history.Now(), Silences: true}}
+	r.windUp(ctx, r.Cell, nil)
+	return nil
+}
+
+// startClients asks place where each process is to dial, and from which address.
+func (r *run) startClients(place func(i int) (cell string, from netip.Addr)) error {
+	cfg := load.Config{Layout: r.layout, Start: history.Now()}
+	for i := range clientProcesses {
+		cfg.Cell, cfg.From = place(i)
+		cfg.Seed, cfg.Steady = r.Seed*clientProcesses+uint64(i), i%2 == 0
+		p, err := load.Start(fmt.Sprint("c", i+1), r.Clients, cfg)
+		if err != nil {
+			return err
+		}
+		r.clients = append(r.clients, p)
+	}
+	return nil
+}
+
+func (r *run) killClients() {
+	for _, p := range r.clients {
+		p.Kill()
+	}
+}
+
+// judge needs the receipts, without which there has been a violation already.
+func (r *run) judge() {
+	if r.history.Receipts == nil {
+		return
+	}
+	r.Report("checking %d operations", len(r.history.Ops))
+	r.result.tally(&r.history, judge.Judge(&r.history, judge.Options{Patience: searchPatience, Pages: r.dir}))
+}
+
+// listFaults writes them beside the logs, with times to match.
+func (r *run) listFaults() error {
+	var text strings.Builder
+	for _, f := range r.history.Faults {
+		fmt.Fprintln(&text, f.Begin, "to", f.End, f.Kind, f.Victims)
+	}
+	return os.WriteFile(filepath.Join(r.dir, "faults.log"), []byte(text.String()), 0o600)
+}
+
+func (r *run) saveHistory() error {
+	text, err := json.Marshal(r.history)
+	return errors.Join(err, os.WriteFile(filepath.Join(r.dir, "history.json"), text, 0o600))
+}
