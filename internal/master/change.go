@@ -38,7 +38,7 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 	if reply := sess.Recall(c); reply != nil {
 		from.reply(reply)
 	} else if ch := m.changes[key]; ch != nil {
-		ch.caller = from
+		ch.caller = ch.caller.yield(from)
 	} else if m.standing(sess).expiring {
 		from.fail(errOverloaded) // when it asks again it will have expired
 	} else if ch := m.submit(from, c); ch != nil {

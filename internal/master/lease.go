@@ -20,7 +20,7 @@ const (
 // leases is what the master has promised, and assumes that others have.
 type leases struct {
 	want    *pb.Leases // as configured
-	granted *pb.Leases // no longer than those committed (L1)
+	granted *pb.Leases // no longer than those committed (L1); they never shrink
 
 	// Sessions up to inheritedID were opened under earlier masters.
 	inheritedID    uint64
@@ -151,6 +151,9 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 		renewal := &pb.Renewal{KeepAlive: stamp, Leases: m.leases.granted, Owed: owed}
 		out.Renewals = append(out.Renewals, &pb.SessionRenewal{Session: token, Renewal: renewal})
 		return
+	}
+	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
+		out.Leases = m.leases.granted
 	}
 	out.Renewed.Sessions = append(out.Renewed.Sessions, token)
 	out.Renewed.Stamps = append(out.Renewed.Stamps, stamp)

@@ -59,7 +59,7 @@ func (m *Master) link(id LinkID) *link {
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) {
 	for _, l := range m.links {
 		if l.urgent != nil {
-			l.urgent.Epoch, l.urgent.Leases = m.epoch, m.leases.granted
+			l.urgent.Epoch = m.epoch
 			send(l.id, l.urgent)
 		}
 		for _, batch := range l.bulk {
@@ -107,3 +107,13 @@ func (c caller) join(r *pb.Replies) {
 }
 
 func (c caller) fail(err *pb.Error) { c.reply(&pb.Reply{Error: err}) }
+
+// yield gives up a caller's wait for a reply to another with the same request.
+// The later need not be the live one: a proxy repeats the calls of connections
+// that it does not know to be dead. So the earlier is told to ask again.
+func (c caller) yield(to caller) caller {
+	if c != to {
+		c.fail(errOverloaded)
+	}
+	return to
+}

@@ -23,7 +23,7 @@ func (m *Master) await(from caller, claim request) {
 	case c.Granted():
 		from.reply(&pb.Reply{Grant: c.Sequencer()})
 	default:
-		m.awaited[claim] = from
+		m.awaited[claim] = m.awaited[claim].yield(from)
 	}
 }
 

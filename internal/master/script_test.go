@@ -70,6 +70,9 @@ func (c *cell) run(words []string) {
 		c.master.Tick(c.now)
 	case "replay": // a proxy that hung sends everything again
 		c.uplinks = slices.Concat(c.uplinks, c.sent)
+	case "replay-oldest-last":
+		c.uplinks = slices.Clone(c.sent)
+		slices.Reverse(c.uplinks)
 	default:
 		c.runFor(c.client(words[0]), words[1], words[2:])
 	}
@@ -88,6 +91,9 @@ func (c *cell) runFor(cl *client, verb string, args []string) {
 	case "slow", "fast":
 		cl.slow, cl.inbox, cl.slowInbox = verb == "slow", append(cl.inbox, cl.slowInbox...), nil
 	case "reconnect":
+		c.connect(cl)
+	case "move": // to a new connection, and the proxy does not see the old one end
+		cl.conn = 0
 		c.connect(cl)
 	case "cancel":
 		cl.session.Cancel(cl.last, context.Canceled)
