@@ -31,6 +31,9 @@ func (n *Node) HandOver(now clock.Instant, to string, note []byte) error {
 	if !n.serving(now) {
 		return ErrNotMaster
 	}
+	if n.position.Index < n.master.changed {
+		return ErrBusy // the change may remove the successor, and a sole voter cannot leave office
+	}
 	successor := n.successor(now, to)
 	switch {
 	case successor == nil && to == "":

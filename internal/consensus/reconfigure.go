@@ -50,10 +50,11 @@ func (n *Node) RemoveMember(now clock.Instant, name string) error {
 	return n.proposeMembers(now, members)
 }
 
-// promoteLearner makes a voter of a learner that is ready.
+// promoteLearner makes a voter of a learner that is ready. Until its disk says
+// that it is no longer lost, a crash would leave us with a voter that cannot vote.
 func (n *Node) promoteLearner(now clock.Instant) {
 	for i, m := range n.position.members {
-		if m.Learner && n.mayChangeMembers(now) == nil && n.keepsUp(now, n.master.followers[m.Name]) {
+		if f := n.master.followers[m.Name]; m.Learner && f.proven && n.mayChangeMembers(now) == nil && n.keepsUp(now, f) {
 			members := slices.Clone(n.position.members)
 			members[i].Learner = false
 			_ = n.proposeMembers(now, members) // if the master is busy, a later tick tries again

@@ -59,6 +59,33 @@ func TestAbsentLearnerIsNotPromoted(t *testing.T) {
 	c.remove(master, r)
 }
 
+func TestPowerCutAsLearnerIsPromoted(t *testing.T) {
+	c, master, _ := servingCell(t, 1)
+	r := c.addReplica()
+	r.syncTime = timeout / 4
+	r.start()
+	c.intercept = func(msg *pb.PeerMessage) bool { // it is slow to learn that it is proven
+		msg.Proven = msg.Proven && c.now > 5*time.Second
+		return false
+	}
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.await("it is a voter", func() bool { return master.disk.store.at.members.isVoter(r.name) })
+	c.crash(c.replicas...)
+	c.start(c.replicas...)
+	c.settle()
+}
+
+func TestHandOverToAReplicaThatIsBeingRemoved(t *testing.T) {
+	c, master, _ := servingCell(t, 1)
+	r := c.join(master)
+	c.check(master.node.RemoveMember(master.clock(), r.name))
+	if err := master.node.HandOver(master.clock(), r.name, nil); !errors.Is(err, ErrBusy) {
+		t.Errorf("got %v, want ErrBusy", err)
+	}
+	c.run(timeout)
+	c.settle()
+}
+
 func TestUnwiseChangesAreRefused(t *testing.T) {
 	c, master, rest := servingCell(t, 3)
 	rest[0].crash()

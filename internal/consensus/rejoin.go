@@ -90,6 +90,7 @@ type probation struct {
 	benched bool   // its acknowledgements do not count
 	bar     uint64 // while benched, the entry that it must hold
 	elector bool   // this boot helped to elect us
+	proven  bool   // it has said so itself, and so no restart will find it lost
 }
 
 // address completes a message from the master.
@@ -140,6 +141,7 @@ func (n *Node) vouchedFor(f *follower) bool { return f.elector || n.commit >= f.
 
 // reviewProbation takes f off the bench once it is proven.
 func (n *Node) reviewProbation(now clock.Instant, f *follower, claimed standing) {
+	f.proven = f.proven || claimed == proven
 	if f.benched && (claimed == proven || n.vouchedFor(f) && f.match >= f.bar) {
 		f.benched = false
 		n.configureRaft()
