@@ -6,3 +6,48 @@
 - Cause: each option set the one field that a step has for it, so the last won.
 - Found by: `TestForgedSequencer` in `lab/promises`.
 - Fix: `Commit` refuses such a step with `ErrInvalid`, and says to use `OpCheck` for the second guard.
+
+## A renewal named a longer lease than the master had counted
+
+- Symptom: a session expired 1.3 s before the lease that it had been sent ran out (P6). The same slip let a cache
+  outlive the wait for it (P4), and a holder outlive its grant (P2).
+- Cause: a KeepAlive was counted at the lengths in force when it came in, but the batch of renewals took its lengths
+  when it was sent. A new master that is configured with longer leases may commit them in between.
+- Found by: the simulator, in 1 seed of 5,000, by comparing each expiry with the renewals that masters had sent.
+- Fix: a batch carries the lengths of its first renewal. Test: `internal/master/testdata/failover_longer_lease`.
+
+## An answer went to a connection that its client had left
+
+- Symptom: after all faults had ended, a change or a wait for a lock was never answered, on a healthy session.
+- Cause: the master kept one caller for each pending request, the latest. A proxy repeats the calls of a connection
+  that it does not know to be dead, so the latest could be the dead one, and nobody ever asked again.
+- Found by: the simulator's last phase, in 16 seeds of 4,000.
+- Fix: the caller that is displaced is told to ask again. Test: `internal/master/testdata/failover_dead_connection`.
+
+## A replica could not answer a master that had joined while it was away
+
+- Symptom: it stayed unproven for as long as that master served, "catching up" for ever.
+- Cause: a replica sent only by its own connections, to the members that it knew of.
+- Found by: the simulator's last phase, in 8 seeds of 4,000.
+- Fix: failing its own connection, it uses the peer's. Test: `TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile`.
+
+## A proxy never found a master that had joined while it was away
+
+- Symptom: it had links to all the followers, and no master.
+- Cause: it took the list of members only from the master.
+- Found by: the simulator's last phase, in 3 seeds of 5,000.
+- Fix: it also believes the replica that has applied the most. Test: `TestMembersAreLearnedWithoutAMaster`.
+
+## A learner was made a voter while its disk still said that it was lost
+
+- Symptom: a cell that was growing from one replica to two lost power, and never elected a master again.
+- Cause: the master promoted a learner once it was off the bench, before the learner had heard so and saved that.
+- Found by: the simulator's last phase, in 1 seed of 4,000.
+- Fix: the master waits until the learner itself says that it is proven. Test: `TestPowerCutAsLearnerIsPromoted`.
+
+## A handover to a replica that was being removed never ended
+
+- Symptom: the last voter gave up its lease, could not leave office, and never served again.
+- Cause: the removal committed during the handover, and raft cannot depose a sole voter.
+- Found by: the simulator's last phase, in 1 seed of 5,000.
+- Fix: no handover begins while a change of members is in flight. Test: `TestHandOverToAReplicaThatIsBeingRemoved`.

@@ -49,8 +49,8 @@ func (p *Proxy) listen(replica string, conn *wire.Conn) {
 			return
 		}
 		p.step(func() {
-			if p.relay.FromReplica(replica, d); d.Report != nil && p.relay.Master() == replica {
-				p.linkTo(d.Report.Replicas) // only the master is sure to know who they are
+			if p.relay.FromReplica(replica, d); d.Report != nil {
+				p.linkTo(p.relay.Replicas())
 			}
 		})
 	}

@@ -54,8 +54,9 @@ func (r *Relay) Master() string { return r.master }
 // replaced checked its lease before it sent, so its word is passed on too.
 func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	if d.Report != nil {
-		r.cell.reports[name], r.cell.replicas = d.Report, d.Report.Replicas
+		r.cell.reports[name] = d.Report
 		r.follow()
+		r.learnReplicas(name, d.Report)
 		r.answerStatus(0)
 	}
 	for _, f := range d.Fanouts {

@@ -94,3 +94,16 @@ func TestNewMasterGetsWhatIsUnansweredChangesFirst(t *testing.T) {
 		t.Fatalf("sent %s the calls of clients %v", w.Master(), sent)
 	}
 }
+
+func TestMembersAreLearnedWithoutAMaster(t *testing.T) {
+	w := newWires(0)
+	report := func(from string, applied uint64, members ...*pb.Address) {
+		w.FromReplica(from, &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Applied: applied}, Replicas: members}})
+	}
+	r1, r2, joined := &pb.Address{Name: "r1"}, &pb.Address{Name: "r2"}, &pb.Address{Name: "r3"}
+	report("r1", 9, r1, r2, joined)
+	report("r2", 5, r1, r2)
+	if !slices.Contains(w.Replicas(), joined) {
+		t.Fatalf("the members are %v, without the one that may be master", w.Replicas())
+	}
+}

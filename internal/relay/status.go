@@ -16,10 +16,22 @@ const probeWait = 400 * time.Millisecond
 // from that, for they matter most when there is no master to ask.
 type cell struct {
 	replicas []*pb.Address
+	applied  uint64                // the index as of which those are the members
 	reports  map[string]*pb.Report // the last from each linked replica
 
 	probe   uint64 // the last sent
 	queries []query
+}
+
+// Replicas returns the members that the caller should keep links to; none until a replica has reported.
+func (r *Relay) Replicas() []*pb.Address { return r.cell.replicas }
+
+// learnReplicas believes the master, or else whoever has applied the most: the
+// master may have joined while we were away, so that we have no link to it.
+func (r *Relay) learnReplicas(from string, report *pb.Report) {
+	if applied := report.Status.GetApplied(); from == r.master || applied >= r.cell.applied {
+		r.cell.replicas, r.cell.applied = report.Replicas, applied
+	}
 }
 
 // A query is a status request that waits for fresh reports.

@@ -71,6 +71,7 @@ type Replica struct {
 	// Only the loop uses these.
 	node      *node.Node
 	links     map[master.LinkID]*wire.Conn
+	callers   map[string]*wire.Conn // peers' connections to us
 	refreshAt clock.Instant
 }
 
@@ -85,7 +86,7 @@ func Start(cfg Config) (r *Replica, err error) {
 		urgent: make(chan input, queueLen), bulk: make(chan input, queueLen),
 		writes: make(chan consensus.Write, consensus.MaxPendingWrites),
 		saves:  make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
-		links: map[master.LinkID]*wire.Conn{},
+		links: map[master.LinkID]*wire.Conn{}, callers: map[string]*wire.Conn{},
 	}
 	if r.disk, err = lockDisk(cfg); err != nil {
 		return nil, err
@@ -97,7 +98,7 @@ func Start(cfg Config) (r *Replica, err error) {
 	r.proxy = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Logger)
 	r.peers = wire.Mesh{
 		Caller: wire.Caller{Dial: wire.DialerFrom(r.listener.Addr()), Cell: cfg.Cell, Replica: cfg.Name},
-		Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: hearHeartbeats,
+		Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: r.hearPeer,
 	}
 	r.refresh(clock.Now())
 	r.running.Go(r.loop)
@@ -202,7 +203,7 @@ func (r *Replica) ask(in input) {
 // effects carries out what the node asks, from within the loop.
 type effects struct{ r *Replica }
 
-func (e effects) ToPeer(m *pb.PeerMessage) { e.r.peers.Send(m.To, m, false) }
+func (e effects) ToPeer(m *pb.PeerMessage) { e.r.toPeer(m) }
 func (e effects) Write(w consensus.Write)  { e.r.writes <- w }
 func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
 

@@ -77,6 +77,25 @@ func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
 	}
 }
 
+func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
+	ctx, cell, _ := start(t, replica.Config{})
+	must(t, cell.Replicas[2].Close())
+	cfg, newcomer := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.FreeAddr()}
+	cfg.Name, cfg.Dir, cfg.Members = newcomer.Name, t.TempDir(), append(slices.Clone(cfg.Members), newcomer)
+	joined, err := replica.Start(cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, joined.Close()) })
+	must(t, admin.Cell(cell.Addrs()).AddMember(ctx, newcomer.Name, newcomer.Addr))
+	_, err = admin.Cell(cell.Addrs()).HandOver(ctx, newcomer.Name)
+	must(t, err)
+
+	must(t, cell.Restart(2))
+	_, err = cell.Await(func(s bastion.Status) bool {
+		return len(s.Replicas) == 4 && s.Master == newcomer.Name && s.Replicas[2].State == "follower"
+	})
+	must(t, err)
+}
+
 // The store's checksums cannot see a state that is wrong but well formed.
 func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
 	ctx, cell, c := start(t, replica.Config{})

@@ -33,7 +33,7 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello) {
 	case pb.Hello_PROXY:
 		s.serveProxy(wire.NewConn(nc, wire.ServerLimits))
 	case pb.Hello_PEER:
-		s.servePeer(wire.NewConn(nc, wire.ServerLimits))
+		s.servePeer(wire.NewConn(nc, wire.ServerLimits), hello.Replica)
 	case pb.Hello_ADMIN:
 		s.serveAdmin(nc)
 	case pb.Hello_SNAPSHOT:
@@ -66,9 +66,22 @@ func (r *Replica) serveProxy(conn *wire.Conn) {
 	}
 }
 
-// servePeer takes a peer's messages. Ours go by our own connection to it; all
-// that goes back on this one is heartbeats.
-func (r *Replica) servePeer(conn *wire.Conn) {
+// toPeer sends by our own connection, or failing that by the peer's. We have none
+// to a master that joined while we were away, and must answer it to learn its address.
+func (r *Replica) toPeer(m *pb.PeerMessage) {
+	if !r.peers.Send(m.To, m, false) && r.callers[m.To] != nil {
+		r.callers[m.To].Send(m, false)
+	}
+}
+
+// servePeer takes a peer's messages, and sends it heartbeats.
+func (r *Replica) servePeer(conn *wire.Conn, name string) {
+	r.post(r.urgent, func(clock.Instant) { r.callers[name] = conn })
+	defer r.post(r.urgent, func(clock.Instant) {
+		if r.callers[name] == conn {
+			delete(r.callers, name)
+		}
+	})
 	ctx, stop := context.WithCancel(r.ctx)
 	var beating sync.WaitGroup
 	defer conn.Close()
@@ -87,8 +100,16 @@ func (r *Replica) servePeer(conn *wire.Conn) {
 	}
 }
 
-func hearHeartbeats(_ string, conn *wire.Conn) {
-	for conn.ReceiveWithin(wire.Silence, &pb.PeerMessage{}) == nil {
-		continue
+// hearPeer takes what comes back on our own connection: heartbeats, which are
+// empty, and the answers of a peer that has no connection to us.
+func (r *Replica) hearPeer(_ string, conn *wire.Conn) {
+	for {
+		m := &pb.PeerMessage{}
+		if conn.ReceiveWithin(wire.Silence, m) != nil {
+			return
+		}
+		if m.From != "" {
+			r.post(r.urgent, func(now clock.Instant) { r.node.FromPeer(now, m) })
+		}
 	}
 }

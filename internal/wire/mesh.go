@@ -86,13 +86,16 @@ func (m *Mesh) Connect(ctx context.Context, replicas []*pb.Address) {
 // Wait waits for the connections to close, once their context has ended.
 func (m *Mesh) Wait() { m.running.Wait() }
 
-// Send is Conn.Send, and drops the message if the replica is not connected.
-func (m *Mesh) Send(replica string, msg pb.Message, urgent bool) {
+// Send is Conn.Send. If the replica is not connected it drops the message, and returns false.
+func (m *Mesh) Send(replica string, msg pb.Message, urgent bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l := m.lines[replica]; l != nil && l.conn != nil {
-		l.conn.Send(msg, urgent)
+	l := m.lines[replica]
+	if l == nil || l.conn == nil {
+		return false
 	}
+	l.conn.Send(msg, urgent)
+	return true
 }
 
 // redial logs a refusal, which means a mistake, but not mere absence.
