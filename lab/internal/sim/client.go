@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// A client drives one session. When that ends, another client takes its place.
+type client struct {
+	process
+	place int // in world.clients
+
+	session   *session.Session
+	state     session.State
+	conn      *end // nil between connections
+	nextProxy int
+	timerAt   clock.Instant
+
+	mute     bool          // it never acknowledges
+	deafTill time.Duration // it reads nothing until then
+
+	application
+	belief belief
+}
+
+func newClient(w *world, m *machine, place int) *client {
+	c := &client{process: process{world: w, machine: m}, place: place, timerAt: clock.Never}
+	c.mute = !w.settings.sheltered && w.chance(0.1)
+	c.nextProxy = w.rand.IntN(w.settings.proxies)
+	c.launch()
+	c.belief.openedAt = c.clockAt(c.now)
+	c.session = session.New(c.belief.openedAt, session.Config{
+		CacheBytes: pick(w.dice, 0, 600, 1200, 1<<20, 1<<20, 1<<20),
+		Rand:       rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Notify:     c.notify,
+	})
+	c.drawHabits()
+	c.connect()
+	c.think()
+	return c
+}
+
+// act gives the client an input that uses the session.
+func (c *client) act(in input) {
+	c.post(func(now clock.Instant) {
+		in(now)
+		c.flush(now)
+	})
+}
+
+func (c *client) actAfter(d time.Duration, in input) { c.later(d, func() { c.act(in) }) }
+
+// flush ends each use of the session, and does what it asks.
+func (c *client) flush(now clock.Instant) {
+	c.examine(now)
+	c.session.Flush(c.send)
+	if c.session.Finished() {
+		c.later(0, func() { c.exit(false) })
+	} else if at := c.session.Deadline(); at < c.timerAt {
+		c.timerAt = at
+		c.actAfter(c.trueTime(at)-c.now+1, func(now clock.Instant) { c.tick(now, at) })
+	}
+}
+
+func (c *client) tick(now, timer clock.Instant) {
+	if timer != c.timerAt {
+		return
+	}
+	c.timerAt = clock.Never
+	if c.session.Tick(now) {
+		c.reach(LeftSilentProxy)
+		c.conn.hangUp()
+		c.disconnected()
+	}
+}
+
+func (c *client) send(f *pb.ClientFrame, urgent bool) {
+	if c.mute {
+		f.Acks = nil
+	}
+	c.note("%s sends %v", c.name, f)
+	if len(f.Forgets) > 0 {
+		c.reach(InterestDropped)
+	}
+	for _, r := range f.Requests {
+		c.sending(r)
+	}
+	c.conn.send(f, urgent)
+}
+
+func (c *client) connect() {
+	p, token := c.proxies[c.nextProxy], c.session.Token()
+	c.nextProxy = (c.nextProxy + 1) % len(c.proxies)
+	c.dial(&p.process, func(near, far *end) {
+		if near == nil {
+			c.connect()
+			return
+		}
+		near.receive = c.receive
+		near.broken = func(now clock.Instant) {
+			c.disconnected()
+			c.flush(now)
+		}
+		p.accept(far, token)
+		c.act(func(now clock.Instant) {
+			c.note("%s is connected to %s", c.name, p.name)
+			c.conn = near
+			c.session.Connected(now)
+		})
+	})
+}
+
+func (c *client) disconnected() {
+	c.session.Disconnected()
+	c.conn = nil
+	c.connect()
+}
+
+func (c *client) receive(now clock.Instant, frame []byte) {
+	if c.now < c.deafTill { // when it reads again, it finds that the proxy has hung up
+		conn := c.conn
+		conn.receive = func(clock.Instant, []byte) {}
+		c.later(c.deafTill-c.now, conn.reset)
+		return
+	}
+	f := &pb.ServerFrame{}
+	must(f.UnmarshalVT(frame))
+	c.note("%s gets %v", c.name, f)
+	c.session.Receive(now, f)
+	c.overhear(f) // only now: a renewal that is read after the grace period comes too late
+	c.flush(now)
+}
+
+func (c *client) notify(state session.State) {
+	if state != c.state {
+		c.note("%s goes from state %d to %d", c.name, c.state, state)
+		c.checkTransition(state)
+		c.state = state
+	}
+}
+
+// exit ends the client's process, and starts another on its machine.
+func (c *client) exit(powerCut bool) {
+	if !c.up {
+		return
+	}
+	c.halt(powerCut)
+	c.after(c.upTo(500*ms), func() { c.clients[c.place] = newClient(c.world, c.machine, c.place) })
+}

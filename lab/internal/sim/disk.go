@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// A disk does a node's Writes and Saves, and forgets what was not synced.
+type disk struct {
+	image           // what is sure to survive a power cut
+	backups []image // for rolling back to
+	// bad lasts from when the disk forgets something until its replica is proven.
+	// Only a minority may be bad at once.
+	bad bool
+
+	slowness      time.Duration // added to each operation
+	logHungTill   time.Duration
+	storeHungTill time.Duration
+
+	cache
+}
+
+// cache is the part of a disk that a crash loses.
+type cache struct {
+	unsynced        []consensus.Write
+	written         int // how many of them have been reported done
+	writing, saving bool
+	saved, staged   store
+}
+
+type image struct {
+	store   store
+	log     logFile
+	damaged bool
+}
+
+// A store is a replica's records at one position. It never changes.
+type store struct {
+	at      consensus.Position
+	records map[string][]byte
+	digest  uint64
+}
+
+func (s store) with(at consensus.Position, changes []state.Record) store {
+	if s.at = at; len(changes) > 0 {
+		records := make(map[string][]byte, len(s.records)+len(changes))
+		maps.Copy(records, s.records)
+		s.records = records
+		s.update(changes)
+	}
+	return s
+}
+
+// update changes the records in place.
+func (s *store) update(changes []state.Record) {
+	for _, r := range changes {
+		key := string(r.Key)
+		if old, ok := s.records[key]; ok {
+			s.digest -= xxhash.Sum64(r.Key) * (xxhash.Sum64(old) | 1)
+			delete(s.records, key)
+		}
+		if !r.Delete {
+			s.digest += xxhash.Sum64(r.Key) * (xxhash.Sum64(r.Value) | 1)
+			s.records[key] = r.Value
+		}
+	}
+}
+
+func (s store) load() *state.State {
+	st := state.New()
+	for _, key := range slices.Sorted(maps.Keys(s.records)) {
+		must(st.Restore([]byte(key), s.records[key]))
+	}
+	return st
+}
+
+// A logFile may share its entries with a copy, so it only ever appends to them.
+type logFile struct {
+	hard           *raftpb.HardState
+	meta           []byte
+	base, baseTerm uint64
+	entries        []*raftpb.Entry
+}
+
+func (l *logFile) last() uint64 { return l.base + uint64(len(l.entries)) }
+
+// at returns the entry at an index, or nil.
+func (l *logFile) at(index uint64) *raftpb.Entry {
+	if index <= l.base || index > l.last() {
+		return nil
+	}
+	return l.entries[index-l.base-1]
+}
+
+// append does all of a Write that does not shorten the log from the front.
+func (l *logFile) append(w consensus.Write) {
+	if w.Reset != nil {
+		l.base, l.baseTerm, l.entries = w.Reset.Index, w.Reset.Term, nil
+	}
+	if w.HardState != nil {
+		l.hard = w.HardState
+	}
+	if len(w.Entries) > 0 {
+		if keep := w.Entries[0].GetIndex() - 1; keep != l.last() {
+			l.entries = slices.Clip(slices.Clip(l.entries)[:keep-l.base])
+		}
+		l.entries = append(l.entries, w.Entries...)
+	}
+	if w.Meta != nil {
+		l.meta = w.Meta
+	}
+}
+
+func (i *image) holds(e *raftpb.Entry) bool {
+	return i.store.at.Index >= e.GetIndex() || i.log.at(e.GetIndex()).GetTerm() == e.GetTerm()
+}
+
+// open returns what a replica finds when it starts.
+func (d *disk) open() consensus.Disk {
+	d.log.entries = slices.Clip(d.log.entries)
+	d.cache = cache{saved: d.store}
+	at, err := consensus.ParsePosition(d.store.at.Marshal())
+	must(err)
+	return consensus.Disk{
+		Position: at, HardState: d.log.hard, Meta: d.log.meta, Damaged: d.damaged,
+		BaseIndex: d.log.base, BaseTerm: d.log.baseTerm, Entries: d.log.entries,
+	}
+}
+
+// persist makes the first n unsynced Writes durable.
+func (r *replica) persist(n int) {
+	d := &r.disk
+	for _, w := range d.unsynced[:n] {
+		if w.Install {
+			d.store, d.saved = d.staged, d.staged
+		}
+		d.log.append(w)
+		d.damaged = false
+		if w.Compact > d.store.at.Index {
+			r.fail("P1", "%s drops its log up to %d, but its store is durable only to %d", r.name, w.Compact, d.store.at.Index)
+		}
+		if e := d.log.at(w.Compact); e != nil {
+			d.log.base, d.log.baseTerm, d.log.entries = w.Compact, e.GetTerm(), d.log.entries[w.Compact-d.log.base:]
+		}
+	}
+	d.unsynced = d.unsynced[n:]
+}
+
+// loseCache leaves the disk as a crash might: with some of what was unsynced.
+func (r *replica) loseCache() {
+	d := &r.disk
+	if r.chance(0.3) {
+		d.store = d.saved
+	}
+	r.persist(pick(r.dice, 0, r.rand.IntN(len(d.unsynced)+1)))
+	if len(d.unsynced) == 0 {
+		return
+	}
+	r.reach(UnsyncedWriteLost)
+	if d.unsynced[0].Install && r.chance(0.5) {
+		r.reach(CrashInInstall)
+		d.store = d.staged
+	}
+}
+
+// operate calls done when an operation of the disk has ended.
+func (r *replica) operate(hungTill *time.Duration, done func()) {
+	r.later(max(*hungTill-r.now, 0)+r.about(r.settings.sync+r.disk.slowness), done)
+}
+
+// writeLog commits in groups, one at a time.
+func (r *replica) writeLog() {
+	d := &r.disk
+	group := d.unsynced[d.written:]
+	if d.writing || len(group) == 0 || d.saving && slices.ContainsFunc(group, func(w consensus.Write) bool { return w.Install }) {
+		return
+	}
+	d.writing = true
+	r.operate(&d.logHungTill, func() {
+		d.writing, d.written = false, d.written+len(group)
+		if slices.ContainsFunc(group, func(w consensus.Write) bool { return w.Sync }) {
+			r.persist(d.written)
+			d.written = 0
+		}
+		r.writeLog()
+		r.post(func(now clock.Instant) {
+			for _, w := range group {
+				r.written(now, w)
+			}
+		})
+	})
+}
+
+func (r *replica) writeStore(s node.Save) {
+	d := &r.disk
+	d.saving = true
+	r.operate(&d.storeHungTill, func() {
+		d.saved, d.saving = d.saved.with(s.Position, s.Changes.Records()), false
+		r.ledger.checkStore(r.name, d.saved)
+		if s.Flush || r.chance(0.05) {
+			r.flushStore(d.saved)
+		}
+		r.writeLog()
+		r.post(func(clock.Instant) { r.node.Saved() })
+	})
+}
+
+func (r *replica) flushStore(s store) {
+	r.operate(&r.disk.storeHungTill, func() {
+		if s.at.Index > r.disk.store.at.Index {
+			r.disk.store = s
+		}
+	})
+}

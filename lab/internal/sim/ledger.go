@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// Checking linearizability needs no search here, for the log proposes an order.
+//
+// The ledger takes each entry as the first replica applies it, runs it on the
+// model, and keeps the history of every name. An entry is revealed when a
+// replica that is in office first applies it: that instant is its place in true
+// time. An answer is right if the history has it somewhere between what was
+// revealed as the call began and what was revealed as it ended.
+//
+// The promises leave the cell two choices: a session's token, and whether a
+// command is put off or dropped. The ledger learns those from a state of its
+// own, which never crashes. All else the model decides.
+type ledger struct {
+	*world
+	entries  []*raftpb.Entry // from firstIndex on
+	digests  []uint64        // of the records after each
+	revealed uint64
+
+	model   *model
+	names   []string // that clients read
+	history map[string][]period
+	results map[request]result
+	changed uint64 // the last index that had a command
+
+	state   *state.State
+	records store
+
+	offices    []*office // in order of term
+	owners     map[uint64]*client
+	promised   map[uint64]time.Duration // when the last lease granted to each token may end
+	sequencers []*pb.Sequencer          // all that clients were given
+}
+
+// A period is a view, and the index from which it was true.
+type period struct {
+	from uint64
+	view
+}
+
+const (
+	firstIndex = 2 // the founding is in no log
+
+	// The first byte of an entry's data, as internal/consensus writes it.
+	batchTag = 1
+	leaseTag = 2
+)
+
+func newLedger(w *world) *ledger {
+	l := &ledger{
+		world: w, model: newModel(), names: namesOf(allPaths[:w.settings.paths]),
+		history: map[string][]period{}, results: map[request]result{},
+		state: state.New(), records: store{records: map[string][]byte{}},
+		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{},
+	}
+	l.publish(0)
+	return l
+}
+
+// applied takes an entry that a replica has applied.
+func (l *ledger) applied(r *replica, e *raftpb.Entry) {
+	if i := int(e.GetIndex() - firstIndex); i < len(l.entries) {
+		if known := l.entries[i]; known.GetTerm() != e.GetTerm() || !bytes.Equal(known.Data, e.Data) {
+			l.fail("P1", "%s applied an entry of term %d at index %d, where one of term %d was committed", r.name, e.GetTerm(), e.GetIndex(), known.GetTerm())
+		}
+		return
+	}
+	l.checkCopies(r, e)
+	l.followTerm(e)
+	if e.GetType() == raftpb.EntryConfChange {
+		l.reach(MembersChanged)
+	}
+	l.entries = append(l.entries, e)
+	if data, ok := payload(e, batchTag); ok {
+		batch := &pb.Batch{}
+		must(batch.UnmarshalVT(data))
+		l.note("entry %d of term %d is %v", e.GetIndex(), e.GetTerm(), batch)
+		l.apply(r, e, batch)
+	}
+	l.digests = append(l.digests, l.records.digest)
+}
+
+func payload(e *raftpb.Entry, tag byte) ([]byte, bool) {
+	if e.GetType() != raftpb.EntryNormal {
+		return nil, false
+	}
+	return bytes.CutPrefix(e.Data, []byte{tag})
+}
+
+// checkCopies is P1. A disk that has gone bad may have had a copy.
+func (l *ledger) checkCopies(r *replica, e *raftpb.Entry) {
+	copies := 0
+	for _, holder := range l.replicas {
+		if holder.disk.bad || holder.disk.holds(e) {
+			copies++
+		}
+	}
+	if copies <= l.settings.replicas/2 {
+		l.fail("P1", "%s applied index %d, which is on %d disks", r.name, e.GetIndex(), copies)
+	}
+}
+
+func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
+	for i, outcome := range l.state.Apply(e.GetTerm(), batch) {
+		l.command(r, batch.Commands[i], outcome)
+	}
+	if batch.Audit != nil {
+		l.state.Audit(batch.Audit) // the records say where the next begins
+	}
+	l.records.update(l.state.TakeChanges().Records())
+	if l.state.Revision() != l.model.revision {
+		l.fail("P8", "index %d takes the cell to revision %d, and the model to %d", e.GetIndex(), l.state.Revision(), l.model.revision)
+	}
+	if len(batch.Commands) > 0 {
+		l.changed = e.GetIndex()
+		l.publish(e.GetIndex())
+	}
+}
+
+func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
+	by := request{c.Session, c.Request}
+	_, done := l.results[by]
+	switch {
+	case outcome.Redo:
+		l.reach(Redone)
+	case c.Open != nil:
+		l.model.sessions[outcome.Opened.Token] = l.model.next()
+	case c.EndDelay != nil:
+		l.endDelay(l.model.holder(c.EndDelay))
+	case !l.model.isOpen(c.Session):
+	case c.Expire:
+		l.expire(r, c.Session)
+	case done || outcome.Reply.Error.GetCode() == pb.Code_UNKNOWN_OUTCOME:
+		l.reach(DuplicateInLog)
+	default:
+		l.results[by] = l.model.change(by, c.Change)
+	}
+}
+
+// publish adds to the histories what an entry has changed.
+func (l *ledger) publish(index uint64) {
+	record := func(name string, v view) {
+		if h := l.history[name]; len(h) == 0 || !v.matches(h[len(h)-1].view) {
+			l.history[name] = append(h, period{index, v})
+		}
+	}
+	for _, name := range l.names {
+		record(name, l.model.files.view(name))
+	}
+	for _, path := range lockPaths {
+		record(lockName(path), lockView(l.model.inspect(path)))
+	}
+}
+
+// reveal makes the entries up to index true.
+func (l *ledger) reveal(index uint64) {
+	if index <= l.revealed {
+		return
+	}
+	news := l.changed > l.revealed
+	if l.revealed = index; news {
+		for _, c := range l.clients {
+			c.checkBelief()
+		}
+	}
+}
+
+// between returns the periods that were true at some index from since to now.
+func (l *ledger) between(name string, since uint64) []period {
+	h := l.history[name]
+	last := len(h) - 1
+	for h[last].from > l.revealed {
+		last--
+	}
+	first := last
+	for h[first].from > since {
+		first--
+	}
+	return h[first : last+1]
+}
+
+func (l *ledger) current(name string) view { return l.between(name, l.revealed)[0].view }
+
+// explain returns the earliest index, from since on, at which a client's answer was true.
+func (l *ledger) explain(c *client, promise, name string, since uint64, fits func(view) bool) uint64 {
+	l.Answers++
+	periods := l.between(name, since)
+	i := slices.IndexFunc(periods, func(p period) bool { return fits(p.view) })
+	if i < 0 {
+		l.fail(promise, "%s has an answer on %s that was not true from index %d to %d: %+v", c.name, name, since, l.revealed, periods)
+	}
+	return max(since, periods[i].from)
+}
+
+// checkResult holds the answer to a change to what the log made of it (P8).
+func (l *ledger) checkResult(c *client, id uint64, told result) {
+	l.Answers++
+	if truth, done := l.results[request{c.session.Token(), id}]; !done || told != truth {
+		l.fail("P8", "%s is told %+v of request %d; in the log: %v, with %+v", c.name, told, id, done, truth)
+	}
+}
+
+// checkStore holds a replica's records to everyone else's at the same index.
+func (l *ledger) checkStore(replica string, s store) {
+	if s.at.Index >= firstIndex && s.digest != l.digests[s.at.Index-firstIndex] {
+		l.fail("P1", "the records of %s at index %d differ from those that the log leads to", replica, s.at.Index)
+	}
+}

@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"maps"
+	"path"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A model is the cell as its documents describe it: one copy, no time, and no
+// thought for speed. It shares no code with internal/state.
+type model struct {
+	revision uint64
+	files    files
+	sessions map[uint64]uint64 // the ID of each open one, by token
+	locks    map[string]*modelLock
+	granted  map[request]uint64 // the number of every grant there has been
+}
+
+// A request names one request of one session.
+type request struct{ session, id uint64 }
+
+// A result is what a client should be told of a change.
+type result struct {
+	code     pb.Code // of the error, if any
+	revision uint64
+}
+
+const succeeded = pb.Code_UNSPECIFIED
+
+type files map[string]file
+
+type file struct {
+	dir                           bool
+	owner                         uint64
+	instance, generation, listing uint64
+	contents                      string
+}
+
+func newModel() *model {
+	return &model{
+		revision: 1,
+		files:    files{"/": {dir: true, instance: 1, generation: 1, listing: 1}},
+		sessions: map[uint64]uint64{},
+		locks:    map[string]*modelLock{},
+		granted:  map[request]uint64{},
+	}
+}
+
+func (m *model) next() uint64 {
+	m.revision++
+	return m.revision
+}
+
+func (m *model) isOpen(token uint64) bool { return m.sessions[token] != 0 }
+
+func (m *model) change(by request, c *pb.Change) result {
+	switch {
+	case c.Txn != nil:
+		return m.transact(by.session, c.Txn)
+	case c.Acquire != nil:
+		return result{code: m.acquire(by, c.Acquire)}
+	case c.Close:
+		m.end(by.session, false)
+	default:
+		m.withdraw(m.claim(request{by.session, c.Release}))
+	}
+	return result{}
+}
+
+func (m *model) transact(session uint64, txn *pb.Txn) result {
+	after := maps.Clone(m.files)
+	for _, op := range txn.Ops {
+		if op.IfHeld != nil && !m.stands(op.IfHeld) {
+			return result{code: pb.Code_STALE}
+		}
+		if code := after.do(op, session, m.revision+1); code != succeeded {
+			return result{code: code}
+		}
+	}
+	m.files = after
+	m.forgetIdleLocks()
+	return result{revision: m.next()}
+}
+
+// end removes a session with its ephemeral files and its claims.
+func (m *model) end(session uint64, expired bool) {
+	revision := m.next()
+	for p, f := range m.files {
+		if f.owner == session {
+			delete(m.files, p)
+			m.files.relist(path.Dir(p), revision)
+		}
+	}
+	m.dropClaims(session, expired)
+	m.forgetIdleLocks()
+	delete(m.sessions, session)
+}
+
+func (fs files) do(op *pb.Op, session, revision uint64) pb.Code {
+	f, exists := fs[op.Path]
+	foreign := f.owner != 0 && f.owner != session
+	switch {
+	case op.IfInstance != 0 && op.IfInstance != f.instance:
+		return pb.Code_GONE
+	case op.IfGeneration != nil && *op.IfGeneration != f.generation:
+		return pb.Code_CONFLICT
+	case op.Kind == pb.Op_CHECK, op.Kind == pb.Op_MKDIR && op.Parents && f.dir:
+		return succeeded
+	case op.Kind == pb.Op_DELETE:
+		return fs.remove(op.Path, foreign, revision)
+	case !exists:
+		f = file{dir: op.Kind == pb.Op_MKDIR, contents: string(op.Contents)}
+		if op.Ephemeral {
+			f.owner = session
+		}
+		return fs.create(op.Path, f, op.Parents, revision)
+	case op.Kind == pb.Op_WRITE && f.dir:
+		return pb.Code_IS_DIR
+	case op.Kind != pb.Op_WRITE, op.Ephemeral && f.owner == 0:
+		return pb.Code_EXISTS
+	case foreign:
+		return pb.Code_PERMISSION
+	}
+	f.contents, f.generation = string(op.Contents), revision
+	fs[op.Path] = f
+	return succeeded
+}
+
+func (fs files) create(p string, f file, parents bool, revision uint64) pb.Code {
+	dir := path.Dir(p)
+	switch parent, exists := fs[dir]; {
+	case exists && !parent.dir:
+		return pb.Code_NOT_DIR
+	case !exists && !parents:
+		return pb.Code_NOT_FOUND
+	case !exists:
+		if code := fs.create(dir, file{dir: true}, true, revision); code != succeeded {
+			return code
+		}
+	}
+	f.instance, f.generation, f.listing = revision, revision, revision
+	fs[p] = f
+	fs.relist(dir, revision)
+	return succeeded
+}
+
+func (fs files) remove(p string, foreign bool, revision uint64) pb.Code {
+	switch _, exists := fs[p]; {
+	case !exists:
+		return pb.Code_NOT_FOUND
+	case len(fs.children(p)) > 0:
+		return pb.Code_NOT_EMPTY
+	case foreign:
+		return pb.Code_PERMISSION
+	}
+	delete(fs, p)
+	fs.relist(path.Dir(p), revision)
+	return succeeded
+}
+
+func (fs files) relist(dir string, revision uint64) {
+	d := fs[dir]
+	d.listing = revision
+	fs[dir] = d
+}
+
+// children returns the paths directly under dir, in no order.
+func (fs files) children(dir string) []string {
+	var children []string
+	for p := range fs {
+		if p != "/" && path.Dir(p) == dir {
+			children = append(children, p)
+		}
+	}
+	return children
+}

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	maxMachines = 16
+	dialTimeout = time.Second
+	redialPause = 50 * ms
+	retransmit  = 100 * ms
+)
+
+// The network carries connections, which keep order and lose nothing until they
+// break, and the replicas' messages to each other, which are promised nothing.
+type network struct {
+	*world
+	machines []*machine
+	cuts     [maxMachines][maxMachines]int // how many faults block the way from one to another
+	peerAt   [maxMachines][maxMachines]time.Duration
+	weather  weather
+}
+
+// weather is how badly the whole network behaves. The zero value is fair.
+type weather struct {
+	mishap float64       // the chance that something is late; between replicas, also lost or doubled
+	late   time.Duration // by how much at most
+}
+
+func (n *network) blocked(from, to *machine) bool { return n.cuts[from.id][to.id] > 0 }
+
+func (n *network) reachable(a, b *machine) bool { return !n.blocked(a, b) && !n.blocked(b, a) }
+
+func (n *network) delay() time.Duration { return n.about(n.settings.latency) }
+
+func (n *network) lateness() time.Duration {
+	if n.chance(n.weather.mishap) {
+		return n.upTo(n.weather.late)
+	}
+	return 0
+}
+
+// datagram carries a message between replicas.
+func (n *network) datagram(from, to *machine, arrive func()) {
+	if n.blocked(from, to) || n.chance(n.weather.mishap/2) {
+		return
+	}
+	inOrder := &n.peerAt[from.id][to.id]
+	*inOrder = max(*inOrder, n.now+n.delay())
+	n.after(*inOrder-n.now+n.lateness(), arrive)
+	if n.chance(n.weather.mishap / 2) {
+		n.after(n.upTo(4*n.weather.late), arrive)
+	}
+}
+
+// An end is one process's side of a connection.
+type end struct {
+	owner *process
+	peer  *end
+	// receive and broken are inputs of the owner's.
+	receive func(now clock.Instant, frame []byte)
+	broken  input
+	closed  bool
+
+	urgentAt, bulkAt time.Duration // when the last of each kind that it sent will arrive
+	stuck            [][]byte      // on their way to it, behind a partition; nil is the close
+}
+
+// dial calls on another process. It tells done, in neither process, of both
+// ends, or of none if the call is refused or times out.
+func (p *process) dial(to *process, done func(near, far *end)) {
+	p.later(2*p.net.delay()+p.net.lateness(), func() {
+		switch {
+		case to.paused || !p.net.reachable(p.machine, to.machine):
+			p.later(dialTimeout, func() { done(nil, nil) })
+		case !to.up:
+			p.later(p.about(redialPause), func() { done(nil, nil) })
+		default:
+			near, far := p.newEnd(), to.newEnd()
+			near.peer, far.peer = far, near
+			done(near, far)
+		}
+	})
+}
+
+func (p *process) newEnd() *end {
+	e := &end{owner: p}
+	p.ends = append(slices.DeleteFunc(p.ends, func(e *end) bool { return e.closed }), e)
+	return e
+}
+
+// send is an effect of the owner's. An urgent frame may overtake others (L5).
+func (e *end) send(m pb.Message, urgent bool) {
+	frame := pb.Encode(m)
+	_, _ = e.owner.hash.Write(frame) // cannot fail
+	e.owner.emit(func() {
+		if !e.closed {
+			e.transmit(frame, urgent)
+		}
+	})
+}
+
+func (e *end) transmit(frame []byte, urgent bool) {
+	n := &e.owner.net
+	at := max(e.urgentAt, n.now+n.delay())
+	if urgent {
+		at += n.lateness() / 4
+		if e.urgentAt = at; at < e.bulkAt {
+			n.reach(Overtaking)
+		}
+	} else {
+		at = max(e.bulkAt, at+n.lateness())
+		e.bulkAt = at
+	}
+	n.after(at-n.now, func() {
+		if e.peer.stuck = append(e.peer.stuck, frame); len(e.peer.stuck) == 1 {
+			e.peer.arrive()
+		}
+	})
+}
+
+func (e *end) arrive() {
+	n := &e.owner.net
+	if n.blocked(e.peer.owner.machine, e.owner.machine) {
+		n.after(n.about(retransmit), e.arrive)
+		return
+	}
+	frames := e.stuck
+	e.stuck = nil
+	for _, frame := range frames {
+		switch {
+		case frame == nil:
+			e.reset()
+		case !e.closed:
+			e.owner.post(func(now clock.Instant) {
+				if !e.closed {
+					e.receive(now, frame)
+				}
+			})
+		case e.owner.up && !e.peer.closed:
+			e.transmit(nil, true) // a machine that knows of no such connection says so
+		}
+	}
+}
+
+// hangUp closes the connection, which the other end learns in time.
+func (e *end) hangUp() {
+	if !e.closed {
+		e.closed = true
+		e.transmit(nil, false)
+	}
+}
+
+// reset tells the owner that the connection is broken. What is on its way is lost.
+func (e *end) reset() {
+	if e.closed {
+		return
+	}
+	e.owner.post(func(now clock.Instant) {
+		if !e.closed {
+			e.closed = true
+			e.broken(now)
+		}
+	})
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An office is one term's mastership, in true time. A master acts at the
+// instant at which it read its clock, however long it is then paused.
+type office struct {
+	term       uint64
+	handedOver bool       // its predecessor gave up its lease
+	leases     *pb.Leases // as committed when the term began
+	inherited  uint64     // sessions up to this ID were opened before
+
+	taken      bool
+	from       time.Duration // when it was taken
+	lastServed time.Duration
+	graceUntil time.Duration // for inherited sessions
+}
+
+// followTerm notes an entry that begins a term.
+func (l *ledger) followTerm(e *raftpb.Entry) {
+	o := &office{term: e.GetTerm(), leases: l.state.Leases(), inherited: l.model.revision}
+	if n := len(l.entries); n > 0 {
+		last := l.entries[n-1]
+		if last.GetTerm() == e.GetTerm() {
+			return
+		}
+		var lease pb.PeerLease
+		if data, ok := payload(last, leaseTag); ok {
+			must(lease.UnmarshalVT(data))
+		}
+		o.handedOver = lease.Released
+	}
+	l.offices = append(l.offices, o)
+}
+
+// inOffice takes a step of a master's. It may not serve once a later one has begun (L1).
+func (l *ledger) inOffice(r *replica, epoch uint64) {
+	i := len(l.offices) - 1
+	for l.offices[i].term != epoch {
+		i--
+	}
+	o := l.offices[i]
+	if !o.taken {
+		l.take(i, r.reading.at)
+	}
+	if r.served {
+		o.lastServed = r.reading.at
+	}
+	for j, other := range l.offices {
+		if j < i && other.lastServed > o.from || j > i && other.taken && o.lastServed > other.from {
+			l.fail("L1", "the masters of terms %d and %d have served at once", other.term, o.term)
+		}
+		if j > i && other.taken {
+			l.reach(TwoInOffice)
+		}
+	}
+}
+
+// take works out how long a new master must spare the sessions that it finds (F1, F2).
+func (l *ledger) take(i int, at time.Duration) {
+	o := l.offices[i]
+	o.taken, o.from = true, at
+	o.graceUntil = at + onFastestClock(time.Duration(o.leases.Session+o.leases.Grace))
+	if o.handedOver && l.offices[i-1].taken {
+		l.reach(HandedOver)
+		o.graceUntil = min(o.graceUntil, max(l.offices[i-1].graceUntil, at+onFastestClock(time.Duration(o.leases.Session))))
+	} else if o.leases.Session != 0 {
+		l.reach(Failover)
+	}
+}
+
+// overhear notes the leases that a master grants, whether or not they arrive.
+func (l *ledger) overhear(d *pb.Downlink) {
+	grant := func(token uint64, stamp int64, leases *pb.Leases) {
+		if c := l.owners[token]; c != nil {
+			until := c.trueTime(clock.Instant(stamp)) + onFastestClock(time.Duration(leases.Session))
+			l.promised[token] = max(l.promised[token], until)
+		}
+	}
+	for i, token := range d.Renewed.GetSessions() {
+		grant(token, d.Renewed.Stamps[i], d.Leases)
+	}
+	for _, r := range d.Renewals {
+		l.reach(RenewalWithInvalidation)
+		grant(r.Session, r.Renewal.KeepAlive, r.Renewal.Leases)
+	}
+}
+
+// expire holds the end of a session to P6.
+func (l *ledger) expire(r *replica, token uint64) {
+	l.reach(Expired)
+	id, o, c := l.model.sessions[token], l.offices[len(l.offices)-1], l.owners[token]
+	switch {
+	case l.now+rounding < l.promised[token]:
+		l.fail("P6", "session %d has expired, but was promised a lease until %v", id, l.promised[token])
+	case id <= o.inherited && l.now+rounding < o.graceUntil:
+		l.fail("P6", "session %d has expired in the grace period of term %d, which lasts until %v", id, o.term, o.graceUntil)
+	case l.settings.sheltered && c != nil && c.up && !c.session.Finished():
+		l.fail("L5", "session %d of %s has expired, though only replicas have failed", id, c.name)
+	}
+	l.model.end(token, true)
+	for _, claim := range l.model.claims(func(c *modelClaim) bool { return c.session == token }) {
+		claim.delayFrom = r.reading.at
+	}
+}
+
+// endDelay holds an expired holder's claim, which may be nil, to its lock-delay.
+func (l *ledger) endDelay(c *modelClaim) {
+	if c == nil || !c.delayed {
+		return
+	}
+	if until := c.delayFrom + onFastestClock(time.Duration(c.asked.LockDelay)); l.now+rounding < until {
+		l.fail("lock-delay", "grant %d should keep others out until %v", c.number, until)
+	}
+	l.reach(LockDelayEnded)
+	if l.offices[len(l.offices)-1].from > c.delayFrom {
+		l.reach(LockDelayInherited)
+	}
+	l.model.withdraw(c)
+}

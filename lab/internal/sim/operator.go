@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+func (w *world) handOver() {
+	m, to := w.master(), pick(w.dice, "", pick(w.dice, w.replicas...).name)
+	if m != nil {
+		m.post(func(now clock.Instant) { w.note("%s hands over to %q: %v", m.name, to, m.node.HandOver(now, to)) })
+	}
+}
+
+// changeMembers moves between the cell's size and one more, both of which
+// allow for as many bad disks. A replica that is removed keeps running.
+func (w *world) changeMembers() {
+	m := w.master()
+	if m == nil {
+		return
+	}
+	r := pick(w.dice, w.replicas...)
+	m.post(func(now clock.Instant) {
+		members := m.disk.saved.at.Members()
+		if len(m.node.Replicas()) != len(members) {
+			return // what we know of them is out of date
+		}
+		if len(members) == w.settings.replicas {
+			r = w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return !listed(m.node.Replicas(), r.name) })]
+			w.after(0, r.start)
+			w.note("%s adds %s: %v", m.name, r.name, m.node.AddMember(now, r.name, address(r.name).Addr))
+			return
+		}
+		for _, member := range members {
+			if member.Learner {
+				r = w.replica(member.Name)
+			}
+		}
+		w.note("%s removes %s: %v", m.name, r.name, m.node.RemoveMember(now, r.name))
+	})
+}
+
+// vouch is an operator's word for a disk, and is true.
+func (w *world) vouch() {
+	r := pick(w.dice, w.replicas...)
+	r.post(func(clock.Instant) {
+		if !r.disk.bad {
+			w.note("an operator vouches for %s: %v", r.name, r.node.Vouch())
+		}
+	})
+}

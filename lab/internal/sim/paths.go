@@ -1,0 +1,50 @@
+package sim
+
+// A Path is something rare that a run may come to. A simulation that never
+// gets there says nothing of it, so each is counted, from outside the cores.
+type Path string
+
+// The paths.
+const (
+	StaleClock Path = "process paused after reading its clock"
+	HeldSend   Path = "process paused before its effects"
+	Overtaking Path = "urgent frame overtook bulk"
+
+	Failover          Path = "failover"
+	HandedOver        Path = "planned handover"
+	TwoInOffice       Path = "step of a master that had a successor"
+	MembersChanged    Path = "membership changed"
+	LogOverwritten    Path = "uncommitted entries overwritten"
+	UnsyncedWriteLost Path = "crash lost unsynced writes"
+	SnapshotInstalled Path = "snapshot installed"
+	CrashInInstall    Path = "crash between a snapshot and its log"
+	BadDiskRepaired   Path = "bad disk repaired"
+
+	CacheHit                Path = "cache hit"
+	CacheLeaseLapsed        Path = "renewal after the cache lease lapsed"
+	RenewalWithInvalidation Path = "renewal carried an invalidation"
+	Revalidated             Path = "cached answer revalidated by version"
+	InterestDropped         Path = "interest removed"
+	Redone                  Path = "change put off for a name not invalidated"
+	WatchFired              Path = "watch fired"
+
+	ResentAfterEffect Path = "change sent again after it took effect"
+	DuplicateInLog    Path = "repeated or superseded change reached the log"
+	Replayed          Path = "old batch replayed"
+	UnknownOutcome    Path = "outcome unknown"
+	Refused           Path = "request refused for overload"
+
+	LeftSilentProxy Path = "client left a silent proxy"
+	Jeopardy        Path = "jeopardy"
+	SafeAgain       Path = "safe again after jeopardy"
+	GraceRanOut     Path = "client gave up after its grace period"
+	Expired         Path = "session expired"
+	Closed          Path = "session closed"
+
+	WaitCancelled      Path = "claim withdrawn before its grant was known"
+	StaleSequencer     Path = "stale sequencer rejected"
+	LockDelayEnded     Path = "lock-delay ran out"
+	LockDelayInherited Path = "lock-delay outlived a failover"
+)
+
+func (w *world) reach(p Path) { w.Reached[p]++ }

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// A machine's clock gains from 0 to maxGain parts in every gainUnit on true
+// time, so that two clocks differ by clock.MaxDrift at most, and often by that.
+const (
+	gainUnit = 10_000
+	maxGain  = gainUnit * clock.MaxDrift
+)
+
+// onFastestClock returns the true time in which some clock may count d.
+func onFastestClock(d time.Duration) time.Duration { return d * gainUnit / (gainUnit + maxGain) }
+
+// A machine has a clock and a place on the network.
+type machine struct {
+	name   string
+	id     int
+	origin clock.Instant
+	gain   time.Duration
+}
+
+func (w *world) newMachine(name string) *machine {
+	m := &machine{name, len(w.net.machines), clock.Instant(1 + w.upTo(time.Hour)), pick(w.dice, 0, maxGain, 0, maxGain, w.upTo(maxGain))}
+	w.net.machines = append(w.net.machines, m)
+	return m
+}
+
+// clockAt returns what the clock reads at a true time.
+func (m *machine) clockAt(t time.Duration) clock.Instant { return m.origin.Add(t + t*m.gain/gainUnit) }
+
+// trueTime returns when the clock has just reached a reading.
+func (m *machine) trueTime(i clock.Instant) time.Duration {
+	return i.Sub(m.origin)*gainUnit/(gainUnit+m.gain) + 1
+}
+
+// An input is a call of a core, which needs the time.
+type input func(now clock.Instant)
+
+// A site is where in its work a process is paused.
+type site int
+
+const (
+	atOnce     site = iota
+	afterClock      // it has read the clock, and will act on that when it wakes
+	beforeSend      // a core has asked for effects, and not all have been carried out
+)
+
+// A reading is one look at the clock, with what only the simulator knows of it.
+type reading struct {
+	now      clock.Instant
+	at       time.Duration // the true time
+	revealed uint64        // the ledger's
+}
+
+// A process takes inputs in turns, and can crash or be paused at any point.
+type process struct {
+	*world
+	*machine
+	up     bool
+	boot   int
+	settle input // ends each turn, unless nil
+	ends   []*end
+
+	inbox   []input
+	busy    bool    // a turn is under way or scheduled
+	reading reading // of the step being taken
+
+	paused   bool
+	trap     site          // where it is about to be paused, if not atOnce
+	pauseFor time.Duration // and for how long
+	frozen   []func()      // what it was in the middle of
+}
+
+// post gives the process an input.
+func (p *process) post(in input) {
+	if !p.up {
+		return
+	}
+	p.inbox = append(p.inbox, in)
+	if p.busy || p.paused {
+		return
+	}
+	p.busy = true
+	if p.chance(0.25) {
+		p.later(p.upTo(p.settings.turn), p.turn)
+	} else {
+		p.turn()
+	}
+}
+
+// later does something after d, unless the process crashes first.
+func (p *process) later(d time.Duration, do func()) {
+	boot := p.boot
+	p.after(d, func() {
+		if p.up && p.boot == boot {
+			do()
+		}
+	})
+}
+
+func (p *process) turn() {
+	taken := 0
+	for ; taken < len(p.inbox) && !p.paused; taken++ {
+		p.step(p.inbox[taken])
+	}
+	p.inbox = slices.Delete(p.inbox, 0, min(taken, len(p.inbox)))
+	p.busy = false
+	if p.up && !p.paused && p.settle != nil {
+		p.step(p.settle)
+	}
+}
+
+// step reads the clock, and takes an input.
+func (p *process) step(in input) {
+	p.reading = reading{p.clockAt(p.now), p.now, p.ledger.revealed}
+	if !p.springs(afterClock) {
+		in(p.reading.now)
+		return
+	}
+	p.reach(StaleClock)
+	p.frozen = append(p.frozen, func() { in(p.reading.now) })
+}
+
+// emit carries out one of a core's effects.
+func (p *process) emit(effect func()) {
+	if p.springs(beforeSend) {
+		p.reach(HeldSend)
+	}
+	if p.paused {
+		p.frozen = append(p.frozen, effect)
+	} else {
+		effect()
+	}
+}
+
+// pause stops the process for d, from when it next comes by a site.
+func (p *process) pause(at site, d time.Duration) {
+	p.trap, p.pauseFor = at, d
+	if at == atOnce && p.up && !p.paused {
+		p.freeze()
+	}
+}
+
+func (p *process) springs(at site) bool {
+	if p.trap != at || p.paused || !p.chance(0.2) {
+		return false
+	}
+	p.freeze()
+	return true
+}
+
+func (p *process) freeze() {
+	p.note("%s is paused for %v", p.name, p.pauseFor)
+	p.paused, p.trap = true, atOnce
+	p.later(p.pauseFor, p.wake)
+}
+
+func (p *process) wake() {
+	p.note("%s wakes", p.name)
+	frozen := p.frozen
+	p.paused, p.frozen = false, nil
+	for _, rest := range frozen {
+		rest()
+	}
+	p.post(func(clock.Instant) {})
+}
+
+func (p *process) launch() {
+	p.note("%s starts", p.name)
+	p.up = true
+	p.boot++
+}
+
+// halt ends the process. If the power has failed, no connection is closed.
+func (p *process) halt(powerCut bool) {
+	p.note("%s stops; power cut: %v", p.name, powerCut)
+	for _, e := range p.ends {
+		if !powerCut {
+			e.hangUp()
+		}
+		e.closed = true
+	}
+	*p = process{world: p.world, machine: p.machine, boot: p.boot, settle: p.settle}
+}

@@ -1,0 +1,227 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+const (
+	proxyTick = 10 * ms
+	// maxHoard is how many batches a proxy keeps, to replay some day.
+	maxHoard = 64
+)
+
+var refusal = pb.Errorf(pb.Code_OVERLOADED, "the proxy is full")
+
+// A proxy drives a relay, and is its relay.Outbox.
+type proxy struct {
+	process
+	host *replica // the one that it is embedded in, or nil
+
+	hoard        []*pb.Uplink
+	refusingTill time.Duration // it acts as if it were full
+
+	relay      *relay.Relay
+	lines      []*line // one for each replica that it knows of
+	conns      map[relay.ClientID]*end
+	lastClient relay.ClientID
+	ticking    bool
+}
+
+// A line is a standing connection to a replica.
+type line struct {
+	to    *replica
+	conn  *end // nil while it is down
+	heard time.Duration
+}
+
+func newProxy(w *world, i int) *proxy {
+	p := &proxy{process: process{world: w}}
+	if i < w.settings.replicas && !w.settings.sheltered && w.chance(0.4) {
+		p.host = w.replicas[i]
+		p.machine = p.host.machine
+	} else {
+		p.machine = w.newMachine(fmt.Sprint("p", i+1))
+	}
+	p.settle = func(clock.Instant) { p.relay.Flush() }
+	return p
+}
+
+func (p *proxy) start() {
+	if p.up || p.host != nil && !p.host.up {
+		return
+	}
+	p.launch()
+	p.relay, p.lines, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
+	informant := p.host
+	if informant == nil {
+		informant = pick(p.dice, p.replicas[:p.settings.replicas]...)
+	}
+	if informant.up {
+		p.linkTo(informant.node.Replicas())
+	} else {
+		p.linkTo(informant.seeds)
+	}
+	p.watchLines()
+}
+
+func (p *proxy) crash(powerCut bool) {
+	if p.up {
+		p.halt(powerCut)
+	}
+}
+
+func (p *proxy) linkTo(replicas []*pb.Address) {
+	p.lines = slices.DeleteFunc(p.lines, func(l *line) bool {
+		if listed(replicas, l.to.name) {
+			return false
+		}
+		p.drop(l)
+		return true
+	})
+	for _, a := range replicas {
+		if p.line(a.Name) == nil {
+			l := &line{to: p.replica(a.Name)}
+			p.lines = append(p.lines, l)
+			p.redial(l)
+		}
+	}
+}
+
+func (p *proxy) line(name string) *line {
+	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.to.name == name }); i >= 0 {
+		return p.lines[i]
+	}
+	return nil
+}
+
+func (p *proxy) redial(l *line) {
+	if !slices.Contains(p.lines, l) {
+		return
+	}
+	p.dial(&l.to.process, func(near, far *end) {
+		switch {
+		case near == nil:
+			p.redial(l)
+		case !slices.Contains(p.lines, l):
+			near.closed, far.closed = true, true
+		default:
+			l.conn, l.heard = near, p.now
+			near.receive = func(_ clock.Instant, frame []byte) { p.fromReplica(l, frame) }
+			near.broken = func(clock.Instant) {
+				p.drop(l)
+				p.redial(l)
+			}
+			l.to.accept(far)
+		}
+	})
+}
+
+func (p *proxy) drop(l *line) {
+	if l.conn != nil {
+		l.conn.hangUp()
+		l.conn = nil
+		p.relay.LinkDown(l.to.name)
+	}
+}
+
+// watchLines gives up on the connections that have gone silent.
+func (p *proxy) watchLines() {
+	p.later(wire.Silence/5, p.watchLines)
+	p.post(func(clock.Instant) {
+		for _, l := range p.lines {
+			if l.conn != nil && p.now-l.heard > wire.Silence {
+				p.drop(l)
+				p.redial(l)
+			}
+		}
+	})
+}
+
+func (p *proxy) fromReplica(l *line, frame []byte) {
+	l.heard = p.now
+	d := &pb.Downlink{}
+	must(d.UnmarshalVT(frame))
+	if p.relay.FromReplica(l.to.name, d); d.Report != nil {
+		p.linkTo(p.relay.Replicas())
+	}
+}
+
+// accept takes a client's connection.
+func (p *proxy) accept(e *end, token uint64) {
+	p.lastClient++
+	id := p.lastClient
+	e.receive = func(now clock.Instant, frame []byte) {
+		f := &pb.ClientFrame{}
+		must(f.UnmarshalVT(frame))
+		p.refuse(e, f)
+		p.relay.FromClient(now, id, f)
+		p.tickSoon()
+	}
+	e.broken = func(clock.Instant) {
+		p.relay.Disconnect(id)
+		delete(p.conns, id)
+	}
+	p.post(func(clock.Instant) {
+		p.conns[id] = e
+		p.relay.Connect(id, token)
+	})
+}
+
+// refuse stands in for a relay that is at its bounds, which would take too long to reach.
+func (p *proxy) refuse(e *end, f *pb.ClientFrame) {
+	if p.now < p.refusingTill {
+		for _, r := range f.Requests {
+			e.send(&pb.ServerFrame{Replies: []*pb.Reply{{Id: r.Id, Error: refusal}}}, false)
+		}
+		f.Requests = nil
+	}
+}
+
+// tickSoon skips the ticks that would find nothing to do.
+func (p *proxy) tickSoon() {
+	if p.ticking {
+		return
+	}
+	p.ticking = true
+	p.later(p.upTo(proxyTick), func() {
+		p.post(func(now clock.Instant) {
+			p.ticking = false
+			p.relay.Tick(now)
+		})
+	})
+}
+
+func (p *proxy) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
+	p.conns[id].send(f, urgent)
+}
+
+func (p *proxy) ToReplica(name string, batch *pb.Uplink) {
+	if len(p.hoard) < maxHoard {
+		p.hoard = append(p.hoard, batch)
+	} else if p.chance(0.2) {
+		p.hoard[p.rand.IntN(maxHoard)] = batch
+	}
+	p.line(name).conn.send(batch, !batch.IsBulk())
+}
+
+// replay sends the master batches of long ago, as if they were meant for it.
+// A proxy is not trusted with time, so this must do no harm (F3, C7).
+func (p *proxy) replay(clock.Instant) {
+	l := p.line(p.relay.Master())
+	if l == nil || !l.to.up {
+		return
+	}
+	for _, old := range p.hoard {
+		if p.chance(0.5) {
+			p.reach(Replayed)
+			l.conn.send(&pb.Uplink{Epoch: l.to.status.Epoch, KeepAlives: old.KeepAlives, Acks: old.Acks, Calls: old.Calls, Forgets: old.Forgets}, !old.IsBulk())
+		}
+	}
+}

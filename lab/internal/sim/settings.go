@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	ms = time.Millisecond
+	µs = time.Microsecond
+)
+
+// settings are what one seed keeps from start to end. Leases are far shorter
+// than a real cell's, so that many run out in a few seconds.
+type settings struct {
+	replicas, proxies, clients int
+
+	timing timing
+	varied bool // each start of a replica draws a timing of its own
+
+	latency, sync time.Duration // of a healthy network and disk
+	turn          time.Duration // the longest that inputs gather while a process is busy
+	tick          time.Duration
+
+	paths int           // how many of allPaths are used
+	think time.Duration // between a client's operations
+
+	storm, gap, outage time.Duration // how long faults go on, lie apart, and last at most
+	// sheltered says that faults strike only replicas, and leases are long
+	// enough for a proxy to find a new master. Then no session may be lost.
+	sheltered bool
+}
+
+// timing is what replicas are configured with, and need not agree on.
+type timing struct {
+	election, session, cache, grace time.Duration
+	logBytes                        int
+}
+
+func (t timing) leases() *pb.Leases {
+	return &pb.Leases{Session: int64(t.session), Cache: int64(t.cache), Grace: int64(t.grace)}
+}
+
+func drawSettings(d dice) settings {
+	s := settings{
+		replicas:  pick(d, 1, 3, 3, 3, 5, 5, 5),
+		proxies:   pick(d, 1, 2, 2, 3),
+		clients:   2 + d.rand.IntN(5),
+		varied:    d.chance(0.4),
+		latency:   pick(d, 100*µs, ms, ms, 4*ms, 12*ms),
+		sync:      pick(d, 200*µs, 2*ms, 2*ms, 10*ms),
+		turn:      pick(d, 0, 200*µs, 3*ms),
+		tick:      pick(d, 10*ms, 20*ms, 30*ms),
+		paths:     pick(d, 1, 2, 4, len(allPaths)),
+		think:     pick(d, 40*ms, 100*ms, 100*ms, 300*ms),
+		storm:     d.about(8 * time.Second),
+		gap:       pick(d, 200*ms, 600*ms, 600*ms, 1500*ms),
+		outage:    pick(d, 200*ms, time.Second, 2*time.Second, 4*time.Second),
+		sheltered: d.chance(0.08),
+	}
+	s.timing = s.drawTiming(d)
+	return s
+}
+
+func (s settings) drawTiming(d dice) timing {
+	t := timing{
+		election: pick(d, 150*ms, 300*ms, 300*ms, 500*ms, 900*ms),
+		session:  pick(d, 600*ms, time.Second, 2*time.Second),
+		grace:    pick(d, 0, 500*ms, time.Second, 2*time.Second),
+		logBytes: 1 << (10 + d.rand.IntN(8)),
+	}
+	t.cache = t.session / pick[time.Duration](d, 1, 2, 3, 4)
+	if s.sheltered {
+		t.session, t.grace = 3*time.Second, 4*time.Second
+	}
+	return t
+}

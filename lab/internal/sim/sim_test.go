@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"flag"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds runs")
+
+// everyPath lists all paths but CrashInInstall, which is too rare for a few hundred seeds.
+var everyPath = []Path{
+	StaleClock, HeldSend, Overtaking,
+	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, BadDiskRepaired,
+	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, InterestDropped, Redone, WatchFired,
+	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
+	LeftSilentProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
+	WaitCancelled, StaleSequencer, LockDelayEnded, LockDelayInherited,
+}
+
+func TestSeeds(t *testing.T) {
+	last, few := *seeds, testing.Short() || raceDetector
+	if few {
+		last /= 10
+	}
+	s := Sweep(t.Context(), 1, last, runtime.GOMAXPROCS(0), func(v *Violation) {
+		t.Errorf("%v\nto see why: bastion-lab sim --seeds %d --trace", v, v.Seed)
+	})
+	if s.Seeds != int(last) {
+		t.Fatalf("ran %d seeds of %d", s.Seeds, last)
+	}
+	if few {
+		return
+	}
+	for _, path := range everyPath {
+		if s.Reached[path].Times == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+	for _, f := range allFaults {
+		if s.FaultsByKind[f.name] == 0 {
+			t.Errorf("no seed struck with %q", f.name)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	seen := map[uint64]bool{}
+	for seed := range uint64(8) {
+		var first, second strings.Builder
+		hash := Run(seed, nil).Hash
+		if Run(seed, &first).Hash != hash || Run(seed, &second).Hash != hash || first.String() != second.String() {
+			t.Errorf("seed %d has more than one history", seed)
+		}
+		if seen[hash] {
+			t.Errorf("seed %d has the history of an earlier one", seed)
+		}
+		seen[hash] = true
+	}
+}

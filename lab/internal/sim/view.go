@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"path"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// A view is all that can be learned under one name, in a form that can be
+// compared: of a node, a listing or a lock. The zero view is of one that is absent.
+type view struct {
+	version  uint64
+	stat     stat
+	body     string
+	standing []uint64 // of a lock: the numbers of the grants in force
+	partial  bool     // the body was not asked for
+}
+
+type stat struct {
+	dir, ephemeral                 bool
+	instance, generation, checksum uint64
+	size                           int
+}
+
+func (v view) matches(truth view) bool {
+	return v.version == truth.version && v.stat == truth.stat && (v.partial || v.body == truth.body)
+}
+
+// viewOf returns what an answer says.
+func viewOf(a *session.Answer, statOnly bool) view {
+	s := a.Stat
+	v := view{
+		version: a.Version, body: string(a.Contents), partial: statOnly,
+		stat: stat{s.GetDir(), s.GetEphemeral(), s.GetInstance(), s.GetGeneration(), s.GetChecksum(), int(s.GetSize())},
+	}
+	if a.NotDir {
+		v.body = notDir
+	}
+	for _, e := range a.Entries {
+		v.body += entryText(e.Name, e.Dir, e.Ephemeral)
+	}
+	return v
+}
+
+const notDir = "(not a directory)"
+
+func entryText(name string, dir, ephemeral bool) string {
+	switch {
+	case dir:
+		return name + "/ "
+	case ephemeral:
+		return name + "* "
+	}
+	return name + " "
+}
+
+func lockName(path string) string { return "the lock of " + path }
+
+func lockView(info *pb.LockInfo) view {
+	if info == nil {
+		return view{}
+	}
+	v := view{version: 1, body: string(pb.Encode(info))}
+	for _, c := range info.Holders {
+		if !c.Delayed {
+			v.standing = append(v.standing, c.Number)
+		}
+	}
+	return v
+}
+
+// view returns what a read of a node or a listing should say.
+func (fs files) view(of string) view {
+	p, listing := name.Parse(of)
+	f, exists := fs[p]
+	switch {
+	case !exists:
+		return view{}
+	case listing && !f.dir:
+		return view{version: f.listing, body: notDir}
+	case listing:
+		v := view{version: f.listing}
+		for _, child := range slices.Sorted(slices.Values(fs.children(p))) {
+			v.body += entryText(path.Base(child), fs[child].dir, fs[child].owner != 0)
+		}
+		return v
+	}
+	v := view{version: f.generation, body: f.contents, stat: stat{f.dir, f.owner != 0, f.instance, f.generation, 0, len(f.contents)}}
+	if !f.dir {
+		v.stat.checksum = xxhash.Sum64String(f.contents)
+	}
+	return v
+}

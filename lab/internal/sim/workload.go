@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+const (
+	maxPending = 6   // of one client's calls, unless it floods
+	floodCalls = 200 // more than a session has in flight
+	maxWatches = 3
+)
+
+// allPaths are so few that clients are always in each other's way.
+var allPaths = []string{"/a", "/d/x", "/d", "/d/y", "/b", "/d/e/z", "/d/e"}
+
+var errCancelled = errors.New("the caller has given up")
+
+// An application is what a client does with its session.
+type application struct {
+	habits    []input
+	impatient float64 // the chance that it sets a call a deadline
+
+	pending  int                 // calls that are not yet answered
+	sent     map[any]uint64      // the request that carried each *pb.Txn and *pb.Acquire
+	lastSeen map[string]*pb.Stat // for guards
+	watches  []*watch
+	claims   []*claim
+	finale   phase // the last in which it has had a change answered
+}
+
+func (c *client) drawHabits() {
+	c.habits = mix(c.dice, 2+c.rand.IntN(6), []input{
+		c.read, c.read, c.read, c.fetch, c.watch, c.write, c.write, c.transact, c.acquire, c.acquire, c.check, c.inspect,
+	})
+	c.impatient = pick(c.dice, 0, 0.1, 0.5)
+	c.sent, c.lastSeen = map[any]uint64{}, map[string]*pb.Stat{}
+}
+
+func (c *client) think() {
+	c.actAfter(c.upTo(2*c.settings.think), func(now clock.Instant) {
+		c.think()
+		switch {
+		case c.state == session.Opening || c.state >= session.Expired:
+		case c.phase == calm:
+			c.windUp(now)
+		case c.pending < maxPending:
+			pick(c.dice, c.habits...)(now)
+		}
+	})
+}
+
+// windUp lets go of all locks, and shows that the cell still takes changes.
+func (c *client) windUp(now clock.Instant) {
+	for _, cl := range slices.Clone(c.claims) {
+		if cl.grant != nil {
+			c.release(now, cl)
+		}
+	}
+	if c.finale != calm && c.pending == 0 {
+		c.write(now)
+	}
+}
+
+func (c *client) flood(now clock.Instant) {
+	habit := pick(c.dice, c.read, c.fetch, c.write)
+	for i := 0; i < floodCalls && c.state == session.Safe; i++ {
+		habit(now)
+	}
+}
+
+func (c *client) somePath() string { return pick(c.dice, allPaths[:c.settings.paths]...) }
+
+// await may cancel a call that has begun.
+func (c *client) await(call *session.Call) {
+	if c.chance(c.impatient) {
+		c.actAfter(c.upTo(pick(c.dice, 4*c.settings.latency, 500*ms)), func(clock.Instant) { c.session.Cancel(call, errCancelled) })
+	}
+}
+
+// gaveUp reports whether a call failed for a reason that says nothing of the cell's state.
+func gaveUp(err error) bool {
+	return slices.ContainsFunc([]error{errCancelled, session.ErrJeopardy, session.ErrExpired, session.ErrClosed, session.ErrReleased},
+		func(reason error) bool { return errors.Is(err, reason) })
+}
+
+func (c *client) read(now clock.Instant) {
+	name, statOnly := pick(c.dice, c.ledger.names...), c.chance(0.25)
+	done := c.expectAnswer(name, statOnly)
+	if a := c.session.Cached(now, name, statOnly); a != nil {
+		c.reach(CacheHit)
+		done(a, nil)
+		return
+	}
+	c.await(c.session.Read(now, name, statOnly, done))
+}
+
+func (c *client) fetch(now clock.Instant) {
+	name := pick(c.dice, c.ledger.names...)
+	c.await(c.session.Fetch(now, &pb.Read{Name: name}, c.expectAnswer(name, false)))
+}
+
+// expectAnswer begins a read, whose answer must be true at some instant before it comes (P4).
+func (c *client) expectAnswer(name string, statOnly bool) func(*session.Answer, error) {
+	since := c.reading.revealed
+	c.pending++
+	return func(a *session.Answer, err error) {
+		if c.pending--; !gaveUp(err) {
+			must(err)
+			c.ledger.explain(c, "P4", name, since, viewOf(a, statOnly).matches)
+			c.lastSeen[name] = a.Stat
+		}
+	}
+}
+
+// A watch must be told of true states, in order, and in the end of the last (P9).
+type watch struct {
+	name  string
+	since uint64 // the earliest index that can explain what it has been told
+	told  *session.Answer
+	watch *session.Watch
+}
+
+func (c *client) watch(now clock.Instant) {
+	if len(c.watches) == maxWatches {
+		if c.chance(0.2) {
+			c.session.EndWatch(pick(c.dice, c.watches...).watch, errCancelled)
+		}
+		return
+	}
+	w := &watch{name: pick(c.dice, c.ledger.names...), since: c.reading.revealed}
+	c.watches = append(c.watches, w)
+	w.watch = c.session.Watch(now, w.name, func(a *session.Answer, err error) {
+		if gaveUp(err) {
+			c.watches = slices.DeleteFunc(c.watches, func(other *watch) bool { return other == w })
+			return
+		}
+		must(err)
+		c.reach(WatchFired)
+		w.since, w.told = c.ledger.explain(c, "P9", w.name, w.since, viewOf(a, false).matches), a
+	})
+}
+
+func (c *client) write(now clock.Instant) {
+	op := c.someOp(pick(c.dice, pb.Op_WRITE, pb.Op_WRITE, pb.Op_WRITE, pb.Op_DELETE))
+	c.commit(now, &pb.Txn{Ops: []*pb.Op{op}})
+}
+
+func (c *client) transact(now clock.Instant) {
+	txn := &pb.Txn{}
+	for range 1 + c.rand.IntN(3) {
+		txn.Ops = append(txn.Ops, c.someOp(pick(c.dice, pb.Op_WRITE, pb.Op_WRITE, pb.Op_CREATE, pb.Op_MKDIR, pb.Op_DELETE, pb.Op_CHECK)))
+	}
+	c.commit(now, txn)
+}
+
+func (c *client) someOp(kind pb.Op_Kind) *pb.Op {
+	op := &pb.Op{Kind: kind, Path: c.somePath(), Parents: c.chance(0.8)}
+	if kind == pb.Op_WRITE || kind == pb.Op_CREATE {
+		c.lastValue++
+		op.Contents, op.Ephemeral = fmt.Append(nil, c.lastValue), c.chance(0.15)
+	}
+	switch seen := c.lastSeen[op.Path]; c.rand.IntN(12) {
+	case 0:
+		op.IfGeneration = new(seen.GetGeneration())
+	case 1:
+		op.IfInstance = seen.GetInstance()
+	case 2, 3:
+		op.IfHeld = c.someSequencer()
+	}
+	return op
+}
+
+// commit makes a change, which must take effect at most once, and be reported truly (P8).
+func (c *client) commit(now clock.Instant, txn *pb.Txn) {
+	began := c.phase
+	c.pending++
+	c.await(c.session.Change(now, txn, func(r *pb.Reply, err error) {
+		c.pending--
+		switch _, sent := c.sent[txn]; {
+		case r != nil:
+			c.finale = max(c.finale, began)
+			c.ledger.checkResult(c, c.sent[txn], result{code: r.Error.GetCode(), revision: r.Revision})
+		case errors.Is(err, session.ErrUnknownOutcome):
+			c.reach(UnknownOutcome)
+		case sent:
+			c.fail("P8", "%s is told that a change that was sent has failed: %v", c.name, err)
+		}
+	}))
+}
+
+// sending notes the number under which a change travels.
+func (c *client) sending(r *pb.Request) {
+	var change any
+	switch {
+	case r.Change.GetTxn() != nil:
+		change = r.Change.Txn
+	case r.Change.GetAcquire() != nil:
+		change = r.Change.Acquire
+	default:
+		return
+	}
+	if id, again := c.sent[change]; again && id != r.Id {
+		c.fail("P8", "%s sent one change as requests %d and %d", c.name, id, r.Id)
+	} else if _, done := c.ledger.results[request{c.session.Token(), id}]; done {
+		c.reach(ResentAfterEffect)
+	}
+	c.sent[change] = r.Id
+}
+
+// namesOf returns all that can be read of the paths, and of the directories above them.
+func namesOf(paths []string) []string {
+	var names []string
+	for _, path := range paths {
+		parent, _ := name.Split(path)
+		names = append(names, path, name.Listing(parent))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
