@@ -134,3 +134,31 @@ func TestTinyCacheAndSlowWatchers(t *testing.T) {
 	}
 	got(slow.await(ctx, last)).ok(t)
 }
+
+// An operator shortens the leases. Those already granted still bind the cell.
+func TestShorterLeasesDoNotCutOldOnesShort(t *testing.T) {
+	ctx := parallel(t)
+	c, g := startCell(t, roomy), newGate(t)
+	restart := func(flags ...string) {
+		kill(c.replicas...)
+		for _, r := range c.replicas {
+			r.args = append(r.args, flags...)
+			r.start()
+		}
+	}
+	restart("--cache-lease", "8s", "--session-lease", "16s")
+	holder := c.dial(g.option())
+	e := takeEstate(ctx, t, holder, "/job")
+	warm(ctx, t, holder, holder.Stat, "/file")
+	promised := safeUntil(t, holder)
+	g.shut()
+	restart("--cache-lease", "500ms", "--session-lease", "3s", "--grace", "3s")
+	got(c.dial().Write(ctx, "/file", nil)).ok(t)
+	must(t, refusesAll(ctx, holder, "/file", "/file", "/file"))
+
+	rival := c.dial()
+	for time.Now().Before(promised) {
+		must(t, e.intact(ctx, rival))
+		time.Sleep(100 * time.Millisecond)
+	}
+}

@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -27,6 +28,7 @@ const (
 // A setup says what kind of cell a test needs.
 type setup struct {
 	lease, grace time.Duration
+	size         int  // 0 means five
 	cuttable     bool // whether cell.net stands between the replicas
 }
 
@@ -50,7 +52,7 @@ type cell struct {
 	net               network
 }
 
-// startCell founds a cell of five, and waits until all have joined.
+// startCell founds a cell, and waits until all have joined.
 func startCell(t *testing.T, s setup) *cell {
 	t.Helper()
 	c := planCell(t, s)
@@ -62,11 +64,11 @@ func startCell(t *testing.T, s setup) *cell {
 	return c
 }
 
-// planCell lays out five replicas, but neither formats nor starts them.
+// planCell lays out the replicas, but neither formats nor starts them.
 func planCell(t *testing.T, s setup) *cell {
 	c := &cell{setup: s, t: t, dir: t.TempDir(), subnet: claimSubnet(t)}
 	c.name = "cell-" + strings.ReplaceAll(c.subnet, ".", "-")
-	for range 5 {
+	for range cmp.Or(s.size, 5) {
 		c.replicas = append(c.replicas, c.newProcess("r"))
 	}
 	for _, r := range c.replicas {

@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion"
 )
@@ -50,6 +53,9 @@ func rewrite(t *testing.T, path string, spoil func([]byte) []byte) {
 
 func filesOver(t *testing.T, dir string, size int64) (paths []string) {
 	must(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Name() == "quarantine" { // what is left of earlier damage
+			return fs.SkipDir
+		}
 		if err == nil && info.Mode().IsRegular() && info.Size() > size {
 			paths = append(paths, path)
 		}
@@ -95,16 +101,14 @@ func TestFlippedBitInAnyOneFileIsRepaired(t *testing.T) {
 	ctx := parallel(t)
 	c := startCell(t, roomy)
 	client, r := c.dial(), c.except(c.master())[0]
-	for i := 0; ; i++ {
+	for i := range 30 {
 		got(client.Write(ctx, fmt.Sprint("/file", i), make([]byte, 2000))).ok(t)
 		c.settle()
 		kill(r)
 		files := filesOver(t, r.data, 0)
-		if i >= len(files) {
-			return
-		}
-		t.Log("flipping a bit in", files[i])
-		rewrite(t, files[i], flipBit)
+		file := files[i%len(files)]
+		t.Log("flipping a bit in", file)
+		rewrite(t, file, flipBit)
 		r.start()
 		c.settle()
 	}
@@ -163,4 +167,22 @@ func testStaleMajority(ctx context.Context, t *testing.T, c *cell, spoil damage,
 	equal(t, "the file", (<-fetched).ok(t).Data, "new")
 	c.settle()
 	must(t, e.intact(ctx, c.dial()))
+}
+
+// A limit on the size of its files makes the master's every write fail, as on a full disk.
+func TestLoadThroughFailureOfMastersDisk(t *testing.T) {
+	parallel(t)
+	c := startCell(t, roomy)
+	l := startLoad(c)
+	old := c.master()
+	must(t, unix.Prlimit(old.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	c.master(old)
+	l.advance()
+	eventually(t, "it says what is wrong", func() bool {
+		return bytes.Contains(got(os.ReadFile(old.log)).ok(t), []byte(unix.EFBIG.Error()))
+	})
+	old.stop()
+	old.start()
+	c.settle()
+	l.finish()
 }

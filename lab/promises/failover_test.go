@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -118,4 +119,23 @@ func TestLoadThroughOddPartitions(t *testing.T) {
 		c.settle()
 	}
 	l.finish()
+}
+
+func TestLoadOnSmallCells(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			parallel(t)
+			c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: size})
+			l := startLoad(c)
+			old := c.master()
+			kill(old)
+			if size > 1 {
+				l.advance()
+			}
+			old.start()
+			c.settle()
+			l.finish()
+		})
+	}
 }

@@ -128,7 +128,7 @@ func garbage() [][]byte {
 func send(t *testing.T, addr string, data []byte) {
 	conn := got(net.Dial("tcp", addr)).ok(t)
 	t.Cleanup(func() { conn.Close() })
-	go conn.Write(data) //nolint:errcheck // the server may well hang up
+	go conn.Write(data) // the server may well hang up
 }
 
 // Noise rarely gets past the first bytes. A real conversation with a few bits

@@ -33,7 +33,8 @@ func (l *load) cutOffReader() {
 		read(ctx, reader.Read, from)
 		read(ctx, reader.Stat, to)
 		read(ctx, reader.List, "/cutoff")
-		g.shut()
+		g.deaf.Store(true)
+		g.mute.Store(n%2 == 0) // otherwise it goes on asking for leases, and acknowledges nothing
 		defer g.open()
 		if _, err := writer.Commit(ctx, bastion.OpDelete(from), bastion.OpCreate(to, nil)); err != nil {
 			return err

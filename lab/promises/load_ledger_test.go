@@ -28,7 +28,6 @@ const counter = "/ledger/counter"
 // keepLedger tests P1 and P8, and that commits are atomic. Half of its clients
 // keep losing answers and connections, and all sometimes give up early.
 func (l *load) keepLedger() {
-	var receipts record[receipt]
 	for i := range 4 {
 		g := newGate(l.t)
 		client, serial := l.dial(g.option()), 0
@@ -38,7 +37,7 @@ func (l *load) keepLedger() {
 		l.repeat("ledger", 30*time.Millisecond, func(ctx context.Context) error {
 			serial++
 			r, err := post(ctx, client, fmt.Sprintf("/ledger/%d-%d", i, serial))
-			receipts.add(r)
+			l.receipts.add(r)
 			return err
 		})
 		if i%2 == 0 {
@@ -52,10 +51,10 @@ func (l *load) keepLedger() {
 		}
 	}
 	l.judge("P1 durable", func(ctx context.Context, t *testing.T, c *bastion.Client) {
-		judgeDurable(ctx, t, c, receipts.entries)
+		judgeDurable(ctx, t, c, l.receipts.entries)
 	})
 	l.judge("P8 once", func(ctx context.Context, t *testing.T, c *bastion.Client) {
-		judgeOnce(ctx, t, c, receipts.entries)
+		judgeOnce(ctx, t, c, l.receipts.entries)
 	})
 }
 

@@ -33,6 +33,7 @@ type load struct {
 	workers  []*worker
 	sessions []*bastion.Client // none of which may be lost
 	verdicts []verdict
+	receipts record[receipt]
 }
 
 type worker struct {

@@ -16,16 +16,15 @@ func TestRetryGetsTheFirstResult(t *testing.T) {
 	eachLoss(t, roomy, func(ctx context.Context, t *testing.T, c *cell, how loss) {
 		g, master := newGate(t), c.master()
 		caller, other := c.dial(g.option()), c.dial()
-		got(other.Create(ctx, "/deleted", nil)).ok(t)
+		got(other.Commit(ctx, bastion.OpCreate("/deleted", nil), bastion.OpCreate("/locked", nil))).ok(t)
 		g.deaf.Store(true)
 		write := later(func() (uint64, error) { return caller.Write(ctx, "/written", []byte("first")) })
 		remove := later(func() (uint64, error) { return caller.Delete(ctx, "/deleted") })
-		claim := later(func() (*bastion.Lock, error) { return caller.TryAcquire(ctx, "/locked", bastion.CreateIfAbsent()) })
+		claim := later(func() (*bastion.Lock, error) { return caller.TryAcquire(ctx, "/locked") })
 		var first answer[bastion.File]
 		eventually(t, "the changes take effect", func() bool {
 			first = read(ctx, other.Fetch, "/written")
-			return first.err == nil && errors.Is(read(ctx, other.Fetch, "/deleted").err, bastion.ErrNotFound) &&
-				read(ctx, other.Fetch, "/locked").err == nil
+			return first.err == nil && errors.Is(read(ctx, other.Fetch, "/deleted").err, bastion.ErrNotFound)
 		})
 		grant := awaitClaims(ctx, t, other, "/locked", 1, 0).Holders[0]
 		how.begin(c, master)

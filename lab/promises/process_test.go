@@ -5,6 +5,7 @@ package promises
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -28,15 +29,15 @@ func (p *process) start() {
 	p.t.Helper()
 	log, err := os.OpenFile(p.log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(p.t, err)
-	defer log.Close()
 	cmd, exited := exec.Command(program, p.args...), make(chan struct{})
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stderr = struct{ io.Writer }{log} // through a pipe, so that it can speak even if it may write no file
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(p.t, cmd.Start())
 	p.cmd, p.exited = cmd, exited
 	go func() {
 		_ = cmd.Wait() // most are killed
+		log.Close()
 		close(exited)
 	}()
 }
@@ -67,6 +68,14 @@ func (p *process) terminate() {
 	eventually(p.t, p.name+" obeys SIGTERM", func() bool { return !p.running() })
 }
 
+// stop makes sure that the process is gone.
+func (p *process) stop() {
+	if p.running() {
+		_ = p.cmd.Process.Kill() // it may be exiting already
+		<-p.exited
+	}
+}
+
 // kill crashes the processes at as nearly one moment as it can.
 func kill(ps ...*process) {
 	for _, p := range ps {
@@ -87,10 +96,7 @@ var crash = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE)
 
 // finish ends the process with its test, which fails if the process ever panicked.
 func (p *process) finish() {
-	if p.running() {
-		_ = p.cmd.Process.Kill() // it may be exiting already
-		<-p.exited
-	}
+	p.stop()
 	log, _ := os.ReadFile(p.log) // absent if it never ran
 	if trace := crash.Find(log); trace != nil {
 		p.t.Errorf("%s crashed:\n%s", p.name, trace)
@@ -125,4 +131,10 @@ func (o outcome) exits(t *testing.T, status int) outcome {
 		t.Fatalf("exit status %d, want %d, and a reason if not 0:\n%s%s", o.status, status, o.stdout, o.stderr)
 	}
 	return o
+}
+
+// refuses accepts any failure that comes with a reason.
+func (o outcome) refuses(t *testing.T) {
+	t.Helper()
+	o.exits(t, max(o.status, 1))
 }
