@@ -1,0 +1,140 @@
+//go:build linux
+
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+)
+
+func TestLoadThroughHandovers(t *testing.T) {
+	parallel(t)
+	c := startCell(t, roomy)
+	l := startLoad(c)
+	for i := range 10 {
+		next := c.replicas[(i+1)%5]
+		c.command("handover", next.name).exits(t, 0)
+		equal(t, "the master", c.master().name, next.name)
+		if i%3 == 0 {
+			l.advance()
+		}
+	}
+	c.command("handover", "nobody").refuses(t)
+	dead := c.except(c.master())[0]
+	kill(dead)
+	c.command("handover", dead.name, "--timeout", "3s").refuses(t)
+	l.finish()
+}
+
+func TestLoadThroughRollingRestart(t *testing.T) {
+	parallel(t)
+	c := startCell(t, roomy)
+	l := startLoad(c)
+	for _, r := range c.replicas {
+		r.terminate()
+		equal(t, r.name+"'s exit status", r.cmd.ProcessState.ExitCode(), 0)
+		r.start()
+		c.settle()
+	}
+	l.finish()
+}
+
+func (c *cell) addReplica() *process {
+	c.t.Helper()
+	r := c.newProcess("r")
+	c.replicas = append(c.replicas, r)
+	c.configure(r)
+	r.start()
+	c.command("member", "add", r.name+"="+r.addr).exits(c.t, 0)
+	return r
+}
+
+// At the end no address that the clients and the proxy were given is left.
+func TestLoadThroughReplacementOfEveryReplica(t *testing.T) {
+	parallel(t)
+	c := startCell(t, roomy)
+	c.addProxy()
+	l := startLoad(c)
+	for i, old := range c.except() {
+		switch i {
+		case 1:
+			kill(old)
+		case 3:
+			c.command("handover", old.name).exits(t, 0)
+		}
+		c.addReplica()
+		c.command("member", "remove", old.name).exits(t, 0)
+		c.replicas = c.except(old)
+		l.advance() // while the removed one still runs, and has clients
+		old.stop()
+		c.settle()
+	}
+	c.failOver(killed)
+	c.settle()
+	l.finish()
+}
+
+// The restarts use the command lines of the founding, which name five.
+func TestLoadThroughShrinkingAndRestart(t *testing.T) {
+	parallel(t)
+	c := startCell(t, roomy)
+	l := startLoad(c)
+	for range 2 {
+		old := c.master()
+		c.command("member", "remove", old.name).exits(t, 0)
+		c.replicas = c.except(old)
+		old.stop()
+		c.settle()
+	}
+	kill(c.replicas...)
+	start(c.replicas...)
+	c.settle()
+	kill(c.master()) // two of three are a majority, and two of five were not
+	l.finish()
+}
+
+func TestVouchStartsACellThatLostTwoForGood(t *testing.T) {
+	parallel(t)
+	c := startCell(t, roomy)
+	l := startLoad(c)
+	kill(c.replicas...)
+	start(c.replicas[:3]...)
+	eventually(t, "all three answer", func() bool {
+		return status(c.replicas[0]).Cell != "" && status(c.replicas[1]).Cell != "" && status(c.replicas[2]).Cell != ""
+	})
+	c.command("vouch", "r1", "r2", "r3").exits(t, 0)
+	l.finish()
+}
+
+// A bit goes bad in the middle of much data, where starting up may not look.
+// Then that replica is asked to lead.
+func TestHiddenDamageIsNeverServed(t *testing.T) {
+	ctx := parallel(t)
+	c := startCell(t, roomy)
+	client, r := c.dial(), c.except(c.master())[0]
+	contents := func(i int) []byte {
+		data := make([]byte, 64<<10)
+		rand.NewChaCha8([32]byte{byte(i)}).Read(data)
+		return data
+	}
+	for i := range 200 {
+		got(client.Write(ctx, fmt.Sprint("/file", i), contents(i))).ok(t)
+	}
+	for _, spoil := range []func(){
+		func() { must(t, os.RemoveAll(r.data)) }, // so that its data comes as a snapshot
+		func() { damages["flipped"](t, r.data, "") },
+	} {
+		c.settle()
+		r.terminate()
+		spoil()
+		r.start()
+		c.settle()
+		eventually(t, r.name+" leads", func() bool { return c.command("handover", r.name).status == 0 })
+		for i := range 200 {
+			f := read(ctx, client.Fetch, fmt.Sprint("/file", i)).ok(t)
+			equal(t, fmt.Sprint("whether file ", i, " is right"), f.Data == string(contents(i)), true)
+		}
+	}
+}
