@@ -10,13 +10,16 @@ linters:
     - nolintlint
     - unconvert
     - usestdlibvars
+  settings:
+    staticcheck:
+      checks: [all, -QF*, -ST1000] # the QF checks are an editor's suggestions
   exclusions:
     generated: strict
     presets:
       - std-error-handling
     rules:
       - path: _test\.go
-        linters: [errcheck]
+        linters: [bodyclose, errcheck, errorlint]
 formatters:
   enable:
     - gofmt
