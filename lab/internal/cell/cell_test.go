@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 	var err error
 	switch {
 	case InOwnNetwork():
-		err = isolateAndRejoin()
+		err = errors.Join(isolateAndRejoin(), cutAndHeal())
 	case len(os.Args) == 4 && os.Args[1] == "serve":
 		err = serve(os.Args[2], os.Args[3])
 	default:

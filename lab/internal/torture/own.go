@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -50,14 +49,6 @@ func neighbour(of cell.Node, host int) netip.Addr {
 	return netip.AddrFrom4(ip)
 }
 
-func addresses(servers []*cell.Server) string {
-	var addrs []string
-	for _, s := range servers {
-		addrs = append(addrs, s.Addr.String())
-	}
-	return strings.Join(addrs, ",")
-}
-
 func (r *run) againstOwnCell(ctx context.Context) (err error) {
 	slowDisks := r.permitted("slow_disk", cell.ProbeSlowDisks([]string{r.Program, "help"}))
 	c, err := r.startCell(slowDisks)
@@ -69,7 +60,7 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 		c.Stop()
 		err = errors.Join(err, r.removeDisks())
 	}()
-	if err := awaitHealth(ctx, addresses(c.Replicas), nil); err != nil {
+	if err := nemesis.AwaitHealth(ctx, nemesis.Addresses(c.Replicas), nil); err != nil {
 		return err
 	}
 	// The last process has no proxies of its own to go through, as in a small cell.
@@ -78,7 +69,7 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 		if i == clientProcesses-1 {
 			servers = c.Replicas
 		}
-		return addresses(servers), neighbour(c.Replicas[0].Node, clientHost+i)
+		return nemesis.Addresses(servers), neighbour(c.Replicas[0].Node, clientHost+i)
 	})
 	if err != nil {
 		return err
@@ -125,22 +116,19 @@ func (r *run) strike(ctx context.Context, n *nemesis.Nemesis) error {
 	defer stopStriking()
 	helpers.Go(func() {
 		for sleep(striking, progressEvery) {
-			faults, _ := n.Findings()
-			r.Report("%d faults so far", len(faults))
+			r.Report("%d faults so far", len(n.Findings().Faults))
 		}
 	})
 	if err := n.Strike(striking); err != nil || ctx.Err() != nil {
 		return err
 	}
-	var members []string
-	for _, m := range n.Members() {
-		members = append(members, m.Name)
+	r.Report("no more faults: waiting for the cell to recover")
+	if n.Recover(ctx) {
+		r.windUp(ctx, nemesis.Addresses(n.Members()))
 	}
-	r.windUp(ctx, addresses(n.Members()), members)
-	faults, violations := n.Findings()
-	r.history.Faults = faults
-	r.result.count(faults)
-	r.result.violate(violations...)
+	found := n.Findings()
+	r.history.Faults = found.Faults
+	r.result.add(found)
 	return nil
 }
 

@@ -7,11 +7,12 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion/lab/internal/torture/judge"
+	"github.com/tallowmere/bastion/lab/internal/torture/nemesis"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
-// maxListed is how many violations are described. One bug may cause thousands.
-const maxListed = 20
+// maxListed is how many violations of each promise are described. One bug may cause thousands.
+const maxListed = 5
 
 // A Result is what a run found.
 type Result struct {
@@ -22,10 +23,11 @@ type Result struct {
 	CheckedOps int `json:"checked_ops"`
 	Faults     int `json:"faults"`
 
-	ViolationList []record.Violation  `json:"violation_list,omitempty"`
-	CheckedByKind map[record.Kind]int `json:"checked_ops_by_kind"`
-	FaultsByKind  map[string]int      `json:"faults_by_kind"`
-	NotPermitted  []string            `json:"faults_not_permitted,omitempty"`
+	ViolationsByPromise map[string]int      `json:"violations_by_promise"`
+	ViolationList       []record.Violation  `json:"violation_list,omitempty"`
+	CheckedByKind       map[record.Kind]int `json:"checked_ops_by_kind"`
+	FaultsByKind        map[string]int      `json:"faults_by_kind"`
+	NotPermitted        []string            `json:"faults_not_permitted,omitempty"`
 
 	// These show how hard the run was.
 	Outcomes        map[string]int `json:"outcomes"`
@@ -34,19 +36,24 @@ type Result struct {
 	UnknownDone     int            `json:"unknown_outcomes_that_took_effect"`
 	Sessions        int            `json:"sessions"`
 	SessionsExpired int            `json:"sessions_expired"` // of clients that lived to hear it
-	RecoverySeconds float64        `json:"recovery_s"`
+	RecoverySeconds float64        `json:"slowest_recovery_s"`
 
 	Kept string `json:"kept,omitempty"` // the directory of logs and pages
 }
 
 func (r *Result) violate(violations ...record.Violation) {
-	r.Violations += len(violations)
-	r.ViolationList = append(r.ViolationList, violations[:min(len(violations), maxListed-len(r.ViolationList))]...)
+	for _, v := range violations {
+		r.Violations++
+		if r.ViolationsByPromise[v.Promise]++; r.ViolationsByPromise[v.Promise] <= maxListed {
+			r.ViolationList = append(r.ViolationList, v)
+		}
+	}
 }
 
-func (r *Result) count(faults []record.Fault) {
-	r.Faults = len(faults)
-	for _, f := range faults {
+func (r *Result) add(found nemesis.Findings) {
+	r.violate(found.Violations...)
+	r.Faults, r.RecoverySeconds = len(found.Faults), found.SlowestRecovery.Seconds()
+	for _, f := range found.Faults {
 		r.FaultsByKind[f.Kind]++
 	}
 }
@@ -89,7 +96,7 @@ func (r *Result) String() string {
 		fmt.Fprintf(&text, "not permitted on this machine: %s\n", strings.Join(r.NotPermitted, ", "))
 	}
 	fmt.Fprintf(&text, "operations checked: %s\n", breakdown(r.CheckedByKind))
-	fmt.Fprintf(&text, "%d cache hits; %d unknown outcomes, of which %d took effect; %d sessions, of which %d expired; recovered in %.1f s\n",
+	fmt.Fprintf(&text, "%d cache hits; %d unknown outcomes, of which %d took effect; %d sessions, of which %d expired; slowest recovery %.1f s\n",
 		r.CacheHits, r.UnknownOutcomes, r.UnknownDone, r.Sessions, r.SessionsExpired, r.RecoverySeconds)
 	fmt.Fprintf(&text, "seed %d: faults %d, checked_ops %d, violations %d\n", r.Seed, r.Faults, r.CheckedOps, r.Violations)
 	return text.String()

@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/torture/judge"
 	"github.com/tallowmere/bastion/lab/internal/torture/load"
+	"github.com/tallowmere/bastion/lab/internal/torture/nemesis"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
@@ -63,7 +64,7 @@ type run struct {
 func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
 	r := &run{Config: cfg, layout: load.Layout{Root: fmt.Sprintf("/torture/%d-%08x", cfg.Seed, rand.Uint32())}}
 	r.history.Leases = cfg.Leases
-	r.result = Result{Seed: cfg.Seed, Timing: cfg.Timing.String(), FaultsByKind: map[string]int{}}
+	r.result = Result{Seed: cfg.Seed, Timing: cfg.Timing.String(), FaultsByKind: map[string]int{}, ViolationsByPromise: map[string]int{}}
 	if r.dir, err = os.MkdirTemp(cfg.Dir, "bastion-torture-"); err != nil {
 		return nil, err
 	}
@@ -85,7 +86,7 @@ func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
 // againstOtherCell knows nothing of the faults, so allows for any at any time.
 func (r *run) againstOtherCell(ctx context.Context) error {
 	defer r.killClients()
-	if err := awaitHealth(ctx, r.Cell, nil); err != nil {
+	if err := nemesis.AwaitHealth(ctx, r.Cell, nil); err != nil {
 		return fmt.Errorf("the cell must be well to begin with: %w", err)
 	}
 	if err := r.startClients(func(int) (string, netip.Addr) { return r.Cell, netip.Addr{} }); err != nil {
@@ -99,7 +100,14 @@ func (r *run) againstOtherCell(ctx context.Context) error {
 		return nil
 	}
 	r.history.Faults = []record.Fault{{Kind: "unknown", Begin: begin, End: history.Now(), Silences: true}}
-	r.windUp(ctx, r.Cell, nil)
+	r.Report("no more faults: waiting for the cell to recover")
+	began := time.Now()
+	if err := nemesis.AwaitHealth(ctx, r.Cell, nil); err != nil {
+		r.result.violate(record.Violation{Promise: "recovery", What: err.Error()})
+		return nil
+	}
+	r.result.RecoverySeconds = time.Since(began).Seconds()
+	r.windUp(ctx, r.Cell)
 	return nil
 }
 

@@ -3,33 +3,19 @@ package torture
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/torture/load"
 	"github.com/tallowmere/bastion/lab/internal/torture/nemesis"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
-const (
-	// recoverWithin is far more than a cell needs. It only tells stuck from slow.
-	recoverWithin  = time.Minute
-	readBackWithin = 5 * time.Minute
-	pollPace       = 200 * time.Millisecond
-)
+const readBackWithin = 5 * time.Minute
 
-// windUp is the last phase. The faults have stopped, and nobody helps the cell.
-// Members, unless nil, are the replicas that it should have.
-func (r *run) windUp(ctx context.Context, cell string, members []string) {
-	r.Report("no more faults: waiting for the cell to recover")
-	began := time.Now()
-	if !r.step(ctx, "recovery", recoverWithin, func(ctx context.Context) error { return awaitHealth(ctx, cell, members) }) {
-		return
-	}
-	r.result.RecoverySeconds = time.Since(began).Seconds()
+// windUp is the last phase, in a cell that has recovered from its faults.
+func (r *run) windUp(ctx context.Context, cell string) {
 	var auditor *load.Auditor
-	if !r.step(ctx, "recovery", recoverWithin, func(ctx context.Context) (err error) {
+	if !r.step(ctx, "recovery", nemesis.RecoverWithin, func(ctx context.Context) (err error) {
 		auditor, err = load.NewAuditor(ctx, cell, r.layout)
 		return err
 	}) {
@@ -40,10 +26,10 @@ func (r *run) windUp(ctx context.Context, cell string, members []string) {
 		p.Rest()
 	}
 	// A dead client is owed a lease and the grace period from the last failover.
-	expiry := r.Session + r.Grace + recoverWithin
+	expiry := r.Session + r.Grace + nemesis.RecoverWithin
 	r.Report("waiting for dead clients' locks and files to go, and for watchers")
 	r.step(ctx, "P6", expiry, auditor.AwaitFreeLocks)
-	if r.step(ctx, "exit", 2*recoverWithin, r.collectHistories) && r.step(ctx, "P6", expiry, auditor.AwaitNoSessions) {
+	if r.step(ctx, "exit", 2*nemesis.RecoverWithin, r.collectHistories) && r.step(ctx, "P6", expiry, auditor.AwaitNoSessions) {
 		r.Report("reading everything back")
 		if !r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadBack(ctx, &r.history) }) {
 			r.history.Receipts = nil
@@ -64,7 +50,10 @@ func (r *run) step(ctx context.Context, promise string, limit time.Duration, do 
 
 func (r *run) collectHistories(ctx context.Context) error {
 	for _, p := range r.clients {
-		h, err := p.Finish(ctx)
+		p.Dismiss()
+	}
+	for _, p := range r.clients {
+		h, err := p.History(ctx)
 		if err != nil {
 			return err
 		}
@@ -72,43 +61,6 @@ func (r *run) collectHistories(ctx context.Context) error {
 		r.history.Sessions = append(r.history.Sessions, h.Sessions...)
 	}
 	return nil
-}
-
-// awaitHealth waits for a master, and for every replica to be proven and to
-// have applied all that had been when the last of those things came true.
-func awaitHealth(ctx context.Context, cell string, members []string) error {
-	ctx, cancel := context.WithTimeout(ctx, recoverWithin)
-	defer cancel()
-	var mark uint64
-	last := bastion.ErrUnavailable
-	for ok := true; ok; ok = sleep(ctx, pollPace) {
-		status, err := bastion.FetchStatus(ctx, cell)
-		if err != nil {
-			break
-		}
-		last = fmt.Errorf("the cell is not well: %+v", status)
-		if !healthy(status, members) {
-			continue
-		}
-		if mark == 0 {
-			for _, r := range status.Replicas {
-				mark = max(mark, r.Applied)
-			}
-		}
-		if !slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Applied < mark }) {
-			return nil
-		}
-	}
-	return last
-}
-
-func healthy(status bastion.Status, members []string) bool {
-	for _, r := range status.Replicas {
-		if !nemesis.Proven(r) || members != nil && !slices.Contains(members, r.Name) {
-			return false
-		}
-	}
-	return status.Master != "" && len(status.Replicas) >= len(members)
 }
 
 // sleep reports whether ctx lives on.

@@ -94,7 +94,7 @@ func firstUnexplained(moves []*move, info porcupine.LinearizationInfo) (first *r
 			best = attempt
 		}
 	}
-	slices.Sort(best)
+	best = slices.Sorted(slices.Values(best)) // a copy, as the page needs the order
 	for i, m := range moves {
 		if _, explained := slices.BinarySearch(best, i); !explained && (first == nil || m.Return < first.Return) {
 			first = m.Op

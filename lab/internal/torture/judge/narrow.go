@@ -91,8 +91,16 @@ func (r *room) narrow() {
 			m.follow(told[watcherOf(m.Op)], 0)
 			told[watcherOf(m.Op)] = m
 		}
-		ends[reliesOn(m.Op)].follow(m, 1)
+		if held := reliesOn(m.Op); !r.grantedAnew(held, m.earliest) {
+			ends[held].follow(m, 1)
+		}
 	}
+}
+
+// grantedAnew reports whether a grant had surely given way to another by a time.
+// What relies on it after that is left to take the blame.
+func (r *room) grantedAnew(number uint64, by history.Time) bool {
+	return r.ends[number] != nil && slices.ContainsFunc(r.claims, func(c *record.Op) bool { return c.Revision > number && !c.Shared && c.Return < by })
 }
 
 // reliesOn returns the grant or ephemeral file that op shows to have stood, or 0.

@@ -54,7 +54,7 @@ func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
 func (p *Process) Kill() { p.signal(syscall.SIGKILL) }
 
 func (p *Process) signal(sig syscall.Signal) {
-	_ = p.cmd.Process.Signal(sig) // it fails only if the process has exited, which Finish reports
+	_ = p.cmd.Process.Signal(sig) // it fails only if the process has exited, which History reports
 }
 
 // Rest makes the clients stop work and release their locks.
@@ -62,9 +62,13 @@ func (p *Process) Rest() {
 	_, _ = fmt.Fprintln(p.orders) // as for signal
 }
 
-// Finish makes resting clients wait for their watchers and close, and returns their history.
-func (p *Process) Finish(ctx context.Context) (*record.History, error) {
+// Dismiss makes resting clients wait for their watchers, and close.
+func (p *Process) Dismiss() {
 	_ = p.orders.Close() // as for signal
+}
+
+// History waits for dismissed clients to be done, and returns what they did.
+func (p *Process) History(ctx context.Context) (*record.History, error) {
 	defer context.AfterFunc(ctx, p.Kill)()
 	if err := <-p.exited; err != nil {
 		return nil, fmt.Errorf("client process %s crashed or hung: %w", p.Name, err)

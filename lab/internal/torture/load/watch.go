@@ -14,7 +14,7 @@ import (
 // catchUpWithin is how long a session's watchers have, in a cell that is well.
 const catchUpWithin = 20 * time.Second
 
-var errBehind = errors.New("the watcher is behind")
+var errBehind = errors.New("it was last told")
 
 // A watcher stays with its room for as long as the session lives. So each room's
 // last change, which nothing later can make up for, is made among faults.
@@ -82,9 +82,9 @@ func (s *session) compare(ctx context.Context, w *watcher) error {
 	latest, _ := s.read(ctx, kind, w.like.Room, w.like.File)
 	switch told := w.told.Load(); {
 	case told == nil:
-		return fmt.Errorf("%w: it has had no event", errBehind)
+		return fmt.Errorf("%w nothing", errBehind)
 	case *told != latest.Revision || latest.Outcome == record.NoEffect:
-		return fmt.Errorf("%w: it is at %d, against %q", errBehind, *told, latest)
+		return fmt.Errorf("%w of %d, against %q", errBehind, *told, latest)
 	}
 	return nil
 }

@@ -24,13 +24,6 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
-// Each cycle ends in a lull for the servers. A master expires no session for
-// a long while after a failover, so without one no session would ever expire.
-const (
-	cycle = 30 * time.Second
-	lull  = 8 * time.Second
-)
-
 // Config is what there is to strike, and with what.
 type Config struct {
 	Seed    uint64
@@ -46,17 +39,23 @@ type Config struct {
 // A Nemesis strikes one cell.
 type Nemesis struct {
 	Config
-	start time.Time
+	stormy sync.RWMutex // held to read while a server is struck, and to write in a lull
 
-	mu         sync.Mutex
-	members    []*cell.Server
-	spare      *cell.Server // nil while the members are being changed
-	leaver     *cell.Server // the member that is being replaced, if any
-	sightings  map[*cell.Server]sighting
-	bad        map[*cell.Server]history.Time // since when each has been running on its bad disk
-	damaged    map[*cell.Server]bool         // its disk may hold damage that it has yet to find
-	faults     []record.Fault
-	violations []record.Violation
+	mu        sync.Mutex
+	members   []*cell.Server
+	spare     *cell.Server // nil while the members are being changed
+	leaver    *cell.Server // the member that is being replaced, if any
+	sightings map[*cell.Server]sighting
+	bad       map[*cell.Server]history.Time // since when each has been running on its bad disk
+	damaged   map[*cell.Server]bool         // its disk may hold damage that it has yet to find
+	found     Findings
+}
+
+// Findings are what was done, and what the servers did that they should not have.
+type Findings struct {
+	Faults          []record.Fault
+	Violations      []record.Violation
+	SlowestRecovery time.Duration
 }
 
 // New makes a Nemesis. Watch must be running for the rest to work.
@@ -96,13 +95,8 @@ func (n *Nemesis) Strike(ctx context.Context) error {
 	if n.SlowDisks {
 		servers = slices.Concat(servers, slowDiskFaults)
 	}
-	n.start = time.Now()
 	group, ctx := errgroup.WithContext(ctx)
-	for i, shift := range []struct {
-		menu  []fault
-		rest  time.Duration
-		lulls bool
-	}{
+	for i, shift := range []shift{
 		{servers, 2500 * time.Millisecond, true},
 		{servers, 2500 * time.Millisecond, true},
 		{diskFaults, 4 * time.Second, true},
@@ -111,19 +105,35 @@ func (n *Nemesis) Strike(ctx context.Context) error {
 		{clients, 4 * time.Second, false},
 	} {
 		s := &striker{Nemesis: n, ctx: ctx, rng: rand.New(rand.NewPCG(n.Seed, uint64(i)))}
-		group.Go(func() error {
-			for s.wait(shift.rest) {
-				if shift.lulls && time.Since(n.start)%cycle > cycle-lull {
-					continue
-				}
-				if err := s.strike(s.draw(shift.menu)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		group.Go(func() error { return s.work(shift) })
 	}
+	group.Go(func() error {
+		n.keepLulls(ctx)
+		return nil
+	})
 	return group.Wait()
+}
+
+// A shift is one striker's work.
+type shift struct {
+	menu  []fault
+	rest  time.Duration // at most, between faults
+	lulls bool          // it keeps them
+}
+
+func (s *striker) work(shift shift) (err error) {
+	for err == nil && s.wait(shift.rest) {
+		if shift.lulls {
+			s.stormy.RLock()
+		}
+		if s.ctx.Err() == nil {
+			err = s.strike(s.draw(shift.menu))
+		}
+		if shift.lulls {
+			s.stormy.RUnlock()
+		}
+	}
+	return err
 }
 
 func (s *striker) draw(menu []fault) fault {
@@ -144,7 +154,7 @@ func (s *striker) strike(f fault) error {
 	s.note.End = history.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.faults = append(s.faults, *s.note)
+	s.found.Faults = append(s.found.Faults, *s.note)
 	return nil
 }
 
@@ -166,18 +176,19 @@ func (s *striker) hold() {
 	s.wait(pick(s.rng, []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second, 5 * time.Second}))
 }
 
-// Findings returns the faults done so far, and what the servers did that they should not have.
-func (n *Nemesis) Findings() ([]record.Fault, []record.Violation) {
+// Findings returns those so far.
+func (n *Nemesis) Findings() Findings {
+	panics := n.panics()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return slices.Clone(n.faults), slices.Concat(n.violations, n.panics())
+	return Findings{slices.Clone(n.found.Faults), slices.Concat(n.found.Violations, panics), n.found.SlowestRecovery}
 }
 
 func (n *Nemesis) violate(promise string, what error) {
 	n.Report("%v", what)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.violations = append(n.violations, record.Violation{Promise: promise, What: what.Error()})
+	n.found.Violations = append(n.found.Violations, record.Violation{Promise: promise, What: what.Error()})
 }
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }

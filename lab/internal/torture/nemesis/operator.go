@@ -16,8 +16,6 @@ const (
 	commandTimeout = 3 * time.Second
 	// stopWithin and proveWithin are how long a rolling restart waits at each step.
 	stopWithin, proveWithin = 5 * time.Second, 3 * time.Second
-	// changeWithin is how long a change of members may go on after the faults have stopped.
-	changeWithin = time.Minute
 )
 
 var operatorFaults = []fault{
@@ -29,11 +27,7 @@ var operatorFaults = []fault{
 
 // operate runs one of bastion's commands.
 func (s *striker) operate(args ...string) error {
-	var addrs []string
-	for _, r := range s.Members() {
-		addrs = append(addrs, r.Addr.String())
-	}
-	argv := slices.Concat([]string{s.Program, "--cell", strings.Join(addrs, ","), "--timeout", commandTimeout.String()}, args)
+	argv := slices.Concat([]string{s.Program, "--cell", Addresses(s.Members()), "--timeout", commandTimeout.String()}, args)
 	if out, err := cell.Command(argv).CombinedOutput(); err != nil {
 		return fmt.Errorf("bastion %s: %w: %s", strings.Join(args, " "), err, out)
 	}
@@ -137,16 +131,13 @@ var errStuck = errors.New("a change of members could not be finished")
 
 // insist runs a command until it works.
 func (s *striker) insist(args ...string) error {
-	giveUp := history.Never
+	giveUp := time.Now().Add(storm + RecoverWithin) // a lull is due by then, and stops the other faults
 	for {
 		err := s.operate(args...)
 		if err == nil {
 			return nil
 		}
-		if s.ctx.Err() != nil {
-			giveUp = min(giveUp, history.Now().Add(changeWithin))
-		}
-		if history.Now() > giveUp {
+		if time.Now().After(giveUp) {
 			return fmt.Errorf("%w: %w", errStuck, err)
 		}
 		time.Sleep(pollPace)

@@ -62,14 +62,9 @@ func (n *Nemesis) poll(ctx context.Context, r *cell.Server) {
 	}
 }
 
-// Proven reports whether a replica says that it may vote.
-func Proven(r bastion.ReplicaStatus) bool {
-	return r.State == "master" || r.State == "follower" || r.State == "candidate"
-}
-
 // shows reports whether r was seen to be proven after a time.
 func (s sighting) shows(r *cell.Server, since history.Time) bool {
-	return s.asked > since && slices.ContainsFunc(s.Replicas, func(rs bastion.ReplicaStatus) bool { return rs.Name == r.Name && Proven(rs) })
+	return s.asked > since && slices.ContainsFunc(s.Replicas, func(rs bastion.ReplicaStatus) bool { return rs.Name == r.Name && proven(rs) })
 }
 
 func (n *Nemesis) provenSince(r *cell.Server, since history.Time) bool {

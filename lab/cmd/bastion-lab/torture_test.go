@@ -1,0 +1,62 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/torture"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+// tortured runs the command, and requires the exit status.
+func tortured(t *testing.T, want int, args ...string) (r torture.Result) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "result.json")
+	out, status := lab(t, slices.Concat([]string{"torture", "--dir", t.TempDir(), "--json", file}, args)...)
+	if t.Log(out); status != want {
+		t.Fatalf("exit status %d, want %d", status, want)
+	}
+	text, err := os.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(text, &r)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestTorture(t *testing.T) {
+	r := tortured(t, 0, "--seed", "1", "--duration", "15s", "--bastion", filepath.Join(bin, "bastion"))
+	if r.Faults == 0 || r.CheckedOps == 0 || r.Violations != 0 {
+		t.Errorf("result %+v", r)
+	}
+}
+
+func TestTortureOfAnotherCellDrawsTwoHolders(t *testing.T) {
+	program := sabotaged(t, "internal/state/lock.go", "len(l.holders) == 0 || c.shared", "len(l.holders) < 2 || c.shared")
+	c, err := cell.Start(cell.Config{Commands: forgetful{system.Bastion{Program: program}}, Dir: t.TempDir(), Replicas: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Stop()
+	r := tortured(t, broken, append(briefLeases, "--cell", strings.Join(c.ClientAddrs(), ","), "--duration", "2s")...)
+	if !slices.ContainsFunc(r.ViolationList, func(v record.Violation) bool { return v.Promise == "P2" && v.Page != "" }) {
+		t.Errorf("violations %+v", r.ViolationList)
+	}
+}
+
+var briefLeases = []string{"--session-lease", "3s", "--cache-lease", "1s", "--grace", "1s"}
+
+// forgetful is a cell that soon forgets a client that has crashed.
+type forgetful struct{ system.Bastion }
+
+func (b forgetful) Serve(self cell.Node, replicas []cell.Node) []string {
+	return append(b.Bastion.Serve(self, replicas), briefLeases...)
+}
