@@ -67,15 +67,15 @@ func (b *addressBook) connect(ctx context.Context, token uint64) (*wire.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	b.learn(welcome)
+	if b.cell == "" {
+		b.cell = welcome.Cell
+	}
+	b.learn(welcome.Replicas)
 	return wire.NewConn(nc, wire.ClientLimits), nil
 }
 
-func (b *addressBook) learn(w *pb.Welcome) {
-	if b.cell == "" {
-		b.cell = w.Cell
-	}
-	for _, r := range w.Replicas {
+func (b *addressBook) learn(replicas []*pb.Address) {
+	for _, r := range replicas {
 		if !slices.Contains(b.given, r.Addr) && !slices.Contains(b.learned, r.Addr) {
 			b.learned = slices.Insert(b.learned, rand.N(len(b.learned)+1), r.Addr)
 		}
@@ -124,6 +124,7 @@ func (c *Client) converse(ctx context.Context, conn *wire.Conn, book *addressBoo
 		if f.Renewal != nil {
 			book.worked()
 		}
+		book.learn(f.Replicas)
 		c.step(func(now clock.Instant) { c.session.Receive(now, f) })
 	}
 }

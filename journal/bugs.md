@@ -51,3 +51,11 @@
 - Cause: the removal committed during the handover, and raft cannot depose a sole voter.
 - Found by: the simulator's last phase, in 1 seed of 5,000.
 - Fix: no handover begins while a change of members is in flight. Test: `TestHandOverToAReplicaThatIsBeingRemoved`.
+
+## A client was stranded when every replica that it knew had been replaced
+
+- Symptom: after all five replicas were replaced in turn, watchers that had stayed connected to the last of the old ones
+  never found the cell again.
+- Cause: a client learned the replicas' addresses only when it connected.
+- Found by: `TestLoadThroughReplacementOfEveryReplica` in `lab/promises`.
+- Fix: a proxy sends the new list to its clients when the members change.

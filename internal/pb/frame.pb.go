@@ -360,6 +360,7 @@ type ServerFrame struct {
 	Invalidations []*Invalidation        `protobuf:"bytes,3,rep,name=invalidations,proto3" json:"invalidations,omitempty"`
 	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"` // the session is over
 	Pong          bool                   `protobuf:"varint,5,opt,name=pong,proto3" json:"pong,omitempty"`
+	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // all of them, when they have changed since the Welcome
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +428,13 @@ func (x *ServerFrame) GetPong() bool {
 		return x.Pong
 	}
 	return false
+}
+
+func (x *ServerFrame) GetReplicas() []*Address {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
 }
 
 type Renewal struct {
@@ -688,13 +696,14 @@ const file_frame_proto_rawDesc = "" +
 	"keep_alive\x18\x02 \x01(\x03R\tkeepAlive\x12#\n" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
-	"\x04ping\x18\x05 \x01(\bR\x04ping\"\xd3\x01\n" +
+	"\x04ping\x18\x05 \x01(\bR\x04ping\"\x84\x02\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
 	"\rinvalidations\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\rinvalidations\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x12\n" +
-	"\x04pong\x18\x05 \x01(\bR\x04pong\"\x82\x01\n" +
+	"\x04pong\x18\x05 \x01(\bR\x04pong\x12/\n" +
+	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\"\x82\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
@@ -751,13 +760,14 @@ var file_frame_proto_depIdxs = []int32{
 	12, // 6: bastion.v1.ServerFrame.replies:type_name -> bastion.v1.Reply
 	6,  // 7: bastion.v1.ServerFrame.renewal:type_name -> bastion.v1.Renewal
 	7,  // 8: bastion.v1.ServerFrame.invalidations:type_name -> bastion.v1.Invalidation
-	13, // 9: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
-	7,  // 10: bastion.v1.Renewal.owed:type_name -> bastion.v1.Invalidation
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 9: bastion.v1.ServerFrame.replicas:type_name -> bastion.v1.Address
+	13, // 10: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
+	7,  // 11: bastion.v1.Renewal.owed:type_name -> bastion.v1.Invalidation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_frame_proto_init() }

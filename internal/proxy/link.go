@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -35,7 +36,15 @@ func (p *Proxy) join(cell string, replicas []*pb.Address) {
 	p.linkTo(replicas)
 }
 
+// linkTo also tells clients of a change, since a connection can outlast every
+// replica that its Welcome named.
 func (p *Proxy) linkTo(replicas []*pb.Address) {
+	if !slices.EqualFunc(p.replicas, replicas, func(a, b *pb.Address) bool { return a.Addr == b.Addr }) {
+		news := &pb.ServerFrame{Replicas: replicas}
+		for _, conn := range p.clients {
+			conn.Send(news, false)
+		}
+	}
 	p.replicas = replicas
 	p.links.Connect(p.ctx, replicas)
 }

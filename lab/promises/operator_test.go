@@ -51,7 +51,7 @@ func (c *cell) addReplica() *process {
 	return r
 }
 
-// At the end no address that the clients and the proxy were given is left.
+// At the end none is left of the replicas that the clients and the proxy first knew.
 func TestLoadThroughReplacementOfEveryReplica(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)
