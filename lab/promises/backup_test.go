@@ -24,7 +24,7 @@ func (c *cell) restore(backup string, incarnation int) {
 
 // The backup is taken under load, just after a failover. It must hold every
 // commit acknowledged before it, and no half of any.
-func TestBackupIsWholeAndCurrent(t *testing.T) {
+func TestLoadThroughBackup(t *testing.T) {
 	ctx := parallel(t)
 	c, backup := startCell(t, roomy), filepath.Join(t.TempDir(), "backup")
 	l := startLoad(c)
@@ -60,7 +60,7 @@ func TestBackupIsWholeAndCurrent(t *testing.T) {
 // The old cell goes on after the backup, and the new one takes its addresses
 // while its clients still run.
 func TestRestoredCellOwesNothingToTheOld(t *testing.T) {
-	t.Parallel() // without waiting for a slot: it is the longest test, and nearly all sleep
+	t.Parallel() // without waiting for room: it is the longest test, and nearly all sleep
 	ctx := within(t, 3*patience)
 	c, backup := startCell(t, brief), filepath.Join(t.TempDir(), "backup")
 	holder := c.dial()

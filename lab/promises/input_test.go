@@ -93,7 +93,7 @@ func TestForgedSequencer(t *testing.T) {
 	c.command("check", "nonsense").exits(t, 2)
 }
 
-func TestGarbageOnEveryPort(t *testing.T) {
+func TestLoadThroughGarbageOnEveryPort(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)
 	c.addProxy()

@@ -5,11 +5,13 @@ package promises
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,8 +24,11 @@ const patience = 90 * time.Second
 
 var (
 	program string // the bastion binary under test
-	// slots bounds the cells that run at once, since each is five processes or more.
-	slots = make(chan struct{}, min(runtime.GOMAXPROCS(0), 16))
+
+	// These bound the cells that run at once. A test whose name begins TestLoad
+	// keeps a core busy; the others mostly wait for leases to run out.
+	busyCells = make(chan struct{}, min(runtime.GOMAXPROCS(0), 10))
+	idleCells = make(chan struct{}, min(2*runtime.GOMAXPROCS(0), 16))
 )
 
 func TestMain(m *testing.M) {
@@ -47,6 +52,10 @@ func buildAndRun(m *testing.M) error {
 			return fmt.Errorf("building bastion: %w\n%s", err, out)
 		}
 	}
+	// The default would let tests that wait for room keep out those that have it.
+	if err := flag.Set("test.parallel", "1000"); err != nil {
+		return err
+	}
 	m.Run()
 	return nil
 }
@@ -55,8 +64,12 @@ func buildAndRun(m *testing.M) error {
 // returns a context for all of its calls.
 func parallel(t *testing.T) context.Context {
 	t.Parallel()
-	slots <- struct{}{}
-	t.Cleanup(func() { <-slots })
+	room := idleCells
+	if strings.HasPrefix(t.Name(), "TestLoad") {
+		room = busyCells
+	}
+	room <- struct{}{}
+	t.Cleanup(func() { <-room })
 	return within(t, 3*patience)
 }
 

@@ -95,7 +95,7 @@ func TestLoadThroughShrinkingAndRestart(t *testing.T) {
 	l.finish()
 }
 
-func TestVouchStartsACellThatLostTwoForGood(t *testing.T) {
+func TestLoadThroughRestartOfThreeThatAreVouchedFor(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)
 	l := startLoad(c)
