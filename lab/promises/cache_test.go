@@ -64,29 +64,46 @@ func names(ctx context.Context, t *testing.T, c *bastion.Client, dir string) str
 	return strings.Join(read(ctx, c.List, dir).ok(t).Names(), " ")
 }
 
-// A client that can reach only the old master must learn nothing from it, even
-// in the first instant after a paused master wakes.
 func TestDeposedMasterAnswersNothingStale(t *testing.T) {
-	eachLoss(t, roomy, func(ctx context.Context, t *testing.T, c *cell, how loss) {
-		old := c.master()
-		loyal, writer := c.dialAt(old.addr, only(old)), c.dialAt(addrs(c.except(old)...))
-		lock := got(writer.Acquire(ctx, "/dir/file", bastion.CreateIfAbsent())).ok(t)
-		warm(ctx, t, loyal, loyal.Read, "/dir/file")
-		warm(ctx, t, loyal, loyal.Stat, "/dir/absent")
-		warm(ctx, t, loyal, loyal.List, "/dir")
-		how.begin(c, old)
-		must(t, lock.Release(ctx))
-		got(writer.Commit(ctx, bastion.OpDelete("/dir/file"), bastion.OpCreate("/dir/absent", nil))).ok(t)
-		must(t, refusesAll(ctx, loyal, "/dir/file", "/dir/absent", "/dir"))
+	eachLoss(t, roomy, testDeposedMaster)
+}
 
-		fetched := later(func() (bastion.File, error) { a := read(ctx, loyal.Fetch, "/dir/file"); return a.value, a.err })
-		checked := later(func() (int, error) { return 0, check(ctx, loyal, lock.Sequencer()).err })
-		time.Sleep(cacheLease) // for the questions to reach it
-		how.end(c, old)
-		(<-fetched).fails(t, bastion.ErrNotFound)
-		(<-checked).fails(t, bastion.ErrStale)
-		equal(t, "/dir", names(ctx, t, loyal, "/dir"), "absent")
+// It wakes with no replica to tell it that it has been replaced.
+func TestDeposedMasterThatWakesAloneAnswersNothingStale(t *testing.T) {
+	ctx := parallel(t)
+	testDeposedMaster(ctx, t, startCell(t, cuttable), loss{
+		begin: func(c *cell, p *process) {
+			p.pause()
+			c.net.isolate(p)
+		},
+		end: func(c *cell, p *process) {
+			p.resume()
+			time.Sleep(2 * time.Second)
+			c.net.heal()
+		},
 	})
+}
+
+// A client that can reach only the old master must learn nothing old from it.
+func testDeposedMaster(ctx context.Context, t *testing.T, c *cell, how loss) {
+	old := c.master()
+	loyal, writer := c.dialAt(old.addr, only(old)), c.dialAt(addrs(c.except(old)...))
+	lock := got(writer.Acquire(ctx, "/dir/file", bastion.CreateIfAbsent())).ok(t)
+	warm(ctx, t, loyal, loyal.Read, "/dir/file")
+	warm(ctx, t, loyal, loyal.Stat, "/dir/absent")
+	warm(ctx, t, loyal, loyal.List, "/dir")
+	how.begin(c, old)
+	must(t, lock.Release(ctx))
+	got(writer.Commit(ctx, bastion.OpDelete("/dir/file"), bastion.OpCreate("/dir/absent", nil))).ok(t)
+	must(t, refusesAll(ctx, loyal, "/dir/file", "/dir/absent", "/dir"))
+
+	fetched := later(func() (bastion.File, error) { a := read(ctx, loyal.Fetch, "/dir/file"); return a.value, a.err })
+	checked := later(func() (int, error) { return 0, check(ctx, loyal, lock.Sequencer()).err })
+	time.Sleep(cacheLease) // for the questions to reach it
+	how.end(c, old)
+	(<-fetched).fails(t, bastion.ErrNotFound)
+	(<-checked).fails(t, bastion.ErrStale)
+	equal(t, "/dir", names(ctx, t, loyal, "/dir"), "absent")
 }
 
 // A write that waits for a silent cacher is in the log, but must not be seen by

@@ -126,6 +126,7 @@ func (c *cell) addProxy() *process {
 	p := c.newProcess("p")
 	p.args = []string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}
 	p.start()
+	eventually(c.t, p.name+" answers", func() bool { return status(p).Cell != "" })
 	c.proxies = append(c.proxies, p)
 	return p
 }

@@ -1,0 +1,42 @@
+# The check from outside
+
+Code: `lab/promises`.
+
+## Choices
+
+- **One load, many faults.** A test for each pair of promise and fault would be some two hundred cells. One load that
+  exercises every promise at once needs a cell for each fault, and has the kinds of work interfere with each other.
+- **Progress, not time.** A fault lasts until every client has done a whole round. A busy machine makes a test slower, and
+  cannot make it empty.
+- **Watchers in step.** Comparing watchers with the final state would miss a lost change whenever another follows it.
+- **A subnet for each cell**, rather than `bastion dev` on 127.0.0.1, where another test may take a dead replica's port.
+  Replicas dial from their own address, so a plain TCP forwarder can partition them without privileges.
+
+## Can it fail?
+
+One line at a time was broken with `go build -overlay`, and the likeliest tests run once.
+
+| broken on purpose | caught by |
+|---|---|
+| no invalidation | the load: P9 |
+| a lock admits two holders | the load: P6 |
+| an overwrite is dropped at every 97th revision | the load: P8's counter |
+| a retry is not recognised | the load: P8; `TestRetryGetsTheFirstResult` |
+| the cache is served past its lease | the load: P5 |
+| a renewal carries no invalidations (C5) | the load: P4, with a frozen proxy only |
+| a lapsed cache is trusted again (C6) | the load: P9; `TestJeopardyThenSafe` |
+| watches are not renewed after a lapse (F4) | the load: P9; `TestJeopardyThenSafe` |
+| a new master ignores old cache leases (F1) | `TestDeposedMasterAnswersNothingStale`, `TestWriteIsUnseenWhileACacheHoldsTheOld` |
+| no grace period (F2) | `TestJeopardyThenSafe`, `TestClientThatDiesWithMasterKeepsAllThroughGrace` |
+| a sequencer stays valid in its lock-delay | `TestLockDelayOutlivesMaster` |
+| a restarted replica claims to be proven | `TestForgetfulReplicaMakesNoStaleMajority` |
+| the master's lease never ends (L1) | **nothing**, even a master that wakes alone |
+
+Our guess for the last is that the old master also leaves office when it has heard no majority, and does so before a
+client can put a question to it. That window needs a simulated clock.
+
+## What it found
+
+Two bugs, both in [bugs.md](bugs.md): a second guard replaced the first, and clients were stranded when every replica had
+been replaced. Three failures were the tests' own: one expected a deaf client to finish `CreateIfAbsent`, which takes
+more than one exchange; one read a result twice; one sent to a proxy before it was listening.
