@@ -59,3 +59,15 @@
 - Cause: a client learned the replicas' addresses only when it connected.
 - Found by: `TestLoadThroughReplacementOfEveryReplica` in `lab/promises`.
 - Fix: a proxy sends the new list to its clients when the members change.
+
+## A torn manifest made the store mix old records with new
+
+- Symptom: ten seconds after the end of its store's manifest was torn off, and several restarts later, a replica would not
+  start: a lock on its disk had a holder with no session. The store held locks of revision 2,408 under a revision counter
+  of 1,471. A mixture that happened to load would have given wrong answers until an audit caught it (P7).
+- Cause: each start writes a manifest of two records, and only the second says where Pebble's sequence numbers go on from.
+  Pebble takes a broken last record for the end of the file, and so began to number again. New records hid behind old.
+  The test of damage to the store missed it: it tore only a manifest of many records, and wrote nothing afterwards.
+- Found by: `bastion-lab torture --seed 7`, in 1 of the first 8 runs of three or four minutes.
+- Fix: a store with a table numbered above its next sequence number is damaged, so the replica sets it aside and catches up.
+  Test: `TestStoreWithTornManifestIsDamagedOrSound`.

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,19 +31,8 @@ func blobPolicy() pebble.ValueSeparationPolicy {
 	}
 }
 
-// checkBlobsExist opens the database read-only, so that no compaction starts.
-func checkBlobsExist(dir folder, o *pebble.Options) error {
-	o = o.Clone()
-	o.ReadOnly = true
-	db, err := pebble.Open(dir.path, o)
-	if err != nil {
-		return err
-	}
-	levels, err := db.SSTables()
-	if err := errors.Join(err, db.Close()); err != nil {
-		return err
-	}
-	for _, table := range slices.Concat(levels...) {
+func checkBlobsExist(dir folder, tables []pebble.SSTableInfo) error {
+	for _, table := range tables {
 		// A blob file that is never rewritten keeps its ID as its name.
 		for _, id := range table.GetBlobReferenceFiles() {
 			if _, err := dir.fs.Stat(dir.join(fmt.Sprintf("%06d%s", uint64(id), blobSuffix))); err != nil {

@@ -55,7 +55,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	if create {
 		err = dir.create()
 	} else {
-		err = checkBlobsExist(dir, o)
+		err = checkManifest(dir, o)
 	}
 	if err != nil {
 		return nil, db.fail(err)

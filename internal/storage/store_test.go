@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -224,6 +225,32 @@ func TestStoreNoticesDamage(t *testing.T) {
 	}
 	if noticed == 0 {
 		t.Error("no damage was noticed")
+	}
+}
+
+// A start writes a manifest of two records, and only the second says where
+// sequence numbers go on from. What is saved without it hides behind older records.
+func TestStoreWithTornManifestIsDamagedOrSound(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	s := openTestStore(mem)
+	check(errors.Join(saveRange(s, 0, 9), s.Close()))
+	must(loadStore(t, mem, 0))
+	files := filesIn(afterPowerCut(mem), storeName(1))
+	manifest := slices.Max(slices.DeleteFunc(files, func(f string) bool { return !strings.HasPrefix(mem.PathBase(f), "MANIFEST") }))
+	data := readFile(afterPowerCut(mem), manifest)
+	for keep := range data {
+		fs := afterPowerCut(mem)
+		writeFile(fs, manifest, data[:keep])
+		index, err := loadStore(t, fs, 0)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		}
+		check(err)
+		s := openTestStore(fs)
+		check(errors.Join(saveRange(s, index, 12), s.Close()))
+		if index := must(loadStore(t, fs, 0)); index != 12 {
+			t.Fatalf("with %d bytes of the manifest left, a store saved up to 12 came back at %d", keep, index)
+		}
 	}
 }
 
