@@ -1,4 +1,4 @@
-.PHONY: build test demo lint generate clean
+.PHONY: build test model demo lint generate clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -7,6 +7,9 @@ build:
 test:
 	go test $(TESTFLAGS) ./...
 	cd lab && go test $(TESTFLAGS) ./...
+
+model:
+	model/check.sh $(MODELFLAGS)
 
 demo: build
 	bin/bastion-lab demo
