@@ -11,7 +11,7 @@ import (
 // We count the replies ourselves, and show them to raft only when they suffice.
 //
 // Votes are gathered over time. A voter might vote, lose its disk, and be
-// proven again by the old master, all before the vote that completes the
+// proven again by another master, all before the vote that completes the
 // quorum is cast; it would then help both masters. So a candidate that has
 // enough votes asks the voters whether they still stand, and wins only on those
 // confirmed by the boot that cast them. At the moment it asked, then, a majority

@@ -130,6 +130,42 @@ func TestVoteFromBeforeACrashCannotCompleteAQuorum(t *testing.T) {
 	c.never("it won", func() bool { return candidate.node.master != nil })
 }
 
+// The model's counterexample, which needs no forged message. A voter votes, is
+// rolled back, and is proven by helping to elect a rival in an earlier term. The
+// rival commits without the third voter, who is then free to vote.
+func TestForgottenVoteCannotUndoAnEarlierTermsCommit(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	voter, candidate, third, rival := rest[0], rest[1], rest[2], rest[3]
+	for _, r := range c.replicas {
+		r.tickAt += time.Hour // no renewals, and no campaigns but ours
+	}
+	c.run(10 * time.Millisecond)
+	old, term := voter.disk, master.node.term
+
+	requests := c.hold(func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_VOTE })
+	for range 2 {
+		*requests = nil
+		candidate.input(func() { candidate.node.campaign(candidate.clock(), true) })
+		c.run(10 * time.Millisecond)
+	}
+	ask := func(r *replica, votes int) {
+		c.deliver((*requests)[slices.IndexFunc(*requests, func(m *pb.PeerMessage) bool { return m.To == r.name })])
+		c.await(r.name+" votes", func() bool { return candidate.node.master != nil || len(candidate.node.election.votes) == votes })
+	}
+	ask(voter, 2)
+
+	c.split(candidate)
+	voter.restartWith(old)
+	c.run(10 * time.Millisecond)
+	c.hold(func(m *pb.PeerMessage) bool { return m.To == third.name && m.Kind == pb.PeerMessage_APPEND })
+	rival.forceElection()
+	c.await("the rival commits", func() bool { return rival.store.at.Term == term+1 })
+
+	c.split(candidate, voter, third)
+	ask(third, 3)
+	c.never("it won without a committed entry", func() bool { return candidate.node.master != nil })
+}
+
 func TestRolledBackMasterDoesNotLeadItsTermAgain(t *testing.T) {
 	c, _, rest := servingCell(t, 5)
 	twice, old := rest[0], rest[0].disk
