@@ -60,6 +60,8 @@ type Client struct {
 	stopped chan struct{} // the connection's goroutine has ended
 	done    chan struct{} // the session has
 
+	turn sync.Mutex // see stepInTurn
+
 	mu         sync.Mutex
 	session    *session.Session
 	conn       *wire.Conn // nil between connections
@@ -116,6 +118,14 @@ func (c *Client) step(f func(now clock.Instant)) {
 	}
 }
 
+// stepInTurn is step for the application's calls. Thousands may come at once;
+// they queue here, so that a KeepAlive or a renewal waits behind only one (L5).
+func (c *Client) stepInTurn(f func(now clock.Instant)) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	c.step(f)
+}
+
 func (c *Client) tick() {
 	c.step(func(now clock.Instant) {
 		c.timerAt = clock.Never
@@ -133,11 +143,11 @@ func call[T any](ctx context.Context, c *Client, start func(clock.Instant, func(
 	}
 	var pending *session.Call
 	results := newResults[T]()
-	c.step(func(now clock.Instant) { pending = start(now, results.put) })
+	c.stepInTurn(func(now clock.Instant) { pending = start(now, results.put) })
 	select {
 	case r = <-results:
 	case <-ctx.Done():
-		c.step(func(clock.Instant) { c.session.Cancel(pending, ctx.Err()) })
+		c.stepInTurn(func(clock.Instant) { c.session.Cancel(pending, ctx.Err()) })
 		if r = <-results; errors.Is(r.err, ctx.Err()) && !errors.Is(r.err, ErrUnknownOutcome) {
 			r.err = unavailable(ctx)
 		}

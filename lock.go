@@ -77,7 +77,7 @@ func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
 	}
 	l := &Lock{client: c, released: make(chan struct{})}
 	grants := newResults[*pb.Sequencer]()
-	c.step(func(now clock.Instant) { l.claim = c.session.Acquire(now, a, grants.put) })
+	c.stepInTurn(func(now clock.Instant) { l.claim = c.session.Acquire(now, a, grants.put) })
 
 	var err error
 	select {

@@ -71,3 +71,13 @@
 - Found by: `bastion-lab torture --seed 7`, in 1 of the first 8 runs of three or four minutes.
 - Fix: a store with a table numbered above its next sequence number is damaged, so the replica sets it aside and catches up.
   Test: `TestStoreWithTornManifestIsDamagedOrSound`.
+
+## A client's own calls could starve its KeepAlives
+
+- Symptom: a session with 10,000 concurrent writes expired, once, under the race detector on a machine with about four
+  times as much work as cores.
+- Cause: the timer and the connection waited for the client's mutex behind every caller. We did not see the expiry again,
+  but did see the delay: on two cores shared with six spinning processes, two runs had gaps of 3.2 and 3.4 s between
+  renewals that are due every 0.5 s.
+- Found by: `TestLoadBesideGreedyClients` in `lab/promises`, with `-race`.
+- Fix: callers queue on a second mutex first. Two runs like those then had no gap above 1.5 s, the least that we logged.

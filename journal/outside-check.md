@@ -37,6 +37,8 @@ client can put a question to it. That window needs a simulated clock.
 
 ## What it found
 
-Two bugs, both in [bugs.md](bugs.md): a second guard replaced the first, and clients were stranded when every replica had
-been replaced. Three failures were the tests' own: one expected a deaf client to finish `CreateIfAbsent`, which takes
-more than one exchange; one read a result twice; one sent to a proxy before it was listening.
+Three bugs, all in [bugs.md](bugs.md): a second guard replaced the first; clients were stranded when every replica had
+been replaced; and a client's own calls could starve its KeepAlives.
+
+Three failures were the tests' own: one expected a deaf client to finish `CreateIfAbsent`, which takes more than one
+exchange; one read a result twice; one sent to a proxy before it was listening.
