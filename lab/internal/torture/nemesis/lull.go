@@ -23,13 +23,17 @@ const (
 // RecoverWithin is far more than a cell needs. It only tells stuck from slow.
 const RecoverWithin = time.Minute
 
-func (n *Nemesis) keepLulls(ctx context.Context) {
-	for sleep(ctx, storm) {
-		n.stormy.Lock()
-		n.Recover(ctx)
-		sleep(ctx, lull)
-		n.stormy.Unlock()
+func (s *striker) keepLulls() (err error) {
+	for n := 0; err == nil && sleep(s.ctx, storm); n++ {
+		s.stormy.Lock()
+		if s.Recover(s.ctx) && n%3 == 1 {
+			err = s.strike(fault{kind: "pause_clients_through_blackout", silences: true, do: (*striker).pauseThroughBlackout})
+		} else {
+			sleep(s.ctx, lull)
+		}
+		s.stormy.Unlock()
 	}
+	return err
 }
 
 // Recover reports whether the cell, with no fault in force, gets well in time.

@@ -39,7 +39,9 @@ type Config struct {
 // A Nemesis strikes one cell.
 type Nemesis struct {
 	Config
-	stormy sync.RWMutex // held to read while a server is struck, and to write in a lull
+	blameless context.Context // ends at the first violation
+	blame     context.CancelFunc
+	stormy    sync.RWMutex // held to read while a server is struck, and to write in a lull
 
 	mu        sync.Mutex
 	members   []*cell.Server
@@ -61,7 +63,9 @@ type Findings struct {
 // New makes a Nemesis. Watch must be running for the rest to work.
 func New(cfg Config) *Nemesis {
 	last := len(cfg.Cell.Replicas) - 1
+	blameless, blame := context.WithCancel(context.Background())
 	return &Nemesis{
+		blameless: blameless, blame: blame,
 		Config: cfg, members: slices.Clone(cfg.Cell.Replicas[:last]), spare: cfg.Cell.Replicas[last],
 		sightings: map[*cell.Server]sighting{}, bad: map[*cell.Server]history.Time{}, damaged: map[*cell.Server]bool{},
 	}
@@ -86,31 +90,37 @@ type striker struct {
 	note *record.Fault // of the one in hand
 }
 
-// Strike does faults until ctx ends, and returns when all are undone.
+// Strike does faults until ctx ends or a server misbehaves, and returns when all are undone.
 func (n *Nemesis) Strike(ctx context.Context) error {
-	servers, clients := processFaults, clientFaults
+	servers, disks, clients := processFaults, diskFaults, clientFaults
 	if n.Network {
 		servers, clients = slices.Concat(servers, networkFaults), slices.Concat(clients, clientNetworkFaults)
+		disks = slices.Concat(disks, diskAndNetworkFaults)
 	}
 	if n.SlowDisks {
 		servers = slices.Concat(servers, slowDiskFaults)
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(n.blameless, stop)()
 	group, ctx := errgroup.WithContext(ctx)
-	for i, shift := range []shift{
+	var strikers uint64
+	newStriker := func() *striker {
+		strikers++
+		return &striker{Nemesis: n, ctx: ctx, rng: rand.New(rand.NewPCG(n.Seed, strikers-1))}
+	}
+	for _, shift := range []shift{
 		{servers, 2500 * time.Millisecond, true},
 		{servers, 2500 * time.Millisecond, true},
-		{diskFaults, 4 * time.Second, true},
-		{diskFaults, 4 * time.Second, true},
+		{disks, 4 * time.Second, true},
+		{disks, 4 * time.Second, true},
 		{operatorFaults, 5 * time.Second, true},
 		{clients, 4 * time.Second, false},
 	} {
-		s := &striker{Nemesis: n, ctx: ctx, rng: rand.New(rand.NewPCG(n.Seed, uint64(i)))}
+		s := newStriker()
 		group.Go(func() error { return s.work(shift) })
 	}
-	group.Go(func() error {
-		n.keepLulls(ctx)
-		return nil
-	})
+	group.Go(newStriker().keepLulls)
 	return group.Wait()
 }
 
@@ -185,7 +195,10 @@ func (n *Nemesis) Findings() Findings {
 }
 
 func (n *Nemesis) violate(promise string, what error) {
-	n.Report("%v", what)
+	if n.blameless.Err() == nil {
+		n.Report("no more faults after this: %v", what)
+	}
+	n.blame()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.found.Violations = append(n.found.Violations, record.Violation{Promise: promise, What: what.Error()})

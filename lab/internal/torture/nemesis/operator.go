@@ -51,15 +51,21 @@ func (s *striker) rollingRestart() error {
 		if err := r.Terminate(stopWithin); err != nil {
 			s.excuse(r, err)
 		}
-		stopped := history.Now()
-		if err := r.Restart(); err != nil {
+		if err := s.restartAndAwait(r); err != nil {
 			return err
-		}
-		for !s.provenSince(r, stopped) && history.Now().Sub(stopped) < proveWithin && sleep(s.ctx, pollPace) {
-			continue
 		}
 	}
 	return nil
+}
+
+// restartAndAwait gives the replica a while to be proven.
+func (s *striker) restartAndAwait(r *cell.Server) error {
+	stopped := history.Now()
+	err := r.Restart()
+	for err == nil && !s.provenSince(r, stopped) && history.Now().Sub(stopped) < proveWithin && sleep(s.ctx, pollPace) {
+		continue
+	}
+	return err
 }
 
 // replaceMember puts the spare in the place of a member, which becomes the spare.

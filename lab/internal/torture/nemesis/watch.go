@@ -18,6 +18,7 @@ import (
 const (
 	pollPace    = 100 * time.Millisecond
 	pollTimeout = time.Second
+	revivePause = 2 * time.Second
 )
 
 // A sighting is the last status that one replica gave.
@@ -29,10 +30,10 @@ type sighting struct {
 // Watch follows the replicas' states, and does as a service manager would for
 // a server that exits, until ctx ends.
 func (n *Nemesis) Watch(ctx context.Context) {
-	var polls sync.WaitGroup
-	defer polls.Wait()
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
 	for _, r := range n.Cell.Replicas {
-		polls.Go(func() {
+		helpers.Go(func() {
 			for sleep(ctx, pollPace) {
 				n.poll(ctx, r)
 			}
@@ -41,7 +42,7 @@ func (n *Nemesis) Watch(ctx context.Context) {
 	for {
 		select {
 		case exit := <-n.Cell.Failed():
-			n.revive(exit)
+			helpers.Go(func() { n.revive(ctx, exit) })
 		case <-ctx.Done():
 			return
 		}
@@ -107,12 +108,14 @@ func (s *striker) someMembers() []*cell.Server {
 }
 
 // revive starts a server again that has exited by itself.
-func (n *Nemesis) revive(exit error) {
+func (n *Nemesis) revive(ctx context.Context, exit error) {
 	name, _, _ := strings.Cut(exit.Error(), " ")
 	servers := n.Cell.Servers()
 	server := servers[slices.IndexFunc(servers, func(s *cell.Server) bool { return s.Name == name })]
 	n.excuse(server, exit)
-	server.Kill()
+	if server.Kill(); !sleep(ctx, revivePause) {
+		return
+	}
 	if err := server.Restart(); err != nil {
 		n.violate("exit", err)
 	}

@@ -1,0 +1,56 @@
+package nemesis
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+)
+
+// Chance seldom lines faults up as these two do. Without them, a cell that
+// ignored the rejoin rule or the grace period got through a minute's run.
+
+var diskAndNetworkFaults = []fault{{"amnesiac_majority", 3, true, onDisk((*striker).amnesiacMajority)}}
+
+// amnesiacMajority has writes committed by r and two others, makes r forget
+// them, and then leaves it with only the two that never had them (P7).
+func (s *striker) amnesiacMajority(r *cell.Server) error {
+	others := slices.DeleteFunc(s.masterFirst(), func(m *cell.Server) bool { return m == r })
+	informed, ignorant := addresses(others[:2]), addresses(others[2:])
+	self := addresses([]*cell.Server{r})
+	if err := errors.Join(os.RemoveAll(oldCopy(r)), copyDisk(oldCopy(r), r.Data)); err != nil {
+		return err
+	}
+	if err := s.restartAndAwait(r); err != nil {
+		return err
+	}
+	heal, err := cell.Cut(between(ignorant, informed))
+	if err != nil {
+		return err
+	}
+	sleep(s.ctx, time.Second)
+	r.Kill()
+	healSelf, err := cell.Cut(between(self, informed))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(s.rollBack(r), r.Restart())
+	sleep(s.ctx, 2*time.Second)
+	r.Kill()
+	return errors.Join(err, heal(), healSelf())
+}
+
+// pauseThroughBlackout has clients miss a failover, and wake when their lease
+// is out and the grace period is not (P6). No other server may be struck
+// meanwhile, as each failover would start the grace period again.
+func (s *striker) pauseThroughBlackout() error {
+	victim := pick(s.rng, s.Clients)
+	s.note.Victims = victim.Name
+	victim.Pause()
+	defer victim.Resume()
+	err := s.killCell()
+	sleep(s.ctx, s.Leases.Session+min(s.Leases.Grace/2, 2*time.Second))
+	return err
+}
