@@ -121,12 +121,13 @@ func (n *Nemesis) revive(ctx context.Context, exit error) {
 	}
 }
 
-// excuse lets a replica fail only if we damaged its disk, and it says so.
+// excuse lets a replica fail only if we damaged its disk, and it says so. Damage
+// that shows only as a state unlike the others' has got past the checksums.
 func (n *Nemesis) excuse(s *cell.Server, failure error) {
 	log := strings.TrimSpace(s.Log())
 	lastWords := log[strings.LastIndexByte(log, '\n')+1:]
 	n.mu.Lock()
-	excused := n.damaged[s] && strings.Contains(lastWords, "damaged")
+	excused := n.damaged[s] && strings.Contains(lastWords, "damaged") && !strings.Contains(lastWords, "state has hash")
 	if excused {
 		n.bad[s] = max(n.bad[s], history.Now())
 	}
