@@ -1,0 +1,38 @@
+# Torture: making the search finish, and making the faults bite
+
+## Unknown outcomes
+
+About one change in eight gets no answer, as clients cancel on purpose. Left to the search, each may or may not have happened,
+and the possibilities multiply. And a lost write that is later overwritten leaves no trace in a read-back. So every change also
+writes a receipt, in the same commit. The receipt says whether it happened and at which revision, and if its instance and
+generation differ, that it happened twice. The price is that no change in a run is a commit of one step.
+
+## The search
+
+I expected revisions, which fix the order of changes, to be enough. They were not: judging the first 30 s run (66,926 operations)
+had not finished after two minutes. Porcupine tries operations in order of call, so a write that waits out a cache lease is tried,
+with subsets of its watch events, ahead of each read that still saw the old value. `judge/narrow.go` moves each call up past what
+must precede it. A four-minute run (424,543 operations) is now judged in under ten seconds, on a shared 32-core machine.
+
+## Can it fail?
+
+Each row is one line of the system changed in a compiler overlay, and one run of `bastion-lab torture --seed 1 --duration 60s`.
+
+| broken on purpose | violations |
+|---|---|
+| L2: a cache hit does not look at the clock | 3,644 (P4, P5) |
+| C6: a late renewal does not void the cache | 7 (P3, P4, and one search that did not finish) |
+| F1: a new master forgets old cache leases | 33 (P4, P9) |
+| P8: a repeated change is not recognised | 13 (P4, P8) |
+| F2: a new master gives no grace period | none at first |
+| rejoin: a restarted replica is proven at once | none at first |
+| L1: the master does not check its lease before it answers | none, in 60 s or 90 s |
+
+Random faults seldom line up as F2 and the rejoin rule need, so `nemesis/trap.go` lines them up. With that, 90 s runs gave 7 violations
+for F2, and for the rejoin rule two replicas stopped with a state unlike the others'. L1 is still not caught. My guess is that a master
+that cannot commit leaves office about when its lease ends, which leaves too small a window for real time to hit.
+
+The rejoin run also showed a hole in the test. A replica whose state differs says that its disk is damaged, and that was excused
+if its disk ever had been. It no longer is.
+
+A stuck cell could be freed by the next random restart, and so never be seen. Hence the lulls, in each of which it must recover unaided.
