@@ -39,7 +39,7 @@ func main() {
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(runCommand(), simCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
-	root.AddCommand(tortureCommand())
+	root.AddCommand(tortureCommand(), compareCommand(), peakCommand(), etcdCommand())
 
 	// There are files to remove, even if whoever was reading our output has gone.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
@@ -59,6 +59,14 @@ func report(format string, args ...any) {
 	fmt.Fprintln(os.Stderr, time.Now().UTC().Format(time.TimeOnly), fmt.Sprintf(format, args...))
 }
 
+func writeJSON(file string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, append(text, '\n'), 0o666)
+}
+
 // conclude prints a result, and writes it as JSON if a file is named.
 func conclude(result *figures.Result, jsonFile string) error {
 	failure := result.Err()
@@ -67,8 +75,7 @@ func conclude(result *figures.Result, jsonFile string) error {
 	}
 	err := result.Print(os.Stdout)
 	if jsonFile != "" {
-		text, marshalErr := json.MarshalIndent(result, "", "  ")
-		err = errors.Join(err, marshalErr, os.WriteFile(jsonFile, append(text, '\n'), 0o666))
+		err = errors.Join(err, writeJSON(jsonFile, result))
 	}
 	if err == nil && failure != nil {
 		return exitStatus(broken)

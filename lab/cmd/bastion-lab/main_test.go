@@ -159,7 +159,7 @@ func TestShardsAgainstACellThatIsUp(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	file := write(t, []byte(brief))
 	for want, args := range map[string][]string{
-		"cannot drive etcd yet":  {"run", file, "--system", "etcd"},
+		"there is no system":     {"run", file, "--system", "consul"},
 		"leave out --tls":        {"run", file, "--tls"},
 		"field colour not found": {"run", write(t, []byte(brief+"colour: red\n"))},
 		"run make build":         {"run", file},

@@ -6,28 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/local"
-	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 	"github.com/tallowmere/bastion/lab/workloads"
 )
-
-// systemFlags choose the system under test.
-type systemFlags struct {
-	name string
-	tls  bool
-}
-
-func (f *systemFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.name, "system", "bastion", "bastion, etcd or zookeeper")
-	cmd.Flags().BoolVar(&f.tls, "tls", false, "connect with TLS")
-}
 
 type runFlags struct {
 	local.Config
@@ -39,8 +26,12 @@ type runFlags struct {
 
 func (f *runFlags) register(cmd *cobra.Command) {
 	f.system.register(cmd)
+	cmd.Flags().StringVar(&f.json, "json", "", "write the result to this `file`")
+	f.registerProcesses(cmd)
+}
+
+func (f *runFlags) registerProcesses(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&f.json, "json", "", "write the result to this `file`")
 	flags.StringVar(&f.program, "bastion", "", "the bastion `program` (default: the one beside bastion-lab)")
 	flags.StringVar(&f.Dir, "dir", "", "put the temporary data under this `directory`, which should be on a real disk")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the servers' logs and the drivers' histories")
@@ -96,25 +87,16 @@ func readWorkload(file string, scale float64) ([]byte, error) {
 	return text, nil
 }
 
-func (f *runFlags) run(ctx context.Context) error {
-	self, err := os.Executable()
-	if err != nil {
+func (f *runFlags) run(ctx context.Context) (err error) {
+	if f.Config, err = f.configure(f.system); err != nil {
 		return err
-	}
-	program := cmp.Or(f.program, filepath.Join(filepath.Dir(self), "bastion"))
-	if f.System, err = system.New(f.system.name, program, f.system.tls); err != nil {
-		return err
-	}
-	if _, err := exec.LookPath(program); err != nil {
-		return fmt.Errorf("%w: run make build, or name the program with --bastion", err)
 	}
 	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
 		return fmt.Errorf("--json: %w", err)
 	}
-	if err := f.arrangeIsolation(ctx); err != nil {
+	if err := f.arrangeIsolation(ctx, f.System.Traits().Peer); err != nil {
 		return err
 	}
-	f.Shard, f.Report = []string{self, "shard", "--system", f.system.name}, report
 	result, err := local.Run(ctx, f.Config)
 	if err != nil {
 		return err
@@ -122,12 +104,31 @@ func (f *runFlags) run(ctx context.Context) error {
 	return conclude(result, f.json)
 }
 
+// configure returns the Config for a system, once it knows that its servers can be run.
+func (f *runFlags) configure(choice systemFlags) (local.Config, error) {
+	cfg := f.Config
+	self, err := os.Executable()
+	if err != nil {
+		return cfg, err
+	}
+	if cfg.System, err = choice.system(cmp.Or(f.program, filepath.Join(filepath.Dir(self), "bastion")), self); err != nil {
+		return cfg, err
+	}
+	cfg.Shard, cfg.Report = []string{self, "shard", "--system", choice.name}, report
+	return cfg, installed(cfg.System)
+}
+
+var errNeedsRoot = errors.New("only root can cut a peer's server off: run as root, or use pause events")
+
 // arrangeIsolation returns nil if the run can go on in this process, and the
 // exitStatus of the rerun if it needed a network of its own.
-func (f *runFlags) arrangeIsolation(ctx context.Context) error {
+func (f *runFlags) arrangeIsolation(ctx context.Context, ofPeers bool) error {
 	w, err := workload.Parse(f.Workload, f.Scale)
 	if err != nil || cell.InOwnNetwork() || !w.Has(workload.IsolateMaster, workload.IsolateReplica) {
 		return err
+	}
+	if ofPeers && os.Geteuid() != 0 {
+		return errNeedsRoot
 	}
 	switch status, err := cell.RerunInOwnNetwork(ctx); {
 	case err == nil:

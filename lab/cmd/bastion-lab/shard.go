@@ -17,7 +17,6 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/local"
-	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
 // driverFlags are those that setup and shard share.
@@ -41,7 +40,7 @@ func (f *driverFlags) complete(file string) (err error) {
 		return errors.New("give --cell and --out")
 	}
 	f.Cell = strings.Split(f.cell, ",")
-	if f.System, err = system.New(f.system.name, "", f.system.tls); err != nil {
+	if f.System, err = f.system.system("", ""); err != nil {
 		return err
 	}
 	f.Workload, err = readWorkload(file, f.Scale)

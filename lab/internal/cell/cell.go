@@ -42,6 +42,9 @@ type Config struct {
 	Replicas, Proxies int
 	// SlowDisks makes SlowDisk possible, at the price of a detour for every sync.
 	SlowDisks bool
+	// OwnGroups runs each replica in a group of its own, by which Isolate knows
+	// the connections that it dials from an address that is not its own. It needs root.
+	OwnGroups bool
 }
 
 // A Cell is a set of running servers.
@@ -72,7 +75,7 @@ func Start(cfg Config) (*Cell, error) {
 		if out, err := Command(found).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%v: %w\n%s", found, err, out)
 		}
-		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, failed: c.failed})
+		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, ownGroup: cfg.OwnGroups, failed: c.failed})
 	}
 	for _, node := range nodes("p", cfg.Proxies) {
 		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), failed: c.failed})

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -129,6 +130,29 @@ func dropPackets(ip netip.Addr) error {
 			&expr.Verdict{Kind: expr.VerdictDrop},
 		}})
 	}
+	return firewall.Flush()
+}
+
+// groupOf returns the group, under Config.OwnGroups, of the server at an address.
+func groupOf(ip netip.Addr) uint32 {
+	const unused = 60_000 // and up, by Debian's policy
+	return unused + uint32(ip.As4()[3])
+}
+
+// dropGroupsPackets adds to dropPackets all that the server's group sends. Only
+// on the way out is the sender known; TCP takes the drop for a loss.
+func dropGroupsPackets(ip netip.Addr) error {
+	var firewall nftables.Conn
+	table := tableFor(ip)
+	chain := firewall.AddChain(&nftables.Chain{
+		Table: table, Name: "output", Type: nftables.ChainTypeFilter,
+		Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityFilter,
+	})
+	firewall.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+		&expr.Meta{Register: 1, Key: expr.MetaKeySKGID},
+		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: binary.NativeEndian.AppendUint32(nil, groupOf(ip))},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	}})
 	return firewall.Flush()
 }
 

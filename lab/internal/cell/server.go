@@ -16,6 +16,7 @@ type Server struct {
 	Node
 	argv      []string
 	slowable  bool
+	ownGroup  bool
 	syncDelay atomic.Int64
 	failed    chan<- error
 
@@ -42,6 +43,9 @@ func (s *Server) start() error {
 	defer log.Close()
 	cmd, p := Command(s.argv), &process{gone: make(chan struct{})}
 	cmd.Stdout, cmd.Stderr = log, log
+	if s.ownGroup {
+		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: groupOf(s.Addr.Addr()), NoSetGroups: true}
+	}
 	var prepare func() error
 	if s.slowable {
 		prepare = func() error { return delaySyncs(&s.syncDelay, p.gone) }
@@ -141,7 +145,10 @@ func (s *Server) Isolate() error {
 	if s.isolations++; s.isolations > 1 {
 		return nil
 	}
-	return dropPackets(s.Addr.Addr())
+	if err := dropPackets(s.Addr.Addr()); err != nil || !s.ownGroup {
+		return err
+	}
+	return dropGroupsPackets(s.Addr.Addr())
 }
 
 // Rejoin undoes Isolate.

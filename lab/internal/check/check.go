@@ -51,6 +51,8 @@ type Report struct {
 	Examples   []string
 	// StaleWritesAccepted counts the StaleWrite violations by woken holders.
 	StaleWritesAccepted int
+	// StaleReads counts the answers that were out of date, and allowed to be.
+	StaleReads int
 }
 
 // Total returns the number of violations.
@@ -64,6 +66,7 @@ func (r *Report) Total() (n int) {
 type checker struct {
 	Report
 	order
+	allow    Allowances
 	sessions map[uint64]history.Session
 	files    map[string]*file
 	grants   map[history.Grant]*grant
@@ -72,10 +75,11 @@ type checker struct {
 // Histories checks the histories of all the clients of some files and locks,
 // from their creation on. No two of the clients' clocks may have differed by
 // more than clockError.
-func Histories(histories []*history.History, clockError time.Duration) *Report {
+func Histories(histories []*history.History, clockError time.Duration, allow Allowances) *Report {
 	c := &checker{
 		Report:   Report{Violations: map[Kind]int{}},
 		order:    order{clockError: clockError},
+		allow:    allow,
 		sessions: map[uint64]history.Session{},
 		files:    map[string]*file{},
 		grants:   map[history.Grant]*grant{},

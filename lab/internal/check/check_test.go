@@ -16,7 +16,10 @@ const never = history.Never
 
 // A story is a history told by hand, about the file /d/f and the lock /l.
 // Session 1 lives throughout; a test gives session 2 whatever life it needs.
-type story struct{ history.Recorder }
+type story struct {
+	history.Recorder
+	allow Allowances
+}
 
 func call(start, end at) history.Call { return history.Call{Session: 1, Start: start, End: end} }
 
@@ -86,7 +89,7 @@ func (s *story) guarded(start, end at, number, revision uint64, outcome history.
 
 func (s *story) judge(clockError time.Duration) *Report {
 	s.Session(history.Session{ID: 1, SafeUntil: 1000, Closed: 1010})
-	return Histories([]*history.History{s.History()}, clockError)
+	return Histories([]*history.History{s.History()}, clockError, s.allow)
 }
 
 // A tale is a story and the only kind of violation in it, if any.
@@ -146,7 +149,7 @@ func TestProcessesAreCheckedAgainstEachOther(t *testing.T) {
 	writer.write(10, 20, 5, "a")
 	writer.write(30, 40, 6, "b")
 	reader.read(50, 60, 5, "a")
-	if r := Histories([]*history.History{reader.History(), writer.History()}, 0); r.Violations[StaleRead] != 1 {
+	if r := Histories([]*history.History{reader.History(), writer.History()}, 0, Allowances{}); r.Violations[StaleRead] != 1 {
 		t.Errorf("violations %v, want one stale read", r.Violations)
 	}
 }

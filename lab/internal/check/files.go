@@ -38,7 +38,7 @@ func (c *checker) checkStep(f *file, previous, v *history.Change) {
 	switch {
 	case v.Revision == previous.Revision:
 		c.violation(Misordered, v.Path, "two changes were both given revision %d", v.Revision)
-	case v.Swap && v.Expected != generation(previous) && !mayHaveVanished:
+	case v.Swap && v.Expected != generation(previous) && !mayHaveVanished && !c.mayBeReborn(f, v):
 		c.violation(WrongOutcome, v.Path, "the swap at revision %d expected generation %d, but it was %d",
 			v.Revision, v.Expected, generation(previous))
 	case v.Delete && previous.Delete && c.before(v.End, f.mayAppear):
@@ -57,7 +57,7 @@ func (c *checker) checkRefusal(f *file, change *history.Change) {
 	default:
 		return
 	}
-	c.placeWhere(f, change.Start, change.End, justified, excusedFrom, func(floor proof) {
+	c.placeWhere(f, change.Start, change.End, false, justified, excusedFrom, func(floor proof) {
 		c.violation(WrongOutcome, change.Path, "session %d was refused between %v and %v, though nothing stood in its way; %v",
 			change.Session, change.Start, change.End, floor)
 	})
@@ -68,8 +68,8 @@ func (c *checker) checkAbsence(f *file, a *history.Answer) {
 	if f.ephemeral {
 		kind = Ephemeral
 	}
-	c.placeWhere(f, a.LastStart, a.FirstEnd, isAbsence, f.mayVanish, func(floor proof) {
-		c.violation(kind, a.Path, "session %d asked at %v and found nothing, but version %d was there; %v",
+	c.placeWhere(f, a.LastStart, a.FirstEnd, c.mayLag(a), isAbsence, f.mayVanish, func(floor proof) {
+		c.outOfDate(c.mayLag(a), kind, a.Path, "session %d asked at %v and found nothing, but version %d was there; %v",
 			a.Session, a.LastStart, f.versions[f.at(floor.revision)].Revision, floor)
 	})
 }
@@ -78,8 +78,8 @@ func isAbsence(v *history.Change) bool { return v.Delete }
 
 // placeWhere checks a call whose answer names no version: it must fit one that
 // was in force between its start and its end, unless a change that nobody saw
-// could have explained it.
-func (c *checker) placeWhere(f *file, start, end history.Time, fits func(*history.Change) bool, excusedFrom history.Time, fail func(floor proof)) {
+// could have explained it. One that may lag proves nothing about the version it fits.
+func (c *checker) placeWhere(f *file, start, end history.Time, mayLag bool, fits func(*history.Change) bool, excusedFrom history.Time, fail func(floor proof)) {
 	if !c.before(end, excusedFrom) {
 		return
 	}
@@ -90,7 +90,9 @@ func (c *checker) placeWhere(f *file, start, end history.Time, fits func(*histor
 				break
 			}
 			if fits(v) {
-				proved.revision = v.Revision
+				if !mayLag {
+					proved.revision = v.Revision
+				}
 				return
 			}
 		}
@@ -106,7 +108,7 @@ func (c *checker) checkContents(f *file, a *history.Answer) {
 	case c.before(a.FirstEnd, v.Start):
 		c.violation(Future, a.Path, "version %d was read by %v, but its write began at %v", a.Version, a.FirstEnd, v.Start)
 	case c.before(f.goneBy, a.LastStart):
-		c.violation(Ephemeral, a.Path, "read at %v, but its session was closed by %v", a.LastStart, f.goneBy)
+		c.outOfDate(c.mayLag(a), Ephemeral, a.Path, "read at %v, but its session was closed by %v", a.LastStart, f.goneBy)
 	default:
 		c.placeAnswer(a, f.replaced(i))
 	}

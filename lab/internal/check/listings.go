@@ -145,7 +145,7 @@ func (c *checker) checkMember(d *directory, l listing, ch *child) {
 	}
 	switch {
 	case listed && c.before(ch.goneBy, l.LastStart):
-		c.violation(kind, d.path, "session %d asked at %v and was shown %s, whose session was closed by %v", l.Session, l.LastStart, ch.name, ch.goneBy)
+		c.outOfDate(c.mayLag(&l.Answer), kind, d.path, "session %d asked at %v and was shown %s, whose session was closed by %v", l.Session, l.LastStart, ch.name, ch.goneBy)
 	case listed && (v.Delete || v == ch.missed) && c.before(l.FirstEnd, ch.mayAppear):
 		c.violation(kind, d.path, "version %d has %s, which did not exist then", l.Version, ch.name)
 	case !listed && !v.Delete && c.before(l.FirstEnd, ch.mayVanish):

@@ -30,7 +30,9 @@ func (c *checker) checkLocks(histories []*history.History) {
 	}
 	var orders [][]*grant
 	for _, claims := range locks {
-		c.checkBusy(claims)
+		if !c.allow.QueuedLocks {
+			c.checkBusy(claims)
+		}
 		orders = append(orders, c.orderGrants(claims))
 	}
 	c.checkVerdicts(histories)
@@ -61,15 +63,27 @@ func (c *checker) orderGrants(claims []*history.Claim) (grants []*grant) {
 		c.placeChange(Sequencer, claim.Lock, claim.Start, claim.End, claim.Number)
 	}
 	slices.SortFunc(grants, func(a, b *grant) int { return cmp.Compare(a.Number, b.Number) })
-	var next, nextExclusive uint64 = noRevision, noRevision
+	var next, nextExclusive *grant
 	for _, g := range slices.Backward(grants) {
-		g.superseded = nextExclusive
+		successor := nextExclusive
 		if !g.Shared {
-			g.superseded, nextExclusive = next, g.Number
+			successor, nextExclusive = next, g
 		}
-		next = g.Number
+		c.supersede(g, successor)
+		next = g
 	}
 	return grants
+}
+
+// supersede bounds a grant by the next that excludes it, which may be nil.
+func (c *checker) supersede(g, successor *grant) {
+	switch g.superseded = noRevision; {
+	case successor == nil:
+	case c.allow.QueuedLocks:
+		g.overBy = min(g.overBy, successor.End)
+	default:
+		g.superseded = successor.Number
+	}
 }
 
 // checkExclusion checks that every grant came after the end of the earlier

@@ -90,14 +90,14 @@ func (c *checker) placeAnswer(a *history.Answer, replaced uint64) {
 	}
 	c.ask(a.LastStart, func(floor proof) {
 		if replaced <= floor.revision {
-			c.violation(staleKind(a.Source), a.Path, "session %d asked at %v and got version %d, which %d replaced; %v",
+			c.outOfDate(c.mayLag(a), staleKind(a.Source), a.Path, "session %d asked at %v and got version %d, which %d replaced; %v",
 				a.Session, a.LastStart, a.Version, replaced, floor)
 		}
 	})
 }
 
 func staleKind(s history.Source) Kind {
-	if s == history.Read {
+	if s == history.Read || s == history.Fetch {
 		return StaleRead
 	}
 	return StaleWatcher

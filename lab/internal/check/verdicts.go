@@ -9,6 +9,8 @@ type verdict struct {
 	write *history.Change // nil for a check
 }
 
+func (c *checker) mayLagBehind(v verdict) bool { return c.allow.LaggingChecks && v.write == nil }
+
 func (c *checker) checkVerdicts(histories []*history.History) {
 	verdicts := c.collectVerdicts(histories)
 	// A grant never comes back, so each "stale" binds all later verdicts.
@@ -18,8 +20,8 @@ func (c *checker) checkVerdicts(histories []*history.History) {
 			c.violation(Phantom, v.Lock, "number %d was checked, but never granted", v.Number)
 		case v.Valid:
 		case c.before(v.FirstEnd, g.heldUntil):
-			c.violation(WrongVerdict, v.Lock, "grant %d was called stale by %v, but session %d held it until %v", v.Number, v.FirstEnd, g.Session, g.heldUntil)
-		default:
+			c.outOfDate(c.mayLagBehind(v), WrongVerdict, v.Lock, "grant %d was called stale by %v, but session %d held it until %v", v.Number, v.FirstEnd, g.Session, g.heldUntil)
+		case !c.mayLagBehind(v):
 			g.overBy = min(g.overBy, v.FirstEnd)
 		}
 	}
@@ -80,5 +82,5 @@ func (c *checker) wronglyValid(v verdict, why string, args ...any) {
 			c.StaleWritesAccepted++
 		}
 	}
-	c.violation(kind, v.Lock, "grant %d passed for session %d after %v, but "+why, append([]any{v.Number, v.Session, v.LastStart}, args...)...)
+	c.outOfDate(c.mayLagBehind(v), kind, v.Lock, "grant %d passed for session %d after %v, but "+why, append([]any{v.Number, v.Session, v.LastStart}, args...)...)
 }

@@ -152,7 +152,7 @@ func (s *session) alter(stream *stream, item int) (history.Change, error) {
 		return s.delete(s.ctx, change.Path)
 	}
 	if stream.Op == workload.CAS {
-		f, err := s.fetch(s.ctx, stream.target(item))
+		f, err := s.get(s.ctx, stream.target(item), history.Read, s.conn.Peek)
 		if err != nil {
 			return change, err
 		}

@@ -88,15 +88,15 @@ func (c *client) read(ctx context.Context, t target) (uint64, error) {
 	if t.dir {
 		return c.list(ctx, t.path)
 	}
-	f, err := c.get(ctx, t, c.conn.Read)
+	f, err := c.get(ctx, t, history.Read, c.conn.Read)
 	return f.Version, err
 }
 
 func (c *client) fetch(ctx context.Context, t target) (system.File, error) {
-	return c.get(ctx, t, c.conn.Fetch)
+	return c.get(ctx, t, history.Fetch, c.conn.Fetch)
 }
 
-func (c *client) get(ctx context.Context, t target, how func(context.Context, string) (system.File, error)) (f system.File, err error) {
+func (c *client) get(ctx context.Context, t target, source history.Source, how func(context.Context, string) (system.File, error)) (f system.File, err error) {
 	call, err := c.outOfJeopardy(ctx, func() (err error) {
 		f, err = how(ctx, t.path)
 		return err
@@ -104,7 +104,7 @@ func (c *client) get(ctx context.Context, t target, how func(context.Context, st
 	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
 		return system.File{}, err
 	}
-	c.found(call, history.Read, t, f)
+	c.found(call, source, t, f)
 	return f, nil
 }
 
@@ -141,8 +141,6 @@ func (c *client) list(ctx context.Context, dir string) (version uint64, err erro
 // write writes a new value of some size as change says, under the sequencer of
 // its Guard if it has one, and returns the change completed.
 func (c *client) write(ctx context.Context, change history.Change, size int, sequencer string) (history.Change, error) {
-	value := history.NewValue(c.nextNumber(), size)
-	change.Sum = history.Sum(value)
 	how := system.Write{Ephemeral: change.Ephemeral, Swap: change.Swap, Expected: change.Expected, IfHeld: sequencer}
 	answers := map[error]history.Outcome{}
 	if change.Swap {
@@ -151,12 +149,24 @@ func (c *client) write(ctx context.Context, change history.Change, size int, seq
 	if sequencer != "" {
 		answers[bastion.ErrStale] = history.Stale
 	}
-	return c.change(change, answers, func() (uint64, error) { return c.conn.Write(ctx, change.Path, value, how) })
+	for {
+		value := history.NewValue(c.nextNumber(), size)
+		change.Sum = history.Sum(value)
+		done, err := c.change(change, answers, func() (uint64, error) { return c.conn.Write(ctx, change.Path, value, how) })
+		if !errors.Is(err, system.ErrTryAgain) {
+			return done, err
+		}
+	}
 }
 
 func (c *client) delete(ctx context.Context, path string) (history.Change, error) {
 	answers := map[error]history.Outcome{bastion.ErrNotFound: history.Absent}
-	return c.change(history.Change{Path: path, Delete: true}, answers, func() (uint64, error) { return c.conn.Delete(ctx, path) })
+	for {
+		done, err := c.change(history.Change{Path: path, Delete: true}, answers, func() (uint64, error) { return c.conn.Delete(ctx, path) })
+		if !errors.Is(err, system.ErrTryAgain) {
+			return done, err
+		}
+	}
 }
 
 func (c *client) change(change history.Change, answers map[error]history.Outcome, do func() (uint64, error)) (_ history.Change, err error) {

@@ -67,7 +67,10 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 		locks := d.layout.locks[name]
 		report("creating %d locks of %s", len(locks), name)
 		err := inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
-			_, err := crew.member(i).conn.Write(ctx, locks[i], nil, system.Write{})
+			err := system.ErrTryAgain
+			for errors.Is(err, system.ErrTryAgain) {
+				_, err = crew.member(i).conn.Write(ctx, locks[i], nil, system.Write{})
+			}
 			return err
 		})
 		if err != nil {

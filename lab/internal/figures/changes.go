@@ -2,6 +2,7 @@ package figures
 
 import (
 	"cmp"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -45,10 +46,20 @@ func (r *run) sumChanges(result *Result) {
 	for _, waits := range seconds {
 		result.SecondP99Ms = append(result.SecondP99Ms, quantile(waits, 0.99))
 	}
+	result.Percentiles = percentiles(slices.Concat(seconds...))
 	result.WorstSecondP99Ms = slices.Max(result.SecondP99Ms)
 	result.SteadyP99Ms = quantile(steady, 0.99)
 	result.Held = Held{len(held), quantile(held, 0.99), quantile(held, 1)}
 	result.LongestGapMs = ms(r.longestGap())
+}
+
+// percentiles takes ten steps to each nine, as far as 99.99%.
+func percentiles(waits []float64) (list []Percentile) {
+	for step := 1.0; step <= 40; step++ {
+		q := 1 - math.Pow(10, -step/10)
+		list = append(list, Percentile{100 * q, quantile(waits, q)})
+	}
+	return list
 }
 
 // heldChanges returns a test for the changes to what a silent session had cached.

@@ -41,11 +41,12 @@ func Merge(parts []*Part, clockError time.Duration) (*Result, error) {
 	for _, p := range r.parts {
 		histories = append(histories, p.History)
 	}
-	report := check.Histories(histories, clockError)
+	report := check.Histories(histories, clockError, r.parts[0].Allowances)
 	result := &Result{
 		Workload: r.Name, Scale: r.Scale, ClockErrorMs: ms(clockError),
 		Violations: report.Total(), ViolationsByKind: report.Violations, ViolationExamples: report.Examples,
 		CheckedOps:  report.Checked,
+		StaleReads:  report.StaleReads,
 		StaleWrites: StaleWrites{Accepted: report.StaleWritesAccepted},
 		Publishes:   r.publishes(),
 		HandoverMs:  r.handovers(),

@@ -12,6 +12,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/tallowmere/bastion/lab/internal/check"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
@@ -19,9 +20,10 @@ import (
 // A Part is all that one process contributes to a run: the set-up, or a shard.
 type Part struct {
 	// The workload file and its scale, so that a merge needs nothing else.
-	Workload []byte
-	Scale    float64
-	Timeouts system.Timeouts
+	Workload   []byte
+	Scale      float64
+	Timeouts   system.Timeouts
+	Allowances check.Allowances
 
 	Shard, Shards int          // both 0 for the set-up
 	Start         history.Time // of the warm-up

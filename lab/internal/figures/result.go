@@ -18,6 +18,7 @@ type Result struct {
 	WorstSecondP99Ms float64              `json:"worst_second_p99_ms"`
 	SteadyP99Ms      float64              `json:"steady_p99_ms"`
 	SecondP99Ms      []float64            `json:"second_p99_ms"`
+	Percentiles      []Percentile         `json:"change_percentiles"`
 	Held             Held                 `json:"held"`
 	LongestGapMs     float64              `json:"longest_gap_ms"`
 	Ops              map[string]OpFigures `json:"ops"`
@@ -29,6 +30,7 @@ type Result struct {
 	ViolationsByKind  map[check.Kind]int `json:"violations_by_kind"`
 	ViolationExamples []string           `json:"violation_examples,omitempty"`
 	CheckedOps        uint64             `json:"checked_ops"`
+	StaleReads        int                `json:"stale_reads"`
 	SessionsLost      int                `json:"sessions_lost"`
 	StaleWrites       StaleWrites        `json:"stale_writes"`
 
@@ -47,6 +49,12 @@ type Servers struct {
 	UnprovokedElections int     `json:"unprovoked_elections"`
 	CPUSeconds          float64 `json:"server_cpu_s"`
 	RSSMiB              float64 `json:"server_rss_mib"`
+}
+
+// A Percentile is the wait that some share of all changes, but the held, did not exceed.
+type Percentile struct {
+	Percent float64 `json:"percent"`
+	Ms      float64 `json:"ms"`
 }
 
 // Held sums up the changes that a silent session's cache held up.
@@ -102,6 +110,14 @@ func (r *Result) Err() error {
 	return fmt.Errorf("%d violations and %d lost sessions", r.Violations, r.SessionsLost)
 }
 
+// Failed counts the operations of live sessions that never succeeded.
+func (r *Result) Failed() (n int64) {
+	for _, o := range r.Ops {
+		n += o.Failed
+	}
+	return n
+}
+
 // Print writes the result for people, with the main figures last.
 func (r *Result) Print(w io.Writer) error {
 	var b strings.Builder
@@ -114,10 +130,8 @@ func (r *Result) Print(w io.Writer) error {
 	}
 	line("\n%s at scale %g: %d sessions, %d connections, %.0f MiB stored", r.Workload, r.Scale, r.Sessions, r.Connections, float64(r.StoredBytes)/(1<<20))
 	line("\n%-12s %10s %10s %8s %10s %10s %10s %10s", "op", "offered", "completed", "failed", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
-	var failed int64
 	for _, name := range workload.Names(r.Ops) {
 		o := r.Ops[name]
-		failed += o.Failed
 		line("%-12s %10d %10d %8d %10.2f %10.2f %10.2f %10.2f", name, o.Offered, o.Completed, o.Failed, o.P50Ms, o.P99Ms, o.P999Ms, o.MaxMs)
 	}
 	line("")
@@ -130,11 +144,11 @@ func (r *Result) Print(w io.Writer) error {
 		}
 	}
 	line("%d changes held by silent cachers: p99 %.1f ms, max %.1f ms", r.Held.Count, r.Held.P99Ms, r.Held.MaxMs)
-	line("cache hit ratio %.3f, %.0f invalidations/s, driver lag p99 %.2f ms", r.CacheHitRatio, r.InvalidationsPerS, r.DriverLagP99Ms)
+	line("cache hit ratio %.3f, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms", r.CacheHitRatio, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
 	if r.Servers != nil {
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
 	}
-	line("%d failed operations, %d of %d writes by woken holders accepted stale", failed, r.StaleWrites.Accepted, r.StaleWrites.Attempted)
+	line("%d failed operations, %d of %d writes by woken holders accepted stale", r.Failed(), r.StaleWrites.Accepted, r.StaleWrites.Attempted)
 	line("\nchecked_ops          %d\nviolations           %d\nsessions_lost        %d", r.CheckedOps, r.Violations, r.SessionsLost)
 	line("longest_gap_ms       %.1f\nsteady_p99_ms        %.1f\nworst_second_p99_ms  %.1f", r.LongestGapMs, r.SteadyP99Ms, r.WorstSecondP99Ms)
 	_, err := io.WriteString(w, b.String())

@@ -90,13 +90,14 @@ type Source uint8
 
 // The sources.
 const (
-	// Read is a read, cached or not, or an event. An event may be late, so
-	// its call starts at time 0.
+	// Read is a read, or an event. An event may be late, so its call starts at time 0.
 	Read Source = iota
 	// FileWatch is the last event of a watcher that was given time to catch up.
 	FileWatch
 	// DirWatch is the same for a watcher of a directory's children.
 	DirWatch
+	// Fetch is a read that asked for the latest, past any cache.
+	Fetch
 )
 
 // A Value is one state of a name. The zero Value is its absence.

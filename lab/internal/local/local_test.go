@@ -27,6 +27,20 @@ func TestProcessesLeaveRoomForADeadProxysClients(t *testing.T) {
 	}
 }
 
+func TestPeerScaleAllowsForEachLoss(t *testing.T) {
+	const fleet = "duration: 9s\ngroups: {g: {sessions: 100000}}\nevents: "
+	for events, share := range map[string]float64{
+		"[]":                                   1.0 / 4,
+		"[{at: 1s, do: kill_master, for: 1s}]": 1.0 / 4,
+		"[{at: 1s, do: kill_master, for: 1s, every: 5s}]": 5.0 / 16,
+	} {
+		scale, err := PeerScale([]byte(fleet + events))
+		if most := connectionsPerProcess() / imbalance / share / 100_000; err != nil || scale > most || scale <= most-0.01 {
+			t.Errorf("with events %s: scale %v and %v, want just under %v", events, scale, err, most)
+		}
+	}
+}
+
 func TestAFaultAccountsForOneElection(t *testing.T) {
 	m := &masterWatch{report: t.Logf, replicas: []*cell.Server{{Node: cell.Node{Name: "r1"}}, {Node: cell.Node{Name: "r2"}}}}
 	now := time.Now()

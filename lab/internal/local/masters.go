@@ -55,7 +55,7 @@ func (m *masterWatch) watch(ctx context.Context) {
 func (m *masterWatch) observe(name string, epoch uint64, asked time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	i := slices.IndexFunc(m.replicas, func(r *cell.Server) bool { return r.Name == name })
+	i := slices.IndexFunc(m.replicas, func(r *cell.Server) bool { return r.Name == name || r.Addr.String() == name })
 	switch {
 	case i < 0 || epoch < m.epoch:
 		return
@@ -63,13 +63,13 @@ func (m *masterWatch) observe(name string, epoch uint64, asked time.Time) {
 		m.excuses = slices.DeleteFunc(m.excuses, asked.After)
 		return
 	case m.master == nil:
-		m.report("%s is master", name)
+		m.report("%s is master", m.replicas[i].Name)
 	case len(m.excuses) > 0:
 		m.excuses = m.excuses[1:]
-		m.report("%s is master now, in epoch %d", name, epoch)
+		m.report("%s is master now, in epoch %d", m.replicas[i].Name, epoch)
 	default:
 		m.unprovoked++
-		m.report("%s is master now, in epoch %d, and no event caused that", name, epoch)
+		m.report("%s is master now, in epoch %d, and no event caused that", m.replicas[i].Name, epoch)
 	}
 	m.master, m.epoch = m.replicas[i], epoch
 }

@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -35,6 +36,12 @@ func connectionsPerProcess() float64 {
 
 func (r *run) plan() error {
 	room := connectionsPerProcess()
+	if r.System.Traits().Peer {
+		if r.Proxies > 0 || r.w.Has(workload.SlowDisk) {
+			return errors.New("proxies and slow_disk are for Bastion only: leave them out")
+		}
+		r.Proxies = 0
+	}
 	if r.Proxies == Enough {
 		r.Proxies = proxiesFor(r.w, room)
 	}
@@ -92,6 +99,30 @@ func proxiesFor(w *workload.Workload, room float64) int {
 		inAll, atOnce = inAll+o.Count, max(atOnce, down)
 	}
 	return needed + max(atOnce, min(inAll, needed))
+}
+
+// PeerScale returns the largest scale, up to 1, at which replicas with no
+// proxies can hold a workload's connections. It allows for the loss of one, or
+// for as many as the workload strikes: one that comes back is empty, so each
+// loss leaves the survivors a quarter more.
+func PeerScale(text []byte) (float64, error) {
+	for percent := 100; percent > 0; percent-- {
+		w, err := workload.Parse(text, float64(percent)/100)
+		if err != nil {
+			return 0, err
+		}
+		losses := 0
+		for _, o := range w.Schedule() {
+			if o.Do.StrikesServers() {
+				losses += o.Count
+			}
+		}
+		share := min(math.Pow(replicas/(replicas-1.0), float64(max(losses, 1)))/replicas, 1)
+		if connections(w)*share*imbalance <= connectionsPerProcess() {
+			return w.Scale, nil
+		}
+	}
+	return 0, errors.New("the peers cannot hold a hundredth of this workload: give --scale")
 }
 
 // DemoScale returns a scale at which this machine can run the main job with

@@ -48,6 +48,9 @@ func (Bastion) Timeouts() Timeouts {
 	return Timeouts{Lease: bastion.DefaultSessionLease, Renewal: bastion.DefaultCacheLease / 2, Grace: bastion.DefaultGrace}
 }
 
+// Traits implements System.
+func (Bastion) Traits() Traits { return Traits{} }
+
 // Master implements System.
 func (Bastion) Master(ctx context.Context, addr string) (string, uint64, error) {
 	status, err := bastion.FetchStatus(ctx, addr)
@@ -74,6 +77,8 @@ func (c client) Fetch(ctx context.Context, path string) (File, error) {
 	f, err := c.c.Fetch(ctx, path)
 	return File{f.Generation, f.Data}, err
 }
+
+func (c client) Peek(ctx context.Context, path string) (File, error) { return c.Fetch(ctx, path) }
 
 func (c client) List(ctx context.Context, dir string) (uint64, iter.Seq[string], error) {
 	l, err := c.c.List(ctx, dir)

@@ -12,7 +12,9 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/check"
 )
 
 // A System is a coordination service: its servers and its client library.
@@ -20,10 +22,24 @@ type System interface {
 	cell.Commands
 	// Dial opens a session with some of the addresses, on connections from dial.
 	Dial(ctx context.Context, addrs []string, dial Dialer) (Session, error)
-	// Master asks one server who is master. The name is empty if nobody is.
+	// Master asks one server who is master, by name or by address. That is
+	// empty if the server does not know.
 	Master(ctx context.Context, addr string) (name string, epoch uint64, err error)
 	Timeouts() Timeouts
+	Traits() Traits
 }
+
+// Traits are the ways in which a system differs from Bastion.
+type Traits struct {
+	// Peer is set for another project's servers. They have no proxies, their
+	// disks are not slowed, and they do not dial from their own addresses.
+	Peer bool
+	check.Allowances
+}
+
+// ErrTryAgain is an unknown outcome from a system that cannot tell a repeated
+// change from a new one. Its users send another.
+var ErrTryAgain = fmt.Errorf("%w, and it may be tried again", bastion.ErrUnknownOutcome)
 
 // A Dialer makes a connection.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
@@ -39,6 +55,8 @@ type Timeouts struct {
 type Session interface {
 	Read(ctx context.Context, path string) (File, error)  // through the cache
 	Fetch(ctx context.Context, path string) (File, error) // past it
+	// Peek is the read before a swap, which will find out if it was behind.
+	Peek(ctx context.Context, path string) (File, error)
 	List(ctx context.Context, dir string) (version uint64, names iter.Seq[string], err error)
 	// Watch returns the events of a file, or of a directory's children: first
 	// the present state, and then changes until the session ends.
@@ -69,7 +87,7 @@ type File struct {
 	Data    string
 }
 
-// A Write qualifies a write.
+// A Write qualifies a write, in one way at most.
 type Write struct {
 	Ephemeral bool
 	Swap      bool   // only if the generation is Expected
@@ -92,17 +110,4 @@ func (s *Stats) Add(other Stats) {
 	s.Hits += other.Hits
 	s.Misses += other.Misses
 	s.Invalidations += other.Invalidations
-}
-
-// New returns the system of that name, whose servers are the given program.
-func New(name, program string, tls bool) (System, error) {
-	switch {
-	case name == "etcd" || name == "zookeeper":
-		return nil, fmt.Errorf("the lab cannot drive %s yet: use --system bastion", name)
-	case name != "bastion":
-		return nil, fmt.Errorf("there is no system %q: use bastion, etcd or zookeeper", name)
-	case tls:
-		return nil, fmt.Errorf("the lab cannot run %s with TLS yet: leave out --tls", name)
-	}
-	return Bastion{Program: program}, nil
 }

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/lab/internal/peak"
+	"github.com/tallowmere/bastion/lab/internal/peer/zookeeper"
+)
+
+func TestCompareWithEtcd(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	log, status := lab(t, "compare", "testdata/peers.yaml", "--systems", "etcd", "--out", out)
+	checkPeer(t, log, status, filepath.Join(out, "etcd-1.json"))
+	for file, want := range map[string]string{"comparison.md": "| `violations` | 0 |", "over-time.svg": "kill master", "percentiles.svg": "<polyline"} {
+		if text, err := os.ReadFile(filepath.Join(out, file)); !strings.Contains(string(text), want) {
+			t.Errorf("no %q in %s: %v\n%s", want, file, err, text)
+		}
+	}
+}
+
+func TestZooKeeper(t *testing.T) {
+	if err := zookeeper.Installed(); err != nil {
+		t.Skip(err)
+	}
+	t.Parallel()
+	// Without the race detector: its client library reads its last zxid
+	// unguarded as it reconnects.
+	program, result := filepath.Join(t.TempDir(), "bastion-lab"), filepath.Join(t.TempDir(), "result.json")
+	if out, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	run := exec.CommandContext(t.Context(), program, "run", "testdata/peers.yaml", "--system", "zookeeper", "--json", result)
+	log, _ := run.CombinedOutput() // the status says it all
+	checkPeer(t, string(log), run.ProcessState.ExitCode(), result)
+}
+
+func checkPeer(t *testing.T, log string, status int, result string) {
+	t.Helper()
+	if t.Log(log); status != 0 {
+		t.Fatalf("exit status %d", status)
+	}
+	r := readResult(t, result)
+	for _, op := range []string{"read", "write", "cas", "delete", "list", "lock", "check", "leader"} {
+		if o := r.Ops[op]; o.Completed == 0 || o.Failed != 0 {
+			t.Errorf("%s: %+v", op, o)
+		}
+	}
+	const never = 1e9
+	if p := r.Publishes[0]; p.Watchers == 0 || p.LastWatcherMs >= never {
+		t.Errorf("a watcher was never told: %+v", p)
+	}
+	if r.CacheHitRatio == 0 || len(r.Errors) > 0 {
+		t.Errorf("hit ratio %v, errors %v", r.CacheHitRatio, r.Errors)
+	}
+}
+
+func TestPeakChecksItsTrials(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "peak.json")
+	log, status := lab(t, "peak", "--from", "100", "--to", "100", "--trial", "1s", "--shards", "1", "--bastion", filepath.Join(bin, "bastion"), "--json", file)
+	if strings.Contains(log, "no rate was answered in time") {
+		t.Skip(log) // the machine is busy, which is no fault
+	}
+	var r peak.Result
+	text, _ := os.ReadFile(file) // if it is missing, it will not parse
+	if err := json.Unmarshal(text, &r); status != 0 || err != nil || r.WritesPerS == 0 || r.CheckedOps == 0 {
+		t.Errorf("exit status %d, %v, %+v\n%s", status, err, r, log)
+	}
+}

@@ -1,0 +1,132 @@
+// Package peer is what a careful user builds round etcd's or ZooKeeper's client:
+// a line that moves to another server, a cache fed by watches, and retries.
+// journal/peers.md gives the reason for every setting.
+package peer
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+const (
+	// Lease is that of a peer's session. It is Bastion's, so that a dead
+	// client's locks pass on as soon.
+	Lease = bastion.DefaultSessionLease
+	// Renewal is the interval that both peers' libraries choose.
+	Renewal = Lease / 3
+	// TunedTimeout is how soon a tuned peer suspects a silent server.
+	TunedTimeout = consensus.DefaultElectionTimeout
+)
+
+// Base is the part of a system.System that the peers share.
+type Base struct{}
+
+// Timeouts implements system.System.
+func (Base) Timeouts() system.Timeouts { return system.Timeouts{Lease: Lease, Renewal: Renewal} }
+
+// Proxy implements cell.Commands.
+func (Base) Proxy(cell.Node, []cell.Node) []string { panic("peer: a peer has no proxies") }
+
+// Port returns the address that is n ports above a node's clients'.
+func Port(node cell.Node, n uint16) netip.AddrPort {
+	return netip.AddrPortFrom(node.Addr.Addr(), node.Addr.Port()+n)
+}
+
+// A Life is the life of a session, and implements that part of system.Session.
+type Life struct {
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	vouched atomic.Int64 // a history.Time
+}
+
+// NewLife returns a life that has just begun.
+func NewLife() *Life {
+	l := new(Life)
+	l.ctx, l.end = context.WithCancelCause(context.Background())
+	return l
+}
+
+// Context ends with the session.
+func (l *Life) Context() context.Context { return l.ctx }
+
+// End ends the session, unless it is over already.
+func (l *Life) End(why error) { l.end(why) }
+
+// Vouch notes that the session will last until a time.
+func (l *Life) Vouch(until history.Time) { l.vouched.Store(int64(until)) }
+
+// SafeFor implements system.Session.
+func (l *Life) SafeFor() time.Duration {
+	if l.Err() != nil {
+		return 0
+	}
+	return max(history.Time(l.vouched.Load()).Sub(history.Now()), 0)
+}
+
+// AwaitSafe implements system.Session. A peer refuses nothing for jeopardy.
+func (l *Life) AwaitSafe(ctx context.Context) error { return ctx.Err() }
+
+// Err implements system.Session.
+func (l *Life) Err() error { return context.Cause(l.ctx) }
+
+// Over says why a call cannot go on, or is nil.
+func (l *Life) Over(ctx context.Context) error {
+	if err := l.Err(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// Await waits for a signal, unless the call or the session ends first.
+func (l *Life) Await(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+	case <-l.ctx.Done():
+	}
+	return l.Over(ctx)
+}
+
+// pause keeps a server that refuses at once from being asked without cease.
+func pause() { time.Sleep(rand.N(20 * time.Millisecond)) }
+
+// Retry makes a call that is safe to repeat, until it is answered.
+func (l *Life) Retry(ctx context.Context, call func() error) error {
+	for {
+		if err := l.Over(ctx); err != nil {
+			return err
+		}
+		if call() == nil {
+			return nil
+		}
+		pause()
+	}
+}
+
+// Once makes a call that changes something. If it is not answered the driver
+// makes another, so that each is in the history.
+func (l *Life) Once(ctx context.Context, call func() error) error {
+	if err := l.Over(ctx); err != nil {
+		return err
+	}
+	err := call()
+	if err == nil {
+		return nil
+	}
+	if over := l.Over(ctx); over != nil {
+		return fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, over)
+	}
+	pause()
+	return fmt.Errorf("%w: %w", system.ErrTryAgain, err)
+}

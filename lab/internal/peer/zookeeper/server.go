@@ -1,0 +1,115 @@
+// Package zookeeper runs Debian's ZooKeeper, and drives it as its recipes do:
+// ephemeral sequential nodes for locks, and multi for conditions.
+package zookeeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/check"
+	"github.com/tallowmere/bastion/lab/internal/peer"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+const (
+	jar = "/usr/share/java/zookeeper.jar"
+	// A silent leader is given up after syncLimit ticks. Both are as shipped.
+	defaultTick = 2 * time.Second
+	syncLimit   = 5
+	// Ports above the clients'.
+	quorumPort, electionPort = 1, 2
+)
+
+// ErrNotInstalled means that there is no ZooKeeper to run.
+var ErrNotInstalled = errors.New("ZooKeeper is not installed: run apt-get install zookeeper")
+
+// Installed returns ErrNotInstalled unless the servers can be run.
+func Installed() error {
+	_, noJar := os.Stat(jar)
+	if _, noJava := exec.LookPath("java"); noJar != nil || noJava != nil {
+		return ErrNotInstalled
+	}
+	return nil
+}
+
+// System is ZooKeeper.
+type System struct {
+	peer.Base
+	Tuned bool
+}
+
+// Traits implements system.System.
+func (System) Traits() system.Traits {
+	return system.Traits{Peer: true, Allowances: check.Allowances{LaggingReads: true, LaggingChecks: true, QueuedLocks: true, ReusedVersions: true}}
+}
+
+// Found implements cell.Commands.
+func (System) Found(self cell.Node, _ []cell.Node) []string { return []string{"mkdir", self.Data} }
+
+// Serve implements cell.Commands. It writes the configuration at every start,
+// as the disk may have been wiped.
+func (sys System) Serve(self cell.Node, replicas []cell.Node) []string {
+	const script = `mkdir -p "$0" && echo "$1" >"$0/myid" && echo "$2" >"$0/zoo.cfg" && shift 2 && exec "$@" "$0/zoo.cfg"`
+	return []string{
+		"sh", "-c", script, self.Data, fmt.Sprint(slices.Index(replicas, self) + 1), sys.config(self, replicas),
+		"java", "-Xms1g", "-Xmx8g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:-UsePerfData",
+		"-Djava.net.preferIPv4Stack=true", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
+		"-cp", jar + ":/usr/share/java/slf4j-simple.jar", "org.apache.zookeeper.server.quorum.QuorumPeerMain",
+	}
+}
+
+func (sys System) config(self cell.Node, replicas []cell.Node) string {
+	tick := defaultTick
+	if sys.Tuned {
+		tick = peer.TunedTimeout / syncLimit
+	}
+	lines := []string{
+		"dataDir=" + self.Data,
+		fmt.Sprint("clientPortAddress=", self.Addr.Addr()),
+		fmt.Sprint("clientPort=", self.Addr.Port()),
+		fmt.Sprint("tickTime=", tick.Milliseconds()),
+		fmt.Sprint("syncLimit=", syncLimit),
+		fmt.Sprint("initLimit=", int(time.Minute/tick)),
+		fmt.Sprint("maxSessionTimeout=", peer.Lease.Milliseconds()),
+		"maxClientCnxns=0",
+		"clientPortListenBacklog=4096",
+		"admin.enableServer=false",
+	}
+	for i, r := range replicas {
+		lines = append(lines, fmt.Sprintf("server.%d=%v:%d", i+1, peer.Port(r, quorumPort), peer.Port(r, electionPort).Port()))
+	}
+	return strings.Join(lines, "\n")
+}
+
+var leading = regexp.MustCompile(`Zxid: 0x([0-9a-f]+)\nMode: leader`)
+
+// Master implements system.System.
+func (System) Master(ctx context.Context, addr string) (string, uint64, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return "", 0, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if _, err := io.WriteString(conn, "srvr"); err != nil {
+		return "", 0, err
+	}
+	status, err := io.ReadAll(conn)
+	match := leading.FindSubmatch(status)
+	if match == nil {
+		return "", 0, err
+	}
+	zxid, err := strconv.ParseUint(string(match[1]), 16, 64)
+	return addr, zxid >> 32, err
+}

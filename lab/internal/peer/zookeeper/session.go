@@ -1,0 +1,161 @@
+package zookeeper
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-zookeeper/zk"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/peer"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+const (
+	// connectTimeout is the library's own.
+	connectTimeout = time.Second
+	// maxPacket holds the largest file. The library would set aside 3 MiB a session.
+	maxPacket = 260 << 10
+	// vouched is how long an answer shows that the session will last. A server
+	// answers before it has told the leader, which may have last heard of the
+	// session a renewal earlier.
+	vouched = peer.Lease / 2
+)
+
+type session struct {
+	*peer.Life
+	*peer.Cache
+	line   *peer.Line
+	conn   *zk.Conn
+	tuned  bool
+	claims atomic.Uint64
+
+	mu     sync.Mutex
+	peeked map[revision]int32 // the versions to swap on; it grows for one run
+}
+
+// Dial implements system.System.
+func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) (_ system.Session, err error) {
+	s := &session{Life: peer.NewLife(), tuned: sys.Tuned, peeked: map[revision]int32{}}
+	timeout := connectTimeout
+	if s.tuned {
+		timeout = peer.TunedTimeout
+	}
+	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, timeout)
+	s.conn, _, err = zk.Connect(addrs, peer.Lease,
+		zk.WithHostProvider(hosts{s.Life}),
+		zk.WithDialer(func(string, string, time.Duration) (net.Conn, error) { return s.line.Dial(s.Context()) }),
+		zk.WithEventCallback(s.hear), zk.WithLogger(silent{}), zk.WithMaxBufferSize(maxPacket), zk.WithMaxConnBufferSize(maxPacket))
+	if err != nil {
+		return nil, err
+	}
+	// Left to itself, the library would follow an expired session with a new one.
+	context.AfterFunc(s.Context(), func() {
+		s.line.Hangup()
+		s.conn.Close()
+	})
+	if err := s.reach(ctx); err != nil {
+		s.Abandon()
+		return nil, err
+	}
+	return s, nil
+}
+
+// hosts leaves the choice of a server to the line. That spares the second for
+// which the library sleeps after each round, and in which alone it can stop.
+type hosts struct{ life *peer.Life }
+
+func (hosts) Init([]string) error                  { return nil }
+func (hosts) Len() int                             { return 1 }
+func (hosts) Connected()                           {}
+func (h hosts) Next() (server string, sleeps bool) { return "", h.life.Err() != nil }
+
+type silent struct{}
+
+func (silent) Printf(string, ...any) {}
+
+func (s *session) hear(e zk.Event) {
+	switch {
+	case e.State == zk.StateExpired:
+		s.End(bastion.ErrExpired)
+	case e.Type == zk.EventNodeChildrenChanged:
+		s.Invalidate(peer.Name{Path: e.Path, Dir: true})
+	case e.Type != zk.EventSession:
+		s.Invalidate(peer.Name{Path: e.Path})
+	}
+}
+
+// An answer is what a call returned, and the "no" that came with it, if any.
+type answer[T any] struct {
+	value T
+	no    error
+}
+
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, zk.ErrNoNode) || errors.Is(err, zk.ErrNodeExists) || errors.Is(err, zk.ErrBadVersion)
+}
+
+// attempt makes one call, and fails if it is not answered. The library waits
+// two thirds of the lease for a silent server; a tuned session leaves sooner.
+func attempt[T any](ctx context.Context, s *session, call func() (T, error)) (answer[T], error) {
+	sent, answers := history.Now(), make(chan answer[T], 1)
+	go func() {
+		value, err := call()
+		answers <- answer[T]{value, err}
+	}()
+	for asked := sent; ; asked = history.Now() {
+		var impatient <-chan time.Time
+		if s.tuned {
+			impatient = time.After(s.line.Patience())
+		}
+		leave := s.line.Suspect()
+		select {
+		case a := <-answers:
+			if !isAnswer(a.no) {
+				return answer[T]{}, a.no
+			}
+			s.line.Answered(history.Now().Sub(asked))
+			s.Vouch(sent.Add(vouched))
+			return a, nil
+		case <-impatient:
+			s.line.Unanswered()
+			leave()
+		case <-ctx.Done():
+			return answer[T]{}, ctx.Err()
+		}
+	}
+}
+
+// ask repeats a call until it is answered.
+func ask[T any](ctx context.Context, s *session, call func() (T, error)) (T, error) {
+	var a answer[T]
+	if err := s.Retry(ctx, func() (err error) {
+		a, err = attempt(ctx, s, call)
+		return err
+	}); err != nil {
+		return a.value, err
+	}
+	return a.value, a.no
+}
+
+// reach returns once a server has answered.
+func (s *session) reach(ctx context.Context) error {
+	_, err := s.exists(ctx, "/")
+	return err
+}
+
+// Close waits for a connection first, as the library would not.
+func (s *session) Close(ctx context.Context) error {
+	if err := s.reach(ctx); err != nil {
+		return err
+	}
+	s.conn.Close()
+	return nil
+}
+
+func (s *session) Abandon() { s.End(bastion.ErrClosed) }
