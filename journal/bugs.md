@@ -81,3 +81,11 @@
   renewals that are due every 0.5 s.
 - Found by: `TestLoadBesideGreedyClients` in `lab/promises`, with `-race`.
 - Fix: callers queue on a second mutex first. Two runs like those then had no gap above 1.5 s, the least that we logged.
+
+## A removed replica with the longest log blocked every election
+
+- Symptom: a cell of two removed one, the other crashed at once, and no master was elected again.
+- Cause: the survivor had forgotten that the removal was committed, so it needed the other's vote. That one had an entry
+  more, so it refused, and knew itself removed, so it never campaigned. Only candidates passed on such news.
+- Found by: the simulator's last phase, in 2 seeds of 25,000.
+- Fix: a refusal says what is committed too. Test: `TestRemovedReplicaHasTheLongestLog`.

@@ -104,6 +104,7 @@ func (n *Node) countVote(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	if msg.Reject {
 		e.refusers[msg.From] = true
+		n.learnMembership(now, msg, n.term)
 		return
 	}
 	if msg.Term != e.term {

@@ -80,6 +80,8 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	case msg.Kind == pb.PeerMessage_PRE_VOTE:
 		msg.Urgent = n.election != nil && n.election.urgent
 		msg.Commit, msg.CommitTerm = n.position.Index, n.position.Term
+	case msg.Kind == pb.PeerMessage_PRE_VOTE_REPLY:
+		msg.Commit, msg.CommitTerm = n.position.Index, n.position.Term
 	case msg.Term == n.following.term:
 		msg.Round = n.following.round
 	}

@@ -86,6 +86,25 @@ func TestHandOverToAReplicaThatIsBeingRemoved(t *testing.T) {
 	c.settle()
 }
 
+func TestRemovedReplicaHasTheLongestLog(t *testing.T) {
+	c, master, _ := servingCell(t, 1)
+	r := c.join(master)
+	c.write(master, 1)
+	master.noFlush = true
+	c.check(master.node.RemoveMember(master.clock(), r.name))
+	master.more = true
+	c.await("the master's disk has the removal", func() bool { log := master.disk.tail(); return log.last() >= master.node.master.changed })
+
+	// The next entry reaches the replica that is leaving, and never the master's own disk.
+	master.syncTime = time.Hour
+	master.propose()
+	c.await("it knows that it is removed", func() bool { return r.store.at.members.find(r.name) < 0 })
+	master.queue, master.syncTime, master.noFlush = nil, time.Millisecond, false
+	master.crash()
+	master.start()
+	c.settle()
+}
+
 func TestUnwiseChangesAreRefused(t *testing.T) {
 	c, master, rest := servingCell(t, 3)
 	rest[0].crash()

@@ -31,7 +31,7 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 		refusal.Reject = true
 		n.send(refusal)
 	case pre:
-		n.learnMembership(now, msg)
+		n.learnMembership(now, msg, msg.Term-1)
 		n.yield(now)
 		n.step(now, toRaft(msg))
 	default:
@@ -68,22 +68,21 @@ func (n *Node) confirmVote(msg *pb.PeerMessage) {
 	}
 }
 
-// learnMembership takes a candidate's word that a change of membership in our
-// log is committed. Otherwise the replica with the longest log, whom everyone
-// may be waiting for, might never learn that it is a voter, or that it need not
-// wait for one who was removed.
-func (n *Node) learnMembership(now clock.Instant, msg *pb.PeerMessage) {
+// learnMembership takes the word of a candidate, or of one who refuses us, that a
+// change of membership in our log is committed. Otherwise we might never learn
+// that we are a voter, or that we need not wait for one who was removed.
+func (n *Node) learnMembership(now clock.Instant, msg *pb.PeerMessage, term uint64) {
 	n.drain(now)
 	if n.master != nil || msg.Commit <= n.commit || !n.tail.holds(msg.Commit, msg.CommitTerm) ||
 		!slices.ContainsFunc(n.tail.between(n.commit, msg.Commit), changesMembers) {
 		return
 	}
-	// Raft takes a commit index only from a leader, so we invent one, in the
-	// candidate's present term. The reply goes to nobody.
+	// Raft takes a commit index only from a leader, so we invent one, in a
+	// term that has begun. The reply goes to nobody.
 	n.step(now, &raftpb.Message{
 		Type:   raftpb.MsgHeartbeat.Enum(),
 		From:   new(standIn(n.id)),
-		Term:   new(msg.Term - 1),
+		Term:   &term,
 		Commit: new(msg.Commit),
 	})
 }

@@ -182,7 +182,7 @@ type PeerMessage struct {
 	Proven bool `protobuf:"varint,15,opt,name=proven,proto3" json:"proven,omitempty"`
 	// On PRE_VOTE: the master has left office, so don't wait for it.
 	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// On PRE_VOTE: the term of the entry at commit.
+	// On PRE_VOTE and its reply: the term of the entry at commit.
 	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest        *PeerDigest `protobuf:"bytes,100,opt,name=digest,proto3" json:"digest,omitempty"`
