@@ -71,8 +71,16 @@ func (c *client) examine(now clock.Instant) {
 		}
 	}
 	c.checkBelief()
+	c.checkCacheLease(now)
+}
+
+func (c *client) checkCacheLease(now clock.Instant) {
+	b := &c.belief
 	lapsed := c.clockAt(max(c.now, b.cacheUntil+rounding))
 	for _, name := range c.ledger.names {
+		if c.state >= session.Expired && c.session.Cached(now, name, true) != nil {
+			c.fail("L4", "%s would answer for %s from its cache, though its session is over", c.name, name)
+		}
 		if c.session.Cached(lapsed, name, true) != nil {
 			c.fail("P5", "%s would answer for %s from its cache after its lease may have ended, at %v", c.name, name, b.cacheUntil)
 		}

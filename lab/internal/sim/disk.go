@@ -22,6 +22,7 @@ type disk struct {
 	// Only a minority may be bad at once.
 	bad bool
 
+	failing       bool          // its next sync fails, which stops the replica
 	slowness      time.Duration // added to each operation
 	logHungTill   time.Duration
 	storeHungTill time.Duration
@@ -161,16 +162,19 @@ func (r *replica) loseCache() {
 	if r.chance(0.3) {
 		d.store = d.saved
 	}
-	r.persist(pick(r.dice, 0, r.rand.IntN(len(d.unsynced)+1)))
-	if len(d.unsynced) == 0 {
-		return
-	}
-	r.reach(UnsyncedWriteLost)
-	if d.unsynced[0].Install && r.chance(0.5) {
+	if i := slices.IndexFunc(d.unsynced, installs); i >= 0 && r.chance(0.5) {
 		r.reach(CrashInInstall)
+		r.persist(i)
 		d.store = d.staged
+	} else {
+		r.persist(pick(r.dice, 0, r.rand.IntN(len(d.unsynced)+1)))
+	}
+	if len(d.unsynced) > 0 {
+		r.reach(UnsyncedWriteLost)
 	}
 }
+
+func installs(w consensus.Write) bool { return w.Install }
 
 // operate calls done when an operation of the disk has ended.
 func (r *replica) operate(hungTill *time.Duration, done func()) {
@@ -181,11 +185,15 @@ func (r *replica) operate(hungTill *time.Duration, done func()) {
 func (r *replica) writeLog() {
 	d := &r.disk
 	group := d.unsynced[d.written:]
-	if d.writing || len(group) == 0 || d.saving && slices.ContainsFunc(group, func(w consensus.Write) bool { return w.Install }) {
+	if d.writing || len(group) == 0 || d.saving && slices.ContainsFunc(group, installs) {
 		return
 	}
 	d.writing = true
 	r.operate(&d.logHungTill, func() {
+		if r.syncFails(group) {
+			r.restart(r, false)
+			return
+		}
 		d.writing, d.written = false, d.written+len(group)
 		if slices.ContainsFunc(group, func(w consensus.Write) bool { return w.Sync }) {
 			r.persist(d.written)
@@ -198,6 +206,16 @@ func (r *replica) writeLog() {
 			}
 		})
 	})
+}
+
+// syncFails favours the Write that installs a snapshot, which has most to get wrong.
+func (r *replica) syncFails(group []consensus.Write) bool {
+	d := &r.disk
+	if r.now >= r.settings.storm || !d.failing && !(slices.ContainsFunc(group, installs) && r.chance(r.settings.provocable/2)) {
+		return false
+	}
+	d.failing = false
+	return true
 }
 
 func (r *replica) writeStore(s node.Save) {

@@ -18,15 +18,19 @@ var replicaFaults = []fault{
 	{"replica crash", (*world).crashReplica},
 	{"replica pause", (*world).pauseReplica},
 	{"replica pause", (*world).pauseReplica},
+	{"cell pause", (*world).pauseCell},
 	{"power loss", (*world).cutPower},
 	{"bad disk", (*world).spoilDisk},
 	{"bad disk", (*world).spoilDisk},
+	{"failed sync", (*world).failSync},
 	{"failed sync", (*world).failSync},
 	{"slow disk", (*world).slowDisk},
 	{"hung disk", (*world).hangDisk},
 	{"master cut off", (*world).cutOffMaster},
 	{"master cut off", (*world).cutOffMaster},
 	{"handover", (*world).handOver},
+	{"longest lease cut off", (*world).cutOffLongestLease},
+	{"longest lease cut off", (*world).cutOffLongestLease},
 	{"membership", (*world).changeMembers},
 	{"vouch", (*world).vouch},
 }
@@ -46,6 +50,8 @@ var allFaults = append(slices.Clip(replicaFaults), []fault{
 	{"client crash", func(w *world) { w.someClient().exit(w.chance(0.5)) }},
 	{"client close", (*world).closeClient},
 	{"client pause", func(w *world) { w.pause(&w.someClient().process) }},
+	{"client just too late", (*world).delayClient},
+	{"client just too late", (*world).delayClient},
 	{"client cut off", (*world).cutOffClient},
 	{"client deaf", func(w *world) { w.someClient().deafTill = w.now + w.outage() }},
 	{"client flood", func(w *world) { c := w.someClient(); c.act(c.flood) }},
@@ -57,27 +63,48 @@ func (w *world) storm() {
 	if w.settings.sheltered {
 		from = replicaFaults
 	}
-	faults := mix(w.dice, 2+w.rand.IntN(8), from)
+	w.faults = mix(w.dice, 2+w.rand.IntN(8), from)
 	w.pass(w.upTo(1500 * ms))
 	for w.now < w.settings.storm {
-		w.backUp()
-		f := pick(w.dice, faults...)
-		w.note("FAULT %s", f.name)
-		w.Faults[f.name]++
-		f.strike(w)
+		w.strike(nil)
 		// Faults that come on each other's heels find the narrow windows.
 		w.pass(w.upTo(pick(w.dice, 20*w.settings.latency, 2*w.settings.gap, 2*w.settings.gap)))
 	}
 }
 
+func (w *world) strike(target *replica) {
+	w.backUp()
+	f := pick(w.dice, w.faults...)
+	w.note("FAULT %s", f.name)
+	w.Faults[f.name]++
+	w.target = target
+	f.strike(w)
+}
+
+// provoke may strike a replica at a moment too brief for chance to find: as it
+// votes, takes office, hands it over, or installs a snapshot.
+func (w *world) provoke(r *replica) {
+	if !w.chance(w.settings.provocable) {
+		return
+	}
+	w.after(w.upTo(2*(w.settings.latency+w.settings.sync)), func() {
+		if w.now < w.settings.storm {
+			w.strike(r)
+		}
+	})
+}
+
 func (w *world) outage() time.Duration { return w.upTo(w.settings.outage) }
 
 // undo ends a fault after an outage.
-func (w *world) undo(heal func()) {
+func (w *world) undo(heal func()) { w.follow(w.outage(), heal) }
+
+// follow takes a fault's next step after d. The calm waits for it.
+func (w *world) follow(d time.Duration, step func()) {
 	w.unhealed++
-	w.after(w.outage(), func() {
+	w.after(d, func() {
 		w.unhealed--
-		heal()
+		step()
 	})
 }
 
@@ -92,8 +119,11 @@ func (w *world) master() *replica {
 	return master
 }
 
-// victim is the master as often as not.
+// victim is the master as often as not, unless a replica has provoked the fault.
 func (w *world) victim() *replica {
+	if w.target != nil {
+		return w.target
+	}
 	if m := w.master(); m != nil && w.chance(0.5) {
 		return m
 	}
@@ -118,16 +148,7 @@ func (w *world) cutPower() {
 	}
 }
 
-// failSync stops a replica in the middle of a sync, as a disk's error does.
-func (w *world) failSync() {
-	r := w.victim()
-	r.disk.logHungTill = w.now + 200*ms
-	w.unhealed++
-	w.after(w.upTo(200*ms), func() {
-		w.unhealed--
-		w.restart(r, false)
-	})
-}
+func (w *world) failSync() { w.victim().disk.failing = true }
 
 func (w *world) slowDisk() {
 	d := &w.victim().disk
@@ -188,6 +209,21 @@ func (w *world) spoilDisk() {
 func (w *world) pause(p *process) { p.pause(pick(w.dice, atOnce, afterClock, beforeSend), w.outage()) }
 
 func (w *world) pauseReplica() { w.pause(&w.victim().process) }
+
+func (w *world) pauseCell() {
+	d := w.outage()
+	for _, r := range w.replicas {
+		r.pause(atOnce, d)
+	}
+}
+
+// delayClient has a KeepAlive come about when the master decides to expire its session.
+func (w *world) delayClient() {
+	c, s := w.someClient(), w.settings
+	if left := w.ledger.promised[c.session.Token()] - w.now; left > 0 {
+		c.pause(atOnce, left+w.upTo(left/50+2*s.tick+2*s.latency))
+	}
+}
 
 func (w *world) pauseProxy() { w.pause(&w.someProxy().process) }
 

@@ -27,6 +27,7 @@ type ledger struct {
 	entries  []*raftpb.Entry // from firstIndex on
 	digests  []uint64        // of the records after each
 	revealed uint64
+	reformed uint64 // the last index that changed the members
 
 	model   *model
 	names   []string // that clients read
@@ -80,6 +81,7 @@ func (l *ledger) applied(r *replica, e *raftpb.Entry) {
 	l.followTerm(e)
 	if e.GetType() == raftpb.EntryConfChange {
 		l.reach(MembersChanged)
+		l.reformed = e.GetIndex()
 	}
 	l.entries = append(l.entries, e)
 	if data, ok := payload(e, batchTag); ok {
@@ -136,6 +138,8 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 		l.reach(Redone)
 	case c.Open != nil:
 		l.model.sessions[outcome.Opened.Token] = l.model.next()
+	case c.Leases != nil:
+		l.offices[len(l.offices)-1].allow(c.Leases)
 	case c.EndDelay != nil:
 		l.endDelay(l.model.holder(c.EndDelay))
 	case !l.model.isOpen(c.Session):

@@ -15,6 +15,7 @@ type office struct {
 	term       uint64
 	handedOver bool       // its predecessor gave up its lease
 	leases     *pb.Leases // as committed when the term began
+	longest    *pb.Leases // committed then or since
 	inherited  uint64     // sessions up to this ID were opened before
 
 	taken      bool
@@ -25,7 +26,7 @@ type office struct {
 
 // followTerm notes an entry that begins a term.
 func (l *ledger) followTerm(e *raftpb.Entry) {
-	o := &office{term: e.GetTerm(), leases: l.state.Leases(), inherited: l.model.revision}
+	o := &office{term: e.GetTerm(), leases: l.state.Leases(), longest: l.state.Leases(), inherited: l.model.revision}
 	if n := len(l.entries); n > 0 {
 		last := l.entries[n-1]
 		if last.GetTerm() == e.GetTerm() {
@@ -40,6 +41,10 @@ func (l *ledger) followTerm(e *raftpb.Entry) {
 	l.offices = append(l.offices, o)
 }
 
+func (o *office) allow(l *pb.Leases) {
+	o.longest = &pb.Leases{Session: max(o.longest.Session, l.Session), Cache: max(o.longest.Cache, l.Cache), Grace: max(o.longest.Grace, l.Grace)}
+}
+
 // inOffice takes a step of a master's. It may not serve once a later one has begun (L1).
 func (l *ledger) inOffice(r *replica, epoch uint64) {
 	i := len(l.offices) - 1
@@ -49,6 +54,10 @@ func (l *ledger) inOffice(r *replica, epoch uint64) {
 	o := l.offices[i]
 	if !o.taken {
 		l.take(i, r.reading.at)
+		l.provoke(r)
+	}
+	if g := r.granted; g.GetSession() > o.longest.Session || g.GetCache() > o.longest.Cache || g.GetGrace() > o.longest.Grace {
+		l.fail("L1", "%s grants %v, but only %v is committed", r.name, g, o.longest)
 	}
 	if r.served {
 		o.lastServed = r.reading.at
@@ -77,8 +86,9 @@ func (l *ledger) take(i int, at time.Duration) {
 }
 
 // overhear notes the leases that a master grants, whether or not they arrive.
-func (l *ledger) overhear(d *pb.Downlink) {
+func (l *ledger) overhear(by *replica, d *pb.Downlink) {
 	grant := func(token uint64, stamp int64, leases *pb.Leases) {
+		by.granted = leases
 		if c := l.owners[token]; c != nil {
 			until := c.trueTime(clock.Instant(stamp)) + onFastestClock(time.Duration(leases.Session))
 			l.promised[token] = max(l.promised[token], until)

@@ -7,9 +7,15 @@ import (
 )
 
 func (w *world) handOver() {
-	m, to := w.master(), pick(w.dice, "", pick(w.dice, w.replicas...).name)
-	if m != nil {
-		m.post(func(now clock.Instant) { w.note("%s hands over to %q: %v", m.name, to, m.node.HandOver(now, to)) })
+	w.handOverTo(pick(w.dice, "", pick(w.dice, w.replicas...).name))
+}
+
+func (w *world) handOverTo(to string) {
+	if m := w.master(); m != nil {
+		m.post(func(now clock.Instant) {
+			w.note("%s hands over to %q: %v", m.name, to, m.node.HandOver(now, to))
+			w.provoke(m)
+		})
 	}
 }
 
@@ -22,10 +28,10 @@ func (w *world) changeMembers() {
 	}
 	r := pick(w.dice, w.replicas...)
 	m.post(func(now clock.Instant) {
-		members := m.disk.saved.at.Members()
-		if len(m.node.Replicas()) != len(members) {
-			return // what we know of them is out of date
+		if m.disk.saved.at.Index < w.ledger.reformed {
+			return // its store does not yet say who the members are
 		}
+		members := m.disk.saved.at.Members()
 		if len(members) == w.settings.replicas {
 			r = w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return !listed(m.node.Replicas(), r.name) })]
 			w.after(0, r.start)

@@ -1,6 +1,11 @@
 package sim
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // A way is one direction between two machines.
 type way struct{ from, to *machine }
@@ -59,6 +64,21 @@ func (w *world) cutOffMaster() {
 	w.cut(w.across(slices.Compact(side), w.net.machines[:len(w.replicas)]))
 }
 
+// cutOffLongestLease is the hard case of L1: the master's lease outlasts the
+// others' election timeouts. Such a replica seldom wins an election by itself.
+func (w *world) cutOffLongestLease() {
+	r := slices.MaxFunc(w.replicas, func(a, b *replica) int { return cmp.Compare(a.timing.election, b.timing.election) })
+	w.handOverTo(r.name)
+	w.follow(w.upTo(500*ms), func() {
+		if w.chance(0.3) {
+			w.handOver()
+		}
+		w.follow(w.upTo(2*w.settings.latency), func() {
+			w.cut(w.across([]*machine{r.machine}, w.net.machines[:len(w.replicas)]))
+		})
+	})
+}
+
 func (w *world) cutOffClient() { w.cut(w.across([]*machine{w.someClient().machine}, w.net.machines)) }
 
 // cutLinks blocks ways one by one, and frees them in another order.
@@ -94,6 +114,20 @@ func (w *world) spoilWeather() {
 	w.net.weather = weather{pick(w.dice, 0.02, 0.1, 0.3), pick(w.dice, 20*ms, 200*ms, 800*ms)}
 	w.note("weather: %+v", w.net.weather)
 	w.undo(func() { w.net.weather = weather{} })
+}
+
+// intercept may break a connection just as an invalidation is on its way by it (C5).
+func (w *world) intercept(f *pb.Fanout) {
+	c := w.ledger.owners[f.Sessions[0]]
+	if w.settings.sheltered || w.now >= w.settings.storm || c == nil || !w.chance(w.settings.provocable/4) {
+		return
+	}
+	w.Faults["broken connection"]++
+	w.after(0, func() {
+		if c.conn != nil {
+			c.conn.reset()
+		}
+	})
 }
 
 // breakConnection resets one end. The other finds out when it next sends.

@@ -107,11 +107,17 @@ func (p *process) later(d time.Duration, do func()) {
 func (p *process) turn() {
 	taken := 0
 	for ; taken < len(p.inbox) && !p.paused; taken++ {
-		p.step(p.inbox[taken])
+		if p.step(p.inbox[taken]); taken+1 < len(p.inbox) && p.chance(0.2) {
+			p.endTurn() // the rest has yet to be read from the sockets
+		}
 	}
-	p.inbox = slices.Delete(p.inbox, 0, min(taken, len(p.inbox)))
+	p.inbox = slices.Delete(p.inbox, 0, taken)
 	p.busy = false
-	if p.up && !p.paused && p.settle != nil {
+	p.endTurn()
+}
+
+func (p *process) endTurn() {
+	if !p.paused && p.settle != nil {
 		p.step(p.settle)
 	}
 }

@@ -13,7 +13,12 @@ import (
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-const snapshotTimeout = 3 * time.Second
+const (
+	snapshotTimeout = 3 * time.Second
+	// On probeLink the simulator asks a master something at every tick, to learn
+	// whether it would answer. Clients alone would leave long gaps.
+	probeLink = master.LinkID(0)
+)
 
 // A replica drives a node, and is its node.Effects.
 type replica struct {
@@ -25,6 +30,7 @@ type replica struct {
 
 // A run is what a replica has from one start to the next crash.
 type run struct {
+	timing    timing
 	node      *node.Node
 	links     map[master.LinkID]*end
 	lastLink  master.LinkID
@@ -36,8 +42,9 @@ type run struct {
 	state, incoming *state.State
 	log             logFile // as it will be once the disk has caught up
 	status          *pb.ReplicaStatus
-	owed            uint64 // what had been revealed when it started
-	served          bool   // it has spoken as master in this step
+	owed            uint64     // what had been revealed when it started
+	served          bool       // it has spoken as master in this step
+	granted         *pb.Leases // in this step, if any
 }
 
 func address(name string) *pb.Address { return &pb.Address{Name: name, Addr: name + ":1"} }
@@ -77,7 +84,7 @@ func (r *replica) start() {
 		r.note("%s has %+v", r.name, t)
 	}
 	found := r.disk.open()
-	r.run = run{links: map[master.LinkID]*end{}, state: r.disk.store.load(), log: r.disk.log, owed: r.ledger.revealed}
+	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(), log: r.disk.log, owed: r.ledger.revealed}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
@@ -86,6 +93,7 @@ func (r *replica) start() {
 		Seeds:     r.seeds,
 	}, found, r.state, r)
 	must(err)
+	r.node.LinkUp(r.clockAt(r.now), probeLink)
 	r.tick()
 	for _, p := range r.proxies {
 		if p.host == r {
@@ -117,6 +125,9 @@ func (r *replica) tick() {
 	r.post(func(now clock.Instant) {
 		r.ticking = false
 		r.node.Tick(now)
+		if epoch := r.status.Epoch; epoch != 0 {
+			r.node.FromProxy(now, probeLink, &pb.Uplink{Epoch: epoch, KeepAlives: &pb.KeepAlives{Sessions: []uint64{0}, Stamps: []int64{0}}})
+		}
 		if now >= r.refreshAt {
 			r.refreshAt, r.peers = now.Add(pb.Heartbeat), r.node.Replicas()
 			r.node.Durable(r.disk.store.at.Index)
@@ -125,7 +136,7 @@ func (r *replica) tick() {
 }
 
 func (r *replica) settleNode(now clock.Instant) {
-	r.served = false
+	r.served, r.granted = false, nil
 	if r.node.Settle(now) {
 		r.later(0, func() { r.post(func(clock.Instant) {}) })
 	}
@@ -191,10 +202,15 @@ func (r *replica) ToPeer(m *pb.PeerMessage) {
 }
 
 func (r *replica) ToProxy(link master.LinkID, d *pb.Downlink) {
+	if r.served = r.served || d.Epoch != 0; link == probeLink {
+		return
+	}
 	if d.Epoch != 0 {
 		r.note("%s says %v", r.name, d)
-		r.served = true
-		r.ledger.overhear(d)
+		r.ledger.overhear(r, d)
+	}
+	for _, f := range d.Fanouts {
+		r.intercept(f)
 	}
 	r.links[link].send(d, !d.IsBulk())
 }
@@ -203,7 +219,9 @@ func (r *replica) Write(w consensus.Write) {
 	if len(w.Entries) > 0 && w.Entries[0].GetIndex() <= r.log.last() {
 		r.reach(LogOverwritten)
 	}
-	r.log.append(w)
+	if r.log.append(w); w.Install || w.HardState.GetVote() != 0 {
+		r.provoke(r)
+	}
 	r.emit(func() {
 		r.disk.unsynced = append(r.disk.unsynced, w)
 		r.writeLog()

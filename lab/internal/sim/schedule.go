@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// maxEvents is many times what any run needs.
+const maxEvents = 5_000_000
+
 // A schedule is true time, and all that is yet to happen.
 type schedule struct {
 	now         time.Duration
@@ -50,6 +53,9 @@ func (s *schedule) pass(d time.Duration) {
 	const prime = 1099511628211 // FNV's
 	end := s.now + d
 	for len(s.events) > 0 && s.events[0].at <= end {
+		if s.scheduled > maxEvents {
+			panic("sim: events come without end: something is spinning")
+		}
 		e := s.pop()
 		s.now, s.fingerprint = e.at, (s.fingerprint^uint64(e.at)^e.order<<40)*prime
 		e.do()

@@ -27,6 +27,7 @@ type settings struct {
 	think time.Duration // between a client's operations
 
 	storm, gap, outage time.Duration // how long faults go on, lie apart, and last at most
+	provocable         float64       // the chance that a replica is struck at a delicate moment
 	// sheltered says that faults strike only replicas, and leases are long
 	// enough for a proxy to find a new master. Then no session may be lost.
 	sheltered bool
@@ -44,20 +45,27 @@ func (t timing) leases() *pb.Leases {
 
 func drawSettings(d dice) settings {
 	s := settings{
-		replicas:  pick(d, 1, 3, 3, 3, 5, 5, 5),
-		proxies:   pick(d, 1, 2, 2, 3),
-		clients:   2 + d.rand.IntN(5),
-		varied:    d.chance(0.4),
-		latency:   pick(d, 100*µs, ms, ms, 4*ms, 12*ms),
-		sync:      pick(d, 200*µs, 2*ms, 2*ms, 10*ms),
-		turn:      pick(d, 0, 200*µs, 3*ms),
-		tick:      pick(d, 10*ms, 20*ms, 30*ms),
-		paths:     pick(d, 1, 2, 4, len(allPaths)),
-		think:     pick(d, 40*ms, 100*ms, 100*ms, 300*ms),
-		storm:     d.about(8 * time.Second),
-		gap:       pick(d, 200*ms, 600*ms, 600*ms, 1500*ms),
-		outage:    pick(d, 200*ms, time.Second, 2*time.Second, 4*time.Second),
-		sheltered: d.chance(0.08),
+		replicas:   pick(d, 1, 3, 3, 3, 5, 5, 5),
+		proxies:    pick(d, 1, 2, 2, 3),
+		clients:    2 + d.rand.IntN(5),
+		varied:     d.chance(0.5),
+		latency:    pick(d, 100*µs, ms, ms, 4*ms, 12*ms),
+		sync:       pick(d, 200*µs, 2*ms, 2*ms, 10*ms),
+		turn:       pick(d, 0, 200*µs, 3*ms),
+		tick:       pick(d, 10*ms, 20*ms, 30*ms),
+		paths:      pick(d, 1, 2, 4, len(allPaths)),
+		think:      pick(d, 40*ms, 100*ms, 100*ms, 300*ms),
+		storm:      d.about(8 * time.Second),
+		gap:        pick(d, 200*ms, 600*ms, 600*ms, 1500*ms),
+		outage:     pick(d, 200*ms, time.Second, 2*time.Second, 4*time.Second),
+		provocable: pick(d, 0, 0.1, 0.4),
+		sheltered:  d.chance(0.08),
+	}
+	if d.chance(0.05) {
+		s.storm *= 4
+	}
+	if s.sheltered {
+		s.outage = 4 * time.Second // longer than a lease, shorter than the grace period
 	}
 	s.timing = s.drawTiming(d)
 	return s
@@ -65,14 +73,14 @@ func drawSettings(d dice) settings {
 
 func (s settings) drawTiming(d dice) timing {
 	t := timing{
-		election: pick(d, 150*ms, 300*ms, 300*ms, 500*ms, 900*ms),
+		election: pick(d, 150*ms, 150*ms, 300*ms, 300*ms, 900*ms),
 		session:  pick(d, 600*ms, time.Second, 2*time.Second),
-		grace:    pick(d, 0, 500*ms, time.Second, 2*time.Second),
+		grace:    pick(d, 0, time.Second, 2*time.Second, 3*time.Second),
 		logBytes: 1 << (10 + d.rand.IntN(8)),
 	}
 	t.cache = t.session / pick[time.Duration](d, 1, 2, 3, 4)
 	if s.sheltered {
-		t.session, t.grace = 3*time.Second, 4*time.Second
+		t.session, t.grace = 2*time.Second, 5*time.Second
 	}
 	return t
 }

@@ -63,8 +63,10 @@ type world struct {
 	ledger   *ledger
 
 	phase     phase
-	unhealed  int // faults that are yet to be undone
-	lastValue int // written to a file
+	faults    []fault  // this seed's mix
+	target    *replica // the victim of the fault being struck, if it was provoked
+	unhealed  int      // faults that are yet to be undone
+	lastValue int      // written to a file
 }
 
 // Run simulates one seed. If trace is not nil, it is told all that happens.

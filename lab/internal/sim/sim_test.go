@@ -9,10 +9,9 @@ import (
 
 var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds runs")
 
-// everyPath lists all paths but CrashInInstall, which is too rare for a few hundred seeds.
 var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,
-	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, BadDiskRepaired,
+	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, InterestDropped, Redone, WatchFired,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	LeftSilentProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,

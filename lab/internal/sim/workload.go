@@ -26,6 +26,7 @@ var errCancelled = errors.New("the caller has given up")
 type application struct {
 	habits    []input
 	impatient float64 // the chance that it sets a call a deadline
+	transient float64 // the chance that a file that it writes is ephemeral
 
 	pending  int                 // calls that are not yet answered
 	sent     map[any]uint64      // the request that carried each *pb.Txn and *pb.Acquire
@@ -40,6 +41,7 @@ func (c *client) drawHabits() {
 		c.read, c.read, c.read, c.fetch, c.watch, c.write, c.write, c.transact, c.acquire, c.acquire, c.check, c.inspect,
 	})
 	c.impatient = pick(c.dice, 0, 0.1, 0.5)
+	c.transient = pick(c.dice, 0, 0.15, 0.7)
 	c.sent, c.lastSeen = map[any]uint64{}, map[string]*pb.Stat{}
 }
 
@@ -164,7 +166,7 @@ func (c *client) someOp(kind pb.Op_Kind) *pb.Op {
 	op := &pb.Op{Kind: kind, Path: c.somePath(), Parents: c.chance(0.8)}
 	if kind == pb.Op_WRITE || kind == pb.Op_CREATE {
 		c.lastValue++
-		op.Contents, op.Ephemeral = fmt.Append(nil, c.lastValue), c.chance(0.15)
+		op.Contents, op.Ephemeral = fmt.Append(nil, c.lastValue), c.chance(c.transient)
 	}
 	switch seen := c.lastSeen[op.Path]; c.rand.IntN(12) {
 	case 0:
