@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -71,7 +72,7 @@ The incarnation makes every new sequencer and generation higher than any issued 
 be above that of the backup and of every earlier restore, which only you can know; keep a record.
 No session, lock or ephemeral file survives, and the new cell grants no lock for one session
 lease and a minute, by when every old holder has stopped.`,
-		Example: "  bastion restore prod.backup --incarnation 1 " + exampleIdentity,
+		Example: "  bastion restore prod.backup --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod2", 1),
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			cfg.Logger = g.logger()

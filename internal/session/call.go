@@ -1,6 +1,7 @@
 package session
 
 import (
+	"container/list"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +31,7 @@ type Call struct {
 	patient bool                   // it may rightly go unanswered for long
 
 	phase   phase
+	place   *list.Element // while waiting
 	size    int
 	lane    uint32
 	sent    bool
@@ -50,7 +52,7 @@ type window struct {
 	lanes   uint32   // ever used
 	free    []uint32 // of those
 	bytes   int
-	waiting []*Call
+	waiting list.List // of *Call; any may be cancelled
 }
 
 type calls struct {
@@ -106,15 +108,14 @@ func (s *Session) start(c *Call) {
 		s.launch(c)
 		return
 	}
-	c.window.waiting = append(c.window.waiting, c)
+	c.place = c.window.waiting.PushBack(c)
 	s.admit(c.window)
 }
 
 // admit launches the calls for which a window has room.
 func (s *Session) admit(w *window) {
-	for len(w.waiting) > 0 && int(w.lanes)-len(w.free) < w.limit && w.bytes < windowBytes {
-		c := w.waiting[0]
-		w.waiting = slices.Delete(w.waiting, 0, 1)
+	for w.waiting.Len() > 0 && int(w.lanes)-len(w.free) < w.limit && w.bytes < windowBytes {
+		c := w.waiting.Remove(w.waiting.Front()).(*Call)
 		if n := len(w.free); n > 0 {
 			c.lane, w.free = w.free[n-1], w.free[:n-1]
 		} else {
@@ -160,7 +161,7 @@ func (s *Session) finish(c *Call, r *pb.Reply, err error) {
 	case finished:
 		return
 	case waiting:
-		w.waiting = slices.DeleteFunc(w.waiting, func(other *Call) bool { return other == c })
+		w.waiting.Remove(c.place)
 		c.phase = finished
 	case launched:
 		if s.retire(c); w != nil {
@@ -197,11 +198,18 @@ func (s *Session) Cancel(c *Call, cause error) {
 // abort cancels the calls that match: first those that wait, lest they be
 // launched into the lanes that the others free.
 func (s *Session) abort(cause error, match func(*Call) bool) {
-	for _, c := range slices.Concat(s.calls.reads.waiting, s.calls.changes.waiting, s.inFlight()) {
+	for _, c := range slices.Concat(s.calls.reads.queued(), s.calls.changes.queued(), s.inFlight()) {
 		if match(c) {
 			s.Cancel(c, cause)
 		}
 	}
+}
+
+func (w *window) queued() (all []*Call) {
+	for e := w.waiting.Front(); e != nil; e = e.Next() {
+		all = append(all, e.Value.(*Call))
+	}
+	return all
 }
 
 func (s *Session) inFlight() []*Call {

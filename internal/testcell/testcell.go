@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -48,11 +49,16 @@ func Start(n int, base replica.Config) (c *Cell, err error) {
 	return c, nil
 }
 
-// FreeAddr returns a loopback address that nothing listens on. Its port is below
-// those that the kernel gives to outgoing connections, so it is likely to stay free.
+var (
+	firstPort  = rand.Uint32() >> 1 // so that test processes keep out of each other's way
+	portsTried atomic.Uint32
+)
+
+// FreeAddr returns another loopback address that nothing listens on. Its port is
+// below those that the kernel gives to outgoing connections, so it is likely to stay free.
 func FreeAddr() string {
 	for {
-		if l, err := wire.Listen(fmt.Sprint("127.0.0.1:", 1100+rand.N(6000))); err == nil {
+		if l, err := wire.Listen(fmt.Sprint("127.0.0.1:", 1100+(firstPort+portsTried.Add(1))%6000)); err == nil {
 			defer l.Close()
 			return l.Addr().String()
 		}
