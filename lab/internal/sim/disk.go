@@ -215,6 +215,7 @@ func (r *replica) syncFails(group []consensus.Write) bool {
 		return false
 	}
 	d.failing = false
+	r.count("failed sync")
 	return true
 }
 

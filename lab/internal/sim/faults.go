@@ -13,7 +13,8 @@ type fault struct {
 	strike func(*world)
 }
 
-// replicaFaults are those that a session should live through.
+// replicaFaults are those that a session should live through. One that is
+// listed twice is drawn twice as often.
 var replicaFaults = []fault{
 	{"replica crash", (*world).crashReplica},
 	{"replica pause", (*world).pauseReplica},
@@ -47,14 +48,14 @@ var allFaults = append(slices.Clip(replicaFaults), []fault{
 	{"proxy pause", (*world).pauseProxy},
 	{"proxy replay", (*world).replay},
 	{"proxy full", (*world).fillProxy},
-	{"client crash", func(w *world) { w.someClient().exit(w.chance(0.5)) }},
+	{"client crash", (*world).crashClient},
 	{"client close", (*world).closeClient},
 	{"client pause", func(w *world) { w.pause(&w.someClient().process) }},
 	{"client just too late", (*world).delayClient},
 	{"client just too late", (*world).delayClient},
 	{"client cut off", (*world).cutOffClient},
-	{"client deaf", func(w *world) { w.someClient().deafTill = w.now + w.outage() }},
-	{"client flood", func(w *world) { c := w.someClient(); c.act(c.flood) }},
+	{"client deaf", (*world).deafenClient},
+	{"client flood", (*world).floodFromClient},
 }...)
 
 // storm strikes with this seed's own mix of faults.
@@ -76,7 +77,6 @@ func (w *world) strike(target *replica) {
 	w.backUp()
 	f := pick(w.dice, w.faults...)
 	w.note("FAULT %s", f.name)
-	w.Faults[f.name]++
 	w.target = target
 	f.strike(w)
 }
@@ -93,6 +93,9 @@ func (w *world) provoke(r *replica) {
 		}
 	})
 }
+
+// count notes a fault that has struck. Some that are drawn find nothing to strike.
+func (w *world) count(kind string) { w.Faults[kind]++ }
 
 func (w *world) outage() time.Duration { return w.upTo(w.settings.outage) }
 
@@ -135,6 +138,7 @@ func (w *world) someProxy() *proxy   { return pick(w.dice, w.proxies...) }
 
 func (w *world) restart(r *replica, powerCut bool) {
 	if r.up {
+		w.count("replica crash")
 		r.crash(powerCut)
 		w.undo(r.start)
 	}
@@ -143,66 +147,9 @@ func (w *world) restart(r *replica, powerCut bool) {
 func (w *world) crashReplica() { w.restart(w.victim(), w.chance(0.5)) }
 
 func (w *world) cutPower() {
+	w.count("cell power loss")
 	for _, r := range w.replicas {
 		w.restart(r, true)
-	}
-}
-
-func (w *world) failSync() { w.victim().disk.failing = true }
-
-func (w *world) slowDisk() {
-	d := &w.victim().disk
-	d.slowness = w.outage() / 4
-	w.undo(func() { d.slowness = 0 })
-}
-
-func (w *world) hangDisk() {
-	d, till := &w.victim().disk, w.now+w.outage()
-	if w.chance(0.8) {
-		d.logHungTill = till
-	}
-	if w.chance(0.5) {
-		d.storeHungTill = till
-	}
-}
-
-func (w *world) backUp() {
-	d := &pick(w.dice, w.replicas...).disk
-	d.backups = append(d.backups, d.image)
-}
-
-// spoilDisk keeps to the rejoin rule's one assumption: a minority of bad disks.
-func (w *world) spoilDisk() {
-	r, bad := w.victim(), 1
-	for _, other := range w.replicas {
-		if other != r && other.disk.bad {
-			bad++
-		}
-	}
-	if bad > (w.settings.replicas-1)/2 || len(r.disk.backups) == 0 || r.boot == 0 {
-		return
-	}
-	w.restart(r, true)
-	d := &r.disk
-	old := pick(w.dice, pick(w.dice, d.backups...), d.backups[len(d.backups)-1])
-	switch w.rand.IntN(8) {
-	case 0:
-		d.image = image{}
-	case 1:
-		d.image = image{damaged: true}
-	case 2:
-		d.log = old.log
-	case 3:
-		d.store = old.store
-	case 4: // a disk that lied about its last syncs
-		d.log.entries = d.log.entries[:max(0, len(d.log.entries)-1-w.rand.IntN(8))]
-	default:
-		d.image = old
-	}
-	d.bad = true
-	w.note("the disk of %s now has a store at %d and a log from %d to %d", r.name, d.store.at.Index, d.log.base, d.log.last())
-	if w.chance(0.3) {
-		r.start()
 	}
 }
 
@@ -228,7 +175,8 @@ func (w *world) delayClient() {
 func (w *world) pauseProxy() { w.pause(&w.someProxy().process) }
 
 func (w *world) crashProxy() {
-	if p := w.someProxy(); p.host == nil {
+	if p := w.someProxy(); p.host == nil && p.up {
+		w.count("proxy crash")
 		p.crash(w.chance(0.5))
 		w.undo(p.start)
 	}
@@ -236,13 +184,35 @@ func (w *world) crashProxy() {
 
 // replay has a proxy repeat itself for a while, so as to meet the changes that come.
 func (w *world) replay() {
+	w.count("proxy replay")
 	p := w.someProxy()
 	for range 4 {
 		w.undo(func() { p.post(p.replay) })
 	}
 }
 
-func (w *world) fillProxy() { w.someProxy().refusingTill = w.now + w.outage() }
+func (w *world) fillProxy() {
+	w.count("proxy full")
+	w.someProxy().refusingTill = w.now + w.outage()
+}
+
+func (w *world) crashClient() {
+	if c := w.someClient(); c.up {
+		w.count("client crash")
+		c.exit(w.chance(0.5))
+	}
+}
+
+func (w *world) deafenClient() {
+	w.count("client deaf")
+	w.someClient().deafTill = w.now + w.outage()
+}
+
+func (w *world) floodFromClient() {
+	w.count("client flood")
+	c := w.someClient()
+	c.act(c.flood)
+}
 
 func (w *world) closeClient() {
 	c := w.someClient()

@@ -17,6 +17,7 @@ func (w *world) block(ways []way, by int) {
 }
 
 func (w *world) cut(ways []way) {
+	w.count("partition")
 	w.block(ways, 1)
 	w.undo(func() {
 		w.note("a partition heals")
@@ -96,6 +97,7 @@ func (w *world) cutLinks() {
 }
 
 func (w *world) flap() {
+	w.count("flapping partition")
 	ways, period, by, over := w.split(), pick(w.dice, 30*ms, 150*ms, 400*ms), 1, false
 	w.undo(func() { over = true })
 	var flip func()
@@ -111,6 +113,7 @@ func (w *world) flap() {
 }
 
 func (w *world) spoilWeather() {
+	w.count("delay, loss and duplication")
 	w.net.weather = weather{pick(w.dice, 0.02, 0.1, 0.3), pick(w.dice, 20*ms, 200*ms, 800*ms)}
 	w.note("weather: %+v", w.net.weather)
 	w.undo(func() { w.net.weather = weather{} })
@@ -122,9 +125,9 @@ func (w *world) intercept(f *pb.Fanout) {
 	if w.settings.sheltered || w.now >= w.settings.storm || c == nil || !w.chance(w.settings.provocable/4) {
 		return
 	}
-	w.Faults["broken connection"]++
 	w.after(0, func() {
-		if c.conn != nil {
+		if c.up && c.conn != nil {
+			w.count("broken connection")
 			c.conn.reset()
 		}
 	})
@@ -133,6 +136,7 @@ func (w *world) intercept(f *pb.Fanout) {
 // breakConnection resets one end. The other finds out when it next sends.
 func (w *world) breakConnection() {
 	if p := w.someProxy(); len(p.ends) > 0 {
+		w.count("broken connection")
 		e := pick(w.dice, p.ends...)
 		pick(w.dice, e, e.peer).reset()
 	}

@@ -163,6 +163,7 @@ func (p *process) springs(at site) bool {
 
 func (p *process) freeze() {
 	p.note("%s is paused for %v", p.name, p.pauseFor)
+	p.count("pause")
 	p.paused, p.trap = true, atOnce
 	p.later(p.pauseFor, p.wake)
 }

@@ -26,8 +26,8 @@ const (
 	recoveryPoll  = 100 * ms
 )
 
-// recover stops the faults, and waits for the cell to put all to rights unattended.
-func (w *world) recover() {
+// awaitRecovery stops the faults, and waits for the cell to put all to rights unattended.
+func (w *world) awaitRecovery() {
 	for w.unhealed > 0 {
 		w.pass(recoveryPoll)
 	}

@@ -5,8 +5,8 @@
 //	the world    schedule.go process.go network.go disk.go settings.go
 //	the drivers  replica.go proxy.go client.go: what internal/replica,
 //	             internal/proxy and the root package do with real I/O
-//	the trials   workload.go claim.go faults.go operator.go recovery.go
-//	the oracles  ledger.go office.go belief.go, against model.go and locks.go
+//	the trials   workload.go claim.go faults.go baddisk.go partition.go operator.go recovery.go
+//	the oracles  ledger.go office.go belief.go, against model.go locks.go view.go
 //
 // The oracles see only what goes into and out of the cores, but they see it in
 // true time, which no core knows. docs/simulation.md says how to use all this.
@@ -89,7 +89,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}()
 	w.build()
 	w.storm()
-	w.recover()
+	w.awaitRecovery()
 	return w.Result
 }
 

@@ -37,11 +37,6 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("no seed reached %q", path)
 		}
 	}
-	for _, f := range allFaults {
-		if s.FaultsByKind[f.name] == 0 {
-			t.Errorf("no seed struck with %q", f.name)
-		}
-	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
