@@ -21,7 +21,7 @@ cell (1 ms each way, 2 ms syncs, idle, 500 seeds) a restarted replica was proven
 
 ## A confirmation round instead of a time bound
 
-The hazard: B votes for a candidate, loses its disk, and is proven again by the old master, all before the candidate's
+The hazard: B votes for a candidate, loses its disk, and is proven again by another master, all before the candidate's
 third vote is cast (`TestVoteFromBeforeACrashCannotCompleteAQuorum`).
 
 A time bound closes it, but safety would then rest on every replica using the same bound, across changes of configuration
@@ -99,4 +99,14 @@ now has a test that fails without its fix. (The table above was made before thes
   a little, and four eager losers did so for ever. It now yields once.
 
 Since then `go test ./internal/consensus -seeds 30000` passes. The zeros above say how little that shows about the narrow
-cases. For those we have the directed tests and the argument in the code; there is no exhaustive model.
+cases. For those we have the directed tests, and a Spin model ([model/](../model/README.md)) written from the code by
+someone who had not written it. It is exhaustive for three replicas over three terms, and for five with two bad disks
+over two, and has a counterexample for every row of the table. It has no changes of membership.
+
+The model found no hole, but corrected the hazard that the confirmation round is for. We had thought of B being proven
+again by the *old master*. With the round removed, five replicas, one bad disk and two terms, Spin finds nothing in all
+298,137 states (`model/check.sh quick rejoin BREAK=NoConfirmation N=5 BAD=1 ENTRIES=1 SOUND_RESTARTS=0`):
+the entry that proves B is on every replica that could cast the third vote, and the candidate lacks it.
+That is why our first test had to forge the candidate's log. With three terms the hazard is real: B is proven as an
+*elector* of a rival in an earlier term, which needs no entry on the third voter
+(`TestForgottenVoteCannotUndoAnEarlierTermsCommit`).
