@@ -1,5 +1,7 @@
 package sim
 
+import "slices"
+
 func (w *world) failSync() { w.victim().disk.failing = true }
 
 func (w *world) slowDisk() {
@@ -25,9 +27,27 @@ func (w *world) backUp() {
 	d.backups = append(d.backups, d.image)
 }
 
-// spoilDisk keeps to the rejoin rule's one assumption: a minority of bad disks.
-func (w *world) spoilDisk() {
-	r, bad := w.victim(), 1
+func (w *world) spoilDisk() { w.spoil(w.victim()) }
+
+// staleMajority is the hard case of P7. A minority falls behind; then one more
+// replica forgets what it has had since, and can reach only those.
+func (w *world) staleMajority() {
+	replicas, minority := slices.Clone(w.replicas[:w.settings.replicas]), w.settings.replicas/2
+	w.rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	behind, forgetful, current := w.apart(replicas[:minority]...), replicas[minority], replicas[minority+1:]
+	forgetful.disk.backups = append(forgetful.disk.backups, forgetful.disk.image)
+	w.block(behind, 1)
+	w.undo(func() {
+		w.block(behind, -1)
+		w.cut(w.apart(current...))
+		w.spoil(forgetful)
+		forgetful.start()
+	})
+}
+
+// spoil keeps to the rejoin rule's one assumption: a minority of bad disks.
+func (w *world) spoil(r *replica) {
+	bad := 1
 	for _, other := range w.replicas {
 		if other != r && other.disk.bad {
 			bad++

@@ -23,6 +23,7 @@ var replicaFaults = []fault{
 	{"power loss", (*world).cutPower},
 	{"bad disk", (*world).spoilDisk},
 	{"bad disk", (*world).spoilDisk},
+	{"stale majority", (*world).staleMajority},
 	{"failed sync", (*world).failSync},
 	{"failed sync", (*world).failSync},
 	{"slow disk", (*world).slowDisk},

@@ -61,8 +61,16 @@ func (w *world) partition() { w.cut(w.split()) }
 
 // cutOffMaster parts a replica or two from the others, but not from the proxies.
 func (w *world) cutOffMaster() {
-	side := []*machine{w.victim().machine, w.victim().machine}
-	w.cut(w.across(slices.Compact(side), w.net.machines[:len(w.replicas)]))
+	w.cut(w.apart(slices.Compact([]*replica{w.victim(), w.victim()})...))
+}
+
+// apart returns ways between some replicas and the others.
+func (w *world) apart(replicas ...*replica) []way {
+	var side []*machine
+	for _, r := range replicas {
+		side = append(side, r.machine)
+	}
+	return w.across(side, w.net.machines[:len(w.replicas)])
 }
 
 // cutOffLongestLease is the hard case of L1: the master's lease outlasts the
@@ -71,11 +79,11 @@ func (w *world) cutOffLongestLease() {
 	r := slices.MaxFunc(w.replicas, func(a, b *replica) int { return cmp.Compare(a.timing.election, b.timing.election) })
 	w.handOverTo(r.name)
 	w.follow(w.upTo(500*ms), func() {
-		if w.chance(0.3) {
+		if w.chance(0.5) {
 			w.handOver()
 		}
 		w.follow(w.upTo(2*w.settings.latency), func() {
-			w.cut(w.across([]*machine{r.machine}, w.net.machines[:len(w.replicas)]))
+			w.cut(w.apart(r))
 		})
 	})
 }
@@ -119,7 +127,8 @@ func (w *world) spoilWeather() {
 	w.undo(func() { w.net.weather = weather{} })
 }
 
-// intercept may break a connection just as an invalidation is on its way by it (C5).
+// intercept may break a connection just as an invalidation is on its way by it (C5),
+// and have a proxy offer old acknowledgements in its place (C7).
 func (w *world) intercept(f *pb.Fanout) {
 	c := w.ledger.owners[f.Sessions[0]]
 	if w.settings.sheltered || w.now >= w.settings.storm || c == nil || !w.chance(w.settings.provocable/4) {
@@ -130,6 +139,8 @@ func (w *world) intercept(f *pb.Fanout) {
 			w.count("broken connection")
 			c.conn.reset()
 		}
+		p := w.someProxy()
+		p.post(p.replayAcks)
 	})
 }
 

@@ -25,6 +25,7 @@ type proxy struct {
 	host *replica // the one that it is embedded in, or nil
 
 	hoard        []*pb.Uplink
+	acks         []*pb.Acks    // the first that it passed on in each epoch
 	refusingTill time.Duration // it acts as if it were full
 
 	relay      *relay.Relay
@@ -208,20 +209,31 @@ func (p *proxy) ToReplica(name string, batch *pb.Uplink) {
 	} else if p.chance(0.2) {
 		p.hoard[p.rand.IntN(maxHoard)] = batch
 	}
+	for _, acks := range batch.Acks {
+		if acks.Ack.Round <= maxHoard && len(p.acks) < 8*maxHoard {
+			p.acks = append(p.acks, acks)
+		}
+	}
 	p.line(name).conn.send(batch, !batch.IsBulk())
 }
 
 // replay sends the master batches of long ago, as if they were meant for it.
-// A proxy is not trusted with time, so this must do no harm (F3, C7).
+// A proxy is not trusted with time, so this must do no harm (F3).
 func (p *proxy) replay(clock.Instant) {
-	l := p.line(p.relay.Master())
-	if l == nil || !l.to.up {
-		return
-	}
 	for _, old := range p.hoard {
 		if p.chance(0.5) {
-			p.reach(Replayed)
-			l.conn.send(&pb.Uplink{Epoch: l.to.status.Epoch, KeepAlives: old.KeepAlives, Acks: old.Acks, Calls: old.Calls, Forgets: old.Forgets}, !old.IsBulk())
+			p.sendAgain(&pb.Uplink{KeepAlives: old.KeepAlives, Acks: old.Acks, Calls: old.Calls, Forgets: old.Forgets})
 		}
+	}
+}
+
+// replayAcks is likely to name a round that is open, for each master counts from one (C7).
+func (p *proxy) replayAcks(clock.Instant) { p.sendAgain(&pb.Uplink{Acks: p.acks}) }
+
+func (p *proxy) sendAgain(batch *pb.Uplink) {
+	if l := p.line(p.relay.Master()); l != nil && l.to.up {
+		p.reach(Replayed)
+		batch.Epoch = l.to.status.Epoch
+		l.conn.send(batch, !batch.IsBulk())
 	}
 }
