@@ -36,3 +36,15 @@ The rejoin run also showed a hole in the test. A replica whose state differs say
 if its disk ever had been. It no longer is.
 
 A stuck cell could be freed by the next random restart, and so never be seen. Hence the lulls, in each of which it must recover unaided.
+
+## Runs
+
+`bastion-lab torture --seed N --duration D`, three or four at once on a shared 32-core machine, with every kind of fault permitted.
+The first eight runs, of three or four minutes, found one bug (`bugs.md`, the torn manifest). Since its fix:
+
+| commit | seeds | duration | faults | operations checked | violations |
+|---|---|---|---|---|---|
+| 6013ec3 | 6, 7, 11, 13 | 6m | 2,074 | 1,749,796 | 0 |
+| 7f49847 | 8, 15, 17 | 4m | 1,027 | 877,635 | 0 |
+
+The slowest recovery in a lull took 4.4 s. With the shipped leases (seeds 6 and 8) no running client lost its session.
