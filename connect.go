@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	dialTimeout = time.Second           // doubled twice at most, as rounds of attempts fail
-	minPause    = 25 * time.Millisecond // after a round, doubled up to maxPause
-	maxPause    = time.Second
+	dialTimeout    = time.Second // at first; it grows with each attempt that takes it all
+	maxDialTimeout = 8 * time.Second
+	minPause       = 25 * time.Millisecond // after a round, doubled up to maxPause
+	maxPause       = time.Second
 )
 
 // An addressBook chooses where to connect next. Each client goes round the
@@ -29,10 +30,11 @@ type addressBook struct {
 	next           int // in given
 	failures       int // attempts since a connection was last of use
 	rounds         int
+	timeout        time.Duration
 }
 
 func newAddressBook(cell string, dial wire.Dialer) (*addressBook, error) {
-	b := &addressBook{dial: dial}
+	b := &addressBook{dial: dial, timeout: dialTimeout}
 	for addr := range strings.SplitSeq(cell, ",") {
 		addr = strings.TrimSpace(addr)
 		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
@@ -61,9 +63,12 @@ func (b *addressBook) connect(ctx context.Context, token uint64) (*wire.Conn, er
 	}
 	b.failures++
 
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout<<min(b.rounds, 2))
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	nc, welcome, err := wire.Dial(ctx, b.dial, addr, &pb.Hello{Cell: b.cell, Session: token})
+	if ctx.Err() != nil { // it may be we who are slow, and hurrying on would not help
+		b.timeout = min(b.timeout*3/2, maxDialTimeout)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +87,7 @@ func (b *addressBook) learn(replicas []*pb.Address) {
 	}
 }
 
-func (b *addressBook) worked() { b.failures, b.rounds = 0, 0 }
+func (b *addressBook) worked() { b.failures, b.rounds, b.timeout = 0, 0, dialTimeout }
 
 // stayConnected keeps the session on some connection until ctx ends.
 func (c *Client) stayConnected(ctx context.Context, book *addressBook) {

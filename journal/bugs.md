@@ -89,3 +89,13 @@
   more, so it refused, and knew itself removed, so it never campaigned. Only candidates passed on such news.
 - Found by: the simulator's last phase, in 2 seeds of 25,000.
 - Fix: a refusal says what is committed too. Test: `TestRemovedReplicaHasTheLongestLog`.
+
+## An overloaded fleet kept itself overloaded by reconnecting
+
+- Symptom: `tallowmere` at scale 1, on a machine with about four times as much work as cores, lost 11,309 sessions in its
+  warm-up. Half of the drivers' time went on dialling.
+- Cause: a client left its proxy when a pong took 0.8 s or a renewal 3 s, gave each new connection 1 s, and forgot its
+  back-off at the first renewal, however late. Overload caused moves, and moves overload.
+- Found by: the main job, on a busy machine.
+- Fix: a client stays while its proxy has a master, allows for the lateness of its own timers, and backs off until a renewal
+  is prompt. The same run under like load then lost none. Test: `TestWhenAClientLeavesItsProxy`.

@@ -360,6 +360,7 @@ type ServerFrame struct {
 	Invalidations []*Invalidation        `protobuf:"bytes,3,rep,name=invalidations,proto3" json:"invalidations,omitempty"`
 	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"` // the session is over
 	Pong          bool                   `protobuf:"varint,5,opt,name=pong,proto3" json:"pong,omitempty"`
+	Adrift        bool                   `protobuf:"varint,7,opt,name=adrift,proto3" json:"adrift,omitempty"`    // with pong: the proxy is in touch with no master
 	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // all of them, when they have changed since the Welcome
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -426,6 +427,13 @@ func (x *ServerFrame) GetEnded() bool {
 func (x *ServerFrame) GetPong() bool {
 	if x != nil {
 		return x.Pong
+	}
+	return false
+}
+
+func (x *ServerFrame) GetAdrift() bool {
+	if x != nil {
+		return x.Adrift
 	}
 	return false
 }
@@ -696,13 +704,14 @@ const file_frame_proto_rawDesc = "" +
 	"keep_alive\x18\x02 \x01(\x03R\tkeepAlive\x12#\n" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
-	"\x04ping\x18\x05 \x01(\bR\x04ping\"\x84\x02\n" +
+	"\x04ping\x18\x05 \x01(\bR\x04ping\"\x9c\x02\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
 	"\rinvalidations\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\rinvalidations\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x12\n" +
-	"\x04pong\x18\x05 \x01(\bR\x04pong\x12/\n" +
+	"\x04pong\x18\x05 \x01(\bR\x04pong\x12\x16\n" +
+	"\x06adrift\x18\a \x01(\bR\x06adrift\x12/\n" +
 	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\"\x82\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +

@@ -16,10 +16,7 @@ const (
 	callOverhead   = 256
 )
 
-var (
-	errOverloaded = &pb.Reply{Error: pb.Errorf(pb.Code_OVERLOADED, "the proxy has too many requests waiting; try again")}
-	pong          = &pb.ServerFrame{Pong: true}
-)
+var errOverloaded = &pb.Reply{Error: pb.Errorf(pb.Code_OVERLOADED, "the proxy has too many requests waiting; try again")}
 
 // A client is one connection.
 type client struct {
@@ -58,7 +55,7 @@ func (r *Relay) Disconnect(id ClientID) {
 func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	c := r.clients[id]
 	if f.Ping {
-		r.out.ToClient(id, pong, true)
+		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Adrift: r.master == ""}, true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
 		c.stamp, c.unrenewed = f.KeepAlive, true

@@ -7,23 +7,35 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// Silence has two causes. If the proxy is dead or hung, the client should
-// leave it at once. If the master is being replaced, it should stay, for a
-// fleet that moves is a storm. A ping, which the proxy itself answers, tells
-// them apart. A proxy that answers pings but gets no renewal for much longer
-// than a failover takes may be cut off, so the client leaves that too.
+// Silence has three causes, and a fleet that moves for the wrong one is a storm
+// that keeps itself going.
+//
+//   - The proxy is dead or hung: it does not answer a ping. Leave at once.
+//   - The master is slow, or being replaced. The proxy answers. Stay, unless it
+//     says for much longer than a failover takes that it has no master, for then
+//     it may be cut off.
+//   - This machine is overloaded, and the answer is here unread. Our own timers
+//     are then late too, and we allow the proxy several times as much.
 const (
-	pingAfter    = 400 * time.Millisecond
-	pingAgain    = 2 * time.Second // after a pong
-	pongWithin   = 800 * time.Millisecond
-	renewWithin  = 3 * time.Second // at most, and at least half
-	maxDoublings = 2               // of the last two, when moving does not help
+	pingAfter  = 400 * time.Millisecond
+	pingAgain  = 2 * time.Second // after a pong
+	pongWithin = 800 * time.Millisecond
+
+	// How long a KeepAlive may go unanswered: at most this, and at least half.
+	renewWithin = 3 * time.Second
+	steadfast   = 3 // times as long, if the proxy has a master
+
+	maxDoublings = 2 // of all these waits, while moving does not help
+	lagFactor    = 4
+	maxLag       = time.Second
 )
 
 // contact judges whether the connection is worth keeping.
 type contact struct {
 	up       bool
-	moves    int           // since a connection last worked
+	moves    int           // since a renewal last came promptly
+	lag      time.Duration // the latest that a Tick has been, since then
+	adrift   bool          // so the last pong said
 	patience time.Duration // renewWithin, with this connection's jitter
 
 	// Each is zero when nothing of the kind is awaited.
@@ -37,7 +49,7 @@ type contact struct {
 // hello with its Token.
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
-	s.contact = contact{up: true, moves: s.contact.moves, patience: s.jitter(renewWithin)}
+	s.contact = contact{up: true, moves: s.contact.moves, lag: s.contact.lag, patience: s.jitter(renewWithin)}
 	s.contact.askedRenewal(s.now) // an Open counts as one
 	if s.state == Opening {
 		s.contact.askedLatest = 0
@@ -98,8 +110,10 @@ func (c *contact) askedRenewal(now clock.Instant) {
 	c.askedLatest = now
 }
 
-func (c *contact) renewed(sentAt clock.Instant) {
-	c.moves = 0
+func (c *contact) renewed(now, sentAt clock.Instant) {
+	if c.adrift = false; now.Sub(sentAt) < pingAfter {
+		c.moves, c.lag = 0, 0
+	}
 	if c.askedSince = 0; sentAt < c.askedLatest {
 		c.askedSince = c.askedLatest
 	}
@@ -108,11 +122,12 @@ func (c *contact) renewed(sentAt clock.Instant) {
 func (c *contact) pinged(now clock.Instant) { c.quietUntil, c.pingedAt = 0, now }
 
 // heard notes a frame, after which answers may still be owed.
-func (c *contact) heard(now clock.Instant, pong, owed bool) {
+func (c *contact) heard(now clock.Instant, f *pb.ServerFrame, owed bool) {
 	c.quietUntil, c.pingedAt = 0, 0
 	switch {
 	case !owed && c.askedSince == 0:
-	case pong:
+	case f.Pong:
+		c.adrift = f.Adrift
 		c.quietUntil = now.Add(pingAgain)
 	default:
 		c.quietUntil = now.Add(pingAfter)
@@ -122,8 +137,14 @@ func (c *contact) heard(now clock.Instant, pong, owed bool) {
 func (c *contact) pingAt() clock.Instant { return after(c.quietUntil, 0) }
 
 func (c *contact) leaveAt() clock.Instant {
-	return min(after(c.pingedAt, pongWithin<<c.moves), after(c.askedSince, c.patience<<c.moves))
+	patience, slack := c.patience, lagFactor*c.lag
+	if !c.adrift {
+		patience *= steadfast
+	}
+	return min(after(c.pingedAt, pongWithin<<c.moves+slack), after(c.askedSince, patience<<c.moves+slack))
 }
+
+func (c *contact) ticked(late time.Duration) { c.lag = min(max(c.lag, late), maxLag) }
 
 func (c *contact) leave() { c.up, c.moves = false, min(c.moves+1, maxDoublings) }
 

@@ -154,7 +154,7 @@ func (s *Session) renew(r *pb.Renewal) {
 	s.sessionUntil = max(s.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session))))
 	s.graceUntil = max(s.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))
 	s.renewEvery = time.Duration(r.Leases.Cache / 2)
-	s.contact.renewed(sentAt)
+	s.contact.renewed(s.now, sentAt)
 
 	if lapsed {
 		s.distrustAll()
@@ -198,12 +198,13 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 	if f.Ended {
 		s.expire()
 	}
-	s.contact.heard(s.now, f.Pong, s.calls.prompt > 0)
+	s.contact.heard(s.now, f, s.calls.prompt > 0)
 }
 
 // Tick does what has fallen due. It reports whether the connection has been
 // silent for too long, in which case the caller should find another.
 func (s *Session) Tick(now clock.Instant) (leave bool) {
+	s.contact.ticked(now.Sub(s.Deadline()))
 	if s.advance(now); s.Finished() {
 		return false
 	}

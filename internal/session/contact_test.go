@@ -1,0 +1,59 @@
+package session
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// stay opens a session whose master then falls silent, and returns how long
+// after its first unanswered KeepAlive it leaves the proxy. Its timers are late
+// by lag. The proxy's pong, unless nil, takes delay to be noticed.
+func stay(lag, delay time.Duration, pong *pb.ServerFrame) time.Duration {
+	now := clock.Instant(1)
+	s := New(now, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}})
+	s.Connected(now)
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Token: 1, Leases: leases}}}})
+
+	var asked clock.Instant
+	for pongAt := clock.Never; ; {
+		if now = s.Deadline().Add(lag); pongAt <= now {
+			now, pongAt = pongAt, clock.Never
+			s.Receive(now, pong)
+		} else if s.Tick(now) {
+			return now.Sub(asked)
+		}
+		s.Flush(func(f *pb.ClientFrame, _ bool) {
+			if asked == 0 && f.KeepAlive != 0 {
+				asked = now
+			}
+			if f.Ping && pong != nil {
+				pongAt = now.Add(delay)
+			}
+		})
+	}
+}
+
+func TestWhenAClientLeavesItsProxy(t *testing.T) {
+	const ms, s = time.Millisecond, time.Second
+	pong, adrift := &pb.ServerFrame{Pong: true}, &pb.ServerFrame{Pong: true, Adrift: true}
+	for _, c := range []struct {
+		name        string
+		stayed      time.Duration
+		least, most time.Duration
+	}{
+		{"a hung proxy, well within the cache lease", stay(0, 0, nil), s, 1500 * ms},
+		{"one without a master, but not during a failover", stay(0, ms, adrift), 1500 * ms, 3 * s},
+		{"one with a slow master, only just within the session lease", stay(0, ms, pong), 4500 * ms, 9 * s},
+		{"not for a pong that its own overload kept it from reading", stay(300*ms, 1500*ms, pong), 4500 * ms, 11 * s},
+		{"a hung proxy even so", stay(300*ms, 0, nil), 2 * s, 4 * s},
+	} {
+		if c.stayed < c.least || c.stayed > c.most {
+			t.Errorf("%s: left after %v, want %v to %v", c.name, c.stayed, c.least, c.most)
+		}
+	}
+}
