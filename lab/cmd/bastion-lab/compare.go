@@ -83,6 +83,7 @@ func (f *compareFlags) configureAll() (configs []local.Config, err error) {
 
 // runAll takes the systems in turn, so that a slow spell of the machine falls
 // on all. A run with no result does not stop the rest, and is in the table.
+// So are a peer's violations, which are not ours to fail on.
 func (f *compareFlags) runAll(ctx context.Context, c *compare.Comparison, configs []local.Config) (status error) {
 	for run := 1; run <= f.runs; run++ {
 		for i, name := range f.systems {
@@ -97,7 +98,7 @@ func (f *compareFlags) runAll(ctx context.Context, c *compare.Comparison, config
 				status = exitStatus(trouble)
 			} else if err := writeJSON(filepath.Join(f.out, fmt.Sprintf("%s-%d.json", name, run)), result); err != nil {
 				return err
-			} else if result.Err() != nil && status == nil {
+			} else if result.Err() != nil && !configs[i].System.Traits().Peer && status == nil {
 				status = exitStatus(broken)
 			}
 			if err := c.Save(f.out); err != nil {

@@ -48,16 +48,22 @@ type canvas struct {
 	chart
 	strings.Builder
 	low, high float64 // the powers of ten at the bottom and the top
+	endless   bool    // the top stands for what never succeeded
 }
 
 func (ch chart) svg() string {
 	c := &canvas{chart: ch, low: 0, high: 1}
 	for _, curve := range c.curves {
 		for _, p := range curve.points {
-			if p.ms < never {
+			if p.ms >= never {
+				c.endless = true
+			} else {
 				c.low, c.high = min(c.low, math.Floor(math.Log10(p.ms))), max(c.high, math.Ceil(math.Log10(p.ms)))
 			}
 		}
+	}
+	if c.endless {
+		c.high++
 	}
 	c.draw(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`, width, height)
 	c.draw(`<rect width="%d" height="%d" fill="white"/>`, width, height)
@@ -101,7 +107,9 @@ func (c *canvas) drawAxes() {
 	for power := c.low; power <= c.high; power++ {
 		ms := math.Pow(10, power)
 		label := time.Duration(math.Round(ms * float64(time.Millisecond))).String()
-		if ms >= 1000 {
+		if c.endless && power == c.high {
+			label = "never"
+		} else if ms >= 1000 {
 			label = fmt.Sprint(ms/1000, "s")
 		}
 		c.draw(`<path d="M%d %.1f H%d" stroke="#ddd"/>`, left, c.y(ms), right)

@@ -41,10 +41,10 @@ func TestTableGivesTheMedianTheWorstAndWhatFailed(t *testing.T) {
 
 func TestPlotsSurviveEmptySecondsAndInfiniteWaits(t *testing.T) {
 	c := example(t)
-	for want, svg := range map[string]string{">isolate master<": c.overTime().svg(), ">99.9%<": c.byPercentile().svg()} {
+	for want, svg := range map[string]string{">isolate master<": c.overTime().svg(), ">never<": c.overTime().svg(), ">99.9%<": c.byPercentile().svg()} {
 		err := xml.Unmarshal([]byte(svg), new(struct{}))
 		if err != nil || !strings.Contains(svg, want) || strings.Contains(svg, "Inf") || strings.Contains(svg, ">10s<") {
-			t.Errorf("%v; want %s, and an axis that ends at 1s:\n%s", err, want, svg)
+			t.Errorf("%v; want %s, and no time above 1s:\n%s", err, want, svg)
 		}
 	}
 }

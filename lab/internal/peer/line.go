@@ -27,17 +27,19 @@ type Line struct {
 	timeout time.Duration
 
 	mu       sync.Mutex
-	addrs    []string // the next to try is first
+	addrs    []string             // the next to try is first
+	shunned  map[string]time.Time // until when, for having been silent
 	conn     *lineConn
 	backoff  time.Duration
-	lastWait time.Duration // for the latest answer
-	troubled time.Time     // when patience first ran out since then
+	answered time.Time     // when the latest answer came
+	lastWait time.Duration // for it
+	troubled time.Time     // when patience first ran out since then, or since a greeting
 }
 
 // NewLine returns a line that waits at least timeout for anything, and is
 // closed when life ends.
 func NewLine(life *Life, addrs []string, dial system.Dialer, timeout time.Duration) *Line {
-	l := &Line{life: life, dial: dial, timeout: timeout, addrs: slices.Clone(addrs)}
+	l := &Line{life: life, dial: dial, timeout: timeout, addrs: slices.Clone(addrs), shunned: map[string]time.Time{}}
 	rand.Shuffle(len(addrs), func(i, j int) { l.addrs[i], l.addrs[j] = l.addrs[j], l.addrs[i] })
 	context.AfterFunc(life.Context(), l.Hangup)
 	return l
@@ -45,15 +47,29 @@ func NewLine(life *Life, addrs []string, dial system.Dialer, timeout time.Durati
 
 type lineConn struct {
 	net.Conn
-	heard atomic.Bool
+	line  *Line
+	addr  string
+	reads atomic.Uint64
 }
 
 func (c *lineConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.heard.Store(true)
+	if n > 0 && c.reads.Add(1) == 1 {
+		c.line.greeted()
 	}
 	return n, err
+}
+
+// leave gives up on a silent server, unless the line has already moved on.
+func (c *lineConn) leave() {
+	l := c.line
+	l.mu.Lock()
+	current := l.conn == c
+	l.mu.Unlock()
+	if current {
+		l.shun(c.addr)
+		_ = c.Close() // the library may have closed it first
+	}
 }
 
 // Dial connects to the next server that will have it.
@@ -66,10 +82,10 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 		conn, err := l.dial(attempt, addr)
 		if err == nil {
 			cancel()
-			return l.adopt(conn, patience), nil
+			return l.adopt(&lineConn{Conn: conn, line: l, addr: addr}, patience), nil
 		}
 		if attempt.Err() != nil {
-			l.Unanswered()
+			l.shun(addr)
 		}
 		cancel()
 	}
@@ -79,29 +95,41 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 func (l *Line) next() (addr string, backoff time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn != nil && l.conn.heard.Load() {
-		l.backoff = 0
-	}
-	addr, backoff = l.addrs[0], l.backoff
-	l.conn, l.addrs, l.backoff = nil, append(l.addrs[1:], addr), min(max(2*backoff, firstBackoff), lastBackoff)
+	i := max(slices.IndexFunc(l.addrs, func(addr string) bool { return time.Now().After(l.shunned[addr]) }), 0)
+	addr, backoff = l.addrs[i], l.backoff
+	l.addrs = append(slices.Delete(l.addrs, i, i+1), addr)
+	l.conn, l.backoff = nil, min(max(2*backoff, firstBackoff), lastBackoff)
 	return addr, backoff
 }
 
+// shun passes over a silent server for a while, and has the next tried at once.
+func (l *Line) shun(addr string) {
+	l.Unanswered()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shunned[addr], l.backoff = time.Now().Add(Renewal), 0
+}
+
 // adopt gives a server some time to greet: a paused one's kernel still accepts.
-func (l *Line) adopt(conn net.Conn, patience time.Duration) net.Conn {
-	c := &lineConn{Conn: conn}
+func (l *Line) adopt(c *lineConn, patience time.Duration) net.Conn {
 	l.mu.Lock()
 	l.conn = c
 	l.mu.Unlock()
 	time.AfterFunc(patience, func() {
-		if !c.heard.Load() && c.Close() == nil {
-			l.Unanswered()
+		if c.reads.Load() == 0 {
+			c.leave()
 		}
 	})
 	if l.life.Err() != nil {
 		l.Hangup()
 	}
 	return c
+}
+
+func (l *Line) greeted() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backoff, l.troubled = 0, time.Time{}
 }
 
 // Hangup closes the connection.
@@ -113,16 +141,23 @@ func (l *Line) Hangup() {
 	}
 }
 
-// Suspect returns a function that gives up on the server now in use. It does
-// nothing if there is none, or if the line has since moved.
-func (l *Line) Suspect() (leave func()) {
+// Suspect returns a function that gives up on the server now in use, to be
+// called when patience has run out. It does nothing if there is none, if it has
+// since said anything, or if the line has moved.
+func (l *Line) Suspect(patience time.Duration) (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := l.conn
-	if c == nil || !c.heard.Load() {
+	if c == nil || c.reads.Load() == 0 {
 		return func() {}
 	}
-	return func() { _ = c.Close() } // likewise
+	reads, since := c.reads.Load(), time.Now()
+	return func() {
+		// If we are late, the answer may only be waiting for us to read it.
+		if c.reads.Load() == reads && time.Since(since) < patience+patience/4 {
+			c.leave()
+		}
+	}
 }
 
 // Patience returns how long to wait for an answer. It grows while answers are
@@ -130,7 +165,18 @@ func (l *Line) Suspect() (leave func()) {
 func (l *Line) Patience() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	patience := max(l.timeout, 2*l.lastWait)
+	patience := l.timeout
+	silent := 0
+	for _, until := range l.shunned {
+		if time.Since(until) < Lease {
+			silent++
+		}
+	}
+	// One silent server has failed. Several are more likely busy, or we are.
+	patience <<= max(silent-1, 0)
+	if time.Since(l.answered) < Renewal {
+		patience = max(patience, 2*l.lastWait)
+	}
 	if !l.troubled.IsZero() {
 		patience = max(patience, time.Since(l.troubled)/2)
 	}
@@ -141,7 +187,7 @@ func (l *Line) Patience() time.Duration {
 func (l *Line) Answered(wait time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lastWait, l.troubled = wait, time.Time{}
+	l.answered, l.lastWait, l.troubled = time.Now(), wait, time.Time{}
 }
 
 // Unanswered notes that patience has run out.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// Lease is that of a peer's session. It is Bastion's, so that a dead
-	// client's locks pass on as soon.
+	// client's locks pass on as soon, unless that is too short for the peer.
 	Lease = bastion.DefaultSessionLease
 	// Renewal is the interval that both peers' libraries choose.
 	Renewal = Lease / 3

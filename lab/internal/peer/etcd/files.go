@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -18,16 +19,22 @@ func file(kv *mvccpb.KeyValue) system.File {
 	return system.File{Version: uint64(kv.ModRevision), Data: string(kv.Value)}
 }
 
-func (s *session) get(ctx context.Context, key string, options ...clientv3.OpOption) (got *clientv3.GetResponse, err error) {
-	err = s.retry(ctx, func(ctx context.Context) (err error) {
-		got, err = s.kv.Get(ctx, key, options...)
+// get is a linearizable read.
+func (s *session) get(ctx context.Context, key string) (*clientv3.GetResponse, error) {
+	done, err := s.repeat(ctx, clientv3.OpGet(key))
+	return done.Get(), err
+}
+
+// peek is a read of the member's own state.
+func (s *session) peek(ctx context.Context, key string, options ...clientv3.OpOption) (got *clientv3.GetResponse, err error) {
+	err = s.locally(ctx, func(ctx context.Context) (err error) {
+		got, err = s.kv.Get(ctx, key, append(options, clientv3.WithSerializable())...)
 		return err
 	})
 	return got, err
 }
 
-func (s *session) getFile(ctx context.Context, path string, options ...clientv3.OpOption) (system.File, error) {
-	got, err := s.get(ctx, path, options...)
+func found(got *clientv3.GetResponse, err error) (system.File, error) {
 	if err != nil || len(got.Kvs) == 0 {
 		return peer.Found(system.File{}, err)
 	}
@@ -35,39 +42,35 @@ func (s *session) getFile(ctx context.Context, path string, options ...clientv3.
 }
 
 func (s *session) Fetch(ctx context.Context, path string) (system.File, error) {
-	return s.getFile(ctx, path)
+	return found(s.get(ctx, path))
 }
 
 func (s *session) Peek(ctx context.Context, path string) (system.File, error) {
-	return s.getFile(ctx, path, clientv3.WithSerializable())
+	return found(s.peek(ctx, path))
 }
 
-// commit makes one attempt at an operation.
-func (s *session) commit(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
-	done, err := s.kv.Do(ctx, op)
-	if isLeaseGone(err) {
-		s.end(bastion.ErrExpired)
-	}
-	return done, err
-}
-
-func (s *session) change(ctx context.Context, op clientv3.Op) (done clientv3.OpResponse, err error) {
-	err = s.Once(ctx, func() error {
+// do makes attempts at an operation, for as long as insist does.
+func (s *session) do(ctx context.Context, op clientv3.Op, insist func(context.Context, func() error) error) (done clientv3.OpResponse, err error) {
+	var refusal error
+	err = insist(ctx, func() error {
 		return s.attempt(ctx, func(ctx context.Context) (err error) {
-			done, err = s.commit(ctx, op)
+			if done, err = s.kv.Do(ctx, op); isLeaseGone(err) {
+				s.expire()
+				refusal, err = bastion.ErrExpired, nil
+			}
 			return err
 		})
 	})
-	return done, err
+	return done, cmp.Or(err, refusal)
+}
+
+func (s *session) change(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
+	return s.do(ctx, op, s.Once)
 }
 
 // repeat is for operations that do no harm if they are done twice.
-func (s *session) repeat(ctx context.Context, op clientv3.Op) (done clientv3.OpResponse, err error) {
-	err = s.retry(ctx, func(ctx context.Context) (err error) {
-		done, err = s.commit(ctx, op)
-		return err
-	})
-	return done, err
+func (s *session) repeat(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
+	return s.do(ctx, op, s.Retry)
 }
 
 func (s *session) Write(ctx context.Context, path string, data []byte, how system.Write) (uint64, error) {

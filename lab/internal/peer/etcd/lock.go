@@ -57,7 +57,7 @@ func (s *session) Acquire(ctx context.Context, path string, shared, wait bool) (
 		err = s.awaitTurn(ctx, c, rivals)
 	}
 	if err != nil {
-		_ = release(s.Context()) // if it fails, the lease is gone and the key with it
+		_ = release(s.Context()) // if it fails, the session is over, and the key will go with its lease
 		return system.Lock{}, err
 	}
 	return system.Lock{Sequencer: fmt.Sprint(c.key, " ", c.created), Number: uint64(c.created), Release: release}, nil
@@ -74,8 +74,8 @@ func (s *session) enqueue(ctx context.Context, key string, conditions []clientv3
 	if done.Txn().Succeeded {
 		return done.Txn().Header.Revision, nil
 	}
-	if found := done.Txn().Responses[0].GetResponseRange().Kvs; len(found) > 0 {
-		return found[0].CreateRevision, nil
+	if kvs := done.Txn().Responses[0].GetResponseRange().Kvs; len(kvs) > 0 {
+		return kvs[0].CreateRevision, nil
 	}
 	return 0, nil
 }
@@ -89,7 +89,7 @@ func (s *session) awaitTurn(ctx context.Context, c claim, rivals string) error {
 			return err
 		}
 		if !done.Txn().Succeeded {
-			s.end(bastion.ErrExpired) // only the lease's end takes the key away
+			s.expire() // only the lease's end takes the key away
 			return s.Err()
 		}
 		ahead := done.Txn().Responses[0].GetResponseRange().Kvs
@@ -111,7 +111,7 @@ func (s *session) awaitNews(ctx context.Context, key string) error {
 		return err
 	}
 	defer cancel()
-	if got, err := s.get(ctx, key, clientv3.WithSerializable()); err != nil || len(got.Kvs) == 0 {
+	if got, err := s.peek(ctx, key); err != nil || len(got.Kvs) == 0 {
 		return err
 	}
 	return s.Await(ctx, news)

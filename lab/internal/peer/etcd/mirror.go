@@ -33,11 +33,11 @@ func (s *session) load(ctx context.Context, name peer.Name, feed peer.Feed) (pee
 	if err != nil {
 		return peer.State{}, err
 	}
-	key, options := name.Path, []clientv3.OpOption{clientv3.WithSerializable()}
+	key, options := name.Path, []clientv3.OpOption(nil)
 	if name.Dir {
 		key, options = key+"/", append(options, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	}
-	got, err := s.get(ctx, key, options...)
+	got, err := s.peek(ctx, key, options...)
 	if err == nil && name.Dir && len(got.Kvs) == 0 {
 		err = bastion.ErrNotFound
 	}

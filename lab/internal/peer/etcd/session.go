@@ -32,18 +32,20 @@ type session struct {
 	kv      clientv3.KV
 	leases  pb.LeaseClient
 	lease   int64
+	silence time.Duration // for which a member may not answer a probe
 	claims  atomic.Uint64
-	probing atomic.Bool
-	closing atomic.Bool
+	expired atomic.Bool
 
 	mu      sync.Mutex
 	watches *watchStream // nil until needed
+	waiting int          // calls
+	probing bool         // whether probe is running, or about to
 }
 
 // Dial implements system.System.
 func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) (_ system.Session, err error) {
-	s := &session{Life: peer.NewLife()}
-	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, sys.electionTimeout())
+	s := &session{Life: peer.NewLife(), silence: sys.electionTimeout()}
+	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, max(s.silence/2, peer.TunedTimeout))
 	s.conn, err = connect("etcd",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return s.line.Dial(ctx) }),
 		// The line backs off by itself.
@@ -59,41 +61,6 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) 
 	}
 	go s.keepAlive()
 	return s, nil
-}
-
-// attempt makes one call, and gives up when patience runs out: one that was
-// forwarded to a leader that has failed is lost, and etcd says so only after
-// five seconds and two election timeouts.
-func (s *session) attempt(ctx context.Context, call func(context.Context) error) error {
-	patience, start := s.line.Patience(), time.Now()
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	defer time.AfterFunc(patience/2, func() { s.probe(patience / 2) }).Stop()
-	err := call(ctx)
-	if err == nil {
-		s.line.Answered(time.Since(start))
-	} else if time.Since(start) >= patience {
-		s.line.Unanswered()
-	}
-	return err
-}
-
-// probe leaves the member if it cannot answer even from its own memory.
-func (s *session) probe(patience time.Duration) {
-	if s.probing.Swap(true) {
-		return
-	}
-	defer s.probing.Store(false)
-	leave := s.line.Suspect()
-	ctx, cancel := context.WithTimeout(s.Context(), patience)
-	defer cancel()
-	if _, err := s.kv.Get(ctx, "/", clientv3.WithSerializable()); err != nil {
-		leave()
-	}
-}
-
-func (s *session) retry(ctx context.Context, call func(context.Context) error) error {
-	return s.Retry(ctx, func() error { return s.attempt(ctx, call) })
 }
 
 func (s *session) grant(ctx context.Context) error {
@@ -148,35 +115,45 @@ func (s *session) renew(stream pb.Lease_LeaseKeepAliveClient) error {
 	case err != nil:
 	case renewed.TTL > 0:
 		s.Vouch(sent.Add(peer.Lease))
-	case !s.closing.Load():
-		s.end(bastion.ErrExpired)
+	default:
+		s.expire()
 	}
 	return err
+}
+
+// expire ends the lease. Calls that do not need it go on working, as they do in etcd.
+func (s *session) expire() {
+	s.expired.Store(true)
+	s.Vouch(0)
+}
+
+func (s *session) Err() error {
+	if s.expired.Load() {
+		return bastion.ErrExpired
+	}
+	return s.Life.Err()
 }
 
 func isLeaseGone(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) }
 
 func (s *session) Close(ctx context.Context) error {
-	s.closing.Store(true)
-	first := true
-	return s.retry(ctx, func(ctx context.Context) error {
+	attempts, wasGone := 0, false
+	err := s.retry(ctx, func(ctx context.Context) error {
+		attempts++
 		_, err := s.leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: s.lease})
-		switch {
-		case !isLeaseGone(err):
-		case first:
-			s.end(bastion.ErrExpired)
-		default:
-			err = nil // an earlier attempt revoked it
+		if wasGone = isLeaseGone(err); wasGone {
+			return nil
 		}
-		first = false
 		return err
 	})
+	if wasGone && attempts == 1 { // or an earlier attempt may have revoked it
+		return bastion.ErrExpired
+	}
+	return err
 }
 
-func (s *session) Abandon() { s.end(bastion.ErrClosed) }
-
-func (s *session) end(why error) {
-	s.End(why)
+func (s *session) Abandon() {
+	s.End(bastion.ErrClosed)
 	s.line.Hangup()
 	_ = s.conn.Close() // it may be closed already
 }

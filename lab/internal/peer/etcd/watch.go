@@ -42,7 +42,7 @@ var errBroken = errors.New("the stream of watches broke")
 
 // subscribe returns once the member is watching a name.
 func (s *session) subscribe(ctx context.Context, name peer.Name, to subscriber) (cancel func(), err error) {
-	err = s.retry(ctx, func(ctx context.Context) error {
+	err = s.locally(ctx, func(ctx context.Context) error {
 		w := watch{to, make(chan struct{})}
 		ws, id := s.register(w)
 		cancel = func() { s.unregister(ws, id) }

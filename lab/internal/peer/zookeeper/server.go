@@ -27,6 +27,9 @@ const (
 	// A silent leader is given up after syncLimit ticks. Both are as shipped.
 	defaultTick = 2 * time.Second
 	syncLimit   = 5
+	// defaultLease must outlast those ten seconds and a renewal, or a leader
+	// that comes back in time expires the sessions that it could not hear.
+	defaultLease = 30 * time.Second
 	// Ports above the clients'.
 	quorumPort, electionPort = 1, 2
 )
@@ -47,6 +50,14 @@ func Installed() error {
 type System struct {
 	peer.Base
 	Tuned bool
+}
+
+// Timeouts implements system.System.
+func (sys System) Timeouts() system.Timeouts {
+	if sys.Tuned {
+		return sys.Base.Timeouts()
+	}
+	return system.Timeouts{Lease: defaultLease, Renewal: defaultLease / 3}
 }
 
 // Traits implements system.System.
@@ -81,10 +92,16 @@ func (sys System) config(self cell.Node, replicas []cell.Node) string {
 		fmt.Sprint("tickTime=", tick.Milliseconds()),
 		fmt.Sprint("syncLimit=", syncLimit),
 		fmt.Sprint("initLimit=", int(time.Minute/tick)),
-		fmt.Sprint("maxSessionTimeout=", peer.Lease.Milliseconds()),
+		fmt.Sprint("maxSessionTimeout=", sys.Timeouts().Lease.Milliseconds()),
 		"maxClientCnxns=0",
 		"clientPortListenBacklog=4096",
 		"admin.enableServer=false",
+	}
+	if sys.Tuned {
+		// Or a vote that is missed is sent again after 200 ms, doubling up to a minute.
+		lines = append(lines,
+			fmt.Sprint("fastleader.minNotificationInterval=", tick.Milliseconds()),
+			fmt.Sprint("fastleader.maxNotificationInterval=", peer.TunedTimeout.Milliseconds()))
 	}
 	for i, r := range replicas {
 		lines = append(lines, fmt.Sprintf("server.%d=%v:%d", i+1, peer.Port(r, quorumPort), peer.Port(r, electionPort).Port()))

@@ -21,10 +21,6 @@ const (
 	connectTimeout = time.Second
 	// maxPacket holds the largest file. The library would set aside 3 MiB a session.
 	maxPacket = 260 << 10
-	// vouched is how long an answer shows that the session will last. A server
-	// answers before it has told the leader, which may have last heard of the
-	// session a renewal earlier.
-	vouched = peer.Lease / 2
 )
 
 type session struct {
@@ -33,6 +29,7 @@ type session struct {
 	line   *peer.Line
 	conn   *zk.Conn
 	tuned  bool
+	lease  time.Duration
 	claims atomic.Uint64
 
 	mu     sync.Mutex
@@ -41,13 +38,13 @@ type session struct {
 
 // Dial implements system.System.
 func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) (_ system.Session, err error) {
-	s := &session{Life: peer.NewLife(), tuned: sys.Tuned, peeked: map[revision]int32{}}
+	s := &session{Life: peer.NewLife(), tuned: sys.Tuned, lease: sys.Timeouts().Lease, peeked: map[revision]int32{}}
 	timeout := connectTimeout
 	if s.tuned {
 		timeout = peer.TunedTimeout
 	}
 	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, timeout)
-	s.conn, _, err = zk.Connect(addrs, peer.Lease,
+	s.conn, _, err = zk.Connect(addrs, s.lease,
 		zk.WithHostProvider(hosts{s.Life}),
 		zk.WithDialer(func(string, string, time.Duration) (net.Conn, error) { return s.line.Dial(s.Context()) }),
 		zk.WithEventCallback(s.hear), zk.WithLogger(silent{}), zk.WithMaxBufferSize(maxPacket), zk.WithMaxConnBufferSize(maxPacket))
@@ -110,17 +107,20 @@ func attempt[T any](ctx context.Context, s *session, call func() (T, error)) (an
 	}()
 	for asked := sent; ; asked = history.Now() {
 		var impatient <-chan time.Time
+		patience := s.line.Patience()
 		if s.tuned {
-			impatient = time.After(s.line.Patience())
+			impatient = time.After(patience)
 		}
-		leave := s.line.Suspect()
+		leave := s.line.Suspect(patience)
 		select {
 		case a := <-answers:
 			if !isAnswer(a.no) {
 				return answer[T]{}, a.no
 			}
 			s.line.Answered(history.Now().Sub(asked))
-			s.Vouch(sent.Add(vouched))
+			// A server answers before it has told the leader, which may have
+			// last heard of the session a renewal earlier.
+			s.Vouch(sent.Add(s.lease / 2))
 			return a, nil
 		case <-impatient:
 			s.line.Unanswered()

@@ -1,0 +1,97 @@
+# Driving etcd and ZooKeeper fairly
+
+A comparison is worth nothing if the peer loses because of how we hold it. The rule here: servers run as shipped, apart
+from limits that the workload would hit; clients do what a careful user would; and where there is a choice, the peer gets
+the cheaper one. The code is in `lab/internal/peer`.
+
+Numbers below are single runs on 6 cores of a busy 32-core VM. They guided the harness and are not results.
+
+## Both
+
+| choice | why |
+|---|---|
+| Five nodes, real syncs, one connection for each session, to a random node | As for Bastion. |
+| Sessions of 12 s, renewed every 4 s | Bastion's lease, so that a dead holder's lock passes on as soon. A third is both libraries' interval. Untuned ZooKeeper gets 30 s: see below. |
+| A cache in each session, fed by watches | Nobody would send 400,000 reads a second to the servers. Writes do not wait for it, which favours the peers. |
+| A change with no answer is sent again | Or it would count as infinitely slow. Each attempt is a change of its own in the history, so the checker needs no allowance for one applied twice. |
+| After a refusal, a random pause of up to 50 ms, doubling to 400 ms. A silent node is passed over for 4 s. | In place of gRPC's 1 s backoff and the 1 s sleep of ZooKeeper's Go client, which would be charged to the servers. |
+| Timeouts grow while answers are slow or missing, up to 4 s | Or retries would finish off a server that is only busy. |
+| The read before a swap is from the node's own memory | The swap finds out if it was behind. Bastion's goes to the master. |
+| No proxies | etcd's gRPC proxy and ZooKeeper's observers would let them hold more. We lower the scale for all instead. Bastion's CPU and memory include its proxies. |
+
+## etcd 3.7.4
+
+The lab runs itself as each member, through `etcdmain.Main`, which is all that etcd's own `main` does.
+
+| setting | why |
+|---|---|
+| `--quota-backend-bytes` 8 GiB | The advised maximum. The default 2 GiB would not hold the data. |
+| `--auto-compaction-retention 5m` | Kubernetes' interval. A short run never pays for a compaction. |
+| `--listen-client-http-urls` | As advised, so that gRPC has its port to itself. |
+| `--log-level error` | No warning to write for each slow request. |
+| tuned: `--election-timeout 300 --heartbeat-interval 30` | Ours, with etcd's ratio. The defaults are 1000 and 100. |
+
+- `clientv3.Client` connects to every member, which would be five descriptors a session. So the lab uses its KV on one
+  connection, and etcd's gRPC API for the streams of renewals and of watches.
+- A proposal forwarded to a leader that has failed is lost, and etcd says so after 5 s and two election timeouts. The
+  client gives an attempt 500 ms (tuned: 300). Halfway through, it asks its member for a serializable read, and moves if
+  that goes unanswered for an election timeout. With attempts of 1 s, a longest gap of 1,279 ms gave a worst second of
+  2,168 ms, as the first retry could be lost too.
+- The cache watches and then reads, both on its own member, and takes new values from events. After a move it starts again,
+  rather than resuming every watch from an old revision, which has the member search its history.
+- Locks are the queue of package `concurrency`, with a shared mode added. A try is one transaction. Guarded writes compare
+  the key's `CreateRevision`, and a check is a linearizable read of it.
+- A lease is given up only when etcd says that it is gone, and calls that do not need it still work then.
+- A wiped member is removed and added again, as the manual says.
+
+**etcd sometimes revokes live leases after its leader was paused.** With 500 sessions and three pauses of 10 s, it lost 213
+sessions with its defaults and 381 tuned, each time, it seems, from one of the three. We first suspected our renewals. But the old leader's
+log has 16 or 17 revocations timing out some 7 s (tuned: 5.6 s) after it woke, which is etcd's request timeout, and 16 is how many it makes at
+once. From the source: on waking it finds the leases overdue; `ensureLeadership` passes if a tick has just run; and
+the rest of the batch goes to the new leader. This is etcd#15247, whose fix was relaxed in 3.5.16. The lab reports it as
+lost sessions, and as violations where a lock or an ephemeral file went early. It need not take seconds: in the main job at
+scale 0.03, with the defaults, ephemeral files began to go in the second in which the old leader woke.
+
+## ZooKeeper 3.8.0, from Debian
+
+| setting | why |
+|---|---|
+| `tickTime=2000`, `syncLimit=5` | As shipped. So a silent leader is given up after 10 s. |
+| Sessions of 30 s, unless tuned | With 12 s it lost 134 of 2,700 in the main job, where faults last 10 s. Nobody would choose a session so close to the time it takes to notice a failure. It also pings less often; a dead holder's lock passes on later. |
+| `initLimit` of 60 s | The shipped 20 s may not be enough to copy 2 GB. |
+| `maxClientCnxns=0`, `clientPortListenBacklog=4096` | The defaults are 60 an address and 50, and every election reconnects every client. |
+| `-Xms1g -Xmx8g`, G1 with a goal of 50 ms | Room for the data several times over. Its resident memory therefore shows the heap's size, not its need. |
+| Logs at `error`, no admin server | No trace to write for each dropped connection. |
+| tuned: `tickTime=60` | Five ticks make our 300 ms. `maxSessionTimeout` is set, so that sessions can last 12 s. |
+| tuned: `fastleader.minNotificationInterval=60`, `max…=300` | Missed votes are otherwise sent again after 200 ms, doubling up to a minute. |
+
+- The client is go-zookeeper/zk. A node has 1 s (tuned: 300 ms) to greet it; the library would wait 80 s on a paused
+  one. It leaves a silent node after two thirds of the lease, as the library does; tuned, when a call has waited 300 ms.
+- A watch only invalidates, and the next read or watcher fetches. Locks are the manual's recipe for shared locks, with
+  Curator's way of finding a create whose answer was lost. Guarded writes are a `multi` with a check of the lock's node.
+- A check is `sync` and `exists`. That can be behind; a `multi` could not, but would cost a write.
+- The library hides the zxid of a create or a delete, which the checker needs. So each carries a write of no bytes to its
+  parent, in the same `multi`. That is our one addition to its work. Replacing a file is a plain `setData`.
+
+## What cannot be tuned to match
+
+- etcd's followers wait between one and two election timeouts; ours, between one and one and a half. It does not tell
+  a client that a proposal was lost.
+- ZooKeeper's election ends with a fixed wait of 200 ms, and all its nodes drop all their clients. In one tuned run its logs show about 350 ms to
+  notice a leader cut off, 700 ms to elect, and 130 ms to synchronize.
+- An idle client of a silent node finds out at its next call or renewal. Bastion's clients are on proxies, which a
+  fault on the master does not touch; `kill_proxy` and `pause_proxy` are the like case for us.
+
+## What we had wrong
+
+- Our first client made tuned ZooKeeper look worse than it is: it met the silent node again in each round, with a longer
+  timeout. With that mended and the notification intervals set, the worst second of a pause went from 2,059 to 1,384 ms,
+  and of an isolation from 2,001 to 1,098 ms (300 sessions, 200 writes a second).
+- Timeouts that are right for a failure are wrong for an overload. Starved of CPU for a while, tuned etcd's clients left
+  members that were only slow, lost their caches, timed out refilling them, and never recovered. Now a node that has sent anything is not
+  left, each further silent node doubles the timeouts, and what a member answers by itself is never sent twice. A peer's figures should still
+  be distrusted when `driver_lag_p99_ms` is high: its clients cost the driver more than ours do.
+- On loopback both peers dial from 127.0.0.1, so dropping packets by a node's address would leave the connections that it
+  had made. Each node runs in a group of its own, and the firewall drops that group's packets too.
+- The loss of one node does not bound the scale. It comes back empty, so after three losses a node that was never struck
+  holds 39% of the clients, not 25%.

@@ -1,0 +1,42 @@
+package peer
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallowmere/bastion"
+)
+
+func TestASilentServerCostsOneTimeoutInAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		life, elected := NewLife(), time.Now().Add(2*time.Second)
+		defer life.End(bastion.ErrClosed)
+		silences := 0
+		line := NewLine(life, []string{"paused", "electing"}, func(_ context.Context, addr string) (net.Conn, error) {
+			ours, theirs := net.Pipe()
+			switch {
+			case addr == "paused":
+				silences++
+			case time.Now().Before(elected):
+				theirs.Close()
+			default:
+				go io.WriteString(theirs, "!")
+			}
+			return ours, nil
+		}, time.Second/4)
+		for greeting := 0; greeting == 0; {
+			conn, err := line.Dial(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			greeting, _ = conn.Read(make([]byte, 1))
+		}
+		if late := time.Since(elected); silences != 1 || late > lastBackoff || line.Patience() != time.Second/4 {
+			t.Errorf("met the silent server %d times, was served %v late, and now waits %v", silences, late, line.Patience())
+		}
+	})
+}
