@@ -52,6 +52,7 @@ type client struct {
 	claims  map[string]*session.Claim
 	grants  map[string]*pb.Sequencer
 	last    *session.Call
+	lastAck *pb.Ack
 
 	frozen    bool // does nothing, and finds its frames when it wakes
 	cut       bool // runs, but all that it sends and is sent is lost
@@ -182,6 +183,9 @@ func (c *cell) runClient(cl *client) (busy bool) {
 	cl.session.Flush(func(f *pb.ClientFrame, _ bool) {
 		if busy = true; cl.mute {
 			f.Acks = nil
+		}
+		if n := len(f.Acks); n > 0 {
+			cl.lastAck = f.Acks[n-1]
 		}
 		if !cl.cut {
 			c.relay.FromClient(c.now, cl.conn, f)

@@ -68,6 +68,9 @@ func (c *cell) run(words []string) {
 		c.stalled = words[0] == "stall"
 	case "tick-first": // the master wakes, and looks at the time before its inbox
 		c.master.Tick(c.now)
+	case "break-link":
+		c.master.LinkDown(link)
+		c.relay.LinkDown("master")
 	case "replay": // a proxy that hung sends everything again
 		c.uplinks = slices.Concat(c.uplinks, c.sent)
 	case "replay-oldest-last":
@@ -90,6 +93,9 @@ func (c *cell) runFor(cl *client, verb string, args []string) {
 		cl.deaf = true
 	case "slow", "fast":
 		cl.slow, cl.inbox, cl.slowInbox = verb == "slow", append(cl.inbox, cl.slowInbox...), nil
+	case "replay-ack": // a proxy that does not look at epochs sends its last acknowledgement again
+		acks := &pb.Acks{Ack: cl.lastAck, Sessions: []uint64{cl.session.Token()}}
+		c.uplinks = append(c.uplinks, &pb.Uplink{Epoch: c.master.Epoch(), Acks: []*pb.Acks{acks}})
 	case "reconnect":
 		c.connect(cl)
 	case "move": // to a new connection, and the proxy does not see the old one end

@@ -185,3 +185,17 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+// C1: a removal that a slow proxy held up must not undo the interest that followed it.
+func TestRemovalSparesALaterInterest(t *testing.T) {
+	s := New()
+	token := s.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened.Token
+	numbered := func(n uint64) []*pb.Interest { return []*pb.Interest{{Session: token, Name: "/f", Number: n}} }
+	s.Apply(0, &pb.Batch{Gained: numbered(2)})
+	if s.Apply(0, &pb.Batch{Lost: numbered(1)}); len(s.Interested("/f")) != 1 {
+		t.Error("the removal of an earlier interest took this one")
+	}
+	if s.Apply(0, &pb.Batch{Lost: numbered(2)}); len(s.Interested("/f")) != 0 {
+		t.Error("the interest outlived its own removal")
+	}
+}

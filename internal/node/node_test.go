@@ -1,0 +1,122 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+const link = master.LinkID(1)
+
+// A cell is three nodes whose network and disks take a millisecond.
+type cell struct {
+	t        *testing.T
+	now      clock.Instant
+	replicas []*replica
+}
+
+// A replica is a node, and its node.Effects.
+type replica struct {
+	*cell
+	name    string
+	node    *node.Node
+	inbox   []func()
+	paused  bool
+	answers int // batches that it has sent as master
+}
+
+func newCell(t *testing.T) *cell {
+	c := &cell{t: t, now: 1}
+	members := []consensus.Member{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:1"}}
+	founding, err := consensus.Found(members)
+	if err != nil {
+		t.Fatal(err)
+	}
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	for i, m := range members {
+		r := &replica{cell: c, name: m.Name}
+		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i)}, Leases: leases}
+		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, state.New(), r); err != nil {
+			t.Fatal(err)
+		}
+		r.node.LinkUp(c.now, link)
+		c.replicas = append(c.replicas, r)
+	}
+	return c
+}
+
+// awaitMaster runs the replicas that are not paused until one of them is master.
+func (c *cell) awaitMaster() *replica {
+	for end := c.now.Add(10 * time.Second); c.now < end; c.now = c.now.Add(time.Millisecond) {
+		for _, r := range c.replicas {
+			if r.paused {
+				continue
+			}
+			inbox := r.inbox
+			r.inbox = nil
+			for _, input := range inbox {
+				input()
+			}
+			r.node.Tick(c.now)
+			if r.node.Settle(c.now); r.epoch() != 0 {
+				return r
+			}
+		}
+	}
+	c.t.Fatal("no master was elected")
+	return nil
+}
+
+func (r *replica) epoch() uint64 { return r.node.Status(r.now).Epoch }
+
+// answersKeepAlive puts one to the node, ahead of its inbox and its next tick.
+func (r *replica) answersKeepAlive(epoch uint64) bool {
+	before := r.answers
+	r.node.FromProxy(r.now, link, &pb.Uplink{Epoch: epoch, KeepAlives: &pb.KeepAlives{Sessions: []uint64{1}, Stamps: []int64{1}}})
+	r.node.Settle(r.now)
+	return r.answers > before
+}
+
+func (r *replica) ToPeer(m *pb.PeerMessage) {
+	to := r.replicas[slices.IndexFunc(r.replicas, func(to *replica) bool { return to.name == m.To })]
+	to.inbox = append(to.inbox, func() { to.node.FromPeer(r.now, m) })
+}
+
+func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
+	if d.Epoch != 0 {
+		r.answers++
+	}
+}
+
+func (r *replica) Write(w consensus.Write) {
+	r.inbox = append(r.inbox, func() { r.node.Written(r.now, w) })
+}
+
+func (r *replica) Save(node.Save)                         { r.inbox = append(r.inbox, r.node.Saved) }
+func (r *replica) SendSnapshot(consensus.SnapshotRequest) { r.t.Errorf("%s sends a snapshot", r.name) }
+func (r *replica) Notice(text string)                     { r.t.Log(r.name, text) }
+func (r *replica) Diverged(err error)                     { r.t.Error(err) }
+
+// L1: a master that wakes has heard of no successor, and no timer has yet put it
+// out of office. Only its lease stands between it and a stale answer. With real
+// processes that lasts microseconds, so no test of them can be relied on to see it.
+func TestMasterThatWakesPastItsLeaseSaysNothing(t *testing.T) {
+	c := newCell(t)
+	old := c.awaitMaster()
+	epoch := old.epoch()
+	if !old.answersKeepAlive(epoch) {
+		t.Fatal("the master does not answer under its lease")
+	}
+	old.paused = true
+	successor := c.awaitMaster()
+	if old.answersKeepAlive(epoch) {
+		t.Errorf("%s answers as master, though %s has taken over", old.name, successor.name)
+	}
+}

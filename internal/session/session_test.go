@@ -1,0 +1,106 @@
+package session_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
+)
+
+// The scripts in internal/master/testdata run sessions against a master. These
+// tests are for what a script cannot see: the exact end of a lease, and what a
+// client believes while its message is on the way.
+
+const (
+	askedAt                  = clock.Instant(1)
+	sessionLease, cacheLease = 12 * time.Second, 4 * time.Second
+)
+
+// A client is a session whose master is the test.
+type client struct {
+	*session.Session
+	now clock.Instant
+}
+
+// open returns a client that asked for its session at askedAt, and had to wait a second.
+func open(cacheBytes int) *client {
+	cfg := session.Config{CacheBytes: cacheBytes, Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}}
+	c := &client{session.New(askedAt, cfg), askedAt.Add(time.Second)}
+	c.Connected(askedAt)
+	leases := &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease), Grace: int64(time.Minute)}
+	c.answer(&pb.Reply{Opened: &pb.Opened{Token: 1, Leases: leases}})
+	return c
+}
+
+// sent returns the requests and removals of interest since it was last called.
+func (c *client) sent() (requests []*pb.Request, forgets []*pb.Forget) {
+	c.Flush(func(f *pb.ClientFrame, _ bool) {
+		requests, forgets = append(requests, f.Requests...), append(forgets, f.Forgets...)
+	})
+	return requests, forgets
+}
+
+// answer replies to the one request that is waiting to be sent.
+func (c *client) answer(r *pb.Reply) {
+	requests, _ := c.sent()
+	r.Id = requests[0].Id
+	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{r}})
+}
+
+func (c *client) fill(name string) {
+	c.Read(c.now, name, false, func(*session.Answer, error) {})
+	c.answer(&pb.Reply{Answer: &pb.Answer{Version: 1, Cacheable: true}})
+}
+
+func (c *client) caches(name string) bool { return c.Cached(c.now, name, false) != nil }
+
+// earliestEnd is when a master with the fastest clock may take a lease to be over (L2).
+func earliestEnd(lease time.Duration) clock.Instant {
+	return askedAt.Add(time.Duration(float64(lease) / (1 + clock.MaxDrift)))
+}
+
+func TestLeasesRunFromTheSendLessDrift(t *testing.T) {
+	c := open(1 << 20)
+	if c.fill("/f"); !c.caches("/f") || c.Err(c.now) != nil {
+		t.Fatal("the client has no leases to begin with")
+	}
+	if c.now = earliestEnd(cacheLease); c.caches("/f") {
+		t.Error("the cache answers when its lease may be over")
+	}
+	if c.Err(earliestEnd(sessionLease)) == nil {
+		t.Error("the session is safe when its lease may be over")
+	}
+}
+
+// L4: the cell may act on each of these messages before the client hears back.
+func TestClientLetsGoBeforeItSaysSo(t *testing.T) {
+	t.Run("release", func(t *testing.T) {
+		c := open(0)
+		claim := c.Acquire(c.now, &pb.Acquire{Path: "/l"}, func(*pb.Sequencer, error) {})
+		if c.answer(&pb.Reply{Grant: &pb.Sequencer{Path: "/l", Number: 1}}); c.Holding(c.now, claim) != nil {
+			t.Fatal("the lock is not held to begin with")
+		}
+		if c.Release(c.now, claim, func(error) {}); c.Holding(c.now, claim) == nil {
+			t.Error("the client still acts as holder")
+		}
+	})
+	t.Run("close", func(t *testing.T) {
+		c := open(1 << 20)
+		if c.fill("/f"); !c.caches("/f") {
+			t.Fatal("the file is not cached to begin with")
+		}
+		if c.Close(c.now, func() {}); c.caches("/f") {
+			t.Error("the cache still answers")
+		}
+	})
+	t.Run("eviction", func(t *testing.T) {
+		c := open(1)
+		c.fill("/f")
+		if _, forgets := c.sent(); len(forgets) != 1 || c.caches("/f") {
+			t.Errorf("a cache with no room removes interest in %v, and answers: %v", forgets, c.caches("/f"))
+		}
+	})
+}
