@@ -1,4 +1,4 @@
-.PHONY: build test model demo lint generate clean
+.PHONY: build test mutants model demo lint generate clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -8,6 +8,9 @@ build:
 test:
 	go test -count=1 $(TESTFLAGS) ./...
 	cd lab && go test -count=1 $(TESTFLAGS) ./...
+
+mutants:
+	cd lab && go test -count=1 -timeout=1h ./mutants -mutants $(MUTANTFLAGS)
 
 model:
 	model/check.sh $(MODELFLAGS)

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion/lab/internal/check"
+	"github.com/tallowmere/bastion/lab/internal/overlay"
 )
 
 const contended = `
@@ -24,22 +22,12 @@ groups:
       - {op: lock,  on: l, rate: 50, hold: 200ms}
 `
 
-// sabotaged builds bastion with one line of one file changed. The change is
-// only ever in the compiler's overlay, so the shipped program has no such switch.
+// sabotaged builds bastion with one line of one file changed.
 func sabotaged(t *testing.T, file, line, instead string) string {
 	t.Helper()
-	original, err := filepath.Abs(filepath.Join(repository, file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(original)
-	if err != nil || strings.Count(string(source), line) != 1 {
-		t.Fatalf("%s must have %q exactly once: if it has moved, change this test to follow (%v)", file, line, err)
-	}
-	changed := write(t, []byte(strings.Replace(string(source), line, instead, 1)))
-	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	patch := overlay.Patch{File: file, Old: line, New: instead}
 	program := filepath.Join(t.TempDir(), "bastion")
-	build := exec.Command("go", "build", "-overlay", write(t, overlay), "-o", program, "./cmd/bastion")
+	build := exec.Command("go", "build", patch.Flag(t, repository), "-o", program, "./cmd/bastion")
 	build.Dir = repository
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

@@ -1,0 +1,76 @@
+package mutants
+
+import (
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+const repository = "../.."
+
+// A catcher is a deterministic test of a package in internal.
+type catcher struct{ pkg, test string }
+
+func script(name string) catcher { return catcher{"master", "TestScripts/" + name} }
+
+// An outcome is what came of running a catcher. Only failed is a catch.
+type outcome string
+
+const (
+	passed  outcome = "passes"
+	failed  outcome = "fails"
+	unbuilt outcome = "does not compile"
+	crashed outcome = "panics or hangs"
+	absent  outcome = "does not run"
+)
+
+// run returns the outcome under the given flags of go test, and all that was printed.
+func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
+	t.Helper()
+	only := "-run=^" + strings.ReplaceAll(c.test, "/", "$/^") + "$"
+	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "./internal/" + c.pkg, only, "-json", "-vet=off", "-timeout=1m"}, flags...)...)
+	var said strings.Builder
+	cmd.Dir, cmd.Stderr = repository, &said
+	events, err := cmd.Output()
+	if len(events) == 0 {
+		t.Fatalf("%v: %v\n%s", cmd, err, &said)
+	}
+
+	result := absent
+	for line := range bytes.Lines(events) {
+		var e struct{ Action, Test, Output string }
+		if err := json.Unmarshal(line, &e); err != nil {
+			t.Fatalf("%v printed %q: %v", cmd, line, err)
+		}
+		said.WriteString(e.Output)
+		switch {
+		case e.Action == "build-fail":
+			result = unbuilt
+		case strings.HasPrefix(e.Output, "panic: "), strings.HasPrefix(e.Output, "fatal error: "):
+			result = crashed
+		case e.Test == c.test && e.Action == "pass":
+			result = passed
+		case e.Test == c.test && e.Action == "fail" && result != crashed:
+			result = failed
+		}
+	}
+	return result, said.String()
+}
+
+func TestOnlyAFailureIsACatch(t *testing.T) {
+	optIn(t)
+	c := catcher{"session", "TestLeasesRunFromTheSendLessDrift"}
+	for want, body := range map[outcome]string{passed: "return d - d/20", failed: "return d", unbuilt: "return", crashed: "panic(d)"} {
+		t.Run(string(want), func(t *testing.T) {
+			t.Parallel()
+			if got, said := c.run(t, in("clock/clock.go", "return d - d/margin", body).Flag(t, repository)); got != want {
+				t.Errorf("the test %s:\n%s", got, said)
+			}
+		})
+	}
+	if got, said := script("no_such_script").run(t); got != absent {
+		t.Errorf("a test that is not there %s:\n%s", got, said)
+	}
+}

@@ -1,0 +1,34 @@
+// Hunt runs the simulator until a seed breaks a promise, and prints that
+// violation as JSON, or null. The tests in the directory above build it with
+// one rule broken.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"log"
+	"os"
+	"runtime"
+
+	"github.com/tallowmere/bastion/lab/internal/sim"
+)
+
+func main() {
+	seeds := flag.Uint64("seeds", 1000, "how many to try")
+	flag.Parse()
+
+	var found *sim.Violation
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	sim.Sweep(ctx, 1, *seeds, runtime.GOMAXPROCS(0), func(v *sim.Violation) {
+		// A crash shows only that the patch is clumsy, not that an oracle sees the harm.
+		if v.Promise != "panic" && (found == nil || v.Seed < found.Seed) {
+			found = v
+			stop()
+		}
+	})
+	if err := json.NewEncoder(os.Stdout).Encode(found); err != nil {
+		log.Fatal(err)
+	}
+}

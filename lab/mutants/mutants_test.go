@@ -1,0 +1,128 @@
+package mutants
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/lab/internal/overlay"
+	"github.com/tallowmere/bastion/lab/internal/sim"
+)
+
+var (
+	build = flag.Bool("mutants", false, "build and test every mutant")
+	seeds = flag.Uint64("seeds", 0, "try the simulator on every mutant, for at most so many seeds")
+)
+
+// rules must each have a mutant.
+var rules = strings.Fields("L1 L2 L3 L4 L5 C1 C2 C3 C4 C5 C6 C7 F1 F2 F3 F4 rejoin")
+
+// A mutant is Bastion with one rule broken.
+type mutant struct {
+	rule, what string
+	catcher    catcher
+	patch      overlay.Patch
+}
+
+func (m mutant) name() string { return m.rule + "/" + m.what }
+
+// in makes a patch of a file in internal.
+func in(file, old, instead string) overlay.Patch {
+	return overlay.Patch{File: "internal/" + file, Old: old, New: instead}
+}
+
+func optIn(t *testing.T) {
+	if !*build {
+		t.Skip("this compiles a program for each mutant: run make mutants")
+	}
+}
+
+func TestTableIsCurrent(t *testing.T) {
+	for _, rule := range rules {
+		if !slices.ContainsFunc(table, func(m mutant) bool { return m.rule == rule }) {
+			t.Errorf("no mutant breaks %s", rule)
+		}
+	}
+	guarantees, err := os.ReadFile(filepath.Join(repository, "docs/guarantees.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range table {
+		t.Run(m.name(), func(t *testing.T) {
+			m.patch.Flag(t, repository)
+			_, row, _ := strings.Cut(string(guarantees), "\n| "+m.rule+" |")
+			row, _, _ = strings.Cut(row, "\n")
+			name, _, _ := strings.Cut(strings.TrimPrefix(m.catcher.test, "TestScripts/"), "/")
+			if !strings.Contains(row, "`"+name+"`") {
+				t.Errorf("docs/guarantees.md does not list %s under %s", name, m.rule)
+			}
+		})
+	}
+}
+
+func TestMutantsAreCaught(t *testing.T) {
+	optIn(t)
+	for _, m := range table {
+		t.Run(m.name(), func(t *testing.T) {
+			t.Parallel()
+			if got, said := m.catcher.run(t); got != passed {
+				t.Fatalf("with nothing broken, %s %s, and so shows nothing:\n%s", m.catcher.test, got, said)
+			}
+			switch got, said := m.catcher.run(t, m.patch.Flag(t, repository)); got {
+			case failed:
+				t.Logf("caught:\n%s", said)
+			case passed:
+				t.Errorf("%s passes with the rule broken: sharpen it, or mend the patch if that no longer breaks the rule", m.catcher.test)
+			default:
+				t.Errorf("%s %s, which is no catch: mend the patch so that it only breaks the rule\n%s", m.catcher.test, got, said)
+			}
+		})
+	}
+}
+
+// Some mutants need a line-up of faults that is too rare for the simulator, and
+// which those are shifts with any change. But it must see each rule broken somehow.
+func TestSimulatorCatchesEachRuleBroken(t *testing.T) {
+	if *seeds == 0 {
+		t.Skip("this takes minutes: run make mutants MUTANTFLAGS=-seeds=1000")
+	}
+	caught := map[string]bool{} // by the rules that were tried
+	for _, m := range table {
+		t.Run(m.name(), func(t *testing.T) {
+			v := hunt(t, m.patch)
+			if caught[m.rule] = caught[m.rule] || v != nil; v == nil {
+				t.Skipf("it survived %d seeds", *seeds)
+			}
+			if unbroken := sim.Run(v.Seed, nil).Violation; unbroken != nil {
+				t.Fatalf("with nothing broken, %v", unbroken)
+			}
+			t.Log(v)
+		})
+	}
+	for rule, ok := range caught {
+		if !ok {
+			t.Errorf("every mutant of %s survived: give the simulator a fault that aims at that rule", rule)
+		}
+	}
+}
+
+// hunt returns the first violation that the simulator finds under a patch, or nil.
+func hunt(t *testing.T, p overlay.Patch) (v *sim.Violation) {
+	var said strings.Builder
+	cmd := exec.CommandContext(t.Context(), "go", "run", p.Flag(t, repository), "./hunt", fmt.Sprint("-seeds=", *seeds))
+	cmd.Stderr = &said
+	out, err := cmd.Output()
+	if err == nil {
+		err = json.Unmarshal(out, &v)
+	}
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", cmd, err, &said)
+	}
+	return v
+}

@@ -1,0 +1,123 @@
+package mutants
+
+// table has, for each mutant: the rule, how it is broken, the test that must
+// catch it, and the patch. The catchers are directed tests, not seeds, so that a
+// change of timing in a core does not shift them.
+var table = []mutant{
+	{"L1", "a master answers without looking at its lease", catcher{"node", "TestMasterThatWakesPastItsLeaseSaysNothing"},
+		in("node/node.go", "n.master != nil && m.Holds(now) && ", "n.master != nil && ")},
+	{"L1", "a new master does not wait", catcher{"consensus", "TestForcedElectionWaitsOutTheLeaseAndTheDrift"},
+		in("consensus/lease.go", "l.from = n.received.Add(clock.PlusDrift(before.lease.length))", "l.from = 0")},
+	{"L1", "its wait allows for no drift", catcher{"consensus", "TestForcedElectionWaitsOutTheLeaseAndTheDrift"},
+		in("consensus/lease.go", "clock.PlusDrift(before.lease.length)", "before.lease.length")},
+	{"L1", "it waits no longer than its own length of lease", catcher{"consensus", "TestLongLeaseOutlivesTwoSuccessors"},
+		in("consensus/lease.go", "clock.PlusDrift(before.lease.length)", "clock.PlusDrift(min(before.lease.length, n.cfg.lease()))")},
+	{"L1", "it forgets the wait when it restarts", catcher{"consensus", "TestRestartedSuccessorWaitsFromItsStart"},
+		in("consensus/restart.go", "received:  now,", "")},
+	{"L1", "the lease counts from the commit, not the proposal", catcher{"consensus", "TestLeaseRunsFromTheProposalNotTheAcknowledgement"},
+		in("consensus/lease.go", "l.proposed[0].Add(min(", "n.ticked.Add(min(")},
+	{"L1", "a master serves on after it has given up its lease", catcher{"consensus", "TestHandoverNeedsNoWaitAndCarriesItsNote"},
+		in("consensus/lease.go", " && n.master.handover == nil\n", "\n")},
+	{"L1", "leases are granted before their length is committed", script("failover_longer_lease"),
+		in("master/lease.go", "Cache:   min(want.Cache, committed.GetCache()),", "Cache:   want.Cache,")},
+	{"L1", "a successor assumes its own length of cache lease", script("failover_shorter_lease"),
+		in("master/lease.go", "m.now.Add(time.Duration(old.GetCache()))", "m.now.Add(time.Duration(want.GetCache()))")},
+
+	{"L2", "the cache lease counts from the answer", catcher{"session", "TestLeasesRunFromTheSendLessDrift"},
+		in("session/session.go", "max(s.cacheUntil, sentAt.Add(", "max(s.cacheUntil, s.now.Add(")},
+	{"L2", "the session lease counts from the answer", catcher{"session", "TestLeasesRunFromTheSendLessDrift"},
+		in("session/session.go", "max(s.sessionUntil, sentAt.Add(", "max(s.sessionUntil, s.now.Add(")},
+	{"L2", "a client allows for no drift", catcher{"session", "TestLeasesRunFromTheSendLessDrift"},
+		in("clock/clock.go", "return d - d/margin", "return d")},
+	{"L2", "a cache hit does not look at the clock", script("cache_dead_cacher"),
+		in("session/cache.go", "e == nil || now >= s.cacheUntil || ", "e == nil || ")},
+
+	{"L3", "there is no jeopardy", script("peers_cut_off_client"),
+		in("session/session.go", "s.state == Safe && s.now >= s.sessionUntil {", "s.state == Safe && s.now >= s.graceUntil {")},
+	{"L3", "a holder acts in jeopardy", script("failover_grace"),
+		in("session/lock.go", "return s.Err(now)", "if s.state == Jeopardy { return nil }; return s.Err(now)")},
+	{"L3", "a client allows no grace period", script("failover_grace"),
+		in("session/session.go", "r.Leases.Session+r.Leases.Grace", "r.Leases.Session")},
+
+	{"L4", "a session that is expiring is renewed", script("peers_renewal_after_revocation"),
+		in("master/lease.go", "if st.expiring || !ok {", "if !ok {")},
+	{"L4", "a broken link ends its sessions", script("sessions_broken_link"),
+		in("master/lease.go", "m.now < m.sessionUntil(sess)", "m.now < m.sessionUntil(sess) && (m.standing(sess).route == nil || m.standing(sess).reachable())")},
+	{"L4", "a holder acts while it releases", catcher{"session", "TestClientLetsGoBeforeItSaysSo/release"},
+		in("session/lock.go", "c.released = true", "")},
+	{"L4", "a client caches while it closes", catcher{"session", "TestClientLetsGoBeforeItSaysSo/close"},
+		in("session/session.go", "s.cache = newCache(0)", "")},
+	{"L4", "a client removes its interest and keeps its copy", catcher{"session", "TestClientLetsGoBeforeItSaysSo/eviction"},
+		in("session/cache.go", "delete(c.byName, e.name)", "")},
+
+	{"L5", "a master that stalled expires sessions at once", script("peers_stalled_master"),
+		in("master/lease.go", "gap > stall {", "gap > stall && false {")},
+
+	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
+		in("master/read.go", "cacheable := wanted && sess.HasInterest(r.Name, r.Interest) &&", "cacheable := wanted &&")},
+	{"C1", "a removal removes any interest", catcher{"state", "TestRemovalSparesALaterInterest"},
+		in("state/interest.go", "ok && sess.interests[i].number <= in.Number {", "ok {")},
+
+	{"C2", "a change does not wait for its cachers", script("cache_dead_cacher"),
+		in("master/change.go", "if c.round.open() {", "if false {")},
+	{"C2", "a change may touch names that were not invalidated", script("cache_put_becomes_create"),
+		in("state/state.go", "slices.BinarySearch(c.Invalidated, name); !ok {", "slices.BinarySearch(c.Invalidated, name); !ok && false {")},
+	{"C2", "listings are not invalidated", script("cache"),
+		in("state/draft.go", "if n.listingVersion() != old.listingVersion() {", "if false {")},
+	{"C2", "an ending session takes files that were not invalidated", script("peers_ephemeral_outlives_session"),
+		in("state/state.go", "touches := d.touched()", "touches := d.touched(); if ends(c) { touches = nil }")},
+	{"C2", "an entry counts in another epoch", catcher{"state", "TestEntryOfAnotherTermHasNoEffect"},
+		in("state/state.go", "if b.Epoch != s.Epoch(term) {", "if false {")},
+
+	{"C3", "a name is cacheable while a change to it is on its way", script("cache_interest"),
+		in("master/read.go", "contest == nil // C3", "true // C3")},
+
+	{"C4", "a client keeps an answer that an invalidation overtook", script("cache_overtaken"),
+		in("session/cache.go", " && doubt == s.cache.doubtOf(e) {", " && doubt != 0 {")},
+
+	{"C5", "renewals carry no invalidations", script("cache_lost_invalidation"),
+		in("master/lease.go", "if len(owed) > 0 {", "if false {")},
+	{"C5", "a client ignores those that a renewal carries", script("cache_lost_invalidation"),
+		in("session/session.go", "range r.Owed {", "range r.Owed[:0] {")},
+
+	{"C6", "a late renewal keeps the cache", script("cache_lapse"),
+		in("session/session.go", "if lapsed {", "if lapsed && false {")},
+
+	{"C7", "acknowledgements count in any epoch", script("cache_old_acknowledgement"),
+		in("master/round.go", "if acks.Ack.GetEpoch() != m.epoch {", "if false {")},
+
+	{"F1", "a new master assumes no cache leases", script("failover"),
+		in("master/lease.go", "until = max(until, m.leases.inheritedCache)", "_ = until")},
+
+	{"F2", "a new master allows no grace period", script("failover_grace"),
+		in("master/lease.go", "grace := old.GetSession() + old.GetGrace()", "grace := old.GetSession()")},
+	{"F2", "a handover passes on none of the wait", script("failover_handover"),
+		in("master/lease.go", "max(old.GetSession(), bequest.Grace)", "old.GetSession()")},
+
+	{"F3", "results are not remembered", script("failover"),
+		in("state/session.go", "case c.Request == last.Id:", "case false:")},
+	{"F3", "an earlier request is not refused", script("sessions"),
+		in("state/session.go", "case c.Request < last.Id:", "case false:")},
+
+	{"F4", "a watch does not ask again after a lapse", script("watch_lapse"),
+		in("session/cache.go", "range s.cache.all {\n\t\ts.rewatch(e)", "range s.cache.all[:0] {\n\t\ts.rewatch(e)")},
+
+	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
+		in("consensus/restart.go", "if disk.lost() {", "if n.standing = proven; disk.lost() {")},
+	{"rejoin", "a replica with a damaged disk does not count as lost", catcher{"consensus", "TestDamageIsRememberedUntilMended"},
+		in("consensus/restart.go", "if disk.lost() {", "if false {")},
+	{"rejoin", "an unproven replica counts toward a commit", catcher{"consensus", "TestUnprovenReplicaDoesNotCountTowardACommit"},
+		in("consensus/rejoin.go", "if restarted || msg.Standing != proven {", "if restarted && false {")},
+	{"rejoin", "it is proven before it has caught up", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
+		in("consensus/rejoin.go", " && f.match >= f.bar", "")},
+	{"rejoin", "it is proven without being vouched for", catcher{"consensus", "TestDeposedMasterProvesNobody"},
+		in("consensus/rejoin.go", "n.vouchedFor(f) && ", "")},
+	{"rejoin", "unproven votes count in full", catcher{"consensus", "TestElectionsAllowForBadDisks"},
+		in("consensus/election.go", "sure+max(0, doubtful-mayBeBad) >=", "sure+doubtful+0*mayBeBad >=")},
+	{"rejoin", "votes need no confirmation", catcher{"consensus", "TestForgottenVoteCannotUndoAnEarlierTermsCommit"},
+		in("consensus/election.go", "e.confirmed[voter] = e.votes[voter]", "e.confirmed = e.votes")},
+	{"rejoin", "a replica votes in its present term", catcher{"consensus", "TestRolledBackMasterDoesNotLeadItsTermAgain"},
+		in("consensus/voter.go", "case msg.Term <= n.term:", "case msg.Term < n.term:")},
+	{"rejoin", "a heartbeat meant for an earlier boot commits", catcher{"consensus", "TestHeartbeatDoesNotCommitARolledBackLog"},
+		in("consensus/node.go", "msg.ToBoot != n.boot || msg.Commit", "msg.Commit")},
+}
