@@ -260,7 +260,7 @@ func (c *cell) checkLeases() {
 }
 
 // checkMaster sees that no term has two masters, and holds r to P1 at the moment
-// it commits. A disk that has gone bad may have had a copy.
+// it commits. Only voters' copies count, and one on a disk that has since gone bad does.
 func (c *cell) checkMaster(r *replica) {
 	n := r.node
 	if n.master == nil {
@@ -276,7 +276,7 @@ func (c *cell) checkMaster(r *replica) {
 	c.committed = n.commit
 	copies := 0
 	for _, holder := range c.replicas {
-		if log := holder.disk.tail(); holder.bad || log.holds(n.commit, n.term) {
+		if n.position.members.isVoter(holder.name) && holder.hasSynced(n.commit, n.term) {
 			copies++
 		}
 	}

@@ -15,9 +15,10 @@ type replica struct {
 	cfg      Config
 	rate     float64 // of its clock
 	syncTime time.Duration
-	disk     image // what would survive a power cut
-	bad      bool  // the disk has forgotten something, and the replica is not yet proven
-	noFlush  bool  // the store is never flushed
+	disk     image  // what would survive a power cut
+	bad      bool   // the disk has forgotten something, and the replica is not yet proven
+	lostLogs []tail // while it is bad, what it had each time that it forgot
+	noFlush  bool   // the store is never flushed
 
 	// These are lost in a crash.
 	node    *Node
@@ -57,6 +58,11 @@ func (r *replica) proven() bool { return r.node != nil && r.node.standing == pro
 
 func (r *replica) holdsLease() bool {
 	return r.node != nil && r.node.Mastership(r.clock()).Holds(r.clock())
+}
+
+// hasSynced reports whether an entry is on r's disk, or was until that went bad.
+func (r *replica) hasSynced(index, term uint64) bool {
+	return slices.ContainsFunc(append(r.lostLogs, r.disk.tail()), func(log tail) bool { return log.holds(index, term) })
 }
 
 func (r *replica) propose() bool {
@@ -101,6 +107,7 @@ func (r *replica) crash() {
 func (r *replica) restartWith(disk image) {
 	r.crash()
 	r.note("%s has a bad disk, at index %d", r.name, disk.store.at.Index)
+	r.lostLogs = append(r.lostLogs, r.disk.tail())
 	r.disk, r.bad = disk, true
 	r.start()
 }
@@ -134,7 +141,7 @@ func (r *replica) work() {
 	r.carryOut(r.node.Ready(r.clock()))
 	r.checkMaster(r)
 	if r.proven() {
-		r.bad = false
+		r.bad, r.lostLogs = false, nil
 		if log := r.disk.tail(); log.last() < r.owed {
 			r.fail("%s is proven with a log that ends at %d, though %d was revealed before it started", r.name, log.last(), r.owed)
 		}
