@@ -32,11 +32,11 @@ func (c *checker) outOfDate(mayLag bool, kind Kind, path, format string, args ..
 }
 
 // mayBeReborn reports whether a swap may have met a later life of the file that it expected.
-func (c *checker) mayBeReborn(f *file, swap *history.Change) bool {
-	if !c.allow.ReusedVersions || swap.Expected == 0 {
+func (c *checker) mayBeReborn(f *file, expected uint64, swap *history.Change) bool {
+	if !c.allow.ReusedVersions || expected == 0 {
 		return false
 	}
-	for i := f.at(swap.Expected) + 1; i < f.at(swap.Revision); i++ {
+	for i := f.at(expected) + 1; i < f.at(swap.Revision); i++ {
 		if f.versions[i].Delete {
 			return true
 		}

@@ -34,11 +34,14 @@ func (c *checker) checkFiles(histories []*history.History) {
 // checkStep checks that a change could take effect on the version before it.
 func (c *checker) checkStep(f *file, previous, v *history.Change) {
 	c.placeChange(Misordered, v.Path, v.Start, v.End, v.Revision)
-	mayHaveVanished := v.Expected == 0 && !c.before(v.End, f.mayVanish)
+	couldWin := func(w *history.Change) bool {
+		mayHaveVanished := w.Expected == 0 && !c.before(v.End, f.mayVanish)
+		return !w.Swap || w.Expected == generation(previous) || mayHaveVanished || c.mayBeReborn(f, w.Expected, v)
+	}
 	switch {
 	case v.Revision == previous.Revision:
 		c.violation(Misordered, v.Path, "two changes were both given revision %d", v.Revision)
-	case v.Swap && v.Expected != generation(previous) && !mayHaveVanished && !c.mayBeReborn(f, v):
+	case !slices.ContainsFunc(f.makers(v), couldWin):
 		c.violation(WrongOutcome, v.Path, "the swap at revision %d expected generation %d, but it was %d",
 			v.Revision, v.Expected, generation(previous))
 	case v.Delete && previous.Delete && c.before(v.End, f.mayAppear):

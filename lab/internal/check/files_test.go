@@ -35,6 +35,14 @@ func TestReads(t *testing.T) {
 	})
 }
 
+func twoAlikeSeenAs(s *story, versions ...uint64) {
+	s.attempt(30, 40, history.Unknown, "")
+	s.attempt(35, 40, history.Unknown, "")
+	for _, version := range versions {
+		s.read(50, 60, version, "")
+	}
+}
+
 func TestRetriedWrites(t *testing.T) {
 	judgeAll(t, writeA, []tale{
 		{"acknowledged and applied again", AppliedTwice, func(s *story) { s.write(30, 40, 6, "b"); s.read(50, 60, 7, "a") }},
@@ -63,6 +71,13 @@ func TestRetriedWrites(t *testing.T) {
 			s.change(35, 40, 0, history.Change{Outcome: history.Unknown, Swap: true, Expected: 5, Sum: history.SumString("")})
 			s.read(50, 60, 7, "")
 		}},
+		{"two unknown swaps to the same bytes, of which neither could win", WrongOutcome, func(s *story) {
+			s.change(30, 40, 0, history.Change{Outcome: history.Unknown, Swap: true, Expected: 3, Sum: history.SumString("")})
+			s.change(35, 40, 0, history.Change{Outcome: history.Unknown, Swap: true, Expected: 4, Sum: history.SumString("")})
+			s.read(50, 60, 7, "")
+		}},
+		{"two unknown writes of the same bytes, seen twice", "", func(s *story) { twoAlikeSeenAs(s, 7, 8) }},
+		{"two unknown writes of the same bytes, seen three times", AppliedTwice, func(s *story) { twoAlikeSeenAs(s, 7, 8, 9) }},
 		{"failed and yet applied", RefusedApplied, func(s *story) { s.attempt(30, 40, history.Failed, "b"); s.read(50, 60, 7, "b") }},
 	})
 }

@@ -15,6 +15,9 @@ type file struct {
 	versions []*history.Change
 	// others are the rest: refused, failed, or unknown and never seen.
 	others []*history.Change
+	// suspects are the writes of unknown outcome that may have made each adopted
+	// version, by its revision.
+	suspects map[uint64][]*history.Change
 	// From mayAppear a write, and from mayVanish a deletion, may have taken
 	// effect at a revision that nobody learned. Either may be Never.
 	mayAppear, mayVanish history.Time
@@ -106,30 +109,46 @@ func (c *checker) addChange(change *history.Change) {
 
 // adopt makes a version of the write of unknown outcome that v shows to have
 // taken effect, if there is one. That write can then explain nothing else.
+//
+// Values too short to hold their number can be alike, and then it may have been
+// any of several. Together they explain no more versions than their number.
 func (f *file) adopt(v history.Value) {
 	after := f.at(v.Version)
 	if f.versions[after].Revision == v.Version {
 		return
 	}
-	var writers []*history.Change
-	for _, w := range f.others {
-		if w.Outcome == history.Unknown && !w.Delete && w.Sum == v.Sum {
-			writers = append(writers, w)
-		}
-	}
-	var seen history.Change
-	switch len(writers) {
-	case 0:
+	suspect := func(w *history.Change) bool { return w.Outcome == history.Unknown && !w.Delete && w.Sum == v.Sum }
+	suspects := slices.DeleteFunc(slices.Clone(f.others), func(w *history.Change) bool { return !suspect(w) })
+	if len(suspects) == 0 {
 		return
-	case 1:
-		seen = *writers[0]
-		f.others = slices.DeleteFunc(f.others, func(w *history.Change) bool { return w == writers[0] })
-	default:
-		// Values too short to hold their number can be alike. It was one of
-		// these writes, so only what is true of them all is known.
-		first := slices.MinFunc(writers, func(a, b *history.Change) int { return cmp.Compare(a.Start, b.Start) })
-		seen = history.Change{Path: first.Path, Start: first.Start, Sum: v.Sum}
 	}
+	seen := *slices.MinFunc(suspects, func(a, b *history.Change) int { return cmp.Compare(a.Start, b.Start) })
 	seen.Revision, seen.End = v.Version, history.Never
 	f.versions = slices.Insert(f.versions, after+1, &seen)
+
+	if f.suspects == nil {
+		f.suspects = map[uint64][]*history.Change{}
+	}
+	f.suspects[v.Version] = suspects
+	if f.adoptions(v.Sum) == len(suspects) {
+		f.others = slices.DeleteFunc(f.others, suspect)
+	}
+}
+
+// adoptions counts the adopted versions that have the given bytes.
+func (f *file) adoptions(sum uint64) (n int) {
+	for _, suspects := range f.suspects {
+		if suspects[0].Sum == sum {
+			n++
+		}
+	}
+	return n
+}
+
+// makers returns the changes of which one made version v.
+func (f *file) makers(v *history.Change) []*history.Change {
+	if suspects := f.suspects[v.Revision]; suspects != nil {
+		return suspects
+	}
+	return []*history.Change{v}
 }
