@@ -24,19 +24,26 @@ func (c *cell) wantValue(path, want string) {
 	}
 }
 
+func (c *cell) wantWithinPorts() {
+	c.t.Helper()
+	for _, p := range c.Processes {
+		for _, addr := range []string{p.Addr, p.HTTP} {
+			_, text, _ := net.SplitHostPort(addr)
+			if port, _ := strconv.Atoi(text); port < c.port || port > c.port+99 {
+				c.t.Errorf("%s uses %s, outside its ports", p.Name, addr)
+			}
+		}
+	}
+}
+
 func TestDevFindsItsDataAgain(t *testing.T) {
 	t.Parallel()
 	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
 	c.start("--proxies=2")
+	c.wantWithinPorts()
 	var roles []string
 	for _, p := range c.Processes {
 		roles = append(roles, p.Role)
-		for _, addr := range []string{p.Addr, p.HTTP} {
-			_, text, _ := net.SplitHostPort(addr)
-			if port, _ := strconv.Atoi(text); port < c.port || port > c.port+99 {
-				t.Errorf("%s uses %s, outside its ports", p.Name, addr)
-			}
-		}
 	}
 	if want := append(slices.Repeat([]string{"replica"}, 5), "proxy", "proxy"); !slices.Equal(roles, want) {
 		t.Fatalf("roles %q, want %q", roles, want)
@@ -53,6 +60,7 @@ func TestDevFindsItsDataAgain(t *testing.T) {
 	}
 	c.launch("--replicas=3").wantFailure(2, "--replicas 5")
 	c.start("--port=0")
+	c.wantWithinPorts()
 	c.wantValue("/a", "stopped")
 	c.bastion("put", "/a", "killed").wantExit(0)
 
@@ -60,6 +68,7 @@ func TestDevFindsItsDataAgain(t *testing.T) {
 	awaitAll(t, dead, c.pids()...)
 	c.port = reservePorts(t) // the whole cell moves
 	c.start()
+	c.wantWithinPorts()
 	c.wantValue("/a", "killed")
 }
 

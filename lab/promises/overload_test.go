@@ -11,7 +11,7 @@ import (
 )
 
 // One client sends far more than any queue holds, and another asks for far more
-// than it reads. Both may suffer for it; nobody else may lose anything.
+// than it reads. Both may wait for it; nobody else may lose anything.
 func TestLoadBesideGreedyClients(t *testing.T) {
 	ctx := parallel(t)
 	c, g := startCell(t, roomy), newGate(t)
@@ -32,15 +32,10 @@ func TestLoadBesideGreedyClients(t *testing.T) {
 	}
 	eventually(t, "the flood has begun", func() bool { return len(writes[0]) > 0 })
 	c.failOver(killed)
-	accepted := 0
 	for _, write := range writes {
-		if a := <-write; a.err == nil {
-			accepted++
-		} else {
-			a.fails(t, bastion.ErrLimit)
-		}
+		(<-write).ok(t) // the library sends again what is refused
 	}
-	equal(t, "the number of files", read(ctx, flooder.List, "/flood").ok(t).Len(), accepted)
+	equal(t, "the number of files", read(ctx, flooder.List, "/flood").ok(t).Len(), len(writes))
 	l.finish()
 }
 
