@@ -91,23 +91,27 @@ func (src source) draw() arrival {
 	return a
 }
 
-// dispatch hands every arrival to the pool when it is due, whatever has become
+// dispatch hands every arrival to a pool when it is due, whatever has become
 // of the earlier ones.
-func (sh *Shard) dispatch(ctx context.Context, workers *pool) error {
+func (sh *Shard) dispatch(ctx context.Context, readers, workers *pool) error {
 	sources := sh.sources()
-	var batch []arrival
+	var reads, others []arrival
 	for ctx.Err() == nil {
 		now, next := history.Now(), history.Never
-		batch = batch[:0]
+		reads, others = reads[:0], others[:0]
 		for _, src := range sources {
+			batch := &others
+			if op := src.stream.Op; op == workload.Read || op == workload.List || op == workload.Leader {
+				batch = &reads
+			}
 			for n := 0; src.next <= now && n < maxBatch; n++ {
 				if a := src.draw(); a.session != nil {
-					batch = append(batch, a)
+					*batch = append(*batch, a)
 				}
 			}
 			next = min(next, src.next)
 		}
-		if !workers.submit(batch) {
+		if !workers.submit(others) || !readers.submit(reads) {
 			return errOverwhelmed
 		}
 		if next == history.Never {

@@ -5,18 +5,22 @@ import "sync"
 // Bounds of a pool. An arrival that finds every worker blocked waits in the
 // backlog, where it costs a hundredth of a goroutine and its wait shows as lag.
 const (
+	// maxReaders is lower because when reads outrun the cell, as they do from
+	// empty caches, more at once only ask for the same names again.
+	maxReaders = 2_000
 	maxWorkers = 100_000
 	maxIdle    = 64
 	maxBacklog = 20_000_000
 )
 
-// A pool runs arrivals without ever making one wait for another that blocks.
+// A pool runs arrivals without making one wait for another that blocks, up to a limit.
 //
 // Most arrivals are cache hits, which take less time than waking a goroutine.
 // So only one worker is being woken at a time, and each that takes an arrival
 // and leaves others behind wakes the next, in case it is about to block.
 type pool struct {
 	run func(arrival)
+	limit int // of workers
 
 	mu            sync.Mutex
 	wake          sync.Cond
@@ -27,8 +31,8 @@ type pool struct {
 	working       sync.WaitGroup
 }
 
-func newPool(run func(arrival)) *pool {
-	p := &pool{run: run}
+func newPool(limit int, run func(arrival)) *pool {
+	p := &pool{run: run, limit: limit}
 	p.wake.L = &p.mu
 	return p
 }
@@ -52,7 +56,7 @@ func (p *pool) rouse() {
 		p.waking = true
 		p.idle--
 		p.wake.Signal()
-	case p.workers < maxWorkers:
+	case p.workers < p.limit:
 		p.waking = true
 		p.workers++
 		p.working.Go(p.work)

@@ -143,13 +143,14 @@ func (sh *Shard) play(ctx context.Context) error {
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })
 	}
-	workers := newPool(sh.perform)
-	if err := sh.dispatch(ctx, workers); err != nil {
+	readers, workers := newPool(maxReaders, sh.perform), newPool(maxWorkers, sh.perform)
+	if err := sh.dispatch(ctx, readers, workers); err != nil {
 		return err
 	}
 	sleepUntil(ctx, sh.end)
 	stop()
 	players.Wait()
+	readers.close()
 	workers.close()
 	sh.background.Wait()
 	return ctx.Err()
