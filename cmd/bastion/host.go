@@ -37,6 +37,7 @@ func (h *host) run(title string, start func(fail func(error)) (server, error)) e
 	stopped := untilStopped()
 	ctx, fail := context.WithCancelCause(stopped)
 	defer fail(nil)
+	go tuneRuntime(ctx)
 	ln, err := h.listen() // first, so that a taken port changes nothing on disk
 	if err != nil {
 		return err

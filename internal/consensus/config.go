@@ -9,7 +9,7 @@ import (
 // Defaults for the zero fields of a Config.
 const (
 	DefaultElectionTimeout = 300 * time.Millisecond
-	DefaultLogBytes        = 64 << 20
+	DefaultLogBytes        = 256 << 20
 )
 
 // MaxPendingWrites bounds the Writes that a Node has handed out and not yet

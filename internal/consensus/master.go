@@ -28,7 +28,8 @@ type master struct {
 type follower struct {
 	name  string
 	heard clock.Instant
-	match uint64 // the last entry that this boot has acknowledged
+	fed   clock.Instant // when it was last sent entries
+	match uint64        // the last entry that this boot has acknowledged
 	probation
 	catchUp
 }
@@ -104,6 +105,22 @@ func (n *Node) lead(now clock.Instant, elapsed time.Duration) {
 	case n.diskIsSlow(now, elapsed):
 		n.abdicate(now, "this replica's disk is far slower than the others'")
 	}
+}
+
+// needless reports whether a message is an empty append to a follower that was
+// sent entries a moment ago. Raft sends one after every commit, which doubles
+// the messages; the next entry or heartbeat tells of the commit as well. When
+// raft sends one to make up for a loss, it sends another after each heartbeat.
+func (n *Node) needless(now clock.Instant, msg *pb.PeerMessage) bool {
+	if n.master == nil || msg.Kind != pb.PeerMessage_APPEND || n.master.followers[msg.To] == nil {
+		return false
+	}
+	f := n.master.followers[msg.To]
+	if len(msg.Entries) > 0 {
+		f.fed = now
+		return false
+	}
+	return now.Sub(f.fed) < n.cfg.heartbeat()
 }
 
 // hearFollower takes in the reply to an append or a heartbeat.

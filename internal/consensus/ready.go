@@ -70,7 +70,7 @@ func (n *Node) drain(now clock.Instant) {
 			case raftpb.MsgSnap:
 				// requestSnapshots sends one when the follower is ready for it.
 			default:
-				if msg := n.fromRaft(m); msg != nil {
+				if msg := n.fromRaft(m); msg != nil && !n.needless(now, msg) {
 					n.send(msg)
 				}
 			}

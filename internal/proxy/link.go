@@ -42,7 +42,7 @@ func (p *Proxy) linkTo(replicas []*pb.Address) {
 	if !slices.EqualFunc(p.replicas, replicas, func(a, b *pb.Address) bool { return a.Addr == b.Addr }) {
 		news := &pb.ServerFrame{Replicas: replicas}
 		for _, conn := range p.clients {
-			conn.Send(news, false)
+			p.out.Send(conn, news, false)
 		}
 	}
 	p.replicas = replicas

@@ -46,6 +46,7 @@ type Proxy struct {
 
 	mu         sync.Mutex
 	relay      *relay.Relay
+	out        wire.Outbox
 	cell       string        // its name, once known
 	replicas   []*pb.Address // as last heard
 	clients    map[relay.ClientID]*wire.Conn
@@ -85,9 +86,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, log *slog.Logger)
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.links = wire.Mesh{Caller: wire.Caller{Dial: wire.DialerFrom(addr)}, Role: pb.Hello_PROXY, Log: log, Listen: p.listen}
 	p.relay = relay.New(outbox{p})
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.join(cell, replicas)
+	p.step(func() { p.join(cell, replicas) })
 	p.running.Go(p.flush)
 	return p
 }
@@ -176,8 +175,9 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
 func (p *Proxy) step(f func()) {
 	p.mu.Lock()
 	f()
-	pressing := p.relay.Pressing()
+	pressing, out := p.relay.Pressing(), p.out.Take()
 	p.mu.Unlock()
+	out.Flush()
 	if pressing {
 		select {
 		case p.pressing <- struct{}{}:
@@ -205,9 +205,11 @@ func (p *Proxy) flush() {
 type outbox struct{ p *Proxy }
 
 func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
-	o.p.clients[id].Send(f, urgent)
+	o.p.out.Send(o.p.clients[id], f, urgent)
 }
 
 func (o outbox) ToReplica(name string, batch *pb.Uplink) {
-	o.p.links.Send(name, batch, !batch.IsBulk())
+	if conn := o.p.links.Conn(name); conn != nil {
+		o.p.out.Send(conn, batch, !batch.IsBulk())
+	}
 }

@@ -72,6 +72,7 @@ type Replica struct {
 	node      *node.Node
 	links     map[master.LinkID]*wire.Conn
 	callers   map[string]*wire.Conn // peers' connections to us
+	out       wire.Outbox
 	refreshAt clock.Instant
 }
 
@@ -132,9 +133,11 @@ func (r *Replica) loop() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	defer close(r.looped)
+	defer r.out.Flush() // closing a connection waits for its writer
 	defer close(r.saves)
 	for r.ctx.Err() == nil {
-		if !r.node.Settle(clock.Now()) {
+		more := r.node.Settle(clock.Now())
+		if r.out.Flush(); !more {
 			select {
 			case in := <-r.urgent:
 				in(clock.Now())
@@ -207,7 +210,9 @@ func (e effects) ToPeer(m *pb.PeerMessage) { e.r.toPeer(m) }
 func (e effects) Write(w consensus.Write)  { e.r.writes <- w }
 func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
 
-func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) { e.r.links[link].Send(d, !d.IsBulk()) }
+func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
+	e.r.out.Send(e.r.links[link], d, !d.IsBulk())
+}
 
 func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -69,8 +70,8 @@ func (r *Replica) serveProxy(conn *wire.Conn) {
 // toPeer sends by our own connection, or failing that by the peer's. We have none
 // to a master that joined while we were away, and must answer it to learn its address.
 func (r *Replica) toPeer(m *pb.PeerMessage) {
-	if !r.peers.Send(m.To, m, false) && r.callers[m.To] != nil {
-		r.callers[m.To].Send(m, false)
+	if conn := cmp.Or(r.peers.Conn(m.To), r.callers[m.To]); conn != nil {
+		r.out.Send(conn, m, false)
 	}
 }
 

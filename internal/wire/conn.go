@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -47,6 +48,7 @@ type Conn struct {
 	nc     net.Conn
 	limits Limits
 	in     *bufio.Reader
+	raw    syscall.RawConn // nil unless nc is a plain socket
 
 	mu           sync.Mutex
 	urgent, bulk []frame
@@ -63,13 +65,24 @@ type frame struct {
 
 // NewConn takes over a connection.
 func NewConn(nc net.Conn, limits Limits) *Conn {
-	return &Conn{nc: nc, limits: limits, in: bufio.NewReaderSize(nc, limits.Buffer)}
+	c := &Conn{nc: nc, limits: limits, in: bufio.NewReaderSize(nc, limits.Buffer)}
+	if tcp, ok := nc.(*net.TCPConn); ok {
+		c.raw, _ = tcp.SyscallConn() // it only saves time
+	}
+	return c
 }
 
 // Send queues a message, which must not change afterwards. An urgent one goes
 // ahead of all that are not. If the queue is full, Send closes the connection.
 // Failure shows only in Receive.
 func (c *Conn) Send(m pb.Message, urgent bool) {
+	if c.enqueue(m, urgent) {
+		go c.write(nil)
+	}
+}
+
+// enqueue reports whether the caller has become the writer, and must call write or flush.
+func (c *Conn) enqueue(m pb.Message, urgent bool) (first bool) {
 	f, queue := frame{m, m.SizeVT()}, &c.bulk
 	if urgent {
 		queue = &c.urgent
@@ -80,42 +93,43 @@ func (c *Conn) Send(m pb.Message, urgent bool) {
 		c.fail(ErrBacklog)
 	}
 	if c.err != nil {
-		return
+		return false
 	}
 	*queue = append(*queue, f)
 	c.queued += f.cost()
-	if !c.writing {
+	if first = !c.writing; first {
 		c.writing = true
-		c.writer.Go(c.write)
+		c.writer.Add(1)
 	}
+	return first
 }
 
 // cost is about the memory that a queued frame holds.
 func (f frame) cost() int { return f.size + 512 }
 
-func (c *Conn) write() {
+// write sends what an earlier attempt left over, and then the queue, for as long as that takes.
+func (c *Conn) write(rest []byte) {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	var few [8]frame
-	for frames := c.take(few[:0]); len(frames) > 0; frames = c.take(frames[:0]) {
-		*buf = (*buf)[:0]
-		for _, f := range frames {
-			*buf = appendFrame(*buf, f)
+	for more := true; more; rest = *buf {
+		if len(rest) > 0 {
+			if _, err := c.nc.Write(rest); err != nil {
+				c.mu.Lock()
+				c.fail(err)
+				c.mu.Unlock()
+			}
 		}
-		if _, err := c.nc.Write(*buf); err != nil {
-			c.mu.Lock()
-			c.fail(err)
-			c.mu.Unlock()
-		}
+		more = c.take(buf)
 	}
 }
 
-// take removes one write's worth of frames. If there are none the writer must end.
-func (c *Conn) take(frames []frame) []frame {
+// take encodes one write's worth of frames. If there are none it returns
+// false, and the caller is no longer the writer.
+func (c *Conn) take(buf *[]byte) bool {
+	frames := make([]frame, 0, 8)
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	room := writeBytes
-	for _, queue := range []*[]frame{&c.urgent, &c.bulk} {
+	for _, queue := range [...]*[]frame{&c.urgent, &c.bulk} {
 		n := 0
 		for ; n < len(*queue) && room > 0; n++ {
 			room -= (*queue)[n].size
@@ -124,8 +138,17 @@ func (c *Conn) take(frames []frame) []frame {
 		frames = append(frames, (*queue)[:n]...)
 		*queue = slices.Delete(*queue, 0, n)
 	}
-	c.writing = len(frames) > 0
-	return frames
+	if len(frames) == 0 {
+		c.writing = false
+		c.writer.Done()
+	}
+	c.mu.Unlock()
+
+	*buf = (*buf)[:0]
+	for _, f := range frames {
+		*buf = appendFrame(*buf, f)
+	}
+	return len(frames) > 0
 }
 
 func appendFrame(buf []byte, f frame) []byte {

@@ -86,16 +86,14 @@ func (m *Mesh) Connect(ctx context.Context, replicas []*pb.Address) {
 // Wait waits for the connections to close, once their context has ended.
 func (m *Mesh) Wait() { m.running.Wait() }
 
-// Send is Conn.Send. If the replica is not connected it drops the message, and returns false.
-func (m *Mesh) Send(replica string, msg pb.Message, urgent bool) bool {
+// Conn returns the connection to a replica, or nil while there is none.
+func (m *Mesh) Conn(replica string) *Conn {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l := m.lines[replica]
-	if l == nil || l.conn == nil {
-		return false
+	if l := m.lines[replica]; l != nil {
+		return l.conn
 	}
-	l.conn.Send(msg, urgent)
-	return true
+	return nil
 }
 
 // redial logs a refusal, which means a mistake, but not mere absence.

@@ -1,0 +1,73 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// inlineBytes is the most that Flush writes to one connection itself.
+	inlineBytes = 64 << 10
+	// inlineConns is how many connections one goroutine writes to, in a
+	// millisecond or so. A fan-out is shared among several.
+	inlineConns = 128
+)
+
+// An Outbox gathers what one step of a core sends, to be written after it.
+//
+// Conn.Send starts a goroutine, and waking a thread for that costs more than
+// the write does. Flush instead writes from the calling goroutine, whatever the
+// sockets take without blocking. The zero Outbox is empty.
+type Outbox struct{ conns []*Conn }
+
+// Send is Conn.Send, but nothing may be written before Flush.
+func (o *Outbox) Send(c *Conn, m pb.Message, urgent bool) {
+	if c.enqueue(m, urgent) {
+		o.conns = append(o.conns, c)
+	}
+}
+
+// Take empties the Outbox into another, to be flushed outside a lock.
+func (o *Outbox) Take() Outbox {
+	taken := *o
+	o.conns = nil
+	return taken
+}
+
+// Flush starts to write all that has been sent. It never waits for the network.
+func (o *Outbox) Flush() {
+	conns := o.Take().conns
+	for ; len(conns) > inlineConns; conns = conns[inlineConns:] {
+		go flushAll(conns[:inlineConns])
+	}
+	flushAll(conns)
+}
+
+func flushAll(conns []*Conn) {
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	for _, c := range conns {
+		c.flush(buf)
+	}
+}
+
+// flush writes what it can at once, and leaves the rest to a goroutine.
+func (c *Conn) flush(buf *[]byte) {
+	for room := inlineBytes; ; room -= len(*buf) {
+		c.mu.Lock()
+		small := c.raw != nil && c.queued <= room
+		c.mu.Unlock()
+		if !small {
+			go c.write(nil)
+			return
+		}
+		if !c.take(buf) {
+			return
+		}
+		if n := tryWrite(c.raw, *buf); n < len(*buf) {
+			go c.write(slices.Clone((*buf)[n:]))
+			return
+		}
+	}
+}

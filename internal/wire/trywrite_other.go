@@ -1,0 +1,7 @@
+//go:build !unix
+
+package wire
+
+import "syscall"
+
+func tryWrite(syscall.RawConn, []byte) int { return 0 }
