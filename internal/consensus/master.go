@@ -120,7 +120,8 @@ func (n *Node) needless(now clock.Instant, msg *pb.PeerMessage) bool {
 		f.fed = now
 		return false
 	}
-	return now.Sub(f.fed) < n.cfg.heartbeat()
+	// One that is being removed has no later chance to hear of that.
+	return now.Sub(f.fed) < n.cfg.heartbeat() && n.position.Index >= n.master.changed
 }
 
 // hearFollower takes in the reply to an append or a heartbeat.

@@ -102,7 +102,7 @@ func (c *cell) depose() {
 // elect starts a master on a state read back from its records, so that every
 // failover also shows that nothing was left unsaved.
 func (c *cell) elect(bequest *pb.Bequest) {
-	for _, r := range c.state.TakeChanges().Records() {
+	for r := range c.state.TakeChanges().Records() {
 		if c.disk[string(r.Key)] = r.Value; r.Delete {
 			delete(c.disk, string(r.Key))
 		}

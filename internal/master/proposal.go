@@ -13,7 +13,7 @@ const (
 	itemOverhead = 128
 	// maxProposed is how many entries may be in flight. While that many are,
 	// the next one grows: batches follow the load, with no timer.
-	maxProposed = 1
+	maxProposed = 2
 	// maxBacklog is the number of full batches past which Forgets are dropped.
 	// That costs no more than a needless invalidation.
 	maxBacklog = 256

@@ -31,14 +31,13 @@ func (m *Master) read(r read) {
 		r.caller.fail(state.ErrExpired)
 		return
 	}
-	version := m.state.Version(r.Name)
 	contest := m.contested[r.Name]
 	wanted := r.Interest != 0
 	cacheable := wanted && sess.HasInterest(r.Name, r.Interest) && // C1
 		contest == nil // C3
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4).
-	noNews := r.Wait && version == r.Known
+	noNews := r.Wait && m.state.Version(r.Name) == r.Known
 
 	switch {
 	case cacheable || !wanted:
@@ -61,6 +60,7 @@ func (m *Master) read(r read) {
 		r.caller.fail(pb.Errorf(pb.Code_LIMIT, "a session may cache or watch %d names at most", state.MaxInterests))
 		return
 	}
+	version := m.state.Version(r.Name)
 	m.answer(r, answerKey{r.Name, r.After, version, r.StatOnly, version == r.Known, cacheable})
 }
 

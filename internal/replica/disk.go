@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
@@ -80,7 +81,7 @@ func (r *Replica) writeStore() {
 }
 
 func (r *Replica) save(s node.Save) error {
-	err := r.disk.store.Save(s.Position.Marshal(), s.Position.Index, s.Changes.Records())
+	err := r.disk.store.Save(s.Position.Marshal(), s.Position.Index, slices.Collect(s.Changes.Records()))
 	if err == nil && s.Flush {
 		r.disk.store.Flush()
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/state"
@@ -42,11 +41,15 @@ func FoundWith(cfg Config, st *state.State) (err error) {
 	if _, _, err := d.load(); err != nil {
 		return err
 	}
-	// The position comes last: without one the disk counts as empty.
-	for chunk := range slices.Chunk(st.TakeChanges(), foundChunk) {
-		if err := d.store.Save(nil, 0, chunk.Records()); err != nil {
-			return err
+	// The position comes with the last chunk: without one the disk counts as empty.
+	var chunk []state.Record
+	for r := range st.TakeChanges().Records() {
+		if chunk = append(chunk, r); len(chunk) == foundChunk {
+			if err := d.store.Save(nil, 0, chunk); err != nil {
+				return err
+			}
+			chunk = chunk[:0]
 		}
 	}
-	return d.store.Save(at.Marshal(), at.Index, nil)
+	return d.store.Save(at.Marshal(), at.Index, chunk)
 }

@@ -34,7 +34,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	}
 	fresh := New()
 	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty
-	s.dirty[cellKey] = struct{}{}
+	s.dirty[cellKey], s.interestLog = struct{}{}, nil
 	for path := range s.tree.nodes {
 		s.dirty[nodeKey(path)] = struct{}{}
 	}

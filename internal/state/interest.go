@@ -2,7 +2,9 @@ package state
 
 import (
 	"slices"
-	"strings"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -21,7 +23,8 @@ type topic struct {
 type interest struct {
 	topic  *topic
 	number uint64 // the client's; a removal must name it or a higher one (C1)
-	at     int    // topic.sessions[at] is this session
+	at     int32  // topic.sessions[at] is this session
+	hash   uint32 // of the name, so that a search need not fetch others' names from memory
 }
 
 // Interested returns the sessions that may cache a name. The slice is good
@@ -43,35 +46,43 @@ func (sess *Session) HasInterest(name string, number uint64) bool {
 // InterestCount returns how many names the session may cache.
 func (sess *Session) InterestCount() int { return len(sess.interests) }
 
+func hashOf(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
+
+// findInterest returns where the interest in a name is, or would be.
 func (sess *Session) findInterest(name string) (int, bool) {
-	return slices.BinarySearchFunc(sess.interests, name, func(in interest, name string) int {
-		return strings.Compare(in.topic.name, name)
+	hash := hashOf(name)
+	i := sort.Search(len(sess.interests), func(i int) bool {
+		in := &sess.interests[i]
+		return in.hash > hash || in.hash == hash && in.topic.name >= name
 	})
+	return i, i < len(sess.interests) && sess.interests[i].hash == hash && sess.interests[i].topic.name == name
 }
 
 func (s *State) gainInterest(in *pb.Interest) {
-	if sess := s.Session(in.Session); sess != nil {
-		s.addInterest(sess, in.Name, in.Number)
-		s.dirty[interestKey(sess.Token, in.Name)] = struct{}{}
+	if sess := s.Session(in.Session); sess != nil && s.addInterest(sess, in.Name, in.Number) {
+		s.interestLog = append(s.interestLog, interestChange{sess.Token, in.Name, in.Number})
 	}
 }
 
-func (s *State) addInterest(sess *Session, name string, number uint64) {
+// addInterest reports whether it changed anything.
+func (s *State) addInterest(sess *Session, name string, number uint64) bool {
 	i, ok := sess.findInterest(name)
 	if ok {
-		sess.interests[i].number = max(sess.interests[i].number, number)
-		return
+		old := sess.interests[i].number
+		sess.interests[i].number = max(old, number)
+		return number > old
 	}
-	if len(sess.interests) >= MaxInterests {
-		return
+	if len(sess.interests) >= MaxInterests || number == 0 {
+		return false
 	}
 	t := s.topics[name]
 	if t == nil {
 		t = &topic{name: name}
 		s.topics[name] = t
 	}
-	sess.interests = slices.Insert(sess.interests, i, interest{t, number, len(t.sessions)})
+	sess.interests = slices.Insert(sess.interests, i, interest{t, number, int32(len(t.sessions)), hashOf(name)})
 	t.sessions = append(t.sessions, sess)
+	return true
 }
 
 func (s *State) loseInterest(in *pb.Interest) {
@@ -95,5 +106,5 @@ func (s *State) dropInterest(sess *Session, i int) {
 		delete(s.topics, t.name)
 	}
 	sess.interests = slices.Delete(sess.interests, i, i+1)
-	s.dirty[interestKey(sess.Token, t.name)] = struct{}{}
+	s.interestLog = append(s.interestLog, interestChange{sess.Token, t.name, 0})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -44,38 +45,61 @@ type Record = struct {
 }
 
 // Changes are the records that changed between two moments, as of the second.
-// What changed many times is there once. They share nothing that can change
-// with the State, so another goroutine may take the trouble of encoding them.
-type Changes []changedRecord
+// They share nothing that can change with the State, so another goroutine may
+// take the trouble of encoding them.
+type Changes struct {
+	records   []changedRecord  // each once, however often it changed
+	interests []interestChange // in order
+}
 
 type changedRecord struct {
 	key   string
 	value pb.Message // nil if it has gone
 }
 
+// Interests come by the million when a fleet starts, and seldom change twice.
+// So each change is only noted, and is not looked up again to be saved.
+type interestChange struct {
+	token  uint64
+	name   string
+	number uint64 // 0 if it has gone
+}
+
 // TakeChanges returns the changes since it was last called.
 func (s *State) TakeChanges() Changes {
-	changes := make(Changes, 0, len(s.dirty))
+	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.interestLog}
 	for key := range s.dirty {
-		changes = append(changes, changedRecord{key, s.record(key)})
+		changes.records = append(changes.records, changedRecord{key, s.record(key)})
 	}
-	s.dirty = map[string]struct{}{}
+	s.dirty, s.interestLog = map[string]struct{}{}, nil
 	return changes
 }
 
-// Records encodes the changes, in key order.
-func (changes Changes) Records() []Record {
-	slices.SortFunc(changes, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
-	records := make([]Record, len(changes))
-	for i, c := range changes {
-		if records[i] = (Record{Key: []byte(c.key), Delete: c.value == nil}); c.value != nil {
-			records[i].Value = pb.Encode(c.value)
+// Records encodes the changes, in key order. Of two for one key, the later counts.
+func (c Changes) Records() iter.Seq[Record] {
+	all := slices.Clip(c.records)
+	for _, in := range c.interests {
+		r := changedRecord{key: interestKey(in.token, in.name)}
+		if in.number != 0 {
+			r.value = &pb.Interest{Number: in.number}
+		}
+		all = append(all, r)
+	}
+	slices.SortStableFunc(all, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
+	return func(yield func(Record) bool) {
+		for _, changed := range all {
+			r := Record{Key: []byte(changed.key), Delete: changed.value == nil}
+			if !r.Delete {
+				r.Value = pb.Encode(changed.value)
+			}
+			if !yield(r) {
+				return
+			}
 		}
 	}
-	return records
 }
 
-// record returns the present value for a key, or nil.
+// record returns the present value for a key other than an interest's, or nil.
 func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
@@ -84,12 +108,6 @@ func (s *State) record(key string) pb.Message {
 	case kindSession:
 		if sess := s.sessionIn(rest); sess != nil {
 			return &pb.SessionRecord{Id: sess.ID, Lanes: slices.Clone(sess.lanes)}
-		}
-	case kindInterest:
-		if sess := s.sessionIn(rest); sess != nil {
-			if i, ok := sess.findInterest(rest[tokenLen:]); ok {
-				return &pb.Interest{Number: sess.interests[i].number}
-			}
 		}
 	case kindNode:
 		if n := s.tree.nodes[rest]; n != nil {

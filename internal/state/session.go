@@ -24,7 +24,7 @@ type Session struct {
 	Slot int
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
-	interests  []interest  // in order of name
+	interests  []interest  // in order of hash, then name
 	ephemerals map[string]struct{}
 	claims     map[uint64]*Claim // by ID
 }

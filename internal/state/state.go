@@ -28,7 +28,8 @@ type State struct {
 	sessions sessions
 	topics   map[string]*topic // by name
 
-	dirty map[string]struct{} // keys of the records changed since TakeChanges
+	dirty       map[string]struct{} // keys of the records changed since TakeChanges
+	interestLog []interestChange    // likewise, for interests
 }
 
 // New returns the state before the first entry: an empty root directory.

@@ -82,7 +82,7 @@ func (p *player) answers() map[string]string {
 
 // reload saves the changes, and returns the state that the disk then holds.
 func (p *player) reload(t *testing.T) *State {
-	for _, r := range p.TakeChanges().Records() {
+	for r := range p.TakeChanges().Records() {
 		if p.disk[string(r.Key)] = r.Value; r.Delete {
 			delete(p.disk, string(r.Key))
 		}

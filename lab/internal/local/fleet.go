@@ -67,9 +67,10 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 			file, "--scale", fmt.Sprint(r.Scale), "--cell", strings.Join(r.cell.ClientAddrs(), ","), "--root", root,
 			"--shard", fmt.Sprint(i), "--shards", fmt.Sprint(r.Shards), "--board", board, "--start", "-", "--out", s.out,
 		}))
-		// Idle threads spin, and would take the cores from the servers.
+		// Idle threads spin, and would take the cores from the servers. And each
+		// collection of a driver's garbage delays thousands of clients at once.
 		cores := runtime.GOMAXPROCS(0)
-		s.cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards)))}, os.Environ()...)
+		s.cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards))), "GOGC=400"}, os.Environ()...)
 		if err := f.launch(s, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
 			return f, err
 		}

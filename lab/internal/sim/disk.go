@@ -223,7 +223,7 @@ func (r *replica) writeStore(s node.Save) {
 	d := &r.disk
 	d.saving = true
 	r.operate(&d.storeHungTill, func() {
-		d.saved, d.saving = d.saved.with(s.Position, s.Changes.Records()), false
+		d.saved, d.saving = d.saved.with(s.Position, slices.Collect(s.Changes.Records())), false
 		r.ledger.checkStore(r.name, d.saved)
 		if s.Flush || r.chance(0.05) {
 			r.flushStore(d.saved)

@@ -120,7 +120,7 @@ func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	if batch.Audit != nil {
 		l.state.Audit(batch.Audit) // the records say where the next begins
 	}
-	l.records.update(l.state.TakeChanges().Records())
+	l.records.update(slices.Collect(l.state.TakeChanges().Records()))
 	if l.state.Revision() != l.model.revision {
 		l.fail("P8", "index %d takes the cell to revision %d, and the model to %d", e.GetIndex(), l.state.Revision(), l.model.revision)
 	}
