@@ -13,7 +13,8 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const timeout = DefaultElectionTimeout
+// timeout is the election timeout that the scenarios were timed for, whatever the default.
+const timeout = 300 * time.Millisecond
 
 // A cell runs replicas on a simulated clock and network, a millisecond at a
 // time, and fails the test as soon as any of them breaks a promise.

@@ -8,7 +8,7 @@ import (
 
 // Defaults for the zero fields of a Config.
 const (
-	DefaultElectionTimeout = 300 * time.Millisecond
+	DefaultElectionTimeout = 200 * time.Millisecond
 	DefaultLogBytes        = 256 << 20
 )
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -79,7 +80,7 @@ func (r *replica) start() {
 	}
 	r.note("%s starts", r.name)
 	disk, cfg := r.disk.log, r.cfg
-	cfg.Name, cfg.Seed = r.name, r.rand.Uint64()
+	cfg.Name, cfg.Seed, cfg.ElectionTimeout = r.name, r.rand.Uint64(), cmp.Or(cfg.ElectionTimeout, timeout)
 	var err error
 	disk.Position, err = ParsePosition(r.disk.store.at.Marshal())
 	r.check(err)
