@@ -1,12 +1,16 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
+
+// ErrDiverged is why a replica stops when an audit finds it out.
+var ErrDiverged = errors.New("this replica's state differs from the majority's")
 
 // maxAudits is how many audits a replica remembers the digests of.
 const maxAudits = 64
@@ -51,7 +55,7 @@ func (n *Node) compare(from string, d *pb.PeerDigest) {
 	for _, hash := range hashes {
 		if votes[hash]++; hash != own && votes[hash] > len(members)/2 {
 			n.diverged = true
-			n.out.Diverged(fmt.Errorf("at log entry %d this replica's state has hash %016x, and the majority's %016x", d.Index, own, hash))
+			n.out.Diverged(fmt.Errorf("%w: at log entry %d its hash is %016x, and theirs %016x", ErrDiverged, d.Index, own, hash))
 			return
 		}
 	}

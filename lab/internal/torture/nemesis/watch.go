@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/node"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
@@ -127,7 +128,7 @@ func (n *Nemesis) excuse(s *cell.Server, failure error) {
 	log := strings.TrimSpace(s.Log())
 	lastWords := log[strings.LastIndexByte(log, '\n')+1:]
 	n.mu.Lock()
-	excused := n.damaged[s] && strings.Contains(lastWords, "damaged") && !strings.Contains(lastWords, "state has hash")
+	excused := n.damaged[s] && strings.Contains(lastWords, "damaged") && !fatal(lastWords)
 	if excused {
 		n.bad[s] = max(n.bad[s], history.Now())
 	}
@@ -137,11 +138,17 @@ func (n *Nemesis) excuse(s *cell.Server, failure error) {
 	}
 }
 
-// panics finds crashes in the logs, even one that a kill overtook.
+// fatal reports whether a line of a server's log shows what no fault excuses.
+func fatal(line string) bool {
+	return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.HasPrefix(line, "WARNING: DATA RACE") ||
+		strings.Contains(line, node.ErrDiverged.Error())
+}
+
+// panics finds crashes and differing states in the logs, even one that a kill overtook.
 func (n *Nemesis) panics() (found []record.Violation) {
 	for _, s := range n.Cell.Servers() {
 		for line := range strings.Lines(s.Log()) {
-			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.HasPrefix(line, "WARNING: DATA RACE") {
+			if fatal(line) {
 				found = append(found, record.Violation{Promise: "exit", What: fmt.Sprintf("%s's log says %q", s.Name, strings.TrimSpace(line))})
 			}
 		}
