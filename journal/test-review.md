@@ -1,0 +1,36 @@
+# Tests that were corrected after they failed
+
+A test that fails and is then changed may have been right. So someone who had made none of these changes held each against
+the promise that it is for. Where the first version was never committed, the present one was judged alone.
+
+| test | verdict |
+|---|---|
+| consensus: `checkLeases` | **Sound.** Whatever a serving master has applied counts as revealed, even if its lease has lapsed; a successor that only waits reveals nothing. |
+| consensus: `checkMaster` | The moment of the commit is the right one. But it **was too lax**: any bad disk counted as a copy, even one that never had the entry, and so did a learner's. Now only voters count, and a bad disk only if it had the entry when it was lost. 3,000 random histories pass. |
+| checker: `adopt` | **Was too lax.** Two alike writes of unknown outcome could explain any number of versions, which hid a write applied twice (P8), and their conditions went unchecked. Now they explain at most two, and one of them must have been able to win. Both are tests. |
+| `TestRetryGetsTheFirstResult` | **Sound.** The lock's file is now made beforehand; the retry must still return the first grant's number, and leave one claim. |
+| `TestLoadBesideGreedyClients` | The correction is sound. But it **excused `ErrLimit`**, which no limit could cause here, and overload must be retryable. Now all 10,000 writes must succeed. |
+| promises: `addProxy` | **Sound.** It only waits for a new proxy to listen. |
+| the terminal tests | **Stricter than before.** Only a missing `/dev/ptmx` skips them, not any failure to start. |
+| `TestDevFindsItsDataAgain` | A refusal became a feature, so the check of it rightly went. But the test **never looked whether the cell had moved**. Now it does. |
+| torture: the traps, and stopping at a violation | **Sound.** They add faults; every lull still demands recovery. |
+| torture: a differing state is never excused | Right, but it **matched a copy of the message**, so a rewording would have brought the excuse back, and a kill could overtake the exit. It now uses `node.ErrDiverged`, and searches the whole log. |
+| simulator: a renewal counts once it is taken (L3) | **Sound.** A client that takes a renewal is owed all its grace, and the cell's side (P6) counts every lease sent. Since its first commit the oracles have only been tightened. |
+
+## Torture's judge
+
+Nothing in it excuses a wrong answer: a search that does not end is a violation, narrowing only removes orders, and
+receipts settle unknown outcomes. It is weak on *needless* expiry. Any fault that could silence a client excuses every
+session that it overlaps, as does a client's having waited out its whole grace period. The bounds of P6, the lease and
+the grace period, are checked regardless. The rest is left to the simulator and `lab/promises`.
+
+## Mutants
+
+`make mutants` breaks the rules in 50 ways. Directed tests catch them, since a seed's history shifts with any change to a
+core. Ten had been caught by none of the cores' own tests, among them a master that ignores its lease, which torture and
+the outside check miss too. Each now has one. Reading *why* each catcher failed was worth it: one patch only upset a test's
+set-up, and the first script for C7 passed with the rule broken, because the relay drops old acknowledgements as well.
+
+The simulator, with 1,000 seeds (`make mutants MUTANTFLAGS=-seeds=1000`, commit 0ab4d79, 6 minutes on 4 cores), caught 40
+of the 50, each by seed 86. It missed five of the nine for the rejoin rule, two for L1 (no drift in the wait; no wait after
+a restart), two for C2, and the only one for L5, which it had caught at an earlier commit.
