@@ -33,4 +33,6 @@ set-up, and the first script for C7 passed with the rule broken, because the rel
 
 The simulator, with 1,000 seeds (`make mutants MUTANTFLAGS=-seeds=1000`, commit 0ab4d79, 6 minutes on 4 cores), caught 40
 of the 50, each by seed 86. It missed five of the nine for the rejoin rule, two for L1 (no drift in the wait; no wait after
-a restart), two for C2, and the only one for L5, which it had caught at an earlier commit.
+a restart), two for C2, and the only one for L5, which it had caught at an earlier commit. More pauses of the whole cell
+did not help: my guess is that the waiting KeepAlives are read before the master has its lease back. A fault that wakes
+the replicas just before the proxies catches it at seed 128, and 4,000 seeds pass with nothing broken.

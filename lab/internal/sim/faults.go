@@ -66,6 +66,9 @@ func (w *world) storm() {
 		from = replicaFaults
 	}
 	w.faults = mix(w.dice, 2+w.rand.IntN(8), from)
+	if w.settings.sheltered {
+		w.faults = append(w.faults, fault{"cell wakes before its proxies", (*world).pauseCellAndProxies})
+	}
 	w.pass(w.upTo(1500 * ms))
 	for w.now < w.settings.storm {
 		w.strike(nil)
@@ -162,6 +165,17 @@ func (w *world) pauseCell() {
 	d := w.outage()
 	for _, r := range w.replicas {
 		r.pause(atOnce, d)
+	}
+}
+
+// pauseCellAndProxies wakes the master before the KeepAlives that it missed can reach it (L5).
+func (w *world) pauseCellAndProxies() {
+	d := w.outage()
+	for _, r := range w.replicas {
+		r.pause(atOnce, d)
+	}
+	for _, p := range w.proxies {
+		p.pause(atOnce, d+w.upTo(200*ms))
 	}
 }
 
