@@ -29,13 +29,14 @@ type cell struct {
 	now, began clock.Instant // began: when the present command did
 	out        strings.Builder
 
-	state  *state.State
-	disk   map[string][]byte
-	log    [][]byte
-	term   uint64
-	leases *pb.Leases
-	master *master.Master // nil while there is none
-	relay  *relay.Relay
+	state        *state.State
+	disk         map[string][]byte
+	log          [][]byte
+	largestEntry int // in commands
+	term         uint64
+	leases       *pb.Leases
+	master       *master.Master // nil while there is none
+	relay        *relay.Relay
 
 	logHeld, stalled bool
 	uplinks, sent    []*pb.Uplink // on their way; ever
@@ -221,5 +222,6 @@ func (c *cell) apply(entry []byte) []state.Outcome {
 	if err := batch.UnmarshalVT(entry); err != nil {
 		c.t.Fatal(err)
 	}
+	c.largestEntry = max(c.largestEntry, len(batch.Commands))
 	return c.state.Apply(c.term, batch)
 }

@@ -13,8 +13,9 @@ const (
 	stall = 250 * time.Millisecond
 	// sweepTicks is how many Ticks it takes to look at every session.
 	sweepTicks = 50
-	// maxExpiring leaves room for clients' changes when sessions die in droves.
+	// When sessions die in droves, these leave time and room for clients' changes.
 	maxExpiring = 4096
+	expiryWork  = 300 // sessions, and things that they leave, for each Tick
 )
 
 // leases is what the master has promised, and assumes that others have.
@@ -190,8 +191,8 @@ func (m *Master) expireSessions() {
 	}
 	ls.lastTick = m.now
 
-	slots := m.state.Slots()
-	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && ls.expiring < maxExpiring; n-- {
+	slots, work := m.state.Slots(), 0
+	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && ls.expiring < maxExpiring && work < expiryWork; n-- {
 		ls.sweep = (ls.sweep + 1) % len(slots)
 		sess := slots[ls.sweep]
 		if sess == nil || m.now < m.sessionUntil(sess) || m.standing(sess).expiring {
@@ -199,6 +200,8 @@ func (m *Master) expireSessions() {
 		}
 		m.standing(sess).expiring = true
 		ls.expiring++
-		m.accept(&change{command: &pb.Command{Session: sess.Token, Expire: true}})
+		expire := &pb.Command{Session: sess.Token, Expire: true}
+		work += 1 + m.state.Removals(expire)
+		m.accept(&change{command: expire})
 	}
 }

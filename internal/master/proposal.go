@@ -9,14 +9,15 @@ import (
 const (
 	// proposalBytes is the size at which a batch is full.
 	proposalBytes = 512 << 10
-	// itemOverhead also fills a batch by count, so that none is slow to apply.
-	itemOverhead = 128
+	// itemOverhead also fills a batch by the work in it, so that no entry keeps
+	// the replicas from their heartbeats for more than some milliseconds.
+	itemOverhead = 512
 	// maxProposed is how many entries may be in flight. While that many are,
 	// the next one grows: batches follow the load, with no timer.
 	maxProposed = 2
 	// maxBacklog is the number of full batches past which Forgets are dropped.
 	// That costs no more than a needless invalidation.
-	maxBacklog = 256
+	maxBacklog = 1024
 )
 
 // A proposal is one log entry, with those who wait for it.
@@ -38,7 +39,7 @@ func (m *Master) filling(size int) *proposal {
 }
 
 func (m *Master) enqueue(ch *change) {
-	p := m.filling(ch.command.SizeVT())
+	p := m.filling(ch.command.SizeVT() + itemOverhead*m.state.Removals(ch.command))
 	p.batch.Commands = append(p.batch.Commands, ch.command)
 	p.changes = append(p.changes, ch)
 }

@@ -142,6 +142,18 @@ func (s *State) Touches(c *pb.Command) []string {
 	return d.touched()
 }
 
+// Removals returns how many things the command would remove without naming them.
+func (s *State) Removals(c *pb.Command) int {
+	if !ends(c) {
+		return 0
+	}
+	sess := s.Session(c.Session)
+	if sess == nil {
+		return 0
+	}
+	return len(sess.interests) + len(sess.ephemerals) + len(sess.claims)
+}
+
 // ends reports whether the command ends its session.
 func ends(c *pb.Command) bool { return c.Expire || c.Change.GetClose() }
 
