@@ -15,7 +15,7 @@ const (
 	sweepTicks = 50
 	// When sessions die in droves, these leave time and room for clients' changes.
 	maxExpiring = 4096
-	expiryWork  = 300 // sessions, and things that they leave, for each Tick
+	expiryWork  = 1500 // sessions, and things that they leave, for each Tick
 )
 
 // leases is what the master has promised, and assumes that others have.

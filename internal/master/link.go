@@ -57,6 +57,7 @@ func (m *Master) link(id LinkID) *link {
 
 // Flush hands over all that is to be sent.
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) {
+	clear(m.listings)
 	for _, l := range m.links {
 		if l.urgent != nil {
 			l.urgent.Epoch = m.epoch

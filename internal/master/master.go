@@ -27,6 +27,7 @@ type Master struct {
 	now   clock.Instant // of the step being taken
 
 	links     []*link
+	listings  map[answerKey]*pb.Answer // made since the last Flush; they are dear to make
 	leases    leases
 	contested map[string]*contest // by name
 	rounds    []*round            // open, or closed since the last Tick
@@ -53,6 +54,7 @@ type request struct{ session, id uint64 }
 func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequest *pb.Bequest) *Master {
 	m := &Master{
 		epoch: epoch, state: st, now: now,
+		listings:  map[answerKey]*pb.Answer{},
 		contested: map[string]*contest{},
 		changes:   map[request]*change{},
 		awaited:   map[request]caller{},

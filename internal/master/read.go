@@ -73,8 +73,13 @@ func (m *Master) answer(r read, key answerKey) {
 		r.caller.join(same)
 		return
 	}
-	a := m.state.Read(r.Read)
-	a.Cacheable = key.cacheable
+	a := m.listings[key]
+	if a == nil {
+		a = m.state.Read(r.Read)
+		if a.Cacheable = key.cacheable; len(a.Entries) > 0 {
+			m.listings[key] = a
+		}
+	}
 	r.caller.link.answers[key] = r.caller.reply(&pb.Reply{Answer: a})
 }
 
