@@ -36,3 +36,6 @@ of the 50, each by seed 86. It missed five of the nine for the rejoin rule, two 
 a restart), two for C2, and the only one for L5, which it had caught at an earlier commit. More pauses of the whole cell
 did not help: my guess is that the waiting KeepAlives are read before the master has its lease back. A fault that wakes
 the replicas just before the proxies catches it at seed 128, and 4,000 seeds pass with nothing broken.
+
+The harness soon earned its keep. Sending fewer empty appends made `TestHeartbeatDoesNotCommitARolledBackLog` roll its
+follower back before the master had heard what it held, so it passed with its rule broken. It now waits for that.

@@ -93,7 +93,8 @@ func TestHeartbeatDoesNotCommitARolledBackLog(t *testing.T) {
 	diverged := first.disk
 	c.await("another serves", func() bool { return slices.Contains(rest, c.master()) })
 	c.heal()
-	c.settle()
+	second := c.settle()
+	c.await("the master knows what it holds", func() bool { return second.node.master.followers[first.name].match >= c.lastData })
 	c.hold(func(m *pb.PeerMessage) bool { return m.To == first.name && m.Kind == pb.PeerMessage_APPEND })
 	first.restartWith(diverged)
 	c.run(timeout)
