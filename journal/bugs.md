@@ -99,3 +99,11 @@
 - Found by: the main job, on a busy machine.
 - Fix: a client stays while its proxy has a master, allows for the lateness of its own timers, and backs off until a renewal
   is prompt. The same run under like load then lost none. Test: `TestWhenAClientLeavesItsProxy`.
+
+## A mass expiry deposed the master
+
+- Symptom: when 50,000 sessions expired at once there was an election, and the dead got another 58 s from it.
+- Cause: entries were bounded by bytes, and an expiry is a few bytes however much it removes. Up to 4,096 in one entry kept
+  the master from its heartbeats.
+- Found by: `lab/workloads/bad-day.yaml` at scale 1.
+- Fix: an entry, and a tick, are bounded by the work in them. Test: `TestExpiriesAreSpreadOverEntries`.

@@ -37,7 +37,8 @@ The first two were ruled out on paper, not built.
   return: `knownCommit` and `learnMembership`.
 
 Defaults: election timeout 300 ms, lease 285 ms (291 ms with drift, so the wait is over before anyone campaigns),
-heartbeat 37.5 ms.
+heartbeat 37.5 ms. (Those were the first; the timeout is now 200 ms, and the rest in proportion: see
+[failure-detection.md](failure-detection.md).)
 
 ## Numbers
 

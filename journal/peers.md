@@ -29,12 +29,12 @@ The lab runs itself as each member, through `etcdmain.Main`, which is all that e
 | `--auto-compaction-retention 5m` | Kubernetes' interval. A short run never pays for a compaction. |
 | `--listen-client-http-urls` | As advised, so that gRPC has its port to itself. |
 | `--log-level error` | No warning to write for each slow request. |
-| tuned: `--election-timeout 300 --heartbeat-interval 30` | Ours, with etcd's ratio. The defaults are 1000 and 100. |
+| tuned: `--election-timeout 200 --heartbeat-interval 20` | Ours, with etcd's ratio. The defaults are 1000 and 100. |
 
 - `clientv3.Client` connects to every member, which would be five descriptors a session. So the lab uses its KV on one
   connection, and etcd's gRPC API for the streams of renewals and of watches.
 - A proposal forwarded to a leader that has failed is lost, and etcd says so after 5 s and two election timeouts. The
-  client gives an attempt 500 ms (tuned: 300). Halfway through, it asks its member for a serializable read, and moves if
+  client gives an attempt 500 ms (tuned: 200). Halfway through, it asks its member for a serializable read, and moves if
   that goes unanswered for an election timeout. With attempts of 1 s, a longest gap of 1,279 ms gave a worst second of
   2,168 ms, as the first retry could be lost too.
 - The cache watches and then reads, both on its own member, and takes new values from events. After a move it starts again,
@@ -62,11 +62,11 @@ scale 0.03, with the defaults, ephemeral files began to go in the second in whic
 | `maxClientCnxns=0`, `clientPortListenBacklog=4096` | The defaults are 60 an address and 50, and every election reconnects every client. |
 | `-Xms1g -Xmx8g`, G1 with a goal of 50 ms | Room for the data several times over. Its resident memory therefore shows the heap's size, not its need. |
 | Logs at `error`, no admin server | No trace to write for each dropped connection. |
-| tuned: `tickTime=60` | Five ticks make our 300 ms. `maxSessionTimeout` is set, so that sessions can last 12 s. |
-| tuned: `fastleader.minNotificationInterval=60`, `max…=300` | Missed votes are otherwise sent again after 200 ms, doubling up to a minute. |
+| tuned: `tickTime=40` | Five ticks make our election timeout of 200 ms. `maxSessionTimeout` is set, so that sessions can last 12 s. |
+| tuned: `fastleader.minNotificationInterval=40`, `max…=200` | Missed votes are otherwise sent again after 200 ms, doubling up to a minute. |
 
-- The client is go-zookeeper/zk. A node has 1 s (tuned: 300 ms) to greet it; the library would wait 80 s on a paused
-  one. It leaves a silent node after two thirds of the lease, as the library does; tuned, when a call has waited 300 ms.
+- The client is go-zookeeper/zk. A node has 1 s (tuned: 200 ms) to greet it; the library would wait 80 s on a paused
+  one. It leaves a silent node after two thirds of the lease, as the library does; tuned, when a call has waited 200 ms.
 - A watch only invalidates, and the next read or watcher fetches. Locks are the manual's recipe for shared locks, with
   Curator's way of finding a create whose answer was lost. Guarded writes are a `multi` with a check of the lock's node.
 - A check is `sync` and `exists`. That can be behind; a `multi` could not, but would cost a write.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"log/slog"
 
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/state"
@@ -10,24 +11,25 @@ import (
 
 // A disk is a replica's open data directory.
 type disk struct {
-	dir   *storage.Dir
-	log   *storage.Log
-	store *storage.Store
+	dir    *storage.Dir
+	log    *storage.Log
+	store  *storage.Store
+	logger *slog.Logger
 }
 
 func lockDisk(cfg Config) (*disk, error) {
 	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{Logger: cfg.Logger})
-	return &disk{dir: dir}, err
+	return &disk{dir: dir, logger: cfg.Logger}, err
 }
 
 // recover loads the disk. If it is damaged, recover sets it aside and starts
 // empty, to catch up from the other replicas (P7).
-func (d *disk) recover(cfg Config) (consensus.Disk, *state.State, error) {
+func (d *disk) recover() (consensus.Disk, *state.State, error) {
 	found, st, err := d.load()
 	if !errors.Is(err, storage.ErrDamaged) {
 		return found, st, err
 	}
-	cfg.Logger.Error("setting the data aside, to catch up from the other replicas", "dir", cfg.Dir, "error", err)
+	d.logger.Error("setting the data aside, to catch up from the other replicas", "error", err)
 	if err := d.quarantine(err); err != nil {
 		return found, nil, err
 	}
@@ -50,6 +52,9 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 	var log *storage.Recovered
 	if d.log, log, err = d.dir.OpenLog(); err != nil {
 		return found, nil, err
+	}
+	if log.TornTail {
+		d.logger.Info("cut an unfinished write off the end of the log")
 	}
 	if d.store, err = d.dir.OpenStore(log.BaseIndex); err != nil {
 		return found, nil, err

@@ -115,7 +115,7 @@ func (r *Replica) open() (err error) {
 	if r.listener, err = wire.Listen(r.cfg.Listen); err != nil {
 		return err
 	}
-	found, st, err := r.disk.recover(r.cfg)
+	found, st, err := r.disk.recover()
 	if err == nil {
 		r.node, err = node.New(clock.Now(), node.Config{
 			Consensus: consensus.Config{Name: r.cfg.Name, Seed: rand.Uint64(), ElectionTimeout: r.cfg.ElectionTimeout, LogBytes: r.cfg.LogBytes},

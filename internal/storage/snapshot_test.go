@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -74,12 +75,13 @@ func TestSnapshotCarriesOnePointInTime(t *testing.T) {
 	if staged.Index != 25 || receiver.Durable() != 25 {
 		t.Errorf("installed index %d, durable %d, want 25", staged.Index, receiver.Durable())
 	}
-	if _, err := stale.Hash(); !errors.Is(err, ErrClosed) {
+	if err := stale.Scan(newCollector().visit); !errors.Is(err, ErrClosed) {
 		t.Errorf("view of the replaced store: got %v", err)
 	}
 	copied := must(receiver.View())
-	if must(copied.Hash()) != must(view.Hash()) {
-		t.Error("the copy's hash differs")
+	there, here := newCollector(), newCollector()
+	if err := errors.Join(copied.Scan(there.visit), view.Scan(here.visit)); err != nil || !reflect.DeepEqual(there, here) {
+		t.Errorf("the copy's records differ (%v)", err)
 	}
 	check(errors.Join(stale.Close(), copied.Close(), view.Close(), sender.Close(), saveRange(receiver, 25, 30), receiver.Close()))
 	if n := storeFolders(fs); n != 1 {
@@ -213,23 +215,6 @@ func TestSnapshotIsPacedAndCancellable(t *testing.T) {
 			}
 		})
 	})
-}
-
-func TestHashTellsRecordsApart(t *testing.T) {
-	record := func(key, value string) Record { return Record{Key: []byte(key), Value: []byte(value)} }
-	seen := map[uint64]bool{}
-	for _, records := range [][]Record{
-		{}, {record("", "")}, {record("ab", "c")}, {record("a", "bc")}, {record("a", "bd")},
-		{record("a", ""), record("b", "")}, {record("a", "\x01b\x00")},
-	} {
-		withView(holding(records...), func(v *View) {
-			hash := must(v.Hash())
-			if seen[hash] {
-				t.Errorf("%v has another's hash", records)
-			}
-			seen[hash] = true
-		})
-	}
 }
 
 // The input is tried as a stream and, to get past the checksums, as each kind of payload.

@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -60,20 +59,6 @@ func (v *View) Scan(visit func(key, value []byte) error) error {
 		}
 	}
 	return v.db.fail(v.iter.Error())
-}
-
-// Hash returns a hash of the records, without the position. Replicas that hold
-// the same records get the same hash, however they came by them.
-func (v *View) Hash() (uint64, error) {
-	digest := xxhash.New()
-	var head []byte
-	err := v.Scan(func(key, value []byte) error {
-		head = appendNumbers(appendBytes(head[:0], key), uint64(len(value)))
-		_, _ = digest.Write(head) // a digest never fails
-		_, _ = digest.Write(value)
-		return nil
-	})
-	return digest.Sum64(), err
 }
 
 // Close releases the View. A second call does nothing.
