@@ -39,3 +39,11 @@ the replicas just before the proxies catches it at seed 128, and 4,000 seeds pas
 
 The harness soon earned its keep. Sending fewer empty appends made `TestHeartbeatDoesNotCommitARolledBackLog` roll its
 follower back before the master had heard what it held, so it passed with its rule broken. It now waits for that.
+
+## A fault that broke its own oracle's premise
+
+Seeds 100,001 to 200,000 at `c1ada3d` reported 14 violations, all "expired, though only replicas have failed". The new fault
+pauses replicas and proxies together, and wakes the proxies at most 200 ms later. But a replica that was paused *already*
+woke at its own earlier time, so a live master went seconds with every proxy frozen, and the leases truly ran out (in seed
+122,103, for 2.3 s against a lease of 2 s). The oracle is unchanged. The fault now counts from the first replica to wake,
+and draws the same random numbers; the same 14 seeds pass.

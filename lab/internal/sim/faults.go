@@ -174,6 +174,12 @@ func (w *world) pauseCellAndProxies() {
 	for _, r := range w.replicas {
 		r.pause(atOnce, d)
 	}
+	// One that was paused already wakes sooner. If the proxies slept on, leases would truly run out.
+	for _, r := range w.replicas {
+		if r.paused {
+			d = min(d, r.wakeAt-w.now)
+		}
+	}
 	for _, p := range w.proxies {
 		p.pause(atOnce, d+w.upTo(200*ms))
 	}

@@ -74,6 +74,7 @@ type process struct {
 	paused   bool
 	trap     site          // where it is about to be paused, if not atOnce
 	pauseFor time.Duration // and for how long
+	wakeAt   time.Duration // while it is paused
 	frozen   []func()      // what it was in the middle of
 }
 
@@ -164,7 +165,7 @@ func (p *process) springs(at site) bool {
 func (p *process) freeze() {
 	p.note("%s is paused for %v", p.name, p.pauseFor)
 	p.count("pause")
-	p.paused, p.trap = true, atOnce
+	p.paused, p.trap, p.wakeAt = true, atOnce, p.now+p.pauseFor
 	p.later(p.pauseFor, p.wake)
 }
 

@@ -1,0 +1,30 @@
+# Decisions
+
+Each page has the problem, what was tried with its numbers, what was chosen, and the wrong guesses.
+
+| design | |
+|---|---|
+| [cores](cores.md) | what is pure, one lease check, one counter |
+| [master-lease](master-lease.md) | the log as the lease |
+| [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
+| [lanes](lanes.md) | at most once, without a floor |
+| [watches](watches.md) | a watch is a cache entry that is read again |
+| [locks](locks.md) | a lock belongs to its name |
+| [audits](audits.md) | comparing replicas' states |
+| [storage](storage.md) | our own log, and Pebble |
+| [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
+
+| evidence | |
+|---|---|
+| [bugs](bugs.md) | every bug found, and what found it |
+| [checker](checker.md), [simulator](simulator.md), [torture](torture.md) | how each judges, and what each cannot see |
+| [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
+| [power-loss](power-loss.md) | on real machines |
+
+| speed | |
+|---|---|
+| [baseline](baseline.md) | the first figures |
+| [full-size](full-size.md) | the bottlenecks, in order |
+| [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
+| [separate-machines](separate-machines.md) | the main job over a network |
+| [peers](peers.md) | how etcd and ZooKeeper are driven |
