@@ -47,3 +47,17 @@ pauses replicas and proxies together, and wakes the proxies at most 200 ms later
 woke at its own earlier time, so a live master went seconds with every proxy frozen, and the leases truly ran out (in seed
 122,103, for 2.3 s against a lease of 2 s). The oracle is unchanged. The fault now counts from the first replica to wake,
 and draws the same random numbers; the same 14 seeds pass.
+
+## A second review, at `8df1119`
+
+By someone who wrote neither the code nor the changes above.
+
+| change | verdict |
+|---|---|
+| simulator: `pauseCellAndProxies` | **The test was wrong, and is as strict as before.** In seed 122,103 the replicas woke at 1.198 s, both proxies slept until after 4.7 s, and the master expired at 3.502 s: it had listened for more than a whole lease, which is all that L5 and P6 ask. The oracle is untouched. The L5 mutant is still caught by its script, and by the simulator at seed 128. |
+| consensus: the test cell's timeout stays 300 ms | **Sound.** It is the value that the tests always had. With 200 ms only `TestSnapshotOvertakenWhileItIsInstalled` fails, and at its own premise ("the log was to overtake the snapshot"), not at a promise; the random histories pass. But the shipped 200 ms is now tried only on real processes: the simulator draws 150, 300 and 900, and `lab/promises` sets 500. |
+| `TestHeartbeatDoesNotCommitARolledBackLog` | **Stricter.** It only waits for its premise. It catches its mutant, and the other eight of the rejoin rule are caught too. |
+| `checkMaster`, `TestLoadBesideGreedyClients`, `TestDevFindsItsDataAgain`, torture's differing state | **Stricter.** Each only removes an excuse or adds a check. |
+| checker: `adopt` | **Stricter.** What is left: with several alike writes, two versions may both be credited to the one that could win. Only values too short to hold their number can be alike. |
+
+`go test -count=1 ./promises`, run once in a clean clone, on four cores shared with the mutants: all 51 tests passed, in 122 s.
