@@ -1,0 +1,97 @@
+# The main job on separate machines
+
+## The problem
+
+On loopback bytes are free, and a killed process closes its connections. Does the main job hold with real links, and a
+master that simply vanishes? The targets: no violation, no lost session, and without packet loss a worst second of 1 s or less.
+
+**No run had a violation or a lost session. At scale 1 the worst second met its target in only two runs of four.** The
+misses came from filling cold caches, not from a failover. Scales 0.75 and 0.5 met it, in one run each.
+
+## The runs
+
+At `0ab4d79`, with the defaults. Virtual machines on AMD EPYC: five replicas and eight proxies of 8 cores, 100 client
+machines of 1 core, and one of 8 cores for the set-up, shard 0 and the merge. Traffic goes through tunnels that use the
+machines' own cores, with packets of up to 60,000 bytes and round trips of about 1 ms. Links and processors differ
+from machine to machine and from run to run. Each run had a fresh cell.
+
+```
+bastion-lab setup lab/workloads/tallowmere.yaml --scale X --cell PROXIES --out setup.part
+bastion-lab shard lab/workloads/tallowmere.yaml --scale X --cell PROXIES --shard I --shards 101 \
+    --board HOST0:7500 --start T --out shardI.part
+bastion-lab merge setup.part shard*.part --clock-error 20ms
+```
+
+The master lost power at 15 s, was paused at 35 s and was cut off at 55 s, each for 10 s and within a second of its time.
+`bastion handover` made r0 master before the set-up. It was also called 4 s before each fault, to be sure of the victim, but
+that replica was always master already. Every run had three elections and no more. Loss was 1% each way on every link,
+from before the sessions opened.
+
+Every machine compared its clock with one reference by UDP each second. The drivers' spread, with half the round trip and
+any change of wall time against monotonic time added, was at most 15 ms, except in run 5: 23 ms, so that was merged with 30 ms.
+
+| run | scale | loss | checked | violations, lost, failed | worst second, ms | at the three faults | steady p99 | read p99 | `held.max_ms` | hit ratio | driver lag p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 1 | | 41.6 M | 0 | **14,630** | 1,890, 252, 323 | 4,775 | 2,760 | 5,284 | 0.985 | 2,613 |
+| 2 | 1 | | 41.7 M | 0 | 424 | 274, 277, 424 | 25 | 3.3 | 6,304 | 0.987 | 1.2 |
+| 3 | 1 | | 41.7 M | 0 | 687 | 301, 289, 687 | 38 | 3.1 | 6,056 | 0.987 | 1.0 |
+| 4 | 1 | | 41.7 M | 0 | **14,171** | 1,711, 267, 326 | 5,901 | 3,339 | 6,147 | 0.983 | 3,223 |
+| 5 | 1 | 1% | 41.8 M | 0 | 11,258 | 296, 300, 310 | 1,927 | 15 | 6,221 | 0.985 | 2.5 |
+| 6 | 0.5 | | 20.9 M | 0 | 261 | 261, 240, 246 | 12 | 2.3 | 6,269 | 0.990 | 0.8 |
+| 7 | 0.75 | | 31.3 M | 0 | 294 | 274, 276, 294 | 14 | 2.5 | 4,302 | 0.989 | 0.9 |
+| 8 | 0.75 | 1% | 31.4 M | 0 | 302 | 299, 302, 290 | 223 | 2.7 | 4,415 | 0.988 | 0.9 |
+
+These are all the runs made. With loss an ordinary second's p99 is about 225 ms: about one retransmission timeout of TCP.
+
+## Bytes and CPU
+
+What the master's machine sent, in MiB/s, as its interface counted. From 16 to 25 s it had three followers;
+the later periods include replicas catching up.
+
+| run | warm-up | 0-15 s | 16-25 s | 25-35 s | 36-55 s | 56-75 s | busiest second |
+|---|---|---|---|---|---|---|---|
+| 1 | 202 | 72 | 42 | 49 | 126 | 68 | 455 |
+| 2 | 224 | 44 | 33 | 46 | 124 | 53 | 388 |
+| 3 | 222 | 51 | 37 | 49 | 49 | 78 | 369 |
+| 4 | 194 | 83 | 39 | 47 | 84 | 45 | 383 |
+| 5 | 205 | 77 | 32 | 63 | 59 | 50 | 389 |
+| 6 | 77 | 32 | 22 | 25 | 22 | 23 | 420 |
+| 7 | 142 | 32 | 39 | 37 | 51 | 32 | 503 |
+| 8 | 156 | 32 | 39 | 37 | 49 | 34 | 458 |
+
+Percent of each machine's cores over the timed part, kernel and tunnels included. At scale 1 the master took 30 to 39%
+while in office, and no server's busiest second passed 59%.
+
+| run | r0 to r4 | proxies | clients: least, median, most |
+|---|---|---|---|
+| 1 | 15 16 14 17 8 | 19 18 21 19 24 21 20 19 | 19, 25, 83 |
+| 2 | 14 23 15 10 9 | 20 18 26 20 19 16 19 21 | 18, 26, 52 |
+| 3 | 16 18 14 19 7 | 18 17 20 23 20 22 19 19 | 19, 26, 43 |
+| 4 | 13 16 14 18 7 | 19 20 25 24 27 20 19 18 | 21, 28, 44 |
+| 5 | 12 16 13 19 8 | 21 19 23 21 24 19 19 21 | 20, 26, 48 |
+| 6 | 13 13 12 16 6 | 11 11 14 12 13 15 14 11 | 12, 16, 28 |
+| 7 | 14 15 13 11 12 | 16 16 19 17 16 20 16 14 | 14, 22, 35 |
+| 8 | 15 16 12 16 6 | 17 15 19 19 17 18 15 16 | 15, 22, 35 |
+
+## The bottleneck: cold caches behind a slow link
+
+In runs 1, 4 and 5 the worst second is the first, and the p99 then falls by about a second each second: a queue from the
+warm-up is draining. Proxies keep no files, so the master sends every client its own copy, about 4 GiB in the warm-up.
+Most proxies had their share within 10 s. But the master's connection to one or two carried only 20 to 45 MiB/s
+(`ss -ti` in run 4: 3 MB always queued in the socket, a round trip of 63 ms against 1.4 ms to another proxy). Their clients'
+changes wait behind those reads, and an eighth of the clients is more than enough to set a p99.
+
+The delay then feeds itself. In run 1 the slow proxy received about 1,200 MiB in 40 s, and a fast one 480 MiB, although
+clients spread evenly and (counted in run 4) few moved. The likely cause, from reading `Session.Read` and not from an experiment: a
+miss does not join a read of the same name that is already in flight, so the slower the answers, the more copies are asked
+for. The remedies, none built at this commit, are to join such reads, to let a proxy keep a version's bytes so that
+they cross the link once, and to let the answers to changes pass those to reads.
+
+## Also seen
+
+- **A replica that is off for 10 s can need a whole snapshot.** In runs 1 to 4 r0 did, so the other two faults met a cell of four. It
+  was back 65 to 75 s after it was restarted, and in run 4 not yet when the run ended. When the master that is sending a snapshot is cut off,
+  the receiver waits 15 s for it, and refuses the new master's five times a second meanwhile.
+- **A silent cacher held a write for up to 6.3 s**, a little over the lease plus 2 s. We did not trace why.
+- **A wrong guess.** In run 1 shard 0 was on a 1-core machine (100 shards in all), and relaying the board took 83% of it. We
+  moved it, and run 2 passed. Run 4 then failed just as run 1 had, so that was not the cause.
