@@ -10,7 +10,7 @@ make build
 bin/bastion-lab run lab/workloads/NAME.yaml [--scale 0.1]
 ```
 
-Every run ended with **no violation, lost session, failed operation, unprovoked election or accepted stale write**.
+Each of these runs ended with **no violation, lost session, failed operation, unprovoked election or accepted stale write**.
 
 | | `frozen-leaders` | `fanout` | `tallowmere` at 0.1 | `tallowmere` at 1, three runs |
 |---|---|---|---|---|
@@ -34,3 +34,6 @@ Every run ended with **no violation, lost session, failed operation, unprovoked 
 
 **At full size it is right, and hopelessly slow.** The warm-up begins with 400,000 reads a second and empty caches. The
 drivers fall behind at once and spend the whole run catching up, so these figures are mostly their own lag.
+
+Three more runs at scale 1, made later on a machine of the same kind, were worse: two lost sessions (95 and 3), and in one of
+those the drivers never caught up. There was still no violation. The cause is the storm of reconnections in [bugs.md](bugs.md).

@@ -63,3 +63,6 @@ had seen, which is what L3 says. The oracle now counts a renewal once the client
 no violation in 339 simulated hours, with 3,444,745 faults and 28,042,401 answers checked. It took 6 min 45 s, and 53 ms
 of CPU a seed. The rarest paths counted were a lock-delay that outlived a failover (1,589 seeds), a crash between a
 snapshot and its log (2,712), and a master still in office after its successor had begun (5,922).
+
+Again after the first speed work, at `8df1119`, with `--seeds 100001-200000`: no violation in 341 simulated hours, with
+3,480,981 faults and 27,517,618 answers checked. ([test-review.md](test-review.md) tells of an earlier try of those seeds.)
