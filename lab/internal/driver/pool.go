@@ -19,7 +19,7 @@ const (
 // So only one worker is being woken at a time, and each that takes an arrival
 // and leaves others behind wakes the next, in case it is about to block.
 type pool struct {
-	run func(arrival)
+	run   func(arrival)
 	limit int // of workers
 
 	mu            sync.Mutex
