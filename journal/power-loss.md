@@ -34,4 +34,10 @@ Each time the cell came back unattended, about 1.5 s after its processes were st
 Clients were connected to the replicas themselves. When a machine vanished, its own clients waited about a second: the time
 that a client gives a silent proxy. Clients of separate proxies would not have.
 
-We did not run a build that leaves out the sync, so this run has not itself been shown able to fail.
+## Again, at `0014b3a`
+
+After the first speed work, for 115 s (the workload for 100 s): the master once, the master and a follower once, and all five twice (3 s and 15 s).
+Meanwhile the master's wall clock jumped an hour ahead and back, and that of torture's machine an hour back and ahead.
+There was no violation in 244,836 and 1,376,831 answers, no lost session, and no election at the jumps.
+
+We did not run a build that leaves out the sync, so these runs have not themselves been shown able to fail.
