@@ -36,7 +36,7 @@ func (n *Node) audit(index uint64, a *pb.Audit) {
 // compare stops this replica if a majority agree on a hash that is not its own.
 func (n *Node) compare(from string, d *pb.PeerDigest) {
 	members := n.Replicas()
-	if !slices.ContainsFunc(members, func(r *pb.Address) bool { return r.Name == from }) {
+	if pb.FindAddress(members, from) == nil {
 		return
 	}
 	hashes := n.audits[d.Index]

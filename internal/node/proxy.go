@@ -86,20 +86,11 @@ func (n *Node) Replicas() []*pb.Address {
 	for i, m := range members {
 		replicas[i] = &pb.Address{Name: m.Name, Addr: m.Addr}
 	}
-	if self := n.cfg.Consensus.Name; addrOf(self, replicas) != "" && addrOf(self, replicas) != addrOf(self, n.cfg.Seeds) {
+	given := func(name string) string { return pb.FindAddress(n.cfg.Seeds, name).GetAddr() }
+	if self := pb.FindAddress(replicas, n.cfg.Consensus.Name); self.GetAddr() != "" && self.Addr != given(self.Name) {
 		for _, r := range replicas {
-			r.Addr = cmp.Or(addrOf(r.Name, n.cfg.Seeds), r.Addr)
+			r.Addr = cmp.Or(given(r.Name), r.Addr)
 		}
 	}
 	return replicas
-}
-
-// addrOf returns the address of the replica named, or "".
-func addrOf(name string, among []*pb.Address) string {
-	for _, a := range among {
-		if a.Name == name {
-			return a.Addr
-		}
-	}
-	return ""
 }

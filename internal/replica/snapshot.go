@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
@@ -24,8 +23,8 @@ const snapshotRate = 256 << 20 // bytes a second
 
 func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Address) {
 	err := errors.New("it is no longer a member")
-	if i := slices.IndexFunc(replicas, func(a *pb.Address) bool { return a.Name == req.To }); i >= 0 {
-		err = r.streamSnapshot(replicas[i], req.Term)
+	if to := pb.FindAddress(replicas, req.To); to != nil {
+		err = r.streamSnapshot(to, req.Term)
 	}
 	if err != nil {
 		r.snapshotFailed("could not send a snapshot", req.To, err)

@@ -58,7 +58,12 @@ func write(t *testing.T, text []byte) string {
 	return file
 }
 
-func readResult(t *testing.T, file string) (r figures.Result) {
+func readResult(t *testing.T, file string) figures.Result {
+	t.Helper()
+	return readJSON[figures.Result](t, file)
+}
+
+func readJSON[T any](t *testing.T, file string) (r T) {
 	t.Helper()
 	text, err := os.ReadFile(file)
 	if err == nil {

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,21 +13,14 @@ import (
 )
 
 // tortured runs the command, and requires the exit status.
-func tortured(t *testing.T, want int, args ...string) (r torture.Result) {
+func tortured(t *testing.T, want int, args ...string) torture.Result {
 	t.Helper()
 	file := filepath.Join(t.TempDir(), "result.json")
 	out, status := lab(t, slices.Concat([]string{"torture", "--dir", t.TempDir(), "--json", file}, args)...)
 	if t.Log(out); status != want {
 		t.Fatalf("exit status %d, want %d", status, want)
 	}
-	text, err := os.ReadFile(file)
-	if err == nil {
-		err = json.Unmarshal(text, &r)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return r
+	return readJSON[torture.Result](t, file)
 }
 
 func TestTorture(t *testing.T) {
