@@ -35,11 +35,22 @@ type Option func(*options)
 type options struct {
 	dial       wire.Dialer
 	cacheBytes int
+	principal  *pb.Principal
 }
 
 // WithDialer makes connections with dial instead of plain TCP.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
 	return func(o *options) { o.dial = dial }
+}
+
+// WithPrincipal says who the client is, to a cell that runs in the clear and
+// so takes its word. Without it such a client is an anonymous administrator.
+func WithPrincipal(name string, admin bool) Option {
+	p := &pb.Principal{Name: name}
+	if admin {
+		p.Role = pb.Principal_ADMIN
+	}
+	return func(o *options) { o.principal = p }
 }
 
 // WithCacheSize bounds the cache, watched names aside. The default is 64 MiB.
@@ -76,7 +87,7 @@ type Client struct {
 // comma-separated addresses. It tries until ctx ends; the session outlives ctx.
 func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	o := newOptions(opts)
-	addrs, err := newAddressBook(cell, o.dial)
+	addrs, err := newAddressBook(cell, o)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ const (
 // The replicas, which it learns of, are a last resort.
 type addressBook struct {
 	dial           wire.Dialer
+	principal      *pb.Principal
 	cell           string // the name that it first heard; it will talk to no other
 	given, learned []string
 	next           int // in given
@@ -33,8 +34,8 @@ type addressBook struct {
 	timeout        time.Duration
 }
 
-func newAddressBook(cell string, dial wire.Dialer) (*addressBook, error) {
-	b := &addressBook{dial: dial, timeout: dialTimeout}
+func newAddressBook(cell string, o options) (*addressBook, error) {
+	b := &addressBook{dial: o.dial, principal: o.principal, timeout: dialTimeout}
 	for addr := range strings.SplitSeq(cell, ",") {
 		addr = strings.TrimSpace(addr)
 		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
@@ -65,7 +66,7 @@ func (b *addressBook) connect(ctx context.Context, token uint64) (*wire.Conn, er
 
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, b.dial, addr, &pb.Hello{Cell: b.cell, Session: token})
+	nc, welcome, err := wire.Dial(ctx, b.dial, addr, &pb.Hello{Cell: b.cell, Session: token, Principal: b.principal})
 	if ctx.Err() != nil { // it may be we who are slow, and hurrying on would not help
 		b.timeout = min(b.timeout*3/2, maxDialTimeout)
 	}

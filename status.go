@@ -31,7 +31,7 @@ const statusTimeout = 2 * time.Second
 
 // FetchStatus asks the cell how it is. It needs neither a session nor a master.
 func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, error) {
-	book, err := newAddressBook(cell, newOptions(opts).dial)
+	book, err := newAddressBook(cell, newOptions(opts))
 	if err != nil {
 		return Status{}, err
 	}

@@ -9,11 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion/internal/web"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A server is a replica or a proxy.
 type server interface {
 	Addr() string
+	Dialer() wire.Dialer
 	Ready() error
 	Close() error
 }
@@ -47,7 +49,7 @@ func (h *host) run(title string, start func(fail func(error)) (server, error)) e
 		return err
 	}
 	if ln != nil {
-		fail(web.Serve(ctx, ln, web.Config{Title: title, Cell: s.Addr(), Ready: s.Ready, Timeout: h.timeout, Pprof: h.pprof, Logger: h.logger()}))
+		fail(web.Serve(ctx, ln, web.Config{Title: title, Cell: s.Addr(), Dial: s.Dialer(), Ready: s.Ready, Timeout: h.timeout, Pprof: h.pprof, Logger: h.logger()}))
 	}
 	<-ctx.Done()
 	err = s.Close()

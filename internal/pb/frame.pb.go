@@ -81,12 +81,14 @@ func (Hello_Role) EnumDescriptor() ([]byte, []int) {
 
 // Hello is the first frame on every connection, and Welcome the answer.
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Role          Hello_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=bastion.v1.Hello_Role" json:"role,omitempty"`
-	Cell          string                 `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`         // empty if not yet known
-	Replica       string                 `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`   // the caller, if it is a replica
-	Session       uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the token of a session to resume
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Role    Hello_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=bastion.v1.Hello_Role" json:"role,omitempty"`
+	Cell    string                 `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`         // empty if not yet known
+	Replica string                 `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`   // the caller, if it is a replica
+	Session uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the token of a session to resume
+	// In the clear a caller is taken at its word. Over TLS its certificate overrules this.
+	Principal     *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Hello) GetSession() uint64 {
 		return x.Session
 	}
 	return 0
+}
+
+func (x *Hello) GetPrincipal() *Principal {
+	if x != nil {
+		return x.Principal
+	}
+	return nil
 }
 
 type Welcome struct {
@@ -676,13 +685,14 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xd7\x01\n" +
+	"bastion.v1\x1a\rrequest.proto\"\x8c\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.bastion.v1.Hello.RoleR\x04role\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x06R\asession\"@\n" +
+	"\asession\x18\x05 \x01(\x06R\asession\x123\n" +
+	"\tprincipal\x18\x06 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\"@\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
@@ -754,29 +764,31 @@ var file_frame_proto_goTypes = []any{
 	(*Invalidation)(nil), // 7: bastion.v1.Invalidation
 	(*Ack)(nil),          // 8: bastion.v1.Ack
 	(*Forget)(nil),       // 9: bastion.v1.Forget
-	(*Error)(nil),        // 10: bastion.v1.Error
-	(*Request)(nil),      // 11: bastion.v1.Request
-	(*Reply)(nil),        // 12: bastion.v1.Reply
-	(*Leases)(nil),       // 13: bastion.v1.Leases
+	(*Principal)(nil),    // 10: bastion.v1.Principal
+	(*Error)(nil),        // 11: bastion.v1.Error
+	(*Request)(nil),      // 12: bastion.v1.Request
+	(*Reply)(nil),        // 13: bastion.v1.Reply
+	(*Leases)(nil),       // 14: bastion.v1.Leases
 }
 var file_frame_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.Hello.role:type_name -> bastion.v1.Hello.Role
-	10, // 1: bastion.v1.Welcome.error:type_name -> bastion.v1.Error
-	3,  // 2: bastion.v1.Welcome.replicas:type_name -> bastion.v1.Address
-	11, // 3: bastion.v1.ClientFrame.requests:type_name -> bastion.v1.Request
-	8,  // 4: bastion.v1.ClientFrame.acks:type_name -> bastion.v1.Ack
-	9,  // 5: bastion.v1.ClientFrame.forgets:type_name -> bastion.v1.Forget
-	12, // 6: bastion.v1.ServerFrame.replies:type_name -> bastion.v1.Reply
-	6,  // 7: bastion.v1.ServerFrame.renewal:type_name -> bastion.v1.Renewal
-	7,  // 8: bastion.v1.ServerFrame.invalidations:type_name -> bastion.v1.Invalidation
-	3,  // 9: bastion.v1.ServerFrame.replicas:type_name -> bastion.v1.Address
-	13, // 10: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
-	7,  // 11: bastion.v1.Renewal.owed:type_name -> bastion.v1.Invalidation
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 1: bastion.v1.Hello.principal:type_name -> bastion.v1.Principal
+	11, // 2: bastion.v1.Welcome.error:type_name -> bastion.v1.Error
+	3,  // 3: bastion.v1.Welcome.replicas:type_name -> bastion.v1.Address
+	12, // 4: bastion.v1.ClientFrame.requests:type_name -> bastion.v1.Request
+	8,  // 5: bastion.v1.ClientFrame.acks:type_name -> bastion.v1.Ack
+	9,  // 6: bastion.v1.ClientFrame.forgets:type_name -> bastion.v1.Forget
+	13, // 7: bastion.v1.ServerFrame.replies:type_name -> bastion.v1.Reply
+	6,  // 8: bastion.v1.ServerFrame.renewal:type_name -> bastion.v1.Renewal
+	7,  // 9: bastion.v1.ServerFrame.invalidations:type_name -> bastion.v1.Invalidation
+	3,  // 10: bastion.v1.ServerFrame.replicas:type_name -> bastion.v1.Address
+	14, // 11: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
+	7,  // 12: bastion.v1.Renewal.owed:type_name -> bastion.v1.Invalidation
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_frame_proto_init() }

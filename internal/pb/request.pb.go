@@ -127,6 +127,58 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_request_proto_rawDescGZIP(), []int{0}
 }
 
+type Principal_Role int32
+
+const (
+	Principal_CLIENT  Principal_Role = 0
+	Principal_ADMIN   Principal_Role = 1
+	Principal_PROXY   Principal_Role = 2
+	Principal_REPLICA Principal_Role = 3
+)
+
+// Enum value maps for Principal_Role.
+var (
+	Principal_Role_name = map[int32]string{
+		0: "CLIENT",
+		1: "ADMIN",
+		2: "PROXY",
+		3: "REPLICA",
+	}
+	Principal_Role_value = map[string]int32{
+		"CLIENT":  0,
+		"ADMIN":   1,
+		"PROXY":   2,
+		"REPLICA": 3,
+	}
+)
+
+func (x Principal_Role) Enum() *Principal_Role {
+	p := new(Principal_Role)
+	*p = x
+	return p
+}
+
+func (x Principal_Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Principal_Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_request_proto_enumTypes[1].Descriptor()
+}
+
+func (Principal_Role) Type() protoreflect.EnumType {
+	return &file_request_proto_enumTypes[1]
+}
+
+func (x Principal_Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Principal_Role.Descriptor instead.
+func (Principal_Role) EnumDescriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Op_Kind int32
 
 const (
@@ -166,11 +218,11 @@ func (x Op_Kind) String() string {
 }
 
 func (Op_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_request_proto_enumTypes[1].Descriptor()
+	return file_request_proto_enumTypes[2].Descriptor()
 }
 
 func (Op_Kind) Type() protoreflect.EnumType {
-	return &file_request_proto_enumTypes[1]
+	return &file_request_proto_enumTypes[2]
 }
 
 func (x Op_Kind) Number() protoreflect.EnumNumber {
@@ -179,7 +231,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12, 0}
+	return file_request_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
@@ -437,6 +489,59 @@ func (x *Error) GetMessage() string {
 	return ""
 }
 
+// A Principal is who a caller is.
+type Principal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role          Principal_Role         `protobuf:"varint,2,opt,name=role,proto3,enum=bastion.v1.Principal_Role" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Principal) Reset() {
+	*x = Principal{}
+	mi := &file_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Principal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Principal) ProtoMessage() {}
+
+func (x *Principal) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Principal.ProtoReflect.Descriptor instead.
+func (*Principal) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Principal) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Principal) GetRole() Principal_Role {
+	if x != nil {
+		return x.Role
+	}
+	return Principal_CLIENT
+}
+
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"` // random: it makes the token unguessable
@@ -446,7 +551,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_request_proto_msgTypes[3]
+	mi := &file_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +563,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[3]
+	mi := &file_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +576,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{3}
+	return file_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Open) GetNonce() uint64 {
@@ -492,7 +597,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +609,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[4]
+	mi := &file_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +622,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{4}
+	return file_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Opened) GetToken() uint64 {
@@ -553,7 +658,7 @@ type Leases struct {
 
 func (x *Leases) Reset() {
 	*x = Leases{}
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +670,7 @@ func (x *Leases) String() string {
 func (*Leases) ProtoMessage() {}
 
 func (x *Leases) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[5]
+	mi := &file_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +683,7 @@ func (x *Leases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leases.ProtoReflect.Descriptor instead.
 func (*Leases) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{5}
+	return file_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leases) GetSession() int64 {
@@ -621,7 +726,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +738,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[6]
+	mi := &file_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +751,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{6}
+	return file_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Read) GetName() string {
@@ -707,7 +812,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +824,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[7]
+	mi := &file_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +837,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{7}
+	return file_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -806,7 +911,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +923,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[8]
+	mi := &file_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +936,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{8}
+	return file_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stat) GetDir() bool {
@@ -894,7 +999,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1011,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1024,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DirEntry) GetName() string {
@@ -959,7 +1064,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1076,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1089,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -1032,7 +1137,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1149,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1162,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -1083,7 +1188,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1200,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1213,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1180,7 +1285,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1297,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1310,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Acquire) GetPath() string {
@@ -1253,7 +1358,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1370,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1383,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -1300,7 +1405,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1417,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1430,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -1365,7 +1470,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1482,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1495,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Inspect) GetPath() string {
@@ -1411,7 +1516,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1528,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1541,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -1472,7 +1577,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1589,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1602,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -1543,7 +1648,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1660,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1673,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -1632,7 +1737,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1749,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1762,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17, 0}
+	return file_request_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -1714,7 +1819,16 @@ const file_request_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\"G\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x1c\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\x01\n" +
+	"\tPrincipal\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x04role\x18\x02 \x01(\x0e2\x1a.bastion.v1.Principal.RoleR\x04role\"5\n" +
+	"\x04Role\x12\n" +
+	"\n" +
+	"\x06CLIENT\x10\x00\x12\t\n" +
+	"\x05ADMIN\x10\x01\x12\t\n" +
+	"\x05PROXY\x10\x02\x12\v\n" +
+	"\aREPLICA\x10\x03\"\x1c\n" +
 	"\x04Open\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"Z\n" +
 	"\x06Opened\x12\x14\n" +
@@ -1865,63 +1979,66 @@ func file_request_proto_rawDescGZIP() []byte {
 	return file_request_proto_rawDescData
 }
 
-var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_request_proto_goTypes = []any{
 	(Code)(0),              // 0: bastion.v1.Code
-	(Op_Kind)(0),           // 1: bastion.v1.Op.Kind
-	(*Request)(nil),        // 2: bastion.v1.Request
-	(*Reply)(nil),          // 3: bastion.v1.Reply
-	(*Error)(nil),          // 4: bastion.v1.Error
-	(*Open)(nil),           // 5: bastion.v1.Open
-	(*Opened)(nil),         // 6: bastion.v1.Opened
-	(*Leases)(nil),         // 7: bastion.v1.Leases
-	(*Read)(nil),           // 8: bastion.v1.Read
-	(*Answer)(nil),         // 9: bastion.v1.Answer
-	(*Stat)(nil),           // 10: bastion.v1.Stat
-	(*DirEntry)(nil),       // 11: bastion.v1.DirEntry
-	(*Change)(nil),         // 12: bastion.v1.Change
-	(*Txn)(nil),            // 13: bastion.v1.Txn
-	(*Op)(nil),             // 14: bastion.v1.Op
-	(*Acquire)(nil),        // 15: bastion.v1.Acquire
-	(*Await)(nil),          // 16: bastion.v1.Await
-	(*Sequencer)(nil),      // 17: bastion.v1.Sequencer
-	(*Inspect)(nil),        // 18: bastion.v1.Inspect
-	(*LockInfo)(nil),       // 19: bastion.v1.LockInfo
-	(*CellStatus)(nil),     // 20: bastion.v1.CellStatus
-	(*ReplicaStatus)(nil),  // 21: bastion.v1.ReplicaStatus
-	(*LockInfo_Claim)(nil), // 22: bastion.v1.LockInfo.Claim
+	(Principal_Role)(0),    // 1: bastion.v1.Principal.Role
+	(Op_Kind)(0),           // 2: bastion.v1.Op.Kind
+	(*Request)(nil),        // 3: bastion.v1.Request
+	(*Reply)(nil),          // 4: bastion.v1.Reply
+	(*Error)(nil),          // 5: bastion.v1.Error
+	(*Principal)(nil),      // 6: bastion.v1.Principal
+	(*Open)(nil),           // 7: bastion.v1.Open
+	(*Opened)(nil),         // 8: bastion.v1.Opened
+	(*Leases)(nil),         // 9: bastion.v1.Leases
+	(*Read)(nil),           // 10: bastion.v1.Read
+	(*Answer)(nil),         // 11: bastion.v1.Answer
+	(*Stat)(nil),           // 12: bastion.v1.Stat
+	(*DirEntry)(nil),       // 13: bastion.v1.DirEntry
+	(*Change)(nil),         // 14: bastion.v1.Change
+	(*Txn)(nil),            // 15: bastion.v1.Txn
+	(*Op)(nil),             // 16: bastion.v1.Op
+	(*Acquire)(nil),        // 17: bastion.v1.Acquire
+	(*Await)(nil),          // 18: bastion.v1.Await
+	(*Sequencer)(nil),      // 19: bastion.v1.Sequencer
+	(*Inspect)(nil),        // 20: bastion.v1.Inspect
+	(*LockInfo)(nil),       // 21: bastion.v1.LockInfo
+	(*CellStatus)(nil),     // 22: bastion.v1.CellStatus
+	(*ReplicaStatus)(nil),  // 23: bastion.v1.ReplicaStatus
+	(*LockInfo_Claim)(nil), // 24: bastion.v1.LockInfo.Claim
 }
 var file_request_proto_depIdxs = []int32{
-	5,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
-	8,  // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	12, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	16, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	17, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	18, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	4,  // 6: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	6,  // 7: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	9,  // 8: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	17, // 9: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	19, // 10: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	20, // 11: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
+	10, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
+	14, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	18, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	19, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	20, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	5,  // 6: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	8,  // 7: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	11, // 8: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	19, // 9: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	21, // 10: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	22, // 11: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
 	0,  // 12: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	7,  // 13: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	10, // 14: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	11, // 15: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	13, // 16: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	15, // 17: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	14, // 18: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	1,  // 19: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	17, // 20: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	22, // 21: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	22, // 22: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	21, // 23: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	1,  // 13: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	9,  // 14: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	12, // 15: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	13, // 16: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	15, // 17: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	17, // 18: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	16, // 19: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 20: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	19, // 21: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	24, // 22: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	24, // 23: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	23, // 24: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -1929,14 +2046,14 @@ func file_request_proto_init() {
 	if File_request_proto != nil {
 		return
 	}
-	file_request_proto_msgTypes[12].OneofWrappers = []any{}
+	file_request_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   21,
+			NumEnums:      3,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

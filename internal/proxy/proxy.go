@@ -104,6 +104,10 @@ func maxClients() int {
 // Addr returns the address that clients connect to.
 func (p *Proxy) Addr() string { return p.addr.String() }
 
+// Dialer reaches the proxy from within this process, for a gateway that has
+// itself found out who its callers are.
+func (p *Proxy) Dialer() wire.Dialer { return wire.Pipe(p.ctx, p) }
+
 // Master returns the name of the master that the proxy is in touch with, or "".
 func (p *Proxy) Master() string {
 	p.mu.Lock()

@@ -229,6 +229,9 @@ func (e effects) SendSnapshot(req consensus.SnapshotRequest) {
 // Addr returns the address that clients, proxies and peers connect to.
 func (r *Replica) Addr() string { return r.listener.Addr().String() }
 
+// Dialer reaches the replica's proxy from within this process.
+func (r *Replica) Dialer() wire.Dialer { return r.proxy.Dialer() }
+
 // Ready returns nil if the replica has caught up and can reach a master.
 func (r *Replica) Ready() error {
 	if err := context.Cause(r.ctx); err != nil {

@@ -5,19 +5,21 @@ import (
 	"fmt"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A lazySession is opened at the first request for a file, and again after it
 // expires, so that an address nobody uses costs the cell nothing.
 type lazySession struct {
 	cell string
+	dial wire.Dialer
 	// slot holds the client, nil at first. Taking it is a mutex that a
 	// request can give up waiting for.
 	slot chan *bastion.Client
 }
 
-func newLazySession(cell string) *lazySession {
-	s := &lazySession{cell: cell, slot: make(chan *bastion.Client, 1)}
+func newLazySession(cell string, dial wire.Dialer) *lazySession {
+	s := &lazySession{cell: cell, dial: dial, slot: make(chan *bastion.Client, 1)}
 	s.slot <- nil
 	return s
 }
@@ -27,7 +29,7 @@ func (s *lazySession) client(ctx context.Context) (*bastion.Client, error) {
 	case c := <-s.slot:
 		var err error
 		if c == nil || c.Err() != nil {
-			c, err = bastion.Dial(ctx, s.cell)
+			c, err = bastion.Dial(ctx, s.cell, bastion.WithDialer(s.dial))
 		}
 		s.slot <- c
 		return c, err

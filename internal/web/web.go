@@ -13,12 +13,15 @@ import (
 	"net/http/pprof"
 	"strings"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // Config describes the process that the address belongs to.
 type Config struct {
 	Title   string        // such as "replica r1"
 	Cell    string        // the process's own address for clients
+	Dial    wire.Dialer   // reaches that address, as anybody
 	Ready   func() error  // nil while it can serve them
 	Timeout time.Duration // for each request to the cell
 	Pprof   bool          // serve /debug/pprof/ too
@@ -30,7 +33,7 @@ const drainTime = time.Second
 
 // Serve answers on ln until ctx ends, and then returns nil.
 func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
-	session := newLazySession(cfg.Cell)
+	session := newLazySession(cfg.Cell, cfg.Dial)
 	srv := &http.Server{
 		Handler:           newHandler(cfg, session),
 		ReadHeaderTimeout: 10 * time.Second,

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ const (
 	maxGreeting  = 16 << 10
 	helloTimeout = 10 * time.Second
 )
+
+// Anonymous is whoever calls in the clear and gives no name. It may do anything.
+var Anonymous = &pb.Principal{Name: "anonymous", Role: pb.Principal_ADMIN}
 
 // A Dialer opens a connection to an address.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
@@ -78,6 +82,7 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 	case hello.Version != Version:
 		welcome.Error = pb.Errorf(pb.Code_INVALID, "this end speaks version %d of the protocol, not %d; upgrade the older one", Version, hello.Version)
 	default:
+		hello.Principal = cmp.Or(hello.Principal, Anonymous)
 		welcome = decide(hello)
 	}
 	return hello, errors.Join(WriteMessage(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))

@@ -43,13 +43,28 @@ func Serve(ctx context.Context, l net.Listener, s Service) {
 			Sleep(ctx, 20*time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
-		wg.Go(func() {
-			defer nc.Close()
-			defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
-			if hello, err := greet(nc, s.Welcome); err == nil {
-				s.Serve(nc, hello)
-			}
-		})
+		wg.Go(func() { serve(ctx, nc, s) })
+	}
+}
+
+func serve(ctx context.Context, nc net.Conn, s Service) {
+	defer nc.Close()
+	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+	if hello, err := greet(nc, s.Welcome); err == nil {
+		s.Serve(nc, hello)
+	}
+}
+
+// Pipe returns a dialer that reaches a service in this process, until ctx
+// ends, whatever the address. Its callers are taken at their word.
+func Pipe(ctx context.Context, s Service) Dialer {
+	return func(context.Context, string) (net.Conn, error) {
+		if ctx.Err() != nil {
+			return nil, net.ErrClosed
+		}
+		near, far := net.Pipe()
+		go serve(ctx, far, s)
+		return near, nil
 	}
 }
 
