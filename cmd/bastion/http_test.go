@@ -107,6 +107,7 @@ func TestHTTPFiles(t *testing.T) {
 	a.want(400, "PUT", "/v1/files/d//f", "x")
 	a.want(400, "PUT", "/v1/files/d/x/../f", "x")
 	a.want(405, "POST", f, "x")
+	a.want(403, "PUT", f, "x", "Sec-Fetch-Site", "cross-site")
 	a.wantText(f, "two")
 
 	a.wantText("/v1/files/d/", `{"path":"/d","entries":[{"name":"f","dir":false,"ephemeral":false}]}`)

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/identity"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/sessionpool"
 	"github.com/tallowmere/bastion/internal/view"
 )
 
@@ -22,11 +24,12 @@ const (
 	sequencerHeader = "Bastion-Sequencer"
 )
 
-// files serves the tree. It reads past the cache: were it a cacher, the death
-// of this process would hold up writes to every file it had served (C2).
+// files serves the tree, with the caller's own rights. It reads past the cache:
+// were it a cacher, the death of this process would hold up writes to every
+// file it had served (C2).
 type files struct {
-	session *lazySession
-	timeout time.Duration
+	sessions *sessionpool.Pool
+	timeout  time.Duration
 }
 
 // A request is an HTTP request for a file, read in full and found well formed.
@@ -42,6 +45,11 @@ type method func(context.Context, *bastion.Client, http.ResponseWriter, request)
 var methods = map[string]method{http.MethodGet: get, http.MethodHead: get, http.MethodPut: put, http.MethodDelete: remove}
 
 func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Whoever may write a file must not be able to run it as a page of this
+	// site, with the certificate of whoever reads it.
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
+	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 	serve, ok := methods[r.Method]
 	if !ok {
 		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
@@ -54,17 +62,17 @@ func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (f *files) run(serve method, w http.ResponseWriter, r *http.Request) error {
+	caller, err := identity.Admit(r)
+	if err != nil {
+		return err
+	}
 	req, err := readRequest(r)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), f.timeout)
 	defer cancel()
-	c, err := f.session.client(ctx)
-	if err != nil {
-		return err
-	}
-	return serve(ctx, c, w, req)
+	return f.sessions.Use(ctx, caller, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
 }
 
 func readRequest(r *http.Request) (request, error) {
@@ -94,7 +102,7 @@ func readRequest(r *http.Request) (request, error) {
 
 func get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
 	file, err := c.Fetch(ctx, req.path)
-	w.Header().Set("Cache-Control", "no-cache") // a cache on the way would break P4
+	w.Header().Set("Cache-Control", "private, no-cache") // a cache on the way would break P4, or an ACL
 	if errors.Is(err, bastion.ErrIsDir) {
 		return list(ctx, c, w, req.path)
 	}
@@ -110,7 +118,6 @@ func get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req requ
 		return nil
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Length", strconv.Itoa(len(file.Data)))
 	_, _ = io.WriteString(w, file.Data) // fails only if the caller has gone
 	return nil
@@ -193,6 +200,7 @@ func statusOf(err error) int {
 		{bastion.ErrNotDir, http.StatusConflict},
 		{bastion.ErrIsDir, http.StatusConflict},
 		{bastion.ErrNotEmpty, http.StatusConflict},
+		{identity.ErrUnknown, http.StatusUnauthorized},
 		{bastion.ErrPermission, http.StatusForbidden},
 		{bastion.ErrLimit, http.StatusTooManyRequests},
 	} {

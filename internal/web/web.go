@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/sessionpool"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -33,9 +34,10 @@ const drainTime = time.Second
 
 // Serve answers on ln until ctx ends, and then returns nil.
 func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
-	session := newLazySession(cfg.Cell, cfg.Dial)
+	sessions := sessionpool.New(cfg.Cell, cfg.Dial)
+	defer sessions.Close()
 	srv := &http.Server{
-		Handler:           newHandler(cfg, session),
+		Handler:           newHandler(cfg, sessions),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
@@ -54,11 +56,10 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	if srv.Shutdown(drain) != nil {
 		err = errors.Join(err, srv.Close())
 	}
-	session.close(drain)
 	return err
 }
 
-func newHandler(cfg Config, session *lazySession) http.Handler {
+func newHandler(cfg Config, sessions *sessionpool.Pool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", statusPage(cfg))
 	mux.Handle("GET /metrics", metrics(cfg))
@@ -70,7 +71,7 @@ func newHandler(cfg Config, session *lazySession) http.Handler {
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	files := &files{session: session, timeout: cfg.Timeout}
+	files := &files{sessions: sessions, timeout: cfg.Timeout}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The mux would redirect a malformed path to a tidy one, and so to another file.
 		if strings.HasPrefix(r.URL.Path, filesPrefix+"/") {
