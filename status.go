@@ -16,6 +16,15 @@ type Status struct {
 	Epoch    uint64 // rises with each new master
 	Sessions uint64
 	Replicas []ReplicaStatus
+	Proxies  []ProxyStatus // those that stand alone, by address
+}
+
+// ProxyStatus is one proxy's part of a Status. It may be a second old, and a
+// proxy that is dead or hung is left out.
+type ProxyStatus struct {
+	Addr    string
+	State   string // ready, full, hidden, adrift (it has no master) or draining
+	Clients int
 }
 
 // ReplicaStatus is one replica's part of a Status.
@@ -69,6 +78,9 @@ func fetchStatus(ctx context.Context, book *addressBook) (Status, error) {
 	status := Status{Cell: book.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions}
 	for _, r := range s.Replicas {
 		status.Replicas = append(status.Replicas, ReplicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
+	}
+	for _, p := range s.Proxies {
+		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients)})
 	}
 	return status, nil
 }

@@ -124,7 +124,7 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 }
 
 func (g *globals) proxy() *cobra.Command {
-	var listen string
+	var listen, advertise string
 	cmd := &cobra.Command{
 		Use:     "proxy",
 		Short:   "Run one proxy, which holds clients' connections for the cell",
@@ -132,6 +132,7 @@ func (g *globals) proxy() *cobra.Command {
 		Args:    argCount(0, 0),
 	}
 	cmd.Flags().StringVar(&listen, "listen", "", "`HOST:PORT` for clients")
+	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which clients are told to find it, or 'none' behind a load balancer (default: where it listens)")
 	require(cmd, "listen")
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
@@ -140,7 +141,7 @@ func (g *globals) proxy() *cobra.Command {
 			return err
 		}
 		return host.run("proxy "+listen, func(func(error)) (server, error) {
-			return proxy.Start(proxy.Config{Listen: listen, Cell: strings.Split(cell, ","), Logger: g.logger()})
+			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Logger: g.logger()})
 		})
 	}
 	return cmd

@@ -15,6 +15,13 @@ type cellStatus struct {
 	Epoch    uint64          `json:"epoch"`
 	Sessions uint64          `json:"sessions"`
 	Replicas []replicaStatus `json:"replicas"`
+	Proxies  []proxyStatus   `json:"proxies"`
+}
+
+type proxyStatus struct {
+	Addr    string `json:"addr"`
+	State   string `json:"state"`
+	Clients int    `json:"clients"`
 }
 
 type replicaStatus struct {
@@ -26,9 +33,12 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}}
+	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
+	}
+	for _, p := range s.Proxies {
+		out.Proxies = append(out.Proxies, proxyStatus(p))
 	}
 	return out
 }
@@ -42,13 +52,24 @@ func (s cellStatus) String() string {
 	for _, r := range s.Replicas {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s", r.Name, r.Addr, r.State, r.Applied, r.Detail))
 	}
-	return summary + "\n\n" + table(rows...)
+	return summary + "\n\n" + table(rows...) + proxyTable(s.Proxies)
+}
+
+func proxyTable(proxies []proxyStatus) string {
+	if len(proxies) == 0 {
+		return ""
+	}
+	rows := []string{"PROXY\tSTATE\tCLIENTS"}
+	for _, p := range proxies {
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d", p.Addr, p.State, p.Clients))
+	}
+	return "\n" + table(rows...)
 }
 
 func (g *globals) status() *cobra.Command {
 	return &cobra.Command{
 		Use:     "status",
-		Short:   "Show the master and each replica; works without a master",
+		Short:   "Show the master, each replica and each proxy; works without a master",
 		Example: `  bastion status --json | jq -r .master`,
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) error {

@@ -65,6 +65,7 @@ type Node struct {
 
 	proxies  []*proxy
 	reportAt clock.Instant
+	rosterAt clock.Instant
 
 	saving, flush bool
 	savedIndex    uint64

@@ -13,11 +13,14 @@ import (
 type proxy struct {
 	link  master.LinkID
 	probe uint64 // the last that it sent
+
+	status  *pb.ProxyStatus // its last announcement; nil for a replica's own proxy
+	heardAt clock.Instant
 }
 
 // LinkUp notes a new connection from a proxy.
 func (n *Node) LinkUp(now clock.Instant, link master.LinkID) {
-	n.proxies, n.reportAt = append(n.proxies, &proxy{link: link}), now
+	n.proxies, n.reportAt, n.rosterAt = append(n.proxies, &proxy{link: link}), now, now
 	if n.master != nil {
 		n.master.LinkUp(now, link)
 	}
@@ -26,6 +29,7 @@ func (n *Node) LinkUp(now clock.Instant, link master.LinkID) {
 // LinkDown notes its end.
 func (n *Node) LinkDown(link master.LinkID) {
 	n.proxies = slices.DeleteFunc(n.proxies, func(p *proxy) bool { return p.link == link })
+	n.rosterAt = 0
 	if n.master != nil {
 		n.master.LinkDown(link)
 	}
@@ -33,15 +37,19 @@ func (n *Node) LinkDown(link master.LinkID) {
 
 // FromProxy takes a batch from a proxy.
 func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
-	if up.Probe == 0 {
+	if up.Probe == 0 && up.Proxy == nil {
 		if n.master != nil {
 			n.master.Receive(now, link, up)
 		}
 		return
 	}
 	for _, p := range n.proxies {
-		if p.link == link {
-			p.probe, n.reportAt = up.Probe, now
+		switch {
+		case p.link != link:
+		case up.Proxy != nil:
+			n.enrol(now, p, up.Proxy)
+		default:
+			p.probe, n.reportAt, n.rosterAt = up.Probe, now, now
 		}
 	}
 }
@@ -53,9 +61,9 @@ func (n *Node) report(now clock.Instant) {
 		return
 	}
 	n.reportAt = now.Add(pb.Heartbeat)
-	status, replicas := n.Status(now), n.Replicas()
+	status, replicas, roster := n.Status(now), n.Replicas(), n.roster(now)
 	for _, p := range n.proxies {
-		n.out.ToProxy(p.link, &pb.Downlink{Report: &pb.Report{Status: status, Replicas: replicas, Probe: p.probe}})
+		n.out.ToProxy(p.link, &pb.Downlink{Report: &pb.Report{Status: status, Replicas: replicas, Probe: p.probe, Roster: roster}})
 	}
 }
 

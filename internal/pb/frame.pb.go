@@ -166,11 +166,15 @@ func (x *Hello) GetPrincipal() *Principal {
 }
 
 type Welcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Cell          string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Replica       string                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"` // empty at a proxy that stands alone
-	Replicas      []*Address             `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Error    *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Cell     string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Replica  string                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"` // empty at a proxy that stands alone
+	Replicas []*Address             `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The rest comes with a refusal too.
+	Addr          string   `protobuf:"bytes,5,opt,name=addr,proto3" json:"addr,omitempty"`       // where this proxy says that it is, if it stands alone and is not hidden
+	Proxies       []string `protobuf:"bytes,6,rep,name=proxies,proto3" json:"proxies,omitempty"` // a few others that have room, drawn at random
+	Move          *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +237,81 @@ func (x *Welcome) GetReplicas() []*Address {
 	return nil
 }
 
+func (x *Welcome) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *Welcome) GetProxies() []string {
+	if x != nil {
+		return x.Proxies
+	}
+	return nil
+}
+
+func (x *Welcome) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// A Move asks a client to go to another proxy. It should keep its connection
+// until it has a new one, and may ignore the request.
+type Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`              // may be empty if draining
+	Draining      bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"` // this proxy is about to stop, so anywhere else will do
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_frame_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_frame_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_frame_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Move) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Move) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -243,7 +322,7 @@ type Address struct {
 
 func (x *Address) Reset() {
 	*x = Address{}
-	mi := &file_frame_proto_msgTypes[2]
+	mi := &file_frame_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +334,7 @@ func (x *Address) String() string {
 func (*Address) ProtoMessage() {}
 
 func (x *Address) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[2]
+	mi := &file_frame_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +347,7 @@ func (x *Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Address.ProtoReflect.Descriptor instead.
 func (*Address) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{2}
+	return file_frame_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Address) GetName() string {
@@ -299,7 +378,7 @@ type ClientFrame struct {
 
 func (x *ClientFrame) Reset() {
 	*x = ClientFrame{}
-	mi := &file_frame_proto_msgTypes[3]
+	mi := &file_frame_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +390,7 @@ func (x *ClientFrame) String() string {
 func (*ClientFrame) ProtoMessage() {}
 
 func (x *ClientFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[3]
+	mi := &file_frame_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +403,7 @@ func (x *ClientFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientFrame.ProtoReflect.Descriptor instead.
 func (*ClientFrame) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{3}
+	return file_frame_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClientFrame) GetRequests() []*Request {
@@ -371,13 +450,14 @@ type ServerFrame struct {
 	Pong          bool                   `protobuf:"varint,5,opt,name=pong,proto3" json:"pong,omitempty"`
 	Adrift        bool                   `protobuf:"varint,7,opt,name=adrift,proto3" json:"adrift,omitempty"`    // with pong: the proxy is in touch with no master
 	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // all of them, when they have changed since the Welcome
+	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
 	*x = ServerFrame{}
-	mi := &file_frame_proto_msgTypes[4]
+	mi := &file_frame_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +469,7 @@ func (x *ServerFrame) String() string {
 func (*ServerFrame) ProtoMessage() {}
 
 func (x *ServerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[4]
+	mi := &file_frame_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +482,7 @@ func (x *ServerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFrame.ProtoReflect.Descriptor instead.
 func (*ServerFrame) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{4}
+	return file_frame_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServerFrame) GetReplies() []*Reply {
@@ -454,6 +534,13 @@ func (x *ServerFrame) GetReplicas() []*Address {
 	return nil
 }
 
+func (x *ServerFrame) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
 type Renewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KeepAlive     int64                  `protobuf:"varint,1,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
@@ -465,7 +552,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_frame_proto_msgTypes[5]
+	mi := &file_frame_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +564,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[5]
+	mi := &file_frame_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +577,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{5}
+	return file_frame_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Renewal) GetKeepAlive() int64 {
@@ -525,7 +612,7 @@ type Invalidation struct {
 
 func (x *Invalidation) Reset() {
 	*x = Invalidation{}
-	mi := &file_frame_proto_msgTypes[6]
+	mi := &file_frame_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +624,7 @@ func (x *Invalidation) String() string {
 func (*Invalidation) ProtoMessage() {}
 
 func (x *Invalidation) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[6]
+	mi := &file_frame_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +637,7 @@ func (x *Invalidation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
 func (*Invalidation) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{6}
+	return file_frame_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Invalidation) GetEpoch() uint64 {
@@ -584,7 +671,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_frame_proto_msgTypes[7]
+	mi := &file_frame_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +683,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[7]
+	mi := &file_frame_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +696,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{7}
+	return file_frame_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ack) GetEpoch() uint64 {
@@ -638,7 +725,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_frame_proto_msgTypes[8]
+	mi := &file_frame_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +737,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[8]
+	mi := &file_frame_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +750,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{8}
+	return file_frame_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forget) GetName() string {
@@ -699,12 +786,18 @@ const file_frame_proto_rawDesc = "" +
 	"\x05PROXY\x10\x01\x12\b\n" +
 	"\x04PEER\x10\x02\x12\f\n" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
-	"\x05ADMIN\x10\x04\"\x91\x01\n" +
+	"\x05ADMIN\x10\x04\"\xe5\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.bastion.v1.AddressR\breplicas\"1\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x12\n" +
+	"\x04addr\x18\x05 \x01(\tR\x04addr\x12\x18\n" +
+	"\aproxies\x18\x06 \x03(\tR\aproxies\x12$\n" +
+	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\"2\n" +
+	"\x04Move\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xc4\x01\n" +
@@ -714,7 +807,7 @@ const file_frame_proto_rawDesc = "" +
 	"keep_alive\x18\x02 \x01(\x03R\tkeepAlive\x12#\n" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
-	"\x04ping\x18\x05 \x01(\bR\x04ping\"\x9c\x02\n" +
+	"\x04ping\x18\x05 \x01(\bR\x04ping\"\xc2\x02\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -722,7 +815,8 @@ const file_frame_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x12\n" +
 	"\x04pong\x18\x05 \x01(\bR\x04pong\x12\x16\n" +
 	"\x06adrift\x18\a \x01(\bR\x06adrift\x12/\n" +
-	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\"\x82\x01\n" +
+	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12$\n" +
+	"\x04move\x18\b \x01(\v2\x10.bastion.v1.MoveR\x04move\"\x82\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
@@ -752,43 +846,46 @@ func file_frame_proto_rawDescGZIP() []byte {
 }
 
 var file_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_frame_proto_goTypes = []any{
 	(Hello_Role)(0),      // 0: bastion.v1.Hello.Role
 	(*Hello)(nil),        // 1: bastion.v1.Hello
 	(*Welcome)(nil),      // 2: bastion.v1.Welcome
-	(*Address)(nil),      // 3: bastion.v1.Address
-	(*ClientFrame)(nil),  // 4: bastion.v1.ClientFrame
-	(*ServerFrame)(nil),  // 5: bastion.v1.ServerFrame
-	(*Renewal)(nil),      // 6: bastion.v1.Renewal
-	(*Invalidation)(nil), // 7: bastion.v1.Invalidation
-	(*Ack)(nil),          // 8: bastion.v1.Ack
-	(*Forget)(nil),       // 9: bastion.v1.Forget
-	(*Principal)(nil),    // 10: bastion.v1.Principal
-	(*Error)(nil),        // 11: bastion.v1.Error
-	(*Request)(nil),      // 12: bastion.v1.Request
-	(*Reply)(nil),        // 13: bastion.v1.Reply
-	(*Leases)(nil),       // 14: bastion.v1.Leases
+	(*Move)(nil),         // 3: bastion.v1.Move
+	(*Address)(nil),      // 4: bastion.v1.Address
+	(*ClientFrame)(nil),  // 5: bastion.v1.ClientFrame
+	(*ServerFrame)(nil),  // 6: bastion.v1.ServerFrame
+	(*Renewal)(nil),      // 7: bastion.v1.Renewal
+	(*Invalidation)(nil), // 8: bastion.v1.Invalidation
+	(*Ack)(nil),          // 9: bastion.v1.Ack
+	(*Forget)(nil),       // 10: bastion.v1.Forget
+	(*Principal)(nil),    // 11: bastion.v1.Principal
+	(*Error)(nil),        // 12: bastion.v1.Error
+	(*Request)(nil),      // 13: bastion.v1.Request
+	(*Reply)(nil),        // 14: bastion.v1.Reply
+	(*Leases)(nil),       // 15: bastion.v1.Leases
 }
 var file_frame_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.Hello.role:type_name -> bastion.v1.Hello.Role
-	10, // 1: bastion.v1.Hello.principal:type_name -> bastion.v1.Principal
-	11, // 2: bastion.v1.Welcome.error:type_name -> bastion.v1.Error
-	3,  // 3: bastion.v1.Welcome.replicas:type_name -> bastion.v1.Address
-	12, // 4: bastion.v1.ClientFrame.requests:type_name -> bastion.v1.Request
-	8,  // 5: bastion.v1.ClientFrame.acks:type_name -> bastion.v1.Ack
-	9,  // 6: bastion.v1.ClientFrame.forgets:type_name -> bastion.v1.Forget
-	13, // 7: bastion.v1.ServerFrame.replies:type_name -> bastion.v1.Reply
-	6,  // 8: bastion.v1.ServerFrame.renewal:type_name -> bastion.v1.Renewal
-	7,  // 9: bastion.v1.ServerFrame.invalidations:type_name -> bastion.v1.Invalidation
-	3,  // 10: bastion.v1.ServerFrame.replicas:type_name -> bastion.v1.Address
-	14, // 11: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
-	7,  // 12: bastion.v1.Renewal.owed:type_name -> bastion.v1.Invalidation
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 1: bastion.v1.Hello.principal:type_name -> bastion.v1.Principal
+	12, // 2: bastion.v1.Welcome.error:type_name -> bastion.v1.Error
+	4,  // 3: bastion.v1.Welcome.replicas:type_name -> bastion.v1.Address
+	3,  // 4: bastion.v1.Welcome.move:type_name -> bastion.v1.Move
+	13, // 5: bastion.v1.ClientFrame.requests:type_name -> bastion.v1.Request
+	9,  // 6: bastion.v1.ClientFrame.acks:type_name -> bastion.v1.Ack
+	10, // 7: bastion.v1.ClientFrame.forgets:type_name -> bastion.v1.Forget
+	14, // 8: bastion.v1.ServerFrame.replies:type_name -> bastion.v1.Reply
+	7,  // 9: bastion.v1.ServerFrame.renewal:type_name -> bastion.v1.Renewal
+	8,  // 10: bastion.v1.ServerFrame.invalidations:type_name -> bastion.v1.Invalidation
+	4,  // 11: bastion.v1.ServerFrame.replicas:type_name -> bastion.v1.Address
+	3,  // 12: bastion.v1.ServerFrame.move:type_name -> bastion.v1.Move
+	15, // 13: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
+	8,  // 14: bastion.v1.Renewal.owed:type_name -> bastion.v1.Invalidation
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_frame_proto_init() }
@@ -803,7 +900,7 @@ func file_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_frame_proto_rawDesc), len(file_frame_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ type Uplink struct {
 	Probe         uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"` // asks any replica for a Report
 	Calls         []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Forgets       []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
+	Proxy         *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +106,13 @@ func (x *Uplink) GetCalls() []*Call {
 func (x *Uplink) GetForgets() []*Interest {
 	if x != nil {
 		return x.Forgets
+	}
+	return nil
+}
+
+func (x *Uplink) GetProxy() *ProxyStatus {
+	if x != nil {
+		return x.Proxy
 	}
 	return nil
 }
@@ -223,6 +231,7 @@ type Report struct {
 	Status        *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Replicas      []*Address             `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Probe         uint64                 `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	Roster        *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"` // only now and then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +287,58 @@ func (x *Report) GetProbe() uint64 {
 	return 0
 }
 
+func (x *Report) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+// A Roster lists the proxies that have lately announced themselves, by address.
+type Roster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proxies       []*ProxyStatus         `protobuf:"bytes,1,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Roster) GetProxies() []*ProxyStatus {
+	if x != nil {
+		return x.Proxies
+	}
+	return nil
+}
+
 // KeepAlives holds two lists of one length.
 type KeepAlives struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +350,7 @@ type KeepAlives struct {
 
 func (x *KeepAlives) Reset() {
 	*x = KeepAlives{}
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +362,7 @@ func (x *KeepAlives) String() string {
 func (*KeepAlives) ProtoMessage() {}
 
 func (x *KeepAlives) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +375,7 @@ func (x *KeepAlives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlives.ProtoReflect.Descriptor instead.
 func (*KeepAlives) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{3}
+	return file_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeepAlives) GetSessions() []uint64 {
@@ -341,7 +402,7 @@ type SessionRenewal struct {
 
 func (x *SessionRenewal) Reset() {
 	*x = SessionRenewal{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +414,7 @@ func (x *SessionRenewal) String() string {
 func (*SessionRenewal) ProtoMessage() {}
 
 func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +427,7 @@ func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRenewal.ProtoReflect.Descriptor instead.
 func (*SessionRenewal) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionRenewal) GetSession() uint64 {
@@ -393,7 +454,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +466,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +479,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fanout) GetInvalidation() *Invalidation {
@@ -445,7 +506,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +518,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +531,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Acks) GetAck() *Ack {
@@ -498,7 +559,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +571,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +584,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Call) GetClient() uint64 {
@@ -559,7 +620,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +632,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +645,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Replies) GetReply() *Reply {
@@ -619,7 +680,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +692,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +705,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -674,7 +735,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xeb\x01\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x9a\x02\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -682,7 +743,8 @@ const file_link_proto_rawDesc = "" +
 	"\x04acks\x18\x03 \x03(\v2\x10.bastion.v1.AcksR\x04acks\x12\x14\n" +
 	"\x05probe\x18\x04 \x01(\x04R\x05probe\x12&\n" +
 	"\x05calls\x18\x05 \x03(\v2\x10.bastion.v1.CallR\x05calls\x12.\n" +
-	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\"\xeb\x02\n" +
+	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
+	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\"\xeb\x02\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -692,11 +754,14 @@ const file_link_proto_rawDesc = "" +
 	"\afanouts\x18\x06 \x03(\v2\x12.bastion.v1.FanoutR\afanouts\x12\x14\n" +
 	"\x05ended\x18\a \x03(\x06R\x05ended\x12-\n" +
 	"\areplies\x18\b \x03(\v2\x13.bastion.v1.RepliesR\areplies\x12\x14\n" +
-	"\x05taken\x18\t \x01(\rR\x05taken\"\x82\x01\n" +
+	"\x05taken\x18\t \x01(\rR\x05taken\"\xae\x01\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
-	"\x05probe\x18\x03 \x01(\x04R\x05probe\"@\n" +
+	"\x05probe\x18\x03 \x01(\x04R\x05probe\x12*\n" +
+	"\x06roster\x18\x04 \x01(\v2\x12.bastion.v1.RosterR\x06roster\";\n" +
+	"\x06Roster\x121\n" +
+	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"@\n" +
 	"\n" +
 	"KeepAlives\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x16\n" +
@@ -735,50 +800,55 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_link_proto_goTypes = []any{
 	(*Uplink)(nil),         // 0: bastion.v1.Uplink
 	(*Downlink)(nil),       // 1: bastion.v1.Downlink
 	(*Report)(nil),         // 2: bastion.v1.Report
-	(*KeepAlives)(nil),     // 3: bastion.v1.KeepAlives
-	(*SessionRenewal)(nil), // 4: bastion.v1.SessionRenewal
-	(*Fanout)(nil),         // 5: bastion.v1.Fanout
-	(*Acks)(nil),           // 6: bastion.v1.Acks
-	(*Call)(nil),           // 7: bastion.v1.Call
-	(*Replies)(nil),        // 8: bastion.v1.Replies
-	(*Interest)(nil),       // 9: bastion.v1.Interest
-	(*Leases)(nil),         // 10: bastion.v1.Leases
-	(*ReplicaStatus)(nil),  // 11: bastion.v1.ReplicaStatus
-	(*Address)(nil),        // 12: bastion.v1.Address
-	(*Renewal)(nil),        // 13: bastion.v1.Renewal
-	(*Invalidation)(nil),   // 14: bastion.v1.Invalidation
-	(*Ack)(nil),            // 15: bastion.v1.Ack
-	(*Request)(nil),        // 16: bastion.v1.Request
-	(*Reply)(nil),          // 17: bastion.v1.Reply
+	(*Roster)(nil),         // 3: bastion.v1.Roster
+	(*KeepAlives)(nil),     // 4: bastion.v1.KeepAlives
+	(*SessionRenewal)(nil), // 5: bastion.v1.SessionRenewal
+	(*Fanout)(nil),         // 6: bastion.v1.Fanout
+	(*Acks)(nil),           // 7: bastion.v1.Acks
+	(*Call)(nil),           // 8: bastion.v1.Call
+	(*Replies)(nil),        // 9: bastion.v1.Replies
+	(*Interest)(nil),       // 10: bastion.v1.Interest
+	(*ProxyStatus)(nil),    // 11: bastion.v1.ProxyStatus
+	(*Leases)(nil),         // 12: bastion.v1.Leases
+	(*ReplicaStatus)(nil),  // 13: bastion.v1.ReplicaStatus
+	(*Address)(nil),        // 14: bastion.v1.Address
+	(*Renewal)(nil),        // 15: bastion.v1.Renewal
+	(*Invalidation)(nil),   // 16: bastion.v1.Invalidation
+	(*Ack)(nil),            // 17: bastion.v1.Ack
+	(*Request)(nil),        // 18: bastion.v1.Request
+	(*Reply)(nil),          // 19: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
-	3,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
-	6,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
-	7,  // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	9,  // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	2,  // 4: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	10, // 5: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
-	3,  // 6: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
-	4,  // 7: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
-	5,  // 8: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
-	8,  // 9: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	11, // 10: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	12, // 11: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	13, // 12: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	14, // 13: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	15, // 14: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	16, // 15: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	17, // 16: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
+	7,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
+	8,  // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
+	10, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	11, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	2,  // 5: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
+	12, // 6: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	4,  // 7: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
+	5,  // 8: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
+	6,  // 9: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
+	9,  // 10: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
+	13, // 11: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	14, // 12: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	3,  // 13: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
+	11, // 14: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
+	15, // 15: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	16, // 16: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	17, // 17: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	18, // 18: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	19, // 19: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -794,7 +864,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

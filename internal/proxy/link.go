@@ -10,14 +10,17 @@ import (
 )
 
 // discover learns the cell's name and replicas from whichever address answers.
-func (p *Proxy) discover(addrs []string) {
+func (p *Proxy) discover(addrs []string, advertise string) {
 	for attempt := 0; ; attempt++ {
 		ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 		nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addrs[attempt%len(addrs)], &pb.Hello{})
 		cancel()
 		if err == nil {
 			_ = nc.Close()
-			p.step(func() { p.join(welcome.Cell, welcome.Replicas) })
+			p.step(func() {
+				p.relay.List(p.listing(advertise, nc.LocalAddr()))
+				p.join(welcome.Cell, welcome.Replicas)
+			})
 			return
 		}
 		if attempt == 50 {

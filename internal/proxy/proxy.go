@@ -30,7 +30,9 @@ const (
 type Config struct {
 	Listen string
 	Cell   []string // addresses of any of the cell's replicas or proxies
-	Logger *slog.Logger
+	// Advertise is where clients are told to find it, or Hidden. By default it is where it listens.
+	Advertise string
+	Logger    *slog.Logger
 }
 
 // A Proxy is a wire.Service for clients.
@@ -63,12 +65,15 @@ func Start(cfg Config) (*Proxy, error) {
 			return nil, fmt.Errorf("cell address %q is not of the form host:port", addr)
 		}
 	}
+	if err := checkAdvertised(cfg.Advertise); err != nil {
+		return nil, err
+	}
 	l, err := wire.Listen(cfg.Listen)
 	if err != nil {
 		return nil, err
 	}
 	p := Embed(l.Addr(), "", nil, cfg.Logger)
-	p.running.Go(func() { p.discover(cfg.Cell) })
+	p.running.Go(func() { p.discover(cfg.Cell, cfg.Advertise) })
 	p.running.Go(func() { wire.Serve(p.ctx, l, p) })
 	return p, nil
 }
@@ -115,16 +120,22 @@ func (p *Proxy) Master() string {
 	return p.relay.Master()
 }
 
-// Ready returns nil if the proxy is in touch with a master.
+// Ready returns nil if the proxy is in touch with a master, and not draining.
 func (p *Proxy) Ready() error {
-	if p.Master() == "" {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.relay.Draining() {
+		return errDraining
+	}
+	if p.relay.Master() == "" {
 		return errors.New("not in touch with a master")
 	}
 	return nil
 }
 
-// Close stops the proxy. Its clients move to another.
+// Close drains the proxy and stops it.
 func (p *Proxy) Close() error {
+	p.Drain()
 	p.stop()
 	p.running.Wait()
 	p.links.Wait()
@@ -140,11 +151,14 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	case w.Error != nil:
 	case hello.Role != pb.Hello_CLIENT:
 		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
+	case p.relay.Draining():
+		w.Error = errDraining
 	case p.cell == "":
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
 	case len(p.clients) >= p.maxClients:
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", p.maxClients)
 	}
+	p.relay.Direct(w)
 	return w
 }
 

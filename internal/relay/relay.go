@@ -127,4 +127,6 @@ func (r *Relay) follow() {
 func (r *Relay) Tick(now clock.Instant) {
 	r.flushKeepAlives()
 	r.answerStatus(now)
+	r.announce(now)
+	r.spread(now)
 }

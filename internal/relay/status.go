@@ -19,6 +19,10 @@ type cell struct {
 	applied  uint64                // the index as of which those are the members
 	reports  map[string]*pb.Report // the last from each linked replica
 
+	proxies []*pb.ProxyStatus // the latest roster
+	self    self
+	usher   usher
+
 	probe   uint64 // the last sent
 	queries []query
 }
@@ -31,6 +35,9 @@ func (r *Relay) Replicas() []*pb.Address { return r.cell.replicas }
 func (r *Relay) learnReplicas(from string, report *pb.Report) {
 	if applied := report.Status.GetApplied(); from == r.master || applied >= r.cell.applied {
 		r.cell.replicas, r.cell.applied = report.Replicas, applied
+	}
+	if report.Roster != nil && (from == r.master || r.master == "") {
+		r.cell.proxies = report.Roster.Proxies
 	}
 }
 
@@ -72,7 +79,7 @@ func (c *cell) answered(probe uint64) bool {
 }
 
 func (r *Relay) status(probe uint64) *pb.CellStatus {
-	status := &pb.CellStatus{}
+	status := &pb.CellStatus{Proxies: r.cell.proxies}
 	for _, a := range r.cell.replicas {
 		rs := &pb.ReplicaStatus{Name: a.Name, Addr: a.Addr, State: "unreachable"}
 		if report := r.cell.reports[a.Name]; report.GetProbe() >= probe && report.Status != nil {
