@@ -50,7 +50,7 @@ func newAddressBook(cell string, o options) (*addressBook, error) {
 func shuffle(s []string) { rand.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] }) }
 
 // connect makes one attempt, which counts as failed until worked is called.
-func (b *addressBook) connect(ctx context.Context, token uint64) (*wire.Conn, error) {
+func (b *addressBook) connect(ctx context.Context, secret uint64) (*wire.Conn, error) {
 	if b.failures >= len(b.given)+len(b.learned) {
 		pause := min(minPause<<min(b.rounds, 8), maxPause)
 		b.failures, b.rounds = 0, b.rounds+1
@@ -66,7 +66,7 @@ func (b *addressBook) connect(ctx context.Context, token uint64) (*wire.Conn, er
 
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, b.dial, addr, &pb.Hello{Cell: b.cell, Session: token, Principal: b.principal})
+	nc, welcome, err := wire.Dial(ctx, b.dial, addr, &pb.Hello{Cell: b.cell, Session: secret, Principal: b.principal})
 	if ctx.Err() != nil { // it may be we who are slow, and hurrying on would not help
 		b.timeout = min(b.timeout*3/2, maxDialTimeout)
 	}
@@ -95,10 +95,10 @@ func (c *Client) stayConnected(ctx context.Context, book *addressBook) {
 	defer close(c.stopped)
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		token := c.session.Token()
+		secret := c.session.Secret()
 		c.mu.Unlock()
 
-		conn, err := book.connect(ctx, token)
+		conn, err := book.connect(ctx, secret)
 		if ctx.Err() == nil {
 			c.dialErr = err
 		}
@@ -112,7 +112,7 @@ func (c *Client) converse(ctx context.Context, conn *wire.Conn, book *addressBoo
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
 	c.step(func(now clock.Instant) {
-		if c.session.Token() != 0 {
+		if c.session.Secret() != 0 {
 			c.reconnects++
 		}
 		c.conn = conn

@@ -22,6 +22,8 @@ const (
 	link = master.LinkID(1)
 )
 
+var administrator = &pb.Principal{Name: "anonymous", Role: pb.Principal_ADMIN}
+
 // A cell is sessions, a relay, a master and the state, joined by a network and
 // a log that take no time unless a script says so.
 type cell struct {
@@ -46,6 +48,7 @@ type cell struct {
 
 type client struct {
 	name    string
+	who     *pb.Principal
 	session *session.Session
 	state   session.State
 	conn    relay.ClientID
@@ -120,8 +123,8 @@ func (c *cell) elect(bequest *pb.Bequest) {
 	c.relay.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
 }
 
-func (c *cell) open(name string) {
-	cl := &client{name: name, claims: map[string]*session.Claim{}, grants: map[string]*pb.Sequencer{}, state: session.Safe}
+func (c *cell) open(name string, who *pb.Principal) {
+	cl := &client{name: name, who: who, claims: map[string]*session.Claim{}, grants: map[string]*pb.Sequencer{}, state: session.Safe}
 	cl.session = session.New(c.now, session.Config{
 		CacheBytes: 1 << 20,
 		Rand:       rand.New(rand.NewPCG(uint64(len(c.clients)), 1)),
@@ -142,8 +145,27 @@ func (c *cell) connect(cl *client) {
 	}
 	c.lastConn++
 	cl.conn, cl.inbox, cl.slowInbox = c.lastConn, nil, nil
-	c.relay.Connect(cl.conn, cl.session.Token())
+	c.relay.Connect(cl.conn, cl.who, cl.session.Secret())
 	cl.session.Connected(c.now)
+}
+
+// steal has another principal present a client's secret, and try to renew the
+// session, acknowledge for it and close it.
+func (c *cell) steal(victim *client, principal string) {
+	c.lastConn++
+	thief := &client{conn: c.lastConn, frozen: true}
+	c.clients = append(c.clients, thief)
+	c.relay.Connect(thief.conn, &pb.Principal{Name: principal}, victim.session.Secret())
+	c.relay.FromClient(c.now, thief.conn, &pb.ClientFrame{KeepAlive: int64(c.now)})
+	c.settle()
+	c.relay.FromClient(c.now, thief.conn, &pb.ClientFrame{
+		Acks:     []*pb.Ack{{Epoch: c.master.Epoch(), Round: 1}},
+		Requests: []*pb.Request{{Id: 1 << 20, Change: &pb.Change{Close: true}}},
+	})
+	c.settle()
+	if thief.inbox[0].Ended {
+		c.say(victim, "thief %s is told that there is no such session", principal)
+	}
 }
 
 func (c *cell) advance(d time.Duration) {

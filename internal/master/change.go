@@ -100,7 +100,7 @@ func (m *Master) finish(ch *change, out state.Outcome) {
 	case c.Leases != nil:
 		m.adoptLeases()
 	case out.Opened != nil:
-		m.opened(out.Opened, ch.caller)
+		m.opened(out.Opened, out.Secret, ch.caller)
 	case out.Reply != nil:
 		ch.caller.reply(out.Reply)
 	}

@@ -160,11 +160,19 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 	out.Renewed.Stamps = append(out.Renewed.Stamps, stamp)
 }
 
-func (m *Master) opened(sess *state.Session, by caller) {
+func (m *Master) open(from caller, o *pb.Open) {
+	if o.Principal == nil {
+		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
+		return
+	}
+	m.submit(from, &pb.Command{Open: o})
+}
+
+func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
 	st := m.standing(sess)
 	st.route = by.link
 	m.extend(st)
-	by.reply(&pb.Reply{Opened: &pb.Opened{Token: sess.Token, Id: sess.ID, Leases: m.leases.granted}})
+	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: m.leases.granted}})
 }
 
 // ended tells a client of its session's end, now that the log has it (L4).

@@ -97,7 +97,7 @@ func (m *Master) call(from caller, token uint64, r *pb.Request) {
 		return
 	}
 	if r.Open != nil {
-		m.submit(from, &pb.Command{Open: r.Open})
+		m.open(from, r.Open)
 		return
 	}
 	sess := m.state.Session(token)

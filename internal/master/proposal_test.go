@@ -12,7 +12,7 @@ func TestExpiriesAreSpreadOverEntries(t *testing.T) {
 	const sessions, interests = 500, 20
 	c := newCell(t)
 	for i := range sessions {
-		c.open(fmt.Sprint(i))
+		c.open(fmt.Sprint(i), administrator)
 	}
 	c.settle()
 	for _, cl := range c.clients {

@@ -37,7 +37,7 @@ func (c *cell) run(words []string) {
 	switch args := words[1:]; words[0] {
 	case "open":
 		for _, name := range args {
-			c.open(name)
+			c.open(name, administrator)
 		}
 	case "advance":
 		c.advance(c.duration(args[0]))
@@ -94,8 +94,10 @@ func (c *cell) runFor(cl *client, verb string, args []string) {
 	case "slow", "fast":
 		cl.slow, cl.inbox, cl.slowInbox = verb == "slow", append(cl.inbox, cl.slowInbox...), nil
 	case "replay-ack": // a proxy that does not look at epochs sends its last acknowledgement again
-		acks := &pb.Acks{Ack: cl.lastAck, Sessions: []uint64{cl.session.Token()}}
+		acks := &pb.Acks{Ack: cl.lastAck, Sessions: []uint64{pb.Token(cl.session.Secret(), cl.who)}}
 		c.uplinks = append(c.uplinks, &pb.Uplink{Epoch: c.master.Epoch(), Acks: []*pb.Acks{acks}})
+	case "stolen-by":
+		c.steal(cl, args[0])
 	case "reconnect":
 		c.connect(cl)
 	case "move": // to a new connection, and the proxy does not see the old one end

@@ -86,7 +86,7 @@ type Hello struct {
 	Role    Hello_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=bastion.v1.Hello_Role" json:"role,omitempty"`
 	Cell    string                 `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`         // empty if not yet known
 	Replica string                 `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`   // the caller, if it is a replica
-	Session uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the token of a session to resume
+	Session uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the secret of a session to resume
 	// In the clear a caller is taken at its word. Over TLS its certificate overrules this.
 	Principal     *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields

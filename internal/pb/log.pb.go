@@ -371,6 +371,7 @@ type SessionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Lanes         []*Reply               `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Principal     *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +416,13 @@ func (x *SessionRecord) GetId() uint64 {
 func (x *SessionRecord) GetLanes() []*Reply {
 	if x != nil {
 		return x.Lanes
+	}
+	return nil
+}
+
+func (x *SessionRecord) GetPrincipal() *Principal {
+	if x != nil {
+		return x.Principal
 	}
 	return nil
 }
@@ -719,10 +727,11 @@ const file_log_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x16\n" +
 	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
-	"\aaudited\x18\x04 \x01(\tR\aaudited\"H\n" +
+	"\aaudited\x18\x04 \x01(\tR\aaudited\"}\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\"\x85\x02\n" +
+	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
+	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\"\x85\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -782,6 +791,7 @@ var file_log_proto_goTypes = []any{
 	(*Sequencer)(nil),     // 12: bastion.v1.Sequencer
 	(*Leases)(nil),        // 13: bastion.v1.Leases
 	(*Reply)(nil),         // 14: bastion.v1.Reply
+	(*Principal)(nil),     // 15: bastion.v1.Principal
 }
 var file_log_proto_depIdxs = []int32{
 	3,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
@@ -794,13 +804,14 @@ var file_log_proto_depIdxs = []int32{
 	13, // 7: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
 	13, // 8: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
 	14, // 9: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	8,  // 10: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	8,  // 11: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 10: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	8,  // 11: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	8,  // 12: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

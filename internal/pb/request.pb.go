@@ -544,7 +544,8 @@ func (x *Principal) GetRole() Principal_Role {
 
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"` // random: it makes the token unguessable
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`       // random: it makes the secret unguessable
+	Principal     *Principal             `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"` // set by the proxy, whatever the client sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,11 +587,18 @@ func (x *Open) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Open) GetPrincipal() *Principal {
+	if x != nil {
+		return x.Principal
+	}
+	return nil
+}
+
 type Opened struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"` // secret: whoever has it speaks for the session
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`        // public
-	Leases        *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"` // counted from when Open was first sent
+	Secret        uint64                 `protobuf:"fixed64,1,opt,name=secret,proto3" json:"secret,omitempty"` // resumes the session, for the principal that opened it
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`          // public
+	Leases        *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"`   // counted from when Open was first sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,9 +633,9 @@ func (*Opened) Descriptor() ([]byte, []int) {
 	return file_request_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Opened) GetToken() uint64 {
+func (x *Opened) GetSecret() uint64 {
 	if x != nil {
-		return x.Token
+		return x.Secret
 	}
 	return 0
 }
@@ -1897,11 +1905,12 @@ const file_request_proto_rawDesc = "" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
 	"\x05ADMIN\x10\x01\x12\t\n" +
 	"\x05PROXY\x10\x02\x12\v\n" +
-	"\aREPLICA\x10\x03\"\x1c\n" +
+	"\aREPLICA\x10\x03\"Q\n" +
 	"\x04Open\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"Z\n" +
-	"\x06Opened\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x0e\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
+	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\"\\\n" +
+	"\x06Opened\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
 	"\x06leases\x18\x03 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\"N\n" +
 	"\x06Leases\x12\x18\n" +
@@ -2098,23 +2107,24 @@ var file_request_proto_depIdxs = []int32{
 	22, // 11: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
 	0,  // 12: bastion.v1.Error.code:type_name -> bastion.v1.Code
 	1,  // 13: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	9,  // 14: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	12, // 15: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	13, // 16: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	15, // 17: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	17, // 18: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	16, // 19: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 20: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	19, // 21: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	25, // 22: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	25, // 23: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	24, // 24: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	23, // 25: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 14: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	9,  // 15: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	12, // 16: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	13, // 17: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	15, // 18: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	17, // 19: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	16, // 20: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 21: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	19, // 22: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	25, // 23: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	25, // 24: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	24, // 25: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	23, // 26: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

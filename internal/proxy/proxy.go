@@ -170,7 +170,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
 	p.step(func() {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
-		p.relay.Connect(id, hello.Session)
+		p.relay.Connect(id, hello.Principal, hello.Session)
 	})
 	defer p.step(func() {
 		p.relay.Disconnect(id)

@@ -21,6 +21,7 @@ var errOverloaded = &pb.Reply{Error: pb.Errorf(pb.Code_OVERLOADED, "the proxy ha
 // A client is one connection.
 type client struct {
 	id    ClientID
+	who   *pb.Principal
 	token uint64 // 0 until its session is open
 
 	calls  map[uint64]*pb.Request // unanswered, by id
@@ -35,9 +36,9 @@ type client struct {
 	owes int // invalidations passed to it, less acknowledgements passed on
 }
 
-// Connect adds a client, with the token of its session if it has one.
-func (r *Relay) Connect(id ClientID, token uint64) {
-	r.clients[id] = &client{id: id, token: token, calls: map[uint64]*pb.Request{}}
+// Connect adds a client, with the secret of its session if it has one.
+func (r *Relay) Connect(id ClientID, who *pb.Principal, secret uint64) {
+	r.clients[id] = &client{id: id, who: who, token: pb.Token(secret, who), calls: map[uint64]*pb.Request{}}
 }
 
 // Disconnect removes a client. Its session is the master's business (L4).
@@ -81,6 +82,9 @@ func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 	if c.calls[request.Id] != nil {
 		return
 	}
+	if request.Open != nil {
+		request.Open.Principal = c.who
+	}
 	size := cost(request)
 	if len(c.calls) >= maxClientCalls || c.bytes+size > maxClientBytes || r.bytes+size > maxRelayBytes {
 		r.send(c, request.Id, errOverloaded)
@@ -122,7 +126,7 @@ func (r *Relay) reply(c *client, id uint64, reply *pb.Reply) {
 	c.bytes -= size
 	r.bytes -= size
 	if reply.Opened != nil && c.token == 0 {
-		c.token = reply.Opened.Token
+		c.token = pb.Token(reply.Opened.Secret, c.who)
 		r.bySession[c.token] = c
 	}
 	r.send(c, id, reply)

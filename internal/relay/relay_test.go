@@ -18,7 +18,7 @@ func newWires(clients int) *wires {
 	w := &wires{refused: map[ClientID]int{}}
 	w.Relay = New(w)
 	for id := range ClientID(clients) {
-		w.Connect(id, 100+uint64(id))
+		w.Connect(id, nil, 100+uint64(id))
 	}
 	return w
 }

@@ -46,7 +46,7 @@ type contact struct {
 }
 
 // Connected starts afresh on a new connection, on which the session has said
-// hello with its Token.
+// hello with its Secret.
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
 	s.contact = contact{up: true, moves: s.contact.moves, lag: s.contact.lag, patience: s.jitter(renewWithin)}

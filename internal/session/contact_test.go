@@ -17,7 +17,7 @@ func stay(lag, delay time.Duration, pong *pb.ServerFrame) time.Duration {
 	s := New(now, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}})
 	s.Connected(now)
 	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
-	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Token: 1, Leases: leases}}}})
+	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
 
 	var asked clock.Instant
 	for pongAt := clock.Never; ; {

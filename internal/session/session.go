@@ -46,11 +46,11 @@ type Stats struct{ Hits, Misses, Invalidations uint64 }
 
 // Session is one session. It is not safe for concurrent use.
 type Session struct {
-	cfg       Config
-	now       clock.Instant // of the step being taken
-	state     State
-	closing   bool // Closed here, and the cell has yet to confirm it
-	token, id uint64
+	cfg        Config
+	now        clock.Instant // of the step being taken
+	state      State
+	closing    bool // Closed here, and the cell has yet to confirm it
+	secret, id uint64
 
 	// Each is counted from when a KeepAlive was sent, less drift (L2).
 	cacheUntil, sessionUntil clock.Instant
@@ -81,14 +81,14 @@ func New(now clock.Instant, cfg Config) *Session {
 }
 
 func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
-	s.token, s.id, s.lastKeepAlive = o.Token, o.Id, askedAt
+	s.secret, s.id, s.lastKeepAlive = o.Secret, o.Id, askedAt
 	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases})
 	// A fleet that starts all at once should not renew all at once.
 	s.renewAt = askedAt.Add(s.jitter(s.renewEvery))
 }
 
-// Token is the secret with which to resume the session; 0 until it is open.
-func (s *Session) Token() uint64 { return s.token }
+// Secret is that with which to resume the session; 0 until it is open.
+func (s *Session) Secret() uint64 { return s.secret }
 
 // ID is the session's public number.
 func (s *Session) ID() uint64 { return s.id }
@@ -172,7 +172,7 @@ func (s *Session) renew(r *pb.Renewal) {
 }
 
 func (s *Session) keepAlive() {
-	if s.token == 0 {
+	if s.secret == 0 {
 		return
 	}
 	s.frame().KeepAlive = int64(s.now)

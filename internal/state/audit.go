@@ -86,7 +86,8 @@ func (h *auditor) node(path string) {
 
 // session leaves out the wording of errors, which may differ between releases.
 func (h *auditor) session(sess *Session) {
-	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)))
+	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)), uint64(sess.role), uint64(len(sess.account.sessions)))
+	h.write([]byte(sess.Principal()))
 	h.numbers(slices.Sorted(maps.Keys(sess.claims))...)
 	for _, r := range sess.lanes {
 		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber())

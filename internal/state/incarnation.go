@@ -31,6 +31,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	s.revision, s.barred = incarnation<<incarnationShift, true
 	for _, token := range slices.Sorted(maps.Keys(s.sessions.byToken)) {
 		s.commit(s.draftEnd(s.Session(token)))
+		s.disenrol(s.Session(token))
 	}
 	fresh := New()
 	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty

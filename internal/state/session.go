@@ -17,11 +17,15 @@ var errSuperseded = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "a later change has taken
 // A Session is one client's standing with the cell. Its leases are not here:
 // they are times, and the master keeps them.
 type Session struct {
-	Token uint64 // secret, and never 0
+	Token uint64 // see pb.Token; known only to servers, and never 0
 	ID    uint64 // public
 	// Slot is a small number that no other open session has, for the master
 	// to index by. It differs from replica to replica.
 	Slot int
+
+	account   *account
+	inAccount int32 // account.sessions[inAccount] is this session
+	role      pb.Principal_Role
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
 	interests  []interest  // in order of hash, then name
@@ -45,17 +49,17 @@ func (s *State) SessionCount() int { return len(s.sessions.byToken) }
 // good until the next Apply.
 func (s *State) Slots() []*Session { return s.sessions.bySlot }
 
-// open makes a session. The token depends on the revision, so that a replayed
+// open makes a session. The secret depends on the revision, so that a replayed
 // Open cannot bring an ended session back to have its changes replayed too.
-func (s *State) open(nonce uint64) *Session {
+func (s *State) open(o *pb.Open, out *Outcome) {
 	sess := &Session{ID: s.next()}
-	sess.Token = digest(nonce, sess.ID)
-	for sess.Token == 0 || s.Session(sess.Token) != nil {
-		sess.Token++
+	for secret := digest(o.Nonce, sess.ID); sess.Token == 0 || s.Session(sess.Token) != nil; secret++ {
+		out.Secret, sess.Token = secret, pb.Token(secret, o.Principal)
 	}
 	s.sessions.add(sess)
+	s.enrol(sess, o.Principal)
 	s.dirty[sessionKey(sess.Token)] = struct{}{}
-	return sess
+	out.Opened = sess
 }
 
 func (t *sessions) add(sess *Session) {
@@ -81,6 +85,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	for i := len(sess.interests) - 1; i >= 0; i-- {
 		s.dropInterest(sess, i)
 	}
+	s.disenrol(sess)
 	delete(s.sessions.byToken, sess.Token)
 	s.sessions.bySlot[sess.Slot] = nil
 	s.sessions.free = append(s.sessions.free, sess.Slot)

@@ -26,7 +26,8 @@ type State struct {
 	locks    map[string]*lock // by path
 	delayed  map[*Claim]struct{}
 	sessions sessions
-	topics   map[string]*topic // by name
+	topics   map[string]*topic   // by name
+	accounts map[string]*account // by principal
 
 	dirty       map[string]struct{} // keys of the records changed since TakeChanges
 	interestLog []interestChange    // likewise, for interests
@@ -42,6 +43,7 @@ func New() *State {
 		delayed:  map[*Claim]struct{}{},
 		sessions: sessions{byToken: map[uint64]*Session{}},
 		topics:   map[string]*topic{},
+		accounts: map[string]*account{},
 		dirty:    map[string]struct{}{},
 	}
 }
@@ -61,6 +63,7 @@ type Outcome struct {
 
 	Reply  *pb.Reply // for a client's change; not to be modified
 	Opened *Session
+	Secret uint64 // of that session, for its client; the cell does not keep it
 	Ended  *Session
 	Claims []*Claim // those granted, delayed or withdrawn
 }
@@ -88,7 +91,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 func (s *State) apply(c *pb.Command, out *Outcome) {
 	switch {
 	case c.Open != nil:
-		out.Opened = s.open(c.Open.Nonce)
+		s.open(c.Open, out)
 	case c.Leases != nil:
 		s.leases = c.Leases
 		s.dirty[cellKey] = struct{}{}

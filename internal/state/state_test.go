@@ -175,7 +175,7 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.SessionCount(), len(p.locks))
 		}
 
-		sess := p.open(0)
+		sess := p.Apply(0, &pb.Batch{Epoch: p.Epoch(0), Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened
 		if grant, err := p.acquire(sess, 1, &pb.Acquire{Path: name.Root, Wait: true}); grant != nil || err != nil {
 			t.Fatalf("while barred: grant %v, error %v", grant, err)
 		}

@@ -36,9 +36,9 @@ func (c *client) overhear(f *pb.ServerFrame) {
 	}
 	for _, r := range f.Replies {
 		switch {
-		case r.Opened != nil && r.Opened.Token == c.session.Token():
+		case r.Opened != nil && r.Opened.Secret == c.session.Secret():
 			c.entitle(c.belief.openedAt, r.Opened.Leases)
-			c.ledger.owners[r.Opened.Token] = c
+			c.ledger.owners[c.token()] = c
 		case r.Error.GetCode() == pb.Code_OVERLOADED:
 			c.reach(Refused)
 		case r.Answer.GetUnchanged():
@@ -106,7 +106,7 @@ func (c *client) checkBelief() {
 			c.checkHolder(cl)
 		}
 	}
-	if !c.ledger.model.isOpen(c.session.Token()) {
+	if !c.ledger.model.isOpen(c.token()) {
 		c.fail("P6", "%s is safe until %v, but its session has ended", c.name, c.belief.safeUntil)
 	}
 }
@@ -134,7 +134,7 @@ func (c *client) checkTransition(to session.State) {
 		c.reach(Jeopardy)
 	case to == session.Safe && c.state == session.Jeopardy:
 		c.reach(SafeAgain)
-	case to == session.Expired && c.ledger.model.isOpen(c.session.Token()):
+	case to == session.Expired && c.ledger.model.isOpen(c.token()):
 		c.reach(GraceRanOut)
 		if c.now+rounding < c.belief.graceUntil {
 			c.fail("L3", "%s gave up its session, whose grace lasts until %v", c.name, c.belief.graceUntil)

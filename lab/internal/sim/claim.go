@@ -55,7 +55,7 @@ func (c *client) settled(cl *claim, grant *pb.Sequencer, err error) {
 	id := c.sent[cl.acquire]
 	if err == nil {
 		c.Answers++
-		if number := c.ledger.model.granted[request{c.session.Token(), id}]; grant.GetNumber() != number || number == 0 {
+		if number := c.ledger.model.granted[request{c.token(), id}]; grant.GetNumber() != number || number == 0 {
 			c.fail("P3", "%s is given %v for request %d, but the log granted it number %d", c.name, grant, id, number)
 		}
 		cl.grant, c.ledger.sequencers = grant, append(c.ledger.sequencers, grant)
@@ -95,7 +95,7 @@ func (c *client) release(now clock.Instant, cl *claim) {
 			return
 		}
 		must(err)
-		if c.ledger.model.claim(request{c.session.Token(), c.sent[cl.acquire]}) != nil {
+		if c.ledger.model.claim(request{c.token(), c.sent[cl.acquire]}) != nil {
 			c.fail("P8", "%s is told that claim %d is released, but the cell still has it", c.name, c.sent[cl.acquire])
 		}
 	})

@@ -7,12 +7,14 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A client drives one session. When that ends, another client takes its place.
 type client struct {
 	process
 	place int // in world.clients
+	who   *pb.Principal
 
 	session   *session.Session
 	state     session.State
@@ -28,7 +30,7 @@ type client struct {
 }
 
 func newClient(w *world, m *machine, place int) *client {
-	c := &client{process: process{world: w, machine: m}, place: place, timerAt: clock.Never}
+	c := &client{process: process{world: w, machine: m}, place: place, who: wire.Anonymous, timerAt: clock.Never}
 	c.mute = !w.settings.sheltered && w.chance(0.1)
 	c.nextProxy = w.rand.IntN(w.settings.proxies)
 	c.launch()
@@ -43,6 +45,9 @@ func newClient(w *world, m *machine, place int) *client {
 	c.think()
 	return c
 }
+
+// token is what the cell knows the session by.
+func (c *client) token() uint64 { return pb.Token(c.session.Secret(), c.who) }
 
 // act gives the client an input that uses the session.
 func (c *client) act(in input) {
@@ -93,7 +98,7 @@ func (c *client) send(f *pb.ClientFrame, urgent bool) {
 }
 
 func (c *client) connect() {
-	p, token := c.proxies[c.nextProxy], c.session.Token()
+	p, secret := c.proxies[c.nextProxy], c.session.Secret()
 	c.nextProxy = (c.nextProxy + 1) % len(c.proxies)
 	c.dial(&p.process, func(near, far *end) {
 		if near == nil {
@@ -105,7 +110,7 @@ func (c *client) connect() {
 			c.disconnected()
 			c.flush(now)
 		}
-		p.accept(far, token)
+		p.accept(far, c.who, secret)
 		c.act(func(now clock.Instant) {
 			c.note("%s is connected to %s", c.name, p.name)
 			c.conn = near

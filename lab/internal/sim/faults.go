@@ -188,7 +188,7 @@ func (w *world) pauseCellAndProxies() {
 // delayClient has a KeepAlive come about when the master decides to expire its session.
 func (w *world) delayClient() {
 	c, s := w.someClient(), w.settings
-	if left := w.ledger.promised[c.session.Token()] - w.now; left > 0 {
+	if left := w.ledger.promised[c.token()] - w.now; left > 0 {
 		c.pause(atOnce, left+w.upTo(left/50+2*s.tick+2*s.latency))
 	}
 }

@@ -210,7 +210,7 @@ func (l *ledger) explain(c *client, promise, name string, since uint64, fits fun
 // checkResult holds the answer to a change to what the log made of it (P8).
 func (l *ledger) checkResult(c *client, id uint64, told result) {
 	l.Answers++
-	if truth, done := l.results[request{c.session.Token(), id}]; !done || told != truth {
+	if truth, done := l.results[request{c.token(), id}]; !done || told != truth {
 		l.fail("P8", "%s is told %+v of request %d; in the log: %v, with %+v", c.name, told, id, done, truth)
 	}
 }

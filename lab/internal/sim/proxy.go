@@ -155,7 +155,7 @@ func (p *proxy) fromReplica(l *line, frame []byte) {
 }
 
 // accept takes a client's connection.
-func (p *proxy) accept(e *end, token uint64) {
+func (p *proxy) accept(e *end, who *pb.Principal, secret uint64) {
 	p.lastClient++
 	id := p.lastClient
 	e.receive = func(now clock.Instant, frame []byte) {
@@ -171,7 +171,7 @@ func (p *proxy) accept(e *end, token uint64) {
 	}
 	p.post(func(clock.Instant) {
 		p.conns[id] = e
-		p.relay.Connect(id, token)
+		p.relay.Connect(id, who, secret)
 	})
 }
 

@@ -210,7 +210,7 @@ func (c *client) sending(r *pb.Request) {
 	}
 	if id, again := c.sent[change]; again && id != r.Id {
 		c.fail("P8", "%s sent one change as requests %d and %d", c.name, id, r.Id)
-	} else if _, done := c.ledger.results[request{c.session.Token(), id}]; done {
+	} else if _, done := c.ledger.results[request{c.token(), id}]; done {
 		c.reach(ResentAfterEffect)
 	}
 	c.sent[change] = r.Id

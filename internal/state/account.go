@@ -1,0 +1,55 @@
+package state
+
+import "github.com/tallowmere/bastion/internal/pb"
+
+// An account is what the principals of one name have in the cell. It follows
+// from the rest of the state, and so has no record.
+type account struct {
+	name     string
+	sessions []*Session // in no order
+}
+
+// Principal returns the name of whoever opened the session.
+func (sess *Session) Principal() string { return sess.account.name }
+
+// Admin reports whether an administrator opened the session.
+func (sess *Session) Admin() bool { return sess.role == pb.Principal_ADMIN }
+
+// account returns the account of a name, and starts one if there is none.
+func (s *State) account(name string) *account {
+	a := s.accounts[name]
+	if a == nil {
+		a = &account{name: name}
+		s.accounts[name] = a
+	}
+	return a
+}
+
+// pruneAccount forgets an account that has nothing in it.
+func (s *State) pruneAccount(a *account) {
+	if len(a.sessions) == 0 {
+		delete(s.accounts, a.name)
+	}
+}
+
+// unnamed opened the sessions in a store from before there were principals,
+// when anybody could do anything.
+var unnamed = &pb.Principal{Role: pb.Principal_ADMIN}
+
+func (s *State) enrol(sess *Session, p *pb.Principal) {
+	if p == nil {
+		p = unnamed
+	}
+	a := s.account(p.Name)
+	sess.account, sess.role, sess.inAccount = a, p.Role, int32(len(a.sessions))
+	a.sessions = append(a.sessions, sess)
+}
+
+func (s *State) disenrol(sess *Session) {
+	a := sess.account
+	last := len(a.sessions) - 1
+	moved := a.sessions[last]
+	a.sessions[sess.inAccount], moved.inAccount = moved, sess.inAccount
+	a.sessions[last], a.sessions = nil, a.sessions[:last]
+	s.pruneAccount(a)
+}
