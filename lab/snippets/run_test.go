@@ -1,0 +1,101 @@
+package snippets
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	repository = "../.."
+	patience   = 2 * time.Minute // reached only by a script that hangs
+
+	// prologue stands in for make, whose targets have been checked and whose
+	// programs are built, and at the end stops what the script left running.
+	prologue = `set -ex -o pipefail
+make() { :; }
+trap 'set +ex; for job in $(jobs -p | sort -rn); do kill $job; wait $job; done' EXIT
+`
+	// devCell is for a page that starts none.
+	devCell = "bastion dev &\nexport BASTION_CELL=127.0.0.1:7400\nbastion ls /\n"
+)
+
+// tools are what a script may need that a machine may lack.
+var tools = []string{"curl", "dig", "jq", "openssl", "python3"}
+
+var bin string // has both programs
+
+func TestMain(m *testing.M) {
+	var err error
+	if bin, err = os.MkdirTemp("", "bastion-snippets-"); err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(bin)
+	for dir, program := range map[string]string{repository: "./cmd/bastion", "..": "./cmd/bastion-lab"} {
+		if _, err := output(dir, "go", "build", "-o", bin, program); err != nil {
+			log.Panic(err)
+		}
+	}
+	m.Run()
+}
+
+// runScript runs a script in a directory that has nothing but bin/.
+func runScript(t *testing.T, script string) (output string, err error) {
+	needTools(t, script)
+	if !strings.Contains(script, "bastion dev") {
+		script = devCell + script
+	}
+	dir := t.TempDir()
+	if err := os.Symlink(bin, filepath.Join(dir, "bin")); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "bash", "-c", prologue+movePorts(t, script))
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	cmd.WaitDelay = patience
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+func needTools(t *testing.T, script string) {
+	commands, _ := commandsOf(script) // inspect has parsed it
+	for _, words := range append(commands, []string{"bash"}) {
+		if _, err := exec.LookPath(words[0]); err != nil && (words[0] == "bash" || slices.Contains(tools, words[0])) {
+			if os.Getenv("CI") == "true" {
+				t.Fatal(err)
+			}
+			t.Skip(err)
+		}
+	}
+}
+
+var devPort = regexp.MustCompile(`\b74(\d\d)\b`)
+
+// movePorts finds a hundred ports below those that the kernel hands out. A
+// listener on the last keeps other scripts away.
+func movePorts(t *testing.T, script string) string {
+	for range 100 {
+		hundreds := 300 + rand.N(27)
+		if last, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d99", hundreds)); err == nil {
+			t.Cleanup(func() { last.Close() })
+			script = strings.ReplaceAll(script, "bastion dev", "bastion dev --port 7400")
+			return devPort.ReplaceAllString(script, fmt.Sprint(hundreds, "${1}"))
+		}
+	}
+	t.Fatal("no free ports")
+	return ""
+}
