@@ -36,6 +36,7 @@ type options struct {
 	dial       wire.Dialer
 	cacheBytes int
 	principal  *pb.Principal
+	placement  Placement
 }
 
 // WithDialer makes connections with dial instead of plain TCP.
@@ -87,7 +88,7 @@ type Client struct {
 // comma-separated addresses. It tries until ctx ends; the session outlives ctx.
 func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	o := newOptions(opts)
-	addrs, err := newAddressBook(cell, o)
+	connector, err := newConnector(cell, o)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 		Notify:     c.notify,
 	})
 	c.timer = time.AfterFunc(time.Hour, c.tick)
-	go c.stayConnected(life, addrs)
+	go c.stayConnected(life, connector)
 
 	if err := c.awaitSafe(ctx); err != nil {
 		c.abandon()

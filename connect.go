@@ -3,9 +3,6 @@ package bastion
 import (
 	"context"
 	"math/rand/v2"
-	"net"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -18,97 +15,111 @@ const (
 	maxDialTimeout = 8 * time.Second
 	minPause       = 25 * time.Millisecond // after a round, doubled up to maxPause
 	maxPause       = time.Second
+	// scatter parts the clients of a dead proxy, who all find out at one moment.
+	scatter = 50 * time.Millisecond
 )
 
-// An addressBook chooses where to connect next. Each client goes round the
-// addresses in an order of its own, so those of a dead proxy spread evenly.
-// The replicas, which it learns of, are a last resort.
-type addressBook struct {
-	dial           wire.Dialer
-	principal      *pb.Principal
-	cell           string // the name that it first heard; it will talk to no other
-	given, learned []string
-	next           int // in given
-	failures       int // attempts since a connection was last of use
-	rounds         int
-	timeout        time.Duration
+// A connector makes one connection after another.
+type connector struct {
+	caller
+	book    addressBook
+	untried []string // in this round
+	rounds  int      // begun since a connection was last of use
+	timeout time.Duration
+
+	settledUntil clock.Instant // a move has failed, and till then only a drain prompts another
 }
 
-func newAddressBook(cell string, o options) (*addressBook, error) {
-	b := &addressBook{dial: o.dial, principal: o.principal, timeout: dialTimeout}
-	for addr := range strings.SplitSeq(cell, ",") {
-		addr = strings.TrimSpace(addr)
-		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
-			return nil, pb.Errorf(pb.Code_INVALID, "cell address %q is not of the form host:port", addr)
-		}
-		b.given = append(b.given, addr)
+// A caller is all that it takes to dial.
+type caller struct {
+	dial      wire.Dialer
+	principal *pb.Principal
+	cell      string // the name that it first heard; it will talk to no other
+}
+
+// A line is a server's answer to a hello.
+type line struct {
+	conn         *wire.Conn // nil if the answer was a refusal
+	welcome      *pb.Welcome
+	addr, remote string // as dialed, and as resolved
+}
+
+func newConnector(cell string, o options) (*connector, error) {
+	book, err := newAddressBook(cell, o.placement)
+	return &connector{caller: caller{dial: o.dial, principal: o.principal}, book: book, timeout: dialTimeout}, err
+}
+
+func (c caller) call(ctx context.Context, addr string, secret uint64) (line, error) {
+	nc, welcome, err := wire.Dial(ctx, c.dial, addr, &pb.Hello{Cell: c.cell, Session: secret, Principal: c.principal})
+	if err != nil {
+		return line{welcome: welcome, addr: addr, remote: addr}, err
 	}
-	shuffle(b.given)
-	return b, nil
+	return line{wire.NewConn(nc, wire.ClientLimits), welcome, addr, nc.RemoteAddr().String()}, nil
 }
-
-func shuffle(s []string) { rand.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] }) }
 
 // connect makes one attempt, which counts as failed until worked is called.
-func (b *addressBook) connect(ctx context.Context, secret uint64) (*wire.Conn, error) {
-	if b.failures >= len(b.given)+len(b.learned) {
-		pause := min(minPause<<min(b.rounds, 8), maxPause)
-		b.failures, b.rounds = 0, b.rounds+1
-		wire.Sleep(ctx, pause/2+rand.N(pause/2))
+func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
+	if len(k.untried) == 0 {
+		k.pause(ctx, secret)
+		k.untried, k.rounds = k.book.round(), k.rounds+1
 	}
-	var addr string
-	if b.failures < len(b.given) {
-		addr, b.next = b.given[b.next], (b.next+1)%len(b.given)
-	} else {
-		addr = b.learned[b.failures-len(b.given)]
-	}
-	b.failures++
+	addr := k.untried[0]
+	k.untried = k.untried[1:]
 
-	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	ctx, cancel := context.WithTimeout(ctx, k.timeout)
 	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, b.dial, addr, &pb.Hello{Cell: b.cell, Session: secret, Principal: b.principal})
+	l, err := k.call(ctx, addr, secret)
 	if ctx.Err() != nil { // it may be we who are slow, and hurrying on would not help
-		b.timeout = min(b.timeout*3/2, maxDialTimeout)
+		k.timeout = min(k.timeout*3/2, maxDialTimeout)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil || l.welcome.GetError().GetCode() == pb.Code_OVERLOADED {
+		k.learn(l)
 	}
-	if b.cell == "" {
-		b.cell = welcome.Cell
-	}
-	b.learn(welcome.Replicas)
-	return wire.NewConn(nc, wire.ClientLimits), nil
+	k.book.tried(addr)
+	return l, err
 }
 
-func (b *addressBook) learn(replicas []*pb.Address) {
-	for _, r := range replicas {
-		if !slices.Contains(b.given, r.Addr) && !slices.Contains(b.learned, r.Addr) {
-			b.learned = slices.Insert(b.learned, rand.N(len(b.learned)+1), r.Addr)
-		}
+func (k *connector) pause(ctx context.Context, secret uint64) {
+	if k.rounds > 0 {
+		pause := min(minPause<<min(k.rounds-1, 8), maxPause)
+		wire.Sleep(ctx, pause/2+rand.N(pause/2))
+	} else if secret != 0 {
+		wire.Sleep(ctx, rand.N(scatter))
 	}
 }
 
-func (b *addressBook) worked() { b.failures, b.rounds, b.timeout = 0, 0, dialTimeout }
+func (k *connector) learn(l line) {
+	if k.cell == "" {
+		k.cell = l.welcome.Cell
+	}
+	k.book.learn(l.welcome, l.addr, l.remote)
+}
+
+func (k *connector) worked() { k.untried, k.rounds, k.timeout = nil, 0, dialTimeout }
 
 // stayConnected keeps the session on some connection until ctx ends.
-func (c *Client) stayConnected(ctx context.Context, book *addressBook) {
+func (c *Client) stayConnected(ctx context.Context, k *connector) {
 	defer close(c.stopped)
 	for ctx.Err() == nil {
-		c.mu.Lock()
-		secret := c.session.Secret()
-		c.mu.Unlock()
-
-		conn, err := book.connect(ctx, secret)
+		l, err := k.connect(ctx, c.secret())
 		if ctx.Err() == nil {
 			c.dialErr = err
 		}
-		if err == nil {
-			c.converse(ctx, conn, book)
+		// Only the first Welcome may send it on, or proxies could pass it round for ever.
+		for conn, asked := l.conn, l.welcome.GetMove(); conn != nil; asked = nil {
+			conn = c.converse(ctx, conn, k, asked)
 		}
 	}
 }
 
-func (c *Client) converse(ctx context.Context, conn *wire.Conn, book *addressBook) {
+func (c *Client) secret() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.Secret()
+}
+
+// converse uses a connection until it ends. If a move ended it, it returns the next.
+func (c *Client) converse(ctx context.Context, conn *wire.Conn, k *connector, asked *pb.Move) *wire.Conn {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
 	c.step(func(now clock.Instant) {
@@ -122,15 +133,22 @@ func (c *Client) converse(ctx context.Context, conn *wire.Conn, book *addressBoo
 		c.session.Disconnected()
 		c.conn = nil
 	})
+	var moving *move
 	for {
 		f := &pb.ServerFrame{}
 		if conn.Receive(f) != nil {
-			return
+			return k.arrive(moving)
 		}
 		if f.Renewal != nil {
-			book.worked()
+			k.worked()
 		}
-		book.learn(f.Replicas)
+		k.book.learnReplicas(f.Replicas)
 		c.step(func(now clock.Instant) { c.session.Receive(now, f) })
+		if f.Move != nil {
+			asked = f.Move
+		}
+		if asked != nil && c.secret() != 0 { // the next hello must name the session
+			moving, asked = k.consider(ctx, asked, moving, conn, c.secret()), nil
+		}
 	}
 }

@@ -40,13 +40,13 @@ const statusTimeout = 2 * time.Second
 
 // FetchStatus asks the cell how it is. It needs neither a session nor a master.
 func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, error) {
-	book, err := newAddressBook(cell, newOptions(opts))
+	k, err := newConnector(cell, newOptions(opts))
 	if err != nil {
 		return Status{}, err
 	}
 	var last error
 	for {
-		status, err := fetchStatus(ctx, book)
+		status, err := fetchStatus(ctx, k)
 		switch {
 		case err == nil:
 			return status, nil
@@ -59,11 +59,12 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 	}
 }
 
-func fetchStatus(ctx context.Context, book *addressBook) (Status, error) {
-	conn, err := book.connect(ctx, 0)
+func fetchStatus(ctx context.Context, k *connector) (Status, error) {
+	l, err := k.connect(ctx, 0)
 	if err != nil {
 		return Status{}, err
 	}
+	conn := l.conn
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
 	conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Status: true}}}, false)
@@ -75,7 +76,7 @@ func fetchStatus(ctx context.Context, book *addressBook) (Status, error) {
 		return Status{}, errors.New("the proxy has yet to reach a replica")
 	}
 	s := f.Replies[0].Status
-	status := Status{Cell: book.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions}
+	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions}
 	for _, r := range s.Replicas {
 		status.Replicas = append(status.Replicas, ReplicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
 	}

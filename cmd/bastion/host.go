@@ -37,7 +37,7 @@ func (g *globals) newHost(cmd *cobra.Command) *host {
 // run returns when the process is asked to stop, or the server calls fail.
 func (h *host) run(title string, start func(fail func(error)) (server, error)) error {
 	stopped := untilStopped()
-	ctx, fail := context.WithCancelCause(stopped)
+	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	go tuneRuntime(ctx)
 	ln, err := h.listen() // first, so that a taken port changes nothing on disk
@@ -48,6 +48,12 @@ func (h *host) run(title string, start func(fail func(error)) (server, error)) e
 	if err != nil {
 		return err
 	}
+	context.AfterFunc(stopped, func() {
+		if p, ok := s.(interface{ Drain() }); ok {
+			p.Drain() // first, so that /readyz is there to say so
+		}
+		fail(nil)
+	})
 	if ln != nil {
 		fail(web.Serve(ctx, ln, web.Config{Title: title, Cell: s.Addr(), Dial: s.Dialer(), Ready: s.Ready, Timeout: h.timeout, Pprof: h.pprof, Logger: h.logger()}))
 	}

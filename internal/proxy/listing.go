@@ -16,8 +16,9 @@ const Hidden = "none"
 
 const (
 	drainPoll = 10 * time.Millisecond
-	// drainGrace is how long the last client has to move, once it has been asked.
-	drainGrace = time.Second
+	// drainGrace is how long the last client has to move, once it has been asked:
+	// time for one address to lead nowhere, and the next to answer.
+	drainGrace = 2 * time.Second
 )
 
 var errDraining = pb.Errorf(pb.Code_OVERLOADED, "this proxy is shutting down; use another")

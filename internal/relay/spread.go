@@ -81,7 +81,7 @@ func (r *Relay) Direct(w *pb.Welcome) {
 		w.Proxies, total = append(w.Proxies, others[i].Addr), total+int(others[i].Clients)
 	}
 	const crowd = 64 // fewer prove nothing, and can wait to be asked
-	if n := len(w.Proxies); n > 0 && (self.Addr == "" || len(r.clients) > crowd+2*total/n) {
+	if n := len(w.Proxies); n > 0 && (self.Addr == "" || r.census() > crowd+2*total/n) {
 		w.Move = &pb.Move{To: w.Proxies[0]}
 	}
 }
@@ -91,6 +91,17 @@ func (r *Relay) others() []*pb.ProxyStatus {
 	return slices.DeleteFunc(slices.Clone(r.cell.proxies), func(p *pb.ProxyStatus) bool {
 		return p.State != pb.ProxyReady || p.Addr == r.cell.self.Addr
 	})
+}
+
+// census returns how many clients this proxy has, for comparing with others.
+// While a fleet is arriving all their counts are too low, and so must ours be.
+func (r *Relay) census() int {
+	for _, p := range r.cell.proxies {
+		if p.Addr == r.cell.self.Addr {
+			return min(int(p.Clients), len(r.clients))
+		}
+	}
+	return 0
 }
 
 // dice differ from proxy to proxy, and yet a simulation can replay them.
@@ -146,7 +157,7 @@ func fill(proxies []*pb.ProxyStatus, clients int, rate float64) plan {
 
 // level plans this proxy's part in evening out the counts.
 func (r *Relay) level(others []*pb.ProxyStatus) plan {
-	mine := float64(len(r.clients))
+	mine := float64(r.census())
 	mean := (float64(count(others)) + mine) / float64(len(others)+1)
 	surplus, furthest := mine-mean, mine-mean
 	for _, p := range others {

@@ -107,7 +107,7 @@ func (p *Pool) client(ctx context.Context, m *member) (c *bastion.Client, err er
 		return nil, fmt.Errorf("%w: no session yet: %w", bastion.ErrUnavailable, ctx.Err())
 	}
 	if c == nil || c.Err() != nil {
-		c, err = bastion.Dial(ctx, p.cell, bastion.WithDialer(p.dial), bastion.WithPrincipal(m.name, m.admin))
+		c, err = bastion.Dial(ctx, p.cell, bastion.WithDialer(p.dial), bastion.WithPlacement(bastion.Pinned), bastion.WithPrincipal(m.name, m.admin))
 	}
 	m.slot <- c
 	return c, err

@@ -43,7 +43,7 @@ func DialerFrom(local net.Addr) Dialer {
 	}
 }
 
-// Dial connects and says hello. A refusal comes back as a *pb.Error.
+// Dial connects and says hello. A refusal comes back as a *pb.Error, with its Welcome.
 func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	nc, err := dial(ctx, addr)
 	if err != nil {
@@ -63,7 +63,7 @@ func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.C
 	}
 	if err != nil {
 		_ = nc.Close()
-		return nil, nil, fmt.Errorf("%s: %w", addr, err)
+		return nil, welcome, fmt.Errorf("%s: %w", addr, err)
 	}
 	return nc, welcome, nil
 }

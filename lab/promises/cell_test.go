@@ -183,14 +183,19 @@ func (c *cell) settle() {
 	})
 }
 
+// aimed keeps a client on the process that a test chose for it.
+var aimed = bastion.WithPlacement(bastion.Sticky)
+
 // dial opens a session through any replica. It ends with the test, as a crash.
 func (c *cell) dial(opts ...bastion.Option) *bastion.Client {
 	c.t.Helper()
 	return c.dialAt(addrs(c.replicas...), opts...)
 }
 
+// dialAt opens a session that stays at the given addresses for as long as they serve.
 func (c *cell) dialAt(addr string, opts ...bastion.Option) *bastion.Client {
 	c.t.Helper()
+	opts = append([]bastion.Option{aimed}, opts...)
 	client := got(bastion.Dial(within(c.t, patience), addr, opts...)).ok(c.t)
 	c.t.Cleanup(func() { abandon(client) })
 	return client

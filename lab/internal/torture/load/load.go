@@ -73,7 +73,7 @@ func Serve(in io.Reader, out io.Writer) error {
 func occupy(working, living context.Context, cfg Config, suite int, log *journal) {
 	seeds := rand.New(rand.NewPCG(cfg.Seed, uint64(suite)))
 	for working.Err() == nil {
-		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial))
+		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial), bastion.WithPlacement(bastion.Sticky))
 		if err != nil {
 			sleep(working, time.Second)
 			continue

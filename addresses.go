@@ -1,0 +1,108 @@
+package bastion
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Placement says where a client may connect.
+type Placement int
+
+const (
+	// Spread, the default, finds the cell's proxies from any one address,
+	// prefers them to replicas, and moves when a proxy asks. It never leaves
+	// a working connection before it has the next.
+	Spread Placement = iota
+	// Sticky keeps to the addresses given, and turns to the replicas only
+	// when all of those fail. It moves only off a proxy that is shutting down.
+	Sticky
+	// Pinned is Sticky, but never dials an address that it was not given.
+	Pinned
+)
+
+// WithPlacement limits where the client connects.
+func WithPlacement(p Placement) Option { return func(o *options) { o.placement = p } }
+
+// scouts is how many proxies are tried on the cell's word alone. Where their
+// addresses lead nowhere, as from behind NAT, each costs a timeout.
+const scouts = 2
+
+// An addressBook chooses where to connect next. Each client goes round the
+// addresses in an order of its own, so those of a dead proxy spread evenly.
+type addressBook struct {
+	placement       Placement
+	given, replicas []string
+	proxies         []string // a few, from the latest Welcome; never the whole roster
+	direct          bool     // it has reached a proxy at the address that the proxy advertises
+}
+
+func newAddressBook(cell string, placement Placement) (addressBook, error) {
+	b := addressBook{placement: placement}
+	for addr := range strings.SplitSeq(cell, ",") {
+		addr = strings.TrimSpace(addr)
+		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
+			return b, pb.Errorf(pb.Code_INVALID, "cell address %q is not of the form host:port", addr)
+		}
+		b.given = append(b.given, addr)
+	}
+	rand.Shuffle(len(b.given), func(i, j int) { b.given[i], b.given[j] = b.given[j], b.given[i] })
+	return b, nil
+}
+
+// round returns the addresses to try, best first. The replicas are a last resort.
+func (b *addressBook) round() []string {
+	n := min(scouts, len(b.proxies))
+	if b.direct {
+		return slices.Concat(b.proxies[:n], b.given, b.proxies[n:], b.replicas)
+	}
+	return slices.Concat(b.given, b.proxies[:n], b.replicas)
+}
+
+// tried sends an address to the back of its kind.
+func (b *addressBook) tried(addr string) {
+	for _, kind := range [...][]string{b.given, b.proxies} {
+		if i := slices.Index(kind, addr); i >= 0 {
+			copy(kind[i:], kind[i+1:])
+			kind[len(kind)-1] = addr
+		}
+	}
+}
+
+// learn takes what a server said, which was reached by the addresses given.
+func (b *addressBook) learn(w *pb.Welcome, reachedBy ...string) {
+	b.learnReplicas(w.Replicas)
+	if b.placement != Spread {
+		return
+	}
+	if len(w.Proxies) > 0 { // during a failover none is ready, and the old are better than none
+		b.proxies = w.Proxies
+	}
+	b.direct = b.direct || slices.Contains(reachedBy, w.Addr)
+}
+
+func (b *addressBook) learnReplicas(replicas []*pb.Address) {
+	for _, r := range replicas {
+		if b.placement != Pinned && !slices.Contains(b.given, r.Addr) && !slices.Contains(b.replicas, r.Addr) {
+			b.replicas = slices.Insert(b.replicas, rand.N(len(b.replicas)+1), r.Addr)
+		}
+	}
+}
+
+// destinations returns where to go when a proxy asks, best first.
+func (b *addressBook) destinations(m *pb.Move) []string {
+	var named []string
+	if b.placement == Spread && m.To != "" {
+		named = []string{m.To}
+	}
+	switch {
+	case !m.Draining:
+		return named
+	case b.direct:
+		return slices.Concat(named, b.round())
+	}
+	return slices.Concat(b.given, named, b.replicas)
+}
