@@ -116,11 +116,19 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 
 // step runs f on the session, and then does what the session asks.
 func (c *Client) step(f func(now clock.Instant)) {
+	var out wire.Outbox
+	defer out.Flush()
+	c.stepInto(&out, f)
+}
+
+// stepInto leaves the writing to its caller, who holds no lock by then. So
+// what others send meanwhile can share a write.
+func (c *Client) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := clock.Now()
 	f(now)
-	c.session.Flush(func(f *pb.ClientFrame, urgent bool) { c.conn.Send(f, urgent) })
+	c.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(c.conn, f, urgent) })
 	if c.session.Finished() {
 		c.timer.Stop()
 		c.stop()
@@ -133,9 +141,11 @@ func (c *Client) step(f func(now clock.Instant)) {
 // stepInTurn is step for the application's calls. Thousands may come at once;
 // they queue here, so that a KeepAlive or a renewal waits behind only one (L5).
 func (c *Client) stepInTurn(f func(now clock.Instant)) {
+	var out wire.Outbox
+	defer out.Flush()
 	c.turn.Lock()
 	defer c.turn.Unlock()
-	c.step(f)
+	c.stepInto(&out, f)
 }
 
 func (c *Client) tick() {

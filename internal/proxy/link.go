@@ -55,15 +55,16 @@ func (p *Proxy) linkTo(replicas []*pb.Address) {
 // listen passes on what a replica sends, until the link fails.
 func (p *Proxy) listen(replica string, conn *wire.Conn) {
 	defer p.step(func() { p.relay.LinkDown(replica) })
-	for {
+	_ = p.poller.Receive(conn, wire.Silence, func(frame []byte) error { // whatever the cause, we dial again
 		d := &pb.Downlink{}
-		if conn.ReceiveWithin(wire.Silence, d) != nil {
-			return
+		if err := d.UnmarshalVT(frame); err != nil {
+			return err
 		}
-		p.step(func() {
-			if p.relay.FromReplica(replica, d); d.Report != nil {
-				p.linkTo(p.relay.Replicas())
-			}
-		})
-	}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.relay.FromReplica(replica, d); d.Report != nil {
+			p.linkTo(p.relay.Replicas())
+		}
+		return nil
+	})
 }

@@ -39,12 +39,12 @@ type Config struct {
 type Proxy struct {
 	addr       net.Addr
 	links      wire.Mesh
+	poller     *wire.Poller
 	maxClients int
 
-	ctx      context.Context
-	stop     context.CancelFunc
-	running  sync.WaitGroup
-	pressing chan struct{} // the relay has something to flush
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
 
 	mu         sync.Mutex
 	relay      *relay.Relay
@@ -72,28 +72,30 @@ func Start(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := Embed(l.Addr(), "", nil, cfg.Logger)
+	p, err := Embed(l.Addr(), "", nil, cfg.Logger)
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
 	p.running.Go(func() { p.discover(cfg.Cell, cfg.Advertise) })
 	p.running.Go(func() { wire.Serve(p.ctx, l, p) })
 	return p, nil
 }
 
 // Embed runs a proxy for a caller that listens at addr, and hands it clients.
-func Embed(addr net.Addr, cell string, replicas []*pb.Address, log *slog.Logger) *Proxy {
+func Embed(addr net.Addr, cell string, replicas []*pb.Address, log *slog.Logger) (p *Proxy, err error) {
 	if log == nil {
 		log = slog.Default()
 	}
-	p := &Proxy{
-		addr: addr, maxClients: maxClients(),
-		pressing: make(chan struct{}, 1),
-		clients:  map[relay.ClientID]*wire.Conn{},
+	p = &Proxy{addr: addr, maxClients: maxClients(), clients: map[relay.ClientID]*wire.Conn{}}
+	if p.poller, err = wire.NewPoller(p.settle); err != nil {
+		return nil, err
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.links = wire.Mesh{Caller: wire.Caller{Dial: wire.DialerFrom(addr)}, Role: pb.Hello_PROXY, Log: log, Listen: p.listen}
 	p.relay = relay.New(outbox{p})
 	p.step(func() { p.join(cell, replicas) })
-	p.running.Go(p.flush)
-	return p
+	p.running.Go(p.tick)
+	return p, nil
 }
 
 // maxClients leaves descriptors for links, and for a replica's files.
@@ -139,6 +141,7 @@ func (p *Proxy) Close() error {
 	p.stop()
 	p.running.Wait()
 	p.links.Wait()
+	p.poller.Close()
 	return nil
 }
 
@@ -176,46 +179,39 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
 		p.relay.Disconnect(id)
 		delete(p.clients, id)
 	})
-	for {
+	err := p.poller.Receive(conn, silence, func(frame []byte) error {
 		f := &pb.ClientFrame{}
-		if err := conn.ReceiveWithin(silence, f); err != nil {
-			if errors.Is(err, wire.ErrMalformed) {
-				conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", err)}}})
-			}
-			return
+		if err := f.UnmarshalVT(frame); err != nil {
+			return err
 		}
-		p.step(func() { p.relay.FromClient(clock.Now(), id, f) })
+		now := clock.Now()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.relay.FromClient(now, id, f)
+		return nil
+	})
+	if errors.Is(err, wire.ErrMalformed) {
+		p.settle()
+		conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", err)}}})
 	}
 }
 
-// step runs f on the relay. It leaves flushing to another goroutine, so that
-// what arrives while that one wakes shares a batch.
+// step runs f on the relay, and then sends what somebody is waiting for.
 func (p *Proxy) step(f func()) {
 	p.mu.Lock()
 	f()
-	pressing, out := p.relay.Pressing(), p.out.Take()
+	p.relay.Flush()
+	out := p.out.Take()
 	p.mu.Unlock()
 	out.Flush()
-	if pressing {
-		select {
-		case p.pressing <- struct{}{}:
-		default:
-		}
-	}
 }
 
-func (p *Proxy) flush() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-p.pressing:
-			p.step(p.relay.Flush)
-		case <-ticker.C:
-			p.step(func() { p.relay.Tick(clock.Now()) })
-		case <-p.ctx.Done():
-			return
-		}
+// settle ends a turn of the poller, all of whose frames then share a batch.
+func (p *Proxy) settle() { p.step(func() {}) }
+
+func (p *Proxy) tick() {
+	for wire.Sleep(p.ctx, tick) {
+		p.step(func() { p.relay.Tick(clock.Now()) })
 	}
 }
 

@@ -61,9 +61,6 @@ func (r *Relay) takeTurn(c *client) {
 	}
 }
 
-// Pressing reports whether Flush has anything to send.
-func (r *Relay) Pressing() bool { return len(r.pending.acks) > 0 || r.pending.bulk() }
-
 func (p *pending) bulk() bool { return p.credit > 0 && len(p.turns)+len(p.forgets) > 0 }
 
 // Flush sends what somebody is waiting for. KeepAlives wait for Tick.

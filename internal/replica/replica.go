@@ -95,8 +95,10 @@ func Start(cfg Config) (r *Replica, err error) {
 	if err := r.open(); err != nil {
 		return nil, errors.Join(err, r.disk.close())
 	}
+	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Logger); err != nil {
+		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
+	}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
-	r.proxy = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Logger)
 	r.peers = wire.Mesh{
 		Caller: wire.Caller{Dial: wire.DialerFrom(r.listener.Addr()), Cell: cfg.Cell, Replica: cfg.Name},
 		Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: r.hearPeer,

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -47,8 +47,8 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 type Conn struct {
 	nc     net.Conn
 	limits Limits
-	in     *bufio.Reader
-	raw    syscall.RawConn // nil unless nc is a plain socket
+	in     *bufio.Reader // made by the first Receive
+	socket *socket       // what nc is, or wraps; nil if writing to nc can block
 
 	mu           sync.Mutex
 	urgent, bulk []frame
@@ -65,11 +65,22 @@ type frame struct {
 
 // NewConn takes over a connection.
 func NewConn(nc net.Conn, limits Limits) *Conn {
-	c := &Conn{nc: nc, limits: limits, in: bufio.NewReaderSize(nc, limits.Buffer)}
-	if tcp, ok := nc.(*net.TCPConn); ok {
-		c.raw, _ = tcp.SyscallConn() // it only saves time
+	c := &Conn{nc: Bare(nc), limits: limits}
+	if c.socket = socketUnder(c.nc); c.socket != nil {
+		c.socket.neverBlock(limits.Queue)
 	}
 	return c
+}
+
+func socketUnder(nc net.Conn) *socket {
+	for {
+		wrapper, ok := nc.(interface{ NetConn() net.Conn })
+		if !ok {
+			s, _ := nc.(*socket)
+			return s
+		}
+		nc = wrapper.NetConn()
+	}
 }
 
 // Send queues a message, which must not change afterwards. An urgent one goes
@@ -77,7 +88,7 @@ func NewConn(nc net.Conn, limits Limits) *Conn {
 // Failure shows only in Receive.
 func (c *Conn) Send(m pb.Message, urgent bool) {
 	if c.enqueue(m, urgent) {
-		go c.write(nil)
+		go c.write()
 	}
 }
 
@@ -107,24 +118,40 @@ func (c *Conn) enqueue(m pb.Message, urgent bool) (first bool) {
 // cost is about the memory that a queued frame holds.
 func (f frame) cost() int { return f.size + 512 }
 
-// write sends what an earlier attempt left over, and then the queue, for as long as that takes.
-func (c *Conn) write(rest []byte) {
+// write sends the queue, for as long as that takes.
+func (c *Conn) write() {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	for more := true; more; rest = *buf {
-		if len(rest) > 0 {
-			if _, err := c.nc.Write(rest); err != nil {
-				c.mu.Lock()
-				c.fail(err)
-				c.mu.Unlock()
-			}
+	for {
+		if c.socket != nil {
+			c.check(c.socket.drain())
 		}
-		more = c.take(buf)
+		if !c.writeSome(buf) {
+			return
+		}
 	}
 }
 
-// take encodes one write's worth of frames. If there are none it returns
-// false, and the caller is no longer the writer.
+// writeSome makes one write. If there is nothing to send it returns false,
+// and the caller is no longer the writer.
+func (c *Conn) writeSome(buf *[]byte) bool {
+	if !c.take(buf) {
+		return false
+	}
+	_, err := c.nc.Write(*buf)
+	c.check(err)
+	return true
+}
+
+func (c *Conn) check(err error) {
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.fail(err)
+	}
+}
+
+// take encodes one write's worth of frames, if there are any.
 func (c *Conn) take(buf *[]byte) bool {
 	frames := make([]frame, 0, 8)
 	c.mu.Lock()
@@ -159,22 +186,29 @@ func appendFrame(buf []byte, f frame) []byte {
 }
 
 // Receive reads the next message into m. Any error is final.
-func (c *Conn) Receive(m pb.Message) error {
-	err := readFrame(c.in, m, c.limits.Frame)
-	if err == nil {
-		return nil
+func (c *Conn) Receive(m Decoder) error {
+	if c.in == nil {
+		c.in = bufio.NewReaderSize(c.nc, c.limits.Buffer)
 	}
+	if err := readFrame(c.in, m, c.limits.Frame); err != nil {
+		return c.cause(err)
+	}
+	return nil
+}
+
+// A Decoder is what a frame is read into: a message.
+type Decoder interface{ UnmarshalVT([]byte) error }
+
+// cause returns why the connection was closed, if that is why reading failed.
+func (c *Conn) cause(err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.err != nil {
-		return c.err
-	}
-	return err
+	return cmp.Or(c.err, err)
 }
 
 // ReceiveWithin is Receive for a connection that has heartbeats, where
 // silence means that it is dead.
-func (c *Conn) ReceiveWithin(silence time.Duration, m pb.Message) error {
+func (c *Conn) ReceiveWithin(silence time.Duration, m Decoder) error {
 	if err := c.nc.SetReadDeadline(time.Now().Add(silence)); err != nil {
 		return err
 	}
@@ -184,18 +218,18 @@ func (c *Conn) ReceiveWithin(silence time.Duration, m pb.Message) error {
 // ErrMalformed is what Receive's error wraps if the other end sent garbage.
 var ErrMalformed = errors.New("malformed frame")
 
-func readFrame(r io.Reader, m pb.Message, limit int) error {
+func readFrame(r io.Reader, m Decoder, limit int) error {
 	var header [headerLen]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return err
 	}
-	size := int64(binary.BigEndian.Uint32(header[:]))
-	if size > int64(limit) {
-		return fmt.Errorf("%w: %d bytes is over the limit of %d", ErrMalformed, size, limit)
+	size, err := frameSize(header[:], limit)
+	if err != nil {
+		return err
 	}
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	*buf = slices.Grow((*buf)[:0], int(size))[:size]
+	*buf = slices.Grow((*buf)[:0], size)[:size]
 	if _, err := io.ReadFull(r, *buf); err != nil {
 		return err
 	}

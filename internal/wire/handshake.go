@@ -39,7 +39,7 @@ func DialerFrom(local net.Addr) Dialer {
 			_ = nc.Close() // TCP lets a socket meet itself on a port that nobody holds
 			return nil, fmt.Errorf("dial %s: connection refused", addr)
 		}
-		return nc, err
+		return Bare(nc), err
 	}
 }
 

@@ -43,7 +43,7 @@ func Serve(ctx context.Context, l net.Listener, s Service) {
 			Sleep(ctx, 20*time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
-		wg.Go(func() { serve(ctx, nc, s) })
+		wg.Go(func() { serve(ctx, Bare(nc), s) })
 	}
 }
 

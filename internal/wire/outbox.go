@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"slices"
-
-	"github.com/tallowmere/bastion/internal/pb"
-)
+import "github.com/tallowmere/bastion/internal/pb"
 
 const (
 	// inlineBytes is the most that Flush writes to one connection itself.
@@ -56,17 +52,13 @@ func flushAll(conns []*Conn) {
 func (c *Conn) flush(buf *[]byte) {
 	for room := inlineBytes; ; room -= len(*buf) {
 		c.mu.Lock()
-		small := c.raw != nil && c.queued <= room
+		small := c.queued <= room
 		c.mu.Unlock()
-		if !small {
-			go c.write(nil)
+		if !small || c.socket == nil || c.socket.backlogged() {
+			go c.write()
 			return
 		}
-		if !c.take(buf) {
-			return
-		}
-		if n := tryWrite(c.raw, *buf); n < len(*buf) {
-			go c.write(slices.Clone((*buf)[n:]))
+		if !c.writeSome(buf) {
 			return
 		}
 	}

@@ -98,6 +98,8 @@ type gatedConn struct {
 	unsent []byte // guarded by gate.mu; bounded, as a silent session starts nothing
 }
 
+func (c *gatedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if !c.gate.wait(c.closed) {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A network makes one process's connections, and counts those that are open.
@@ -33,7 +35,7 @@ func (n *network) dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	n.open.Add(1)
-	return countedConn{conn, &n.open}, nil
+	return countedConn{wire.Bare(conn), &n.open}, nil
 }
 
 // choosePortLate lets connections to different servers share a port.
@@ -47,6 +49,8 @@ type countedConn struct {
 	net.Conn
 	open *atomic.Int64
 }
+
+func (c countedConn) NetConn() net.Conn { return c.Conn }
 
 func (c countedConn) Close() error {
 	err := c.Conn.Close()

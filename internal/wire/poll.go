@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// A Poller reads thousands of connections from one goroutine.
+//
+// A goroutine for each costs a thread's waking for every frame, which is
+// several times the cost of the frame. The Poller instead visits all that are
+// ready, settles once for all of them, and naps, so that its cost follows its
+// turns and what it sends on comes in batches. It shares out a burst.
+//
+// That is on Linux, for TCP. Any other connection is read by its own goroutine.
+type Poller struct {
+	settle func()
+	loop   *loop // nil if the system has none
+}
+
+// NewPoller starts a Poller, which calls settle after each batch of frames.
+func NewPoller(settle func()) (*Poller, error) {
+	l, err := newLoop(settle)
+	if err != nil {
+		return nil, fmt.Errorf("cannot poll connections: %w", err)
+	}
+	return &Poller{settle, l}, nil
+}
+
+// Close stops the Poller, once every Receive has returned.
+func (p *Poller) Close() { p.loop.close() }
+
+// Receive passes a connection's frames to take, one at a time and each good
+// only for that call, until either fails or the connection has been silent for
+// so long. It must be all that ever reads the Conn, and take must not block.
+func (p *Poller) Receive(c *Conn, silence time.Duration, take func(frame []byte) error) error {
+	if p.loop != nil && c.socket != nil {
+		return c.cause(p.loop.receive(c, silence, take))
+	}
+	for {
+		if err := c.ReceiveWithin(silence, frameFunc(take)); err != nil {
+			return err
+		}
+		p.settle()
+	}
+}
+
+// A frameFunc stands in for the message that a frame is decoded into.
+type frameFunc func([]byte) error
+
+func (f frameFunc) UnmarshalVT(frame []byte) error { return f(frame) }
+
+const scratchBytes = 64 << 10
+
+var scratches = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
+
+// A splitter finds the frames in bytes that come in any pieces.
+type splitter struct {
+	limit   int
+	take    func([]byte) error
+	partial []byte // the start of a frame; an idle connection has no buffer
+}
+
+func (s *splitter) feed(data []byte) error {
+	resumed := s.partial != nil
+	if resumed {
+		data = append(s.partial, data...)
+	}
+	for len(data) >= headerLen {
+		size, err := frameSize(data, s.limit)
+		if err != nil {
+			return err
+		}
+		if len(data) < headerLen+size {
+			break
+		}
+		if err := s.take(data[headerLen : headerLen+size]); err != nil {
+			return fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+		data, resumed = data[headerLen+size:], false
+	}
+	if s.partial = data; !resumed {
+		s.partial = append([]byte(nil), data...)
+	}
+	return nil
+}
+
+func frameSize(header []byte, limit int) (int, error) {
+	size := int64(binary.BigEndian.Uint32(header))
+	if size > int64(limit) {
+		return 0, fmt.Errorf("%w: %d bytes is over the limit of %d", ErrMalformed, size, limit)
+	}
+	return int(size), nil
+}

@@ -1,0 +1,178 @@
+package wire
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A turn lasts at least this long for each connection, up to maxTurn. So
+	// a small cell pays nothing in latency, and a large one a millisecond.
+	turnPerConn = 100 * time.Nanosecond
+	minNap      = 50 * time.Microsecond
+	maxTurn     = time.Millisecond
+
+	maxReady = 1024 // connections visited in one turn
+	perShare = 128  // of those, by one goroutine
+)
+
+// A loop is the Poller's goroutine, and its set of sockets.
+type loop struct {
+	set int // an epoll descriptor
+	// Go's own poller watches gate, and gate watches set only while we are
+	// idle. Otherwise each frame would wake a thread, though nobody waited.
+	gate    *os.File
+	settle  func()
+	stopped chan struct{}
+
+	mu    sync.Mutex
+	byFD  map[int32]*polled
+	links []*polled // between servers: these never wait behind a crowd of clients
+}
+
+func newLoop(settle func()) (*loop, error) {
+	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	gate, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err == nil {
+		err = errors.Join(unix.SetNonblock(gate, true), unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, set, &unix.EpollEvent{}))
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(set))
+	}
+	l := &loop{set: set, gate: os.NewFile(uintptr(gate), "epoll"), settle: settle, stopped: make(chan struct{}), byFD: map[int32]*polled{}}
+	go l.run()
+	return l, nil
+}
+
+func (l *loop) close() {
+	_ = l.gate.Close() // neither has anything to lose
+	<-l.stopped
+	_ = unix.Close(l.set)
+}
+
+func (l *loop) run() {
+	defer close(l.stopped)
+	events := make([]unix.EpollEvent, maxReady)
+	var ready []*polled
+	for {
+		began := time.Now()
+		n := readyIn(l.set, events)
+		if n == 0 {
+			if l.idle() != nil {
+				return
+			}
+			continue
+		}
+		var turn time.Duration
+		ready, turn = l.find(ready[:0], events[:n])
+		visit(ready)
+		l.settle()
+		nap(turn - time.Since(began))
+	}
+}
+
+// find returns the sockets to read, and how long the turn should last.
+func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(events) == maxReady {
+		ready = append(ready, l.links...)
+	}
+	for _, e := range events {
+		p := l.byFD[e.Fd]
+		if p == nil {
+			continue
+		}
+		if e.Events&unix.EPOLLOUT != 0 {
+			p.hasRoom()
+		}
+		if e.Events&^unix.EPOLLOUT != 0 {
+			ready = append(ready, p)
+		}
+	}
+	return ready, min(time.Duration(len(l.byFD))*turnPerConn, maxTurn)
+}
+
+func visit(ready []*polled) {
+	if len(ready) > perShare {
+		var shares sync.WaitGroup
+		defer shares.Wait()
+		for share := range slices.Chunk(ready[perShare:], perShare) {
+			shares.Go(func() { visit(share) })
+		}
+		ready = ready[:perShare]
+	}
+	scratch := scratches.Get().(*[scratchBytes]byte)
+	defer scratches.Put(scratch)
+	for _, p := range ready {
+		p.pump(scratch[:])
+	}
+}
+
+// idle waits for any socket to be ready. It fails when the loop is closed.
+func (l *loop) idle() error {
+	gate, err := l.gate.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var event [1]unix.EpollEvent
+	return gate.Read(func(fd uintptr) bool {
+		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, l.set, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) // both are open
+		return readyIn(int(fd), event[:]) > 0
+	})
+}
+
+func readyIn(set int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// nap sleeps without giving up the thread, if Go has others. To hand it over
+// and get it back would cost more than the rest of a turn.
+func nap(d time.Duration) {
+	switch {
+	case d < minNap:
+	case runtime.GOMAXPROCS(0) < 2:
+		time.Sleep(d)
+	default:
+		t := unix.NsecToTimespec(int64(d))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0) // waking early does no harm
+	}
+}
+
+func (l *loop) add(p *polled) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byFD[p.key] = p; p.conn.limits == ServerLimits {
+		l.links = append(l.links, p)
+	}
+	return l.watch(unix.EPOLL_CTL_ADD, p, unix.EPOLLIN)
+}
+
+func (l *loop) watch(op int, p *polled, events uint32) error {
+	return unix.EpollCtl(l.set, op, int(p.key), &unix.EpollEvent{Events: events, Fd: p.key})
+}
+
+// remove must come before the descriptor is closed, and so free for another.
+func (l *loop) remove(p *polled) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byFD[p.key] == p {
+		_ = l.watch(unix.EPOLL_CTL_DEL, p, 0) // it fails only if add did
+		delete(l.byFD, p.key)
+		l.links = slices.DeleteFunc(l.links, func(other *polled) bool { return other == p })
+	}
+}

@@ -1,0 +1,178 @@
+package wire
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// visitBytes is the most that one connection is read for in one turn.
+const visitBytes = 512 << 10
+
+// polled is a socket that a loop has taken over from Go's own poller.
+type polled struct {
+	loop *loop
+	conn *Conn
+	key  int32 // the descriptor's number, for ever
+	fd   int   // the same until it is closed, then -1; guarded by the socket's mu
+
+	heard atomic.Bool
+	room  chan struct{} // the kernel may take more
+	ended chan struct{}
+	once  sync.Once
+	err   error // why, once it has ended
+
+	reading   sync.Mutex
+	frames    splitter // its take is nil once receive has returned
+	allowance int      // bytes that this visit may still read
+}
+
+// receive is Poller.Receive.
+func (l *loop) receive(c *Conn, silence time.Duration, take func([]byte) error) error {
+	p := &polled{loop: l, conn: c, room: make(chan struct{}, 1), ended: make(chan struct{}), frames: splitter{limit: c.limits.Frame, take: take}}
+	if err := p.takeOver(); err != nil {
+		return err
+	}
+	visit([]*polled{p}) // TLS may have read ahead already
+	l.settle()
+	p.awaitEnd(silence)
+	p.reading.Lock()
+	defer p.reading.Unlock()
+	p.frames.take = nil
+	return p.err
+}
+
+// takeOver moves the socket to a descriptor that Go knows nothing of.
+func (p *polled) takeOver() (err error) {
+	s := p.conn.socket
+	defer s.TCPConn.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	closed := s.raw.Control(func(fd uintptr) { p.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := cmp.Or(closed, err); err != nil {
+		return err
+	}
+	p.key, s.polled = int32(p.fd), p
+	if err := p.loop.add(p); err != nil {
+		p.end(err)
+	}
+	return nil
+}
+
+// awaitEnd counts silence in steps, so that time for which this process was
+// itself stopped counts as only one.
+func (p *polled) awaitEnd(silence time.Duration) {
+	const steps = 4
+	ticker := time.NewTicker(silence / steps)
+	defer ticker.Stop()
+	for quiet := 0; quiet < steps; {
+		select {
+		case <-p.ended:
+			return
+		case <-ticker.C:
+			if quiet++; p.heard.Swap(false) {
+				quiet = 0
+			}
+		}
+	}
+	p.end(os.ErrDeadlineExceeded)
+}
+
+func (p *polled) end(err error) {
+	p.once.Do(func() {
+		p.err = err
+		p.loop.remove(p)
+		close(p.ended)
+	})
+}
+
+func (p *polled) close() error {
+	p.end(net.ErrClosed)
+	s := p.conn.socket
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.fd < 0 {
+		return net.ErrClosed
+	}
+	fd := p.fd
+	p.fd = -1
+	return unix.Close(fd)
+}
+
+// pump takes the frames that have arrived, through whatever wraps the socket.
+func (p *polled) pump(scratch []byte) {
+	p.reading.Lock()
+	defer p.reading.Unlock()
+	for p.allowance = visitBytes; p.frames.take != nil; {
+		n, err := p.conn.nc.Read(scratch)
+		if n > 0 {
+			p.heard.Store(true)
+			err = cmp.Or(p.frames.feed(scratch[:n]), err)
+		}
+		if errors.Is(err, errDry) {
+			return
+		}
+		if err != nil {
+			p.frames.take = nil
+			p.end(err)
+		}
+	}
+}
+
+// errDry says that there is nothing more to read for now. Since it calls
+// itself temporary, a tls.Conn that meets it can be read again later.
+var errDry error = unix.EAGAIN
+
+func (p *polled) read(buf []byte) (int, error) {
+	if p.allowance <= 0 {
+		return 0, errDry
+	}
+	s := p.conn.socket
+	s.mu.Lock()
+	n, err := quickly(unix.SYS_READ, p.fd, buf)
+	s.mu.Unlock()
+	if p.allowance -= n; n < len(buf) {
+		p.allowance = 0 // that was all: spare the call that would say so
+	}
+	if n == 0 && err == nil {
+		err = io.EOF
+	}
+	return n, err
+}
+
+// awaitRoom pushes what is unsent, and if some is left waits until more may fit.
+func (p *polled) awaitRoom() error {
+	s := p.conn.socket
+	s.mu.Lock()
+	err := s.push(p.fd)
+	full := err == nil && len(s.unsent) > 0
+	if full {
+		err = p.loop.watch(unix.EPOLL_CTL_MOD, p, unix.EPOLLIN|unix.EPOLLOUT)
+	}
+	s.mu.Unlock()
+	if !full || err != nil {
+		return err
+	}
+	select {
+	case <-p.room:
+		return nil
+	case <-p.ended:
+		return p.err
+	}
+}
+
+// hasRoom is used under the loop's mu, which keeps the descriptor open.
+func (p *polled) hasRoom() {
+	_ = p.loop.watch(unix.EPOLL_CTL_MOD, p, unix.EPOLLIN) // it is in the set
+	select {
+	case p.room <- struct{}{}:
+	default:
+	}
+}

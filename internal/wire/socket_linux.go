@@ -1,0 +1,146 @@
+package wire
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A socket is the TCP connection at the bottom of a Conn, under TLS or any
+// other wrapper. It is an ordinary net.Conn until the greeting is over. Then it
+// can be made never to block, which is how wrappers that know nothing of it
+// come to be written inline, and read by a Poller.
+type socket struct {
+	*net.TCPConn // closed once the socket is polled
+	raw          syscall.RawConn
+
+	mu     sync.Mutex
+	room   int    // for unsent; zero while writes block
+	unsent []byte // what the kernel has yet to take
+	polled *polled
+}
+
+// Bare marks a TCP connection as the bottom of a Conn. Wrappers around the
+// result should give it back from a NetConn method, as tls.Conn does.
+func Bare(nc net.Conn) net.Conn {
+	if tcp, ok := nc.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return &socket{TCPConn: tcp, raw: raw}
+		}
+	}
+	return nc
+}
+
+func (s *socket) neverBlock(room int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room = room
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.polled != nil { // set by the one reader, before it reads again
+		return s.polled.read(p)
+	}
+	return s.TCPConn.Read(p)
+}
+
+func (s *socket) Write(p []byte) (n int, err error) {
+	s.mu.Lock()
+	if s.room == 0 {
+		s.mu.Unlock()
+		return s.TCPConn.Write(p)
+	}
+	defer s.mu.Unlock()
+	switch {
+	case len(s.unsent) > s.room:
+		err = ErrBacklog
+	case len(s.unsent) > 0:
+	case s.polled != nil:
+		n, err = tryWrite(s.polled.fd, p)
+	default:
+		n, err = s.tryWrite(p)
+	}
+	if err != nil {
+		return 0, err
+	}
+	s.unsent = append(s.unsent, p[n:]...)
+	return len(p), nil
+}
+
+func (s *socket) tryWrite(p []byte) (n int, err error) {
+	closed := s.raw.Control(func(fd uintptr) { n, err = tryWrite(int(fd), p) })
+	return n, cmp.Or(closed, err)
+}
+
+func (s *socket) backlogged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unsent) > 0
+}
+
+// drain waits until the kernel has taken all that was written.
+func (s *socket) drain() (err error) {
+	for err == nil && s.backlogged() {
+		if p := s.poller(); p != nil {
+			err = p.awaitRoom()
+			continue
+		}
+		closed := s.raw.Write(func(fd uintptr) bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			err = s.push(int(fd))
+			return err != nil || len(s.unsent) == 0
+		})
+		if s.poller() == nil { // or it was closed only to be polled
+			err = cmp.Or(closed, err)
+		}
+	}
+	return err
+}
+
+// push offers the kernel what is unsent. It is used under s.mu.
+func (s *socket) push(fd int) error {
+	n, err := tryWrite(fd, s.unsent)
+	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
+	return err
+}
+
+func (s *socket) poller() *polled {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.polled
+}
+
+func (s *socket) Close() error {
+	err := s.TCPConn.Close() // first, so that it cannot come to be polled after we have looked
+	if p := s.poller(); p != nil {
+		return p.close()
+	}
+	return err
+}
+
+// tryWrite returns how much of p the kernel took without waiting.
+func tryWrite(fd int, p []byte) (int, error) {
+	n, err := quickly(unix.SYS_WRITE, fd, p)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return n, err
+}
+
+// quickly reads or writes a descriptor that never blocks. It does not tell the
+// Go runtime, which would wake a thread to watch over the call.
+func quickly(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}

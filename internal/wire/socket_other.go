@@ -1,0 +1,28 @@
+//go:build !linux
+
+package wire
+
+import (
+	"errors"
+	"net"
+	"time"
+)
+
+// Bare returns the connection as it is: only on Linux is there more to be had of it.
+func Bare(nc net.Conn) net.Conn { return nc }
+
+// There are no values of these types here, and so their methods are never reached.
+type (
+	socket struct{ net.Conn }
+	loop   struct{}
+)
+
+func (*socket) neverBlock(int)   {}
+func (*socket) backlogged() bool { return false }
+func (*socket) drain() error     { return nil }
+
+func newLoop(func()) (*loop, error) { return nil, nil }
+func (*loop) close()                {}
+func (*loop) receive(*Conn, time.Duration, func([]byte) error) error {
+	return errors.ErrUnsupported
+}
