@@ -16,7 +16,8 @@ const module = "github.com/tallowmere/bastion"
 // cores lists the pure packages, with the others of this module that each may import.
 var cores = map[string][]string{
 	"state":     {"name", "pb"},
-	"master":    {"clock", "pb", "state"},
+	"tally":     {},
+	"master":    {"clock", "pb", "state", "tally"},
 	"consensus": {"clock", "pb"},
 	"node":      {"clock", "pb", "state", "master", "consensus"},
 	"session":   {"clock", "name", "pb"},

@@ -15,6 +15,7 @@ type Status struct {
 	Master   string // empty if there is none
 	Epoch    uint64 // rises with each new master
 	Sessions uint64
+	Spare    int // how many more replicas can fail before the cell stops; one that is unproven has failed
 	Replicas []ReplicaStatus
 	Proxies  []ProxyStatus // those that stand alone, by address
 }
@@ -76,7 +77,7 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 		return Status{}, errors.New("the proxy has yet to reach a replica")
 	}
 	s := f.Replies[0].Status
-	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions}
+	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare)}
 	for _, r := range s.Replicas {
 		status.Replicas = append(status.Replicas, ReplicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
 	}

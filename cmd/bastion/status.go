@@ -16,6 +16,7 @@ type cellStatus struct {
 	Sessions uint64          `json:"sessions"`
 	Replicas []replicaStatus `json:"replicas"`
 	Proxies  []proxyStatus   `json:"proxies"`
+	Spare    int             `json:"spare"`
 }
 
 type proxyStatus struct {
@@ -33,7 +34,7 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}}
+	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
 	}
@@ -44,7 +45,7 @@ func cellStatusOf(s bastion.Status) cellStatus {
 }
 
 func (s cellStatus) String() string {
-	summary := fmt.Sprintf("cell %s: master %s, epoch %d, sessions %d", s.Cell, s.Master, s.Epoch, s.Sessions)
+	summary := fmt.Sprintf("cell %s: master %s, epoch %d, sessions %d; %s", s.Cell, s.Master, s.Epoch, s.Sessions, margin(s.Spare))
 	if s.Master == "" {
 		summary = fmt.Sprintf("cell %s: no master", s.Cell)
 	}
@@ -53,6 +54,16 @@ func (s cellStatus) String() string {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s", r.Name, r.Addr, r.State, r.Applied, r.Detail))
 	}
 	return summary + "\n\n" + table(rows...) + proxyTable(s.Proxies)
+}
+
+func margin(spare int) string {
+	switch spare {
+	case 0:
+		return "it cannot take another failure"
+	case 1:
+		return "it can take 1 more failure"
+	}
+	return fmt.Sprintf("it can take %d more failures", spare)
 }
 
 func proxyTable(proxies []proxyStatus) string {

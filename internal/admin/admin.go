@@ -53,6 +53,11 @@ func (c Cell) RemoveMember(ctx context.Context, name string) error {
 	return c.askMaster(ctx, &pb.AdminRequest{Remove: name})
 }
 
+// Evict returns once no master will renew the session. It then expires when its lease runs out.
+func (c Cell) Evict(ctx context.Context, session uint64) error {
+	return c.askMaster(ctx, &pb.AdminRequest{Evict: session})
+}
+
 // Vouch tells a replica that its disk has forgotten nothing. If that is not
 // so, acknowledged writes may be lost.
 func (c Cell) Vouch(ctx context.Context, name string) error {

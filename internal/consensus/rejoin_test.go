@@ -53,6 +53,19 @@ func TestUnprovenReplicaDoesNotCountTowardACommit(t *testing.T) {
 	c.settle()
 }
 
+func TestUnprovenReplicaIsNoSpare(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	spare := func(n int) func() bool { return func() bool { return master.node.Spare(master.clock()) == n } }
+	c.await("two are spare", spare(2))
+	c.crash(rest[0])
+	c.await("one is spare", spare(1))
+	c.write(master, 1)
+	c.hold(func(m *pb.PeerMessage) bool { return m.To == rest[0].name && m.Kind == pb.PeerMessage_APPEND })
+	rest[0].start()
+	c.never("a replica that answers, but cannot catch up, is spare", spare(2))
+	master.awaitDetail(rest[0].name + " is catching up")
+}
+
 // An entry is on the master and one follower, which then loses it. Another copy
 // makes two, not three: whether the first acknowledgement came before the loss
 // was known, or arrives after.

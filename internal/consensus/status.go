@@ -62,6 +62,21 @@ func (n *Node) Master(now clock.Instant) string {
 	return ""
 }
 
+// Spare returns how many more voters can fail before commits stop. Only a master
+// can tell, and it counts no follower that is silent or unproven.
+func (n *Node) Spare(now clock.Instant) int {
+	if n.master == nil {
+		return 0
+	}
+	sound := 1
+	for _, f := range n.followers() {
+		if n.position.members.isVoter(f.name) && n.answers(now, f) && !f.benched {
+			sound++
+		}
+	}
+	return max(sound-n.position.members.majority(), 0)
+}
+
 func (n *Node) detail(now clock.Instant) string {
 	master, members := n.Master(now), n.position.members
 	switch {

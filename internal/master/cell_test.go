@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +45,7 @@ type cell struct {
 	uplinks, sent    []*pb.Uplink // on their way; ever
 	clients          []*client
 	lastConn         relay.ClientID
+	findings         *pb.Reply // the last that the operator was sent
 }
 
 type client struct {
@@ -86,6 +88,9 @@ func (c *cell) ToReplica(_ string, up *pb.Uplink) {
 }
 
 func (c *cell) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
+	if id == operator {
+		c.findings = f.Replies[0]
+	}
 	for _, cl := range c.clients {
 		switch {
 		case cl.conn != id || cl.cut || cl.deaf && len(f.Invalidations) > 0:
@@ -146,6 +151,7 @@ func (c *cell) connect(cl *client) {
 	c.lastConn++
 	cl.conn, cl.inbox, cl.slowInbox = c.lastConn, nil, nil
 	c.relay.Connect(cl.conn, cl.who, cl.session.Secret())
+	c.relay.Locate(cl.conn, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(cl.conn)}), 5000))
 	cl.session.Connected(c.now)
 }
 

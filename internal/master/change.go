@@ -3,6 +3,7 @@ package master
 import (
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
@@ -22,6 +23,8 @@ type change struct {
 	caller  caller
 	charge  int // against maxChangeBytes
 	blocked int // open rounds that it waits for
+
+	accepted, enqueued clock.Instant
 }
 
 // A contest is a name with changes on their way. While it lasts the name can
@@ -58,7 +61,10 @@ func (m *Master) submit(from caller, c *pb.Command) *change {
 	return ch
 }
 
-func (m *Master) accept(ch *change) { m.prepare(ch, m.state.Touches(ch.command)) }
+func (m *Master) accept(ch *change) {
+	ch.accepted = m.now
+	m.prepare(ch, m.state.Touches(ch.command))
+}
 
 // prepare invalidates the names that a change touches, and only then lets it
 // be proposed (C2).
@@ -81,6 +87,7 @@ func (m *Master) prepare(ch *change, touches []string) {
 		ch.command.Invalidated = append(ch.command.Invalidated, name)
 	}
 	slices.Sort(ch.command.Invalidated)
+	m.log.blocked++
 	if ch.blocked == 0 {
 		m.enqueue(ch)
 	}
@@ -95,6 +102,7 @@ func (m *Master) finish(ch *change, out state.Outcome) {
 	c := ch.command
 	m.changeBytes -= ch.charge
 	delete(m.changes, request{c.Session, c.Request})
+	m.countChange(ch)
 
 	switch {
 	case c.Leases != nil:

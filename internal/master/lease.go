@@ -144,9 +144,10 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 		st.route, st.stamp = from, stamp
 	}
 	owed, ok := m.owed(st)
-	if st.expiring || !ok {
+	if st.expiring || sess.Evicted || !ok {
 		return
 	}
+	m.log.Renewals++
 	m.extend(st)
 	if len(owed) > 0 { // C5
 		renewal := &pb.Renewal{KeepAlive: stamp, Leases: m.leases.granted, Owed: owed}

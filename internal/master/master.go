@@ -43,6 +43,8 @@ type Master struct {
 
 	auditAt   clock.Instant
 	auditSlot int
+
+	log logbook
 }
 
 // A request names one request of one session.
@@ -58,6 +60,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		contested: map[string]*contest{},
 		changes:   map[request]*change{},
 		awaited:   map[request]caller{},
+		log:       newLogbook(now),
 	}
 	m.inheritLeases(want, bequest)
 	m.inheritDelays()
@@ -85,6 +88,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	for _, call := range up.Calls {
 		m.call(caller{l, call.Client, call.Request.GetId()}, call.Session, call.Request)
 	}
+	m.arrive(up.Arrivals)
 	m.forget(up.Forgets)
 	if up.IsBulk() {
 		l.bulkBatch().Taken++
@@ -94,6 +98,10 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 func (m *Master) call(from caller, token uint64, r *pb.Request) {
 	if err := r.Validate(); err != nil {
 		from.fail(err)
+		return
+	}
+	if r.Question != nil {
+		from.reply(m.question(r.Question))
 		return
 	}
 	if r.Open != nil {
@@ -108,6 +116,7 @@ func (m *Master) call(from caller, token uint64, r *pb.Request) {
 	if st := m.standing(sess); !st.reachable() {
 		st.route = from.link
 	}
+	m.countCall(sess, r)
 	switch {
 	case r.Read != nil:
 		m.read(read{Read: r.Read, caller: from, session: token})
@@ -133,4 +142,5 @@ func (m *Master) Tick(now clock.Instant) {
 	m.expireSessions()
 	m.shortenLeases()
 	m.audit()
+	m.keepLog()
 }

@@ -39,6 +39,8 @@ func (m *Master) filling(size int) *proposal {
 }
 
 func (m *Master) enqueue(ch *change) {
+	ch.enqueued = m.now
+	m.log.blocked--
 	p := m.filling(ch.command.SizeVT() + itemOverhead*m.state.Removals(ch.command))
 	p.batch.Commands = append(p.batch.Commands, ch.command)
 	p.changes = append(p.changes, ch)

@@ -23,6 +23,7 @@ type round struct {
 	// open exactly while any are left.
 	cachers []cacher
 	blocks  []*change
+	began   clock.Instant
 }
 
 type cacher struct {
@@ -54,7 +55,8 @@ func (m *Master) invalidate(name string) *round {
 		return nil
 	}
 	m.lastRound++
-	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name}, cachers: cachers}
+	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name}, cachers: cachers, began: m.now}
+	m.log.Invalidations += uint64(len(cachers))
 	m.rounds = append(m.rounds, r)
 	for i, c := range cachers {
 		st := m.standing(c.session)
@@ -129,12 +131,17 @@ func (m *Master) settle(d debt) {
 // advance drops the cachers that are done with, and after the last of them
 // lets the round's changes go on.
 func (m *Master) advance(r *round) {
+	if !r.open() {
+		return
+	}
+	last := r.cachers[len(r.cachers)-1]
 	for r.open() && m.now >= r.cachers[len(r.cachers)-1].until {
 		r.cachers = r.cachers[:len(r.cachers)-1]
 	}
 	if r.open() {
 		return
 	}
+	m.countRound(r, last)
 	for _, ch := range r.blocks {
 		if ch.blocked--; ch.blocked == 0 {
 			m.enqueue(ch)

@@ -41,6 +41,10 @@ func (c *cell) run(words []string) {
 		}
 	case "advance":
 		c.advance(c.duration(args[0]))
+	case "ask":
+		c.ask(args[0], args[1:])
+	case "evict":
+		c.evict(c.client(args[0]))
 	case "depose":
 		c.depose()
 	case "depose-after-commit": // the entries in flight commit, but nobody is told

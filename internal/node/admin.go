@@ -66,12 +66,14 @@ func (n *Node) Vouch() error { return n.consensus.Vouch() }
 // errPending says that a change of members has begun, and is not yet complete.
 var errPending = errors.New("the change has begun: it is complete when the replicas have caught up")
 
+var errUncommitted = errors.New("the eviction is on its way to the log")
+
 // Administer answers an operator's request, other than for a backup.
 func (n *Node) Administer(now clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
 	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
 	switch err := n.administer(now, r); {
 	case err == nil:
-	case errors.Is(err, errPending), errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
+	case errors.Is(err, errPending), errors.Is(err, errUncommitted), errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
 		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
 	default:
 		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)
@@ -87,6 +89,11 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	case !n.serving(now):
 		return consensus.ErrNotMaster
 	case r.Locate:
+		return nil
+	case r.Evict != 0:
+		if !n.master.Evict(now, r.Evict) {
+			return errUncommitted
+		}
 		return nil
 	case r.HandOver != nil:
 		return n.HandOver(now, *r.HandOver)

@@ -63,6 +63,9 @@ type Node struct {
 	audits   audits
 	diverged bool
 
+	tally   master.Tally
+	offices uint64
+
 	proxies  []*proxy
 	reportAt clock.Instant
 	rosterAt clock.Instant
@@ -129,6 +132,8 @@ func (n *Node) serving(now clock.Instant) bool {
 func (n *Node) takeOffice(now clock.Instant) {
 	if m := n.consensus.Mastership(now); !n.serving(now) && n.master == nil && m.Holds(now) {
 		n.master, n.reportAt = master.New(now, n.state.Epoch(m.Term), n.state, n.cfg.Leases, n.bequest(now, m.Note)), now
+		n.master.CountIn(&n.tally)
+		n.offices++
 		for _, p := range n.proxies {
 			n.master.LinkUp(now, p.link)
 		}

@@ -75,7 +75,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 		Sessions: uint64(n.state.SessionCount()),
 	}
 	if n.master != nil {
-		status.Epoch = n.master.Epoch()
+		status.Epoch, status.Spare = n.master.Epoch(), uint32(n.consensus.Spare(now))
 	}
 	return status
 }

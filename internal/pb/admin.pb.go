@@ -31,6 +31,7 @@ type AdminRequest struct {
 	Add      *Address `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
 	Remove   string   `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	Locate   bool     `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"` // asks how far the log has been applied, under the lease
+	Evict    uint64   `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`   // a session's public id; answered once no master will renew it
 	// For any replica.
 	Vouch         bool   `protobuf:"varint,5,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"` // a snapshot that reaches this index follows the reply
@@ -94,6 +95,13 @@ func (x *AdminRequest) GetLocate() bool {
 		return x.Locate
 	}
 	return false
+}
+
+func (x *AdminRequest) GetEvict() uint64 {
+	if x != nil {
+		return x.Evict
+	}
+	return 0
 }
 
 func (x *AdminRequest) GetVouch() bool {
@@ -167,12 +175,13 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc3\x01\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd9\x01\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x14\n" +
+	"\x05evict\x18\a \x01(\x04R\x05evict\x12\x14\n" +
 	"\x05vouch\x18\x05 \x01(\bR\x05vouch\x12\x16\n" +
 	"\x06backup\x18\x06 \x01(\x04R\x06backupB\f\n" +
 	"\n" +

@@ -48,6 +48,11 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Evict != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Evict))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Backup != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Backup))
 		i--
@@ -174,6 +179,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 	}
 	if m.Backup != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Backup))
+	}
+	if m.Evict != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Evict))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -381,6 +389,25 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Backup |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evict", wireType)
+			}
+			m.Evict = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Evict |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -31,7 +31,7 @@ const Heartbeat = 100 * time.Millisecond
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {
-	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status) {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing")
 	}
 	var err *Error
@@ -45,6 +45,8 @@ func (r *Request) Validate() *Error {
 		err = CheckPath(r.Check.Path)
 	case r.Inspect != nil:
 		err = CheckPath(r.Inspect.Path)
+	case r.Question != nil:
+		err = r.Question.validate()
 	}
 	if size := r.SizeVT(); err == nil && size > MaxRequest {
 		return Errorf(Code_TOO_LARGE, "a request of %d bytes is over the limit of %d; split it", size, MaxRequest)

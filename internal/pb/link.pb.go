@@ -34,6 +34,7 @@ type Uplink struct {
 	Calls         []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Forgets       []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
 	Proxy         *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
+	Arrivals      []*Arrival             `protobuf:"bytes,8,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +114,13 @@ func (x *Uplink) GetForgets() []*Interest {
 func (x *Uplink) GetProxy() *ProxyStatus {
 	if x != nil {
 		return x.Proxy
+	}
+	return nil
+}
+
+func (x *Uplink) GetArrivals() []*Arrival {
+	if x != nil {
+		return x.Arrivals
 	}
 	return nil
 }
@@ -392,6 +400,67 @@ func (x *KeepAlives) GetStamps() []int64 {
 	return nil
 }
 
+// An Arrival says where a session's client has connected from. It is for operators only.
+type Arrival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`    // of the connection's newest KeepAlive
+	Address       []byte                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"` // the IP's 4 or 16 bytes, then the port's 2, low byte first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_link_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Arrival) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Arrival) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Arrival) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
 type SessionRenewal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -402,7 +471,7 @@ type SessionRenewal struct {
 
 func (x *SessionRenewal) Reset() {
 	*x = SessionRenewal{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +483,7 @@ func (x *SessionRenewal) String() string {
 func (*SessionRenewal) ProtoMessage() {}
 
 func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +496,7 @@ func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRenewal.ProtoReflect.Descriptor instead.
 func (*SessionRenewal) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionRenewal) GetSession() uint64 {
@@ -454,7 +523,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +535,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +548,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fanout) GetInvalidation() *Invalidation {
@@ -506,7 +575,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +587,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +600,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Acks) GetAck() *Ack {
@@ -559,7 +628,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +640,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +653,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Call) GetClient() uint64 {
@@ -620,7 +689,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +701,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +714,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Replies) GetReply() *Reply {
@@ -680,7 +749,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +761,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +774,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -735,7 +804,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x9a\x02\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xcb\x02\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -744,7 +813,8 @@ const file_link_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\x04R\x05probe\x12&\n" +
 	"\x05calls\x18\x05 \x03(\v2\x10.bastion.v1.CallR\x05calls\x12.\n" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
-	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\"\xeb\x02\n" +
+	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\x12/\n" +
+	"\barrivals\x18\b \x03(\v2\x13.bastion.v1.ArrivalR\barrivals\"\xeb\x02\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -765,7 +835,11 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"KeepAlives\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x16\n" +
-	"\x06stamps\x18\x02 \x03(\x03R\x06stamps\"Y\n" +
+	"\x06stamps\x18\x02 \x03(\x03R\x06stamps\"S\n" +
+	"\aArrival\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\fR\aaddress\"Y\n" +
 	"\x0eSessionRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\"b\n" +
@@ -800,55 +874,57 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_link_proto_goTypes = []any{
 	(*Uplink)(nil),         // 0: bastion.v1.Uplink
 	(*Downlink)(nil),       // 1: bastion.v1.Downlink
 	(*Report)(nil),         // 2: bastion.v1.Report
 	(*Roster)(nil),         // 3: bastion.v1.Roster
 	(*KeepAlives)(nil),     // 4: bastion.v1.KeepAlives
-	(*SessionRenewal)(nil), // 5: bastion.v1.SessionRenewal
-	(*Fanout)(nil),         // 6: bastion.v1.Fanout
-	(*Acks)(nil),           // 7: bastion.v1.Acks
-	(*Call)(nil),           // 8: bastion.v1.Call
-	(*Replies)(nil),        // 9: bastion.v1.Replies
-	(*Interest)(nil),       // 10: bastion.v1.Interest
-	(*ProxyStatus)(nil),    // 11: bastion.v1.ProxyStatus
-	(*Leases)(nil),         // 12: bastion.v1.Leases
-	(*ReplicaStatus)(nil),  // 13: bastion.v1.ReplicaStatus
-	(*Address)(nil),        // 14: bastion.v1.Address
-	(*Renewal)(nil),        // 15: bastion.v1.Renewal
-	(*Invalidation)(nil),   // 16: bastion.v1.Invalidation
-	(*Ack)(nil),            // 17: bastion.v1.Ack
-	(*Request)(nil),        // 18: bastion.v1.Request
-	(*Reply)(nil),          // 19: bastion.v1.Reply
+	(*Arrival)(nil),        // 5: bastion.v1.Arrival
+	(*SessionRenewal)(nil), // 6: bastion.v1.SessionRenewal
+	(*Fanout)(nil),         // 7: bastion.v1.Fanout
+	(*Acks)(nil),           // 8: bastion.v1.Acks
+	(*Call)(nil),           // 9: bastion.v1.Call
+	(*Replies)(nil),        // 10: bastion.v1.Replies
+	(*Interest)(nil),       // 11: bastion.v1.Interest
+	(*ProxyStatus)(nil),    // 12: bastion.v1.ProxyStatus
+	(*Leases)(nil),         // 13: bastion.v1.Leases
+	(*ReplicaStatus)(nil),  // 14: bastion.v1.ReplicaStatus
+	(*Address)(nil),        // 15: bastion.v1.Address
+	(*Renewal)(nil),        // 16: bastion.v1.Renewal
+	(*Invalidation)(nil),   // 17: bastion.v1.Invalidation
+	(*Ack)(nil),            // 18: bastion.v1.Ack
+	(*Request)(nil),        // 19: bastion.v1.Request
+	(*Reply)(nil),          // 20: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
-	7,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
-	8,  // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	10, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	11, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
-	2,  // 5: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	12, // 6: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
-	4,  // 7: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
-	5,  // 8: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
-	6,  // 9: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
-	9,  // 10: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	13, // 11: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	14, // 12: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	3,  // 13: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
-	11, // 14: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
-	15, // 15: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	16, // 16: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	17, // 17: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	18, // 18: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	19, // 19: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
+	9,  // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
+	11, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	12, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	5,  // 5: bastion.v1.Uplink.arrivals:type_name -> bastion.v1.Arrival
+	2,  // 6: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
+	13, // 7: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	4,  // 8: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
+	6,  // 9: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
+	7,  // 10: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
+	10, // 11: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
+	14, // 12: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	15, // 13: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	3,  // 14: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
+	12, // 15: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
+	16, // 16: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	17, // 17: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	18, // 18: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	19, // 19: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	20, // 20: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -864,7 +940,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -202,6 +202,7 @@ type Command struct {
 	EndDelay      *Sequencer             `protobuf:"bytes,7,opt,name=end_delay,json=endDelay,proto3" json:"end_delay,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,8,opt,name=leases,proto3" json:"leases,omitempty"`
 	Unbar         bool                   `protobuf:"varint,9,opt,name=unbar,proto3" json:"unbar,omitempty"`
+	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"` // a session's public id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +300,13 @@ func (x *Command) GetUnbar() bool {
 	return false
 }
 
+func (x *Command) GetEvict() uint64 {
+	if x != nil {
+		return x.Evict
+	}
+	return 0
+}
+
 type CellRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -372,6 +380,7 @@ type SessionRecord struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Lanes         []*Reply               `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Principal     *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	Evicted       bool                   `protobuf:"varint,4,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +434,13 @@ func (x *SessionRecord) GetPrincipal() *Principal {
 		return x.Principal
 	}
 	return nil
+}
+
+func (x *SessionRecord) GetEvicted() bool {
+	if x != nil {
+		return x.Evicted
+	}
+	return false
 }
 
 type NodeRecord struct {
@@ -711,7 +727,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05Audit\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
 	"\aBequest\x12\x14\n" +
-	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xbf\x02\n" +
+	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xd5\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -721,17 +737,20 @@ const file_log_proto_rawDesc = "" +
 	"\x06expire\x18\x06 \x01(\bR\x06expire\x122\n" +
 	"\tend_delay\x18\a \x01(\v2\x15.bastion.v1.SequencerR\bendDelay\x12*\n" +
 	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
-	"\x05unbar\x18\t \x01(\bR\x05unbar\"\x86\x01\n" +
+	"\x05unbar\x18\t \x01(\bR\x05unbar\x12\x14\n" +
+	"\x05evict\x18\n" +
+	" \x01(\x04R\x05evict\"\x86\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x16\n" +
 	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
-	"\aaudited\x18\x04 \x01(\tR\aaudited\"}\n" +
+	"\aaudited\x18\x04 \x01(\tR\aaudited\"\x97\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
-	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\"\x85\x02\n" +
+	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
+	"\aevicted\x18\x04 \x01(\bR\aevicted\"\x85\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +

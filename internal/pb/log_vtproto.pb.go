@@ -213,6 +213,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Evict != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Evict))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Unbar {
 		i--
 		if m.Unbar {
@@ -390,6 +395,16 @@ func (m *SessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Evicted {
+		i--
+		if m.Evicted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Principal != nil {
 		size, err := m.Principal.MarshalToSizedBufferVT(dAtA[:i])
@@ -756,6 +771,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.Unbar {
 		n += 2
 	}
+	if m.Evict != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Evict))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -802,6 +820,9 @@ func (m *SessionRecord) SizeVT() (n int) {
 	if m.Principal != nil {
 		l = m.Principal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Evicted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1559,6 +1580,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unbar = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evict", wireType)
+			}
+			m.Evict = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Evict |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1857,6 +1897,26 @@ func (m *SessionRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Evicted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -245,7 +245,8 @@ type Request struct {
 	Await         *Await                 `protobuf:"bytes,5,opt,name=await,proto3" json:"await,omitempty"`
 	Check         *Sequencer             `protobuf:"bytes,6,opt,name=check,proto3" json:"check,omitempty"`
 	Inspect       *Inspect               `protobuf:"bytes,7,opt,name=inspect,proto3" json:"inspect,omitempty"`
-	Status        bool                   `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"` // needs no session
+	Status        bool                   `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`    // needs no session
+	Question      *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +337,13 @@ func (x *Request) GetStatus() bool {
 	return false
 }
 
+func (x *Request) GetQuestion() *Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
 // A Reply answers the request of the same id.
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -347,6 +355,7 @@ type Reply struct {
 	Grant         *Sequencer             `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`        // for Acquire and Await; absent while the claim is queued
 	Lock          *LockInfo              `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
 	Status        *CellStatus            `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Findings      *Findings              `protobuf:"bytes,9,opt,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +442,13 @@ func (x *Reply) GetLock() *LockInfo {
 func (x *Reply) GetStatus() *CellStatus {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *Reply) GetFindings() *Findings {
+	if x != nil {
+		return x.Findings
 	}
 	return nil
 }
@@ -1580,6 +1596,7 @@ type CellStatus struct {
 	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Proxies       []*ProxyStatus         `protobuf:"bytes,5,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"` // the master's; 0 if there is none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,6 +1664,13 @@ func (x *CellStatus) GetProxies() []*ProxyStatus {
 		return x.Proxies
 	}
 	return nil
+}
+
+func (x *CellStatus) GetSpare() uint32 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
 }
 
 // ProxyStatus is what a proxy that stands alone says of itself.
@@ -1719,6 +1743,7 @@ type ReplicaStatus struct {
 	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	Sessions      uint64                 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"` // not zero while it is master
+	Spare         uint32                 `protobuf:"varint,8,opt,name=spare,proto3" json:"spare,omitempty"` // while it is master: how many more replicas can fail
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1802,6 +1827,13 @@ func (x *ReplicaStatus) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetSpare() uint32 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
 type LockInfo_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1875,7 +1907,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\"\xae\x02\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\xe0\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -1884,7 +1916,8 @@ const file_request_proto_rawDesc = "" +
 	"\x05await\x18\x05 \x01(\v2\x11.bastion.v1.AwaitR\x05await\x12+\n" +
 	"\x05check\x18\x06 \x01(\v2\x15.bastion.v1.SequencerR\x05check\x12-\n" +
 	"\ainspect\x18\a \x01(\v2\x13.bastion.v1.InspectR\ainspect\x12\x16\n" +
-	"\x06status\x18\b \x01(\bR\x06status\"\xbb\x02\n" +
+	"\x06status\x18\b \x01(\bR\x06status\x120\n" +
+	"\bquestion\x18\t \x01(\v2\x14.bastion.v1.QuestionR\bquestion\"\xed\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -1893,7 +1926,8 @@ const file_request_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12+\n" +
 	"\x05grant\x18\x06 \x01(\v2\x15.bastion.v1.SequencerR\x05grant\x12(\n" +
 	"\x04lock\x18\a \x01(\v2\x14.bastion.v1.LockInfoR\x04lock\x12.\n" +
-	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\"G\n" +
+	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\x120\n" +
+	"\bfindings\x18\t \x01(\v2\x14.bastion.v1.FindingsR\bfindings\"G\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\x01\n" +
@@ -2001,18 +2035,19 @@ const file_request_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\bR\x06shared\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
-	"\adelayed\x18\x04 \x01(\bR\adelayed\"\xc0\x01\n" +
+	"\adelayed\x18\x04 \x01(\bR\adelayed\"\xd6\x01\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x125\n" +
 	"\breplicas\x18\x04 \x03(\v2\x19.bastion.v1.ReplicaStatusR\breplicas\x121\n" +
-	"\aproxies\x18\x05 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"Q\n" +
+	"\aproxies\x18\x05 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\x12\x14\n" +
+	"\x05spare\x18\x06 \x01(\rR\x05spare\"Q\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
-	"\aclients\x18\x03 \x01(\rR\aclients\"\xb1\x01\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\"\xc7\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -2020,7 +2055,8 @@ const file_request_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\x04R\bsessions\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch*\xa9\x02\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05spare\x18\b \x01(\rR\x05spare*\xa9\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\n" +
@@ -2091,6 +2127,8 @@ var file_request_proto_goTypes = []any{
 	(*ProxyStatus)(nil),    // 23: bastion.v1.ProxyStatus
 	(*ReplicaStatus)(nil),  // 24: bastion.v1.ReplicaStatus
 	(*LockInfo_Claim)(nil), // 25: bastion.v1.LockInfo.Claim
+	(*Question)(nil),       // 26: bastion.v1.Question
+	(*Findings)(nil),       // 27: bastion.v1.Findings
 }
 var file_request_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
@@ -2099,32 +2137,34 @@ var file_request_proto_depIdxs = []int32{
 	18, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
 	19, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
 	20, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	5,  // 6: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	8,  // 7: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	11, // 8: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	19, // 9: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	21, // 10: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	22, // 11: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	0,  // 12: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 13: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	6,  // 14: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	9,  // 15: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	12, // 16: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	13, // 17: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	15, // 18: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	17, // 19: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	16, // 20: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 21: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	19, // 22: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	25, // 23: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	25, // 24: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	24, // 25: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	23, // 26: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	5,  // 7: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	8,  // 8: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	11, // 9: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	19, // 10: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	21, // 11: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	22, // 12: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	27, // 13: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
+	0,  // 14: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 15: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	6,  // 16: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	9,  // 17: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	12, // 18: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	13, // 19: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	15, // 20: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	17, // 21: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	16, // 22: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 23: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	19, // 24: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	25, // 25: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	25, // 26: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	24, // 27: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	23, // 28: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2132,6 +2172,7 @@ func file_request_proto_init() {
 	if File_request_proto != nil {
 		return
 	}
+	file_question_proto_init()
 	file_request_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

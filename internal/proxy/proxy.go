@@ -174,6 +174,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
 		p.lastClient++
 		id, p.clients[p.lastClient] = p.lastClient, conn
 		p.relay.Connect(id, hello.Principal, hello.Session)
+		p.relay.Locate(id, origin(nc))
 	})
 	defer p.step(func() {
 		p.relay.Disconnect(id)

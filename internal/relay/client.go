@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -18,10 +19,13 @@ const (
 
 var errOverloaded = &pb.Reply{Error: pb.Errorf(pb.Code_OVERLOADED, "the proxy has too many requests waiting; try again")}
 
+var errNotAdmin = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
+
 // A client is one connection.
 type client struct {
 	id    ClientID
 	who   *pb.Principal
+	from  netip.AddrPort
 	token uint64 // 0 until its session is open
 
 	calls  map[uint64]*pb.Request // unanswered, by id
@@ -38,6 +42,7 @@ type client struct {
 
 // Connect adds a client, with the secret of its session if it has one.
 func (r *Relay) Connect(id ClientID, who *pb.Principal, secret uint64) {
+	r.vitals.Connects++
 	r.clients[id] = &client{id: id, who: who, token: pb.Token(secret, who), calls: map[uint64]*pb.Request{}}
 }
 
@@ -59,6 +64,9 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Adrift: r.master == ""}, true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
+		if c.stamp == 0 {
+			r.queueArrival(c)
+		}
 		c.stamp, c.unrenewed = f.KeepAlive, true
 		// Of a session's connections, the live one has the newest stamp.
 		if other := r.bySession[c.token]; other == nil || other.stamp <= c.stamp {
@@ -86,6 +94,12 @@ func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 		request.Open.Principal = c.who
 	}
 	size := cost(request)
+	r.vitals.Requests++
+	r.vitals.RequestBytes += uint64(size - callOverhead)
+	if q := request.Question; q != nil && !q.Pulse && c.who.GetRole() != pb.Principal_ADMIN {
+		r.send(c, request.Id, errNotAdmin)
+		return
+	}
 	if len(c.calls) >= maxClientCalls || c.bytes+size > maxClientBytes || r.bytes+size > maxRelayBytes {
 		r.send(c, request.Id, errOverloaded)
 		return
@@ -128,15 +142,17 @@ func (r *Relay) reply(c *client, id uint64, reply *pb.Reply) {
 	if reply.Opened != nil && c.token == 0 {
 		c.token = pb.Token(reply.Opened.Secret, c.who)
 		r.bySession[c.token] = c
+		r.queueArrival(c)
 	}
 	r.send(c, id, reply)
 }
 
 // send gives a client its own copy of a reply that others may share.
 func (r *Relay) send(c *client, id uint64, shared *pb.Reply) {
+	r.vitals.countReply(shared)
 	r.out.ToClient(c.id, &pb.ServerFrame{Replies: []*pb.Reply{{
 		Id: id, Error: shared.Error, Opened: shared.Opened, Answer: shared.Answer,
-		Revision: shared.Revision, Grant: shared.Grant, Lock: shared.Lock, Status: shared.Status,
+		Revision: shared.Revision, Grant: shared.Grant, Lock: shared.Lock, Status: shared.Status, Findings: shared.Findings,
 	}}}, false)
 }
 
@@ -146,6 +162,7 @@ func (r *Relay) toSession(token uint64, f *pb.ServerFrame) {
 	if c == nil {
 		return
 	}
+	r.vitals.Invalidations += uint64(len(f.Invalidations))
 	c.owes += len(f.Invalidations) + len(f.Renewal.GetOwed())
 	if f.Ended || f.Renewal.GetKeepAlive() >= c.stamp {
 		c.unrenewed = false

@@ -35,6 +35,7 @@ type Relay struct {
 	master  string // the linked replica that claims the highest epoch, if any
 	epoch   uint64
 	pending pending
+	vitals  Vitals
 }
 
 // New returns a relay with no clients and no replicas.
@@ -111,6 +112,7 @@ func (r *Relay) follow() {
 		c := r.clients[id]
 		c.keepAliveQueued, c.inTurn = false, false
 		r.queueKeepAlive(c)
+		r.queueArrival(c)
 		if c.requeue() {
 			r.takeTurn(c)
 		} else {
@@ -126,6 +128,7 @@ func (r *Relay) follow() {
 // Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
 func (r *Relay) Tick(now clock.Instant) {
 	r.flushKeepAlives()
+	r.flushArrivals()
 	r.answerStatus(now)
 	r.announce(now)
 	r.spread(now)

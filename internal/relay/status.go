@@ -86,6 +86,7 @@ func (r *Relay) status(probe uint64) *pb.CellStatus {
 			rs.State, rs.Applied, rs.Detail = report.Status.State, report.Status.Applied, report.Status.Detail
 			if a.Name == r.master {
 				status.Master, status.Epoch, status.Sessions = a.Name, r.epoch, report.Status.Sessions
+				status.Spare = report.Status.Spare
 			}
 		}
 		status.Replicas = append(status.Replicas, rs)

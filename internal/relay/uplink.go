@@ -15,6 +15,7 @@ const (
 // pending is what has yet to go to the present master.
 type pending struct {
 	keepAlives []*client
+	arrivals   []*client
 	acks       []*pb.Acks
 	ackOf      map[uint64]*pb.Acks // by round
 

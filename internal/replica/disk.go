@@ -23,11 +23,14 @@ func (r *Replica) writeLog() {
 		for len(r.writes) > 0 {
 			group = append(group, <-r.writes)
 		}
+		began := clock.Now()
 		if err := r.writeGroup(group); err != nil {
 			r.stop(fmt.Errorf("cannot write the log in %s: %w", r.cfg.Dir, err))
 			return
 		}
+		took := clock.Now().Sub(began)
 		r.post(r.urgent, func(now clock.Instant) {
+			r.logWrites.Observe(took)
 			for _, w := range group {
 				r.node.Written(now, w)
 			}

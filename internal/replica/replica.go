@@ -28,6 +28,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/proxy"
 	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/tally"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -67,6 +68,7 @@ type Replica struct {
 	receiving    sync.Mutex // held while a snapshot comes in
 	lastLink     atomic.Uint64
 	status       atomic.Pointer[pb.ReplicaStatus]
+	vitals       atomic.Pointer[Vitals]
 
 	// Only the loop uses these.
 	node      *node.Node
@@ -74,6 +76,7 @@ type Replica struct {
 	callers   map[string]*wire.Conn // peers' connections to us
 	out       wire.Outbox
 	refreshAt clock.Instant
+	logWrites tally.Histogram
 }
 
 // Start opens the data directory and begins to serve. With an empty directory
@@ -180,6 +183,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.node.Durable(r.disk.store.Durable())
 	r.peers.Connect(r.ctx, r.node.Replicas())
 	r.status.Store(r.node.Status(now))
+	r.publishVitals(now)
 }
 
 // post queues an input for the loop, and reports false if that has ended.

@@ -54,8 +54,5 @@ func (s *State) unbar(out *Outcome) {
 
 // FileCount returns how many nodes there are, and the bytes in them.
 func (s *State) FileCount() (nodes, bytes int) {
-	for _, n := range s.tree.nodes {
-		bytes += len(n.contents)
-	}
-	return len(s.tree.nodes), bytes
+	return len(s.tree.nodes), s.tree.bytes
 }

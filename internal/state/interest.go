@@ -82,6 +82,7 @@ func (s *State) addInterest(sess *Session, name string, number uint64) bool {
 	}
 	sess.interests = slices.Insert(sess.interests, i, interest{t, number, int32(len(t.sessions)), hashOf(name)})
 	t.sessions = append(t.sessions, sess)
+	s.sessions.interests++
 	return true
 }
 
@@ -106,5 +107,6 @@ func (s *State) dropInterest(sess *Session, i int) {
 		delete(s.topics, t.name)
 	}
 	sess.interests = slices.Delete(sess.interests, i, i+1)
+	s.sessions.interests--
 	s.interestLog = append(s.interestLog, interestChange{sess.Token, t.name, 0})
 }

@@ -22,6 +22,8 @@ type Session struct {
 	// Slot is a small number that no other open session has, for the master
 	// to index by. It differs from replica to replica.
 	Slot int
+	// Evicted says that an operator wants it gone: no master renews it.
+	Evicted bool
 
 	account   *account
 	inAccount int32 // account.sessions[inAccount] is this session
@@ -37,6 +39,9 @@ type sessions struct {
 	byToken map[uint64]*Session
 	bySlot  []*Session // nil where free
 	free    []int
+
+	byID      map[uint64]*Session
+	interests int // of them all
 }
 
 // Session returns the open session that has the token, or nil.
@@ -69,7 +74,7 @@ func (t *sessions) add(sess *Session) {
 		sess.Slot, t.bySlot = len(t.bySlot), append(t.bySlot, nil)
 	}
 	t.bySlot[sess.Slot] = sess
-	t.byToken[sess.Token] = sess
+	t.byToken[sess.Token], t.byID[sess.ID] = sess, sess
 }
 
 // end removes a session whose ephemeral files have already gone.
@@ -87,6 +92,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	}
 	s.disenrol(sess)
 	delete(s.sessions.byToken, sess.Token)
+	delete(s.sessions.byID, sess.ID)
 	s.sessions.bySlot[sess.Slot] = nil
 	s.sessions.free = append(s.sessions.free, sess.Slot)
 	s.dirty[sessionKey(sess.Token)] = struct{}{}

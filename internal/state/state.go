@@ -41,7 +41,7 @@ func New() *State {
 		tree:     newTree(),
 		locks:    map[string]*lock{},
 		delayed:  map[*Claim]struct{}{},
-		sessions: sessions{byToken: map[uint64]*Session{}},
+		sessions: sessions{byToken: map[uint64]*Session{}, byID: map[uint64]*Session{}},
 		topics:   map[string]*topic{},
 		accounts: map[string]*account{},
 		dirty:    map[string]struct{}{},
@@ -97,6 +97,8 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 		s.dirty[cellKey] = struct{}{}
 	case c.Unbar:
 		s.unbar(out)
+	case c.Evict != 0:
+		s.evict(c.Evict)
 	case c.EndDelay != nil:
 		s.endDelay(c.EndDelay, out)
 	default:

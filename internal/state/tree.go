@@ -63,6 +63,7 @@ type child struct {
 type tree struct {
 	nodes map[string]*node     // by path
 	index *btree.BTreeG[child] // every node but the root, siblings side by side
+	bytes int                  // in all files
 }
 
 func newTree() tree {
@@ -82,6 +83,7 @@ func newTree() tree {
 // put sets the node at a path, or removes it if n is nil.
 func (s *State) put(path string, n *node) {
 	old := s.tree.nodes[path]
+	s.tree.bytes += n.size() - old.size()
 	if n == nil {
 		delete(s.tree.nodes, path)
 	} else {

@@ -40,7 +40,11 @@ var table = []mutant{
 		in("session/session.go", "r.Leases.Session+r.Leases.Grace", "r.Leases.Session")},
 
 	{"L4", "a session that is expiring is renewed", script("peers_renewal_after_revocation"),
-		in("master/lease.go", "if st.expiring || !ok {", "if !ok {")},
+		in("master/lease.go", "if st.expiring || ", "if ")},
+	{"L4", "an evicted session is renewed", script("evict"),
+		in("master/lease.go", " || sess.Evicted", "")},
+	{"L4", "a failover undoes an eviction", script("evict_failover"),
+		in("state/records.go", "Evicted: r.Evicted, ", "")},
 	{"L4", "a broken link ends its sessions", script("sessions_broken_link"),
 		in("master/lease.go", "m.now < m.sessionUntil(sess)", "m.now < m.sessionUntil(sess) && (m.standing(sess).route == nil || m.standing(sess).reachable())")},
 	{"L4", "a holder acts while it releases", catcher{"session", "TestClientLetsGoBeforeItSaysSo/release"},

@@ -1,0 +1,201 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/admin"
+	"github.com/tallowmere/bastion/internal/inquiry"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+func (g *globals) line() (*inquiry.Line, error) {
+	cell, err := g.addresses()
+	return &inquiry.Line{Addrs: strings.Split(strings.ReplaceAll(cell, " ", ""), ","), Dial: wire.DialerFrom(nil)}, err
+}
+
+// ask puts one question to the master, within --timeout.
+func (g *globals) ask(q *pb.Question) (*pb.Findings, error) {
+	line, err := g.line()
+	if err != nil {
+		return nil, err
+	}
+	defer line.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	defer cancel()
+	return line.Ask(ctx, q)
+}
+
+func (g *globals) holders() *cobra.Command {
+	return &cobra.Command{
+		Use:   "holders PATH",
+		Short: "Show who holds a lock, and who waits for it",
+		Long: `Show who holds a lock, and who waits for it, in order.
+
+An administrator sees each session's principal and address. Others see only its number.`,
+		Example: "  bastion holders /storage/primary",
+		Args:    argCount(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := pb.CheckPath(args[0]); err != nil {
+				return err
+			}
+			found, err := g.ask(&pb.Question{Lock: args[0]})
+			lock := found.GetLock()
+			if errors.Is(err, bastion.ErrPermission) {
+				lock, err = once(g, func(ctx context.Context, c *bastion.Client) (*pb.LockClaims, error) {
+					return inquiry.Claims(ctx, c, args[0])
+				})
+			}
+			if err != nil {
+				return err
+			}
+			return g.print(inquiry.JSON(lock), lockText(args[0], lock))
+		},
+	}
+}
+
+func (g *globals) sessions() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "sessions [PRINCIPAL]",
+		Short:   "List the open sessions, or those of one principal",
+		Example: "  bastion sessions indexer --limit 0 --json | jq -r .sessions[].address",
+		Args:    argCount(0, 1),
+	}
+	limit := cmd.Flags().Uint32("limit", 1000, "list no more than `N`; 0 for all")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		line, err := g.line()
+		if err != nil {
+			return err
+		}
+		defer line.Close()
+		if *limit == 0 {
+			*limit = math.MaxInt32
+		}
+		list, err := line.Sessions(context.Background(), g.timeout, append(args, "")[0], int(*limit))
+		if err != nil {
+			return err
+		}
+		return g.print(inquiry.JSON(list), sessionsText(list))
+	}
+	return cmd
+}
+
+// askAbout asks about the session that an argument names.
+func (g *globals) askAbout(cmd *cobra.Command, arg string) (*pb.SessionDetail, error) {
+	id, err := strconv.ParseUint(arg, 10, 64)
+	if err != nil || id == 0 {
+		return nil, usageError(cmd, fmt.Sprintf("%q is not a session's number; 'bastion sessions' lists them", arg))
+	}
+	found, err := g.ask(&pb.Question{Session: id})
+	return found.GetSession(), err
+}
+
+func (g *globals) session() *cobra.Command {
+	return &cobra.Command{
+		Use:     "session NUMBER",
+		Short:   "Show one session's principal, address, locks and files",
+		Example: "  bastion session 1042",
+		Args:    argCount(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			detail, err := g.askAbout(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			return g.print(inquiry.JSON(detail), sessionText(detail))
+		},
+	}
+}
+
+func (g *globals) slow() *cobra.Command {
+	return &cobra.Command{
+		Use:   "slow",
+		Short: "Show which sessions are holding up writes, and which lately did",
+		Long: `Show which sessions are holding up writes, and which lately did.
+
+A change waits until each session that caches its name has dropped its copy, or that
+session's cache lease has lapsed. So one frozen client costs a writer up to a cache lease.`,
+		Example: "  bastion slow",
+		Args:    argCount(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			found, err := g.ask(&pb.Question{Holdups: true})
+			if err != nil {
+				return err
+			}
+			return g.print(inquiry.JSON(found.Holdups), holdupsText(found.Holdups))
+		},
+	}
+}
+
+func (g *globals) top() *cobra.Command {
+	return &cobra.Command{
+		Use:   "top",
+		Short: "Show the busiest files and principals",
+		Long: `Show the busiest files and principals, estimated from a sample of about the last ten seconds.
+
+Reads are those that reach the master. A hit in a client's cache does not.`,
+		Example: "  watch bastion top",
+		Args:    argCount(0, 0),
+		RunE: func(*cobra.Command, []string) error {
+			found, err := g.ask(&pb.Question{Busiest: true})
+			if err != nil {
+				return err
+			}
+			return g.print(inquiry.JSON(found.Busiest), busiestText(found.Busiest))
+		},
+	}
+}
+
+func (g *globals) evict() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "evict NUMBER",
+		Short: "End a session, as soon as that is safe",
+		Long: `End a session, as soon as that is safe.
+
+The cell stops renewing its lease, and expires it when that has run out: by then the client
+knows that it holds nothing. That takes up to a session lease, and after a failover the grace
+period too; --timeout does not cut it short. Then its locks pass on, after any lock-delay.
+Its client can open another session, unless you also take away its rights.`,
+		Example: "  bastion evict 1042",
+		Args:    argCount(1, 1),
+	}
+	noWait := cmd.Flags().BoolP("no-wait", "n", false, "return once the end is certain, without waiting for it")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		detail, err := g.askAbout(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		s := detail.Session
+		if err := g.operate(func(ctx context.Context, cell admin.Cell) error { return cell.Evict(ctx, s.Id) }); err != nil {
+			return err
+		}
+		text := fmt.Sprintf("%s is renewed no more, and ends in about %s\n", whose(s), lasting(s.ExpiresInSeconds))
+		if !*noWait {
+			cmd.PrintErr(text)
+			text, err = fmt.Sprintf("session %d has ended\n", s.Id), g.awaitEnd(s.Id)
+		}
+		if err != nil {
+			return err
+		}
+		return g.print(map[string]any{"evicted": args[0], "ended": !*noWait}, text)
+	}
+	return cmd
+}
+
+func (g *globals) awaitEnd(session uint64) error {
+	for ; ; time.Sleep(250 * time.Millisecond) {
+		if _, err := g.ask(&pb.Question{Session: session}); errors.Is(err, bastion.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("session %d will end, but was not seen to: %w", session, err)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+// Package inquiry puts an operator's questions to the master, through any proxy.
+package inquiry
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+const (
+	pause = 50 * time.Millisecond // between attempts
+	// patience is how long one address may be silent before the next is tried.
+	patience = 2 * time.Second
+)
+
+// A Line is a connection for questions, made when it is needed and made again
+// if it fails. It has no session. It is not safe for concurrent use.
+type Line struct {
+	Addrs     []string // of any replicas or proxies
+	Dial      wire.Dialer
+	Principal *pb.Principal // who is asking, unless a certificate says
+
+	conn     *wire.Conn
+	attempts uint64
+	next     int // in Addrs
+}
+
+// Ask tries, through failovers, until it has the master's answer or ctx ends.
+func (l *Line) Ask(ctx context.Context, q *pb.Question) (*pb.Findings, error) {
+	var last error
+	for ok := true; ok; ok = wire.Sleep(ctx, pause) {
+		reply, err := l.attempt(ctx, q)
+		switch {
+		case err != nil:
+			l.Close()
+			if last == nil || ctx.Err() == nil {
+				last = err
+			}
+		case reply.Error.GetCode() == pb.Code_OVERLOADED:
+			last = reply.Error
+		default:
+			return reply.Findings, reply.Error.Err()
+		}
+	}
+	return nil, fmt.Errorf("%w: no master has answered (last attempt: %v)", bastion.ErrUnavailable, last) //nolint:errorlint // only the first gives the kind
+}
+
+func (l *Line) attempt(ctx context.Context, q *pb.Question) (*pb.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if l.conn == nil {
+		addr := l.Addrs[l.next%len(l.Addrs)]
+		l.next++
+		nc, _, err := wire.Dial(ctx, l.Dial, addr, &pb.Hello{Principal: l.Principal})
+		if err != nil {
+			return nil, err
+		}
+		l.conn = wire.NewConn(nc, wire.ClientLimits)
+	}
+	defer context.AfterFunc(ctx, l.conn.Hangup)()
+	l.attempts++
+	l.conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: l.attempts, Question: q}}}, false)
+	for {
+		f := &pb.ServerFrame{}
+		if err := l.conn.Receive(f); err != nil {
+			return nil, err
+		}
+		if len(f.Replies) > 0 { // the rest is news for those who stay
+			return f.Replies[0], nil
+		}
+	}
+}
+
+// Close hangs up.
+func (l *Line) Close() {
+	if l.conn != nil {
+		l.conn.Close()
+		l.conn = nil
+	}
+}
+
+// Sessions lists the sessions of a principal, or of all if that is empty, up to
+// a limit. It reads in pages, each within timeout, so it is not one snapshot.
+func (l *Line) Sessions(ctx context.Context, timeout time.Duration, principal string, limit int) (*pb.SessionList, error) {
+	var all []*pb.SessionSummary
+	cursor := &pb.SessionCursor{Principal: principal}
+	for cursor != nil && len(all) <= limit {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		found, err := l.Ask(ctx, &pb.Question{Sessions: cursor})
+		if cancel(); err != nil {
+			return nil, err
+		}
+		if found.GetSessions().GetFirst() {
+			all = nil
+		}
+		all, cursor = append(all, found.GetSessions().GetSessions()...), found.GetSessions().GetNext()
+	}
+	return &pb.SessionList{Sessions: all[:min(len(all), limit)], More: len(all) > limit}, nil
+}
+
+// Claims asks what any client that may read a lock can know of it: the
+// sessions' IDs, but not whose they are.
+func Claims(ctx context.Context, c *bastion.Client, path string) (*pb.LockClaims, error) {
+	info, err := c.LockInfo(ctx, path)
+	lock := &pb.LockClaims{Holders: uint32(len(info.Holders)), Waiters: uint32(len(info.Waiters))}
+	for _, c := range append(info.Holders, info.Waiters...) {
+		claim := &pb.LockInfo_Claim{Session: c.Session, Shared: c.Mode == bastion.ModeShared, Number: c.Number, Delayed: c.Delayed}
+		lock.Claims = append(lock.Claims, claim.OfLock(path))
+	}
+	return lock, err
+}
+
+// JSON encodes findings on one line, with every field present. Numbers of 64
+// bits are strings, as in all JSON that is made from the schema.
+func JSON(m proto.Message) json.RawMessage {
+	var compact bytes.Buffer
+	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
+	if err != nil || json.Compact(&compact, text) != nil {
+		text, _ = json.Marshal(map[string]string{"error": fmt.Sprint(err)}) // a name that is not UTF-8
+		return text
+	}
+	return compact.Bytes()
+}

@@ -1,0 +1,87 @@
+package master
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/tally"
+)
+
+// history is how many seconds a Pulse looks back.
+const history = 180
+
+// A Tally counts what masters have done. No decision depends on it.
+type Tally struct {
+	Reads, Renewals      uint64
+	Opened, Expired      uint64 // sessions
+	Invalidations        uint64 // one for each cacher of each round
+	Rounds, LapsedRounds uint64 // that have ended; that ended with a cacher still silent
+
+	// Clients' changes: from acceptance to the end of their invalidation, from
+	// there until they were applied, and both together.
+	Cachers, Commit, Change tally.Histogram
+}
+
+// A Backlog is the work that a master has in hand.
+type Backlog struct{ Rounds, Changes, Reads int }
+
+// A logbook is what the master notes for operators alone.
+type logbook struct {
+	*Tally
+	last     Tally // as it was a second ago
+	secondAt clock.Instant
+	seconds  []*pb.Pulse_Second
+
+	blocked     int // changes that wait for cachers
+	busiest     busiest
+	holdups     []pastHoldup  // oldest first
+	whereabouts []whereabouts // by slot
+}
+
+func newLogbook(now clock.Instant) logbook {
+	return logbook{Tally: &Tally{}, secondAt: now.Add(time.Second), busiest: busiest{fadedAt: now}}
+}
+
+// CountIn makes the master add to a tally that outlives it.
+func (m *Master) CountIn(t *Tally) { m.log.Tally, m.log.last = t, *t }
+
+// Backlog takes constant time.
+func (m *Master) Backlog() Backlog { return Backlog{len(m.rounds), len(m.changes), m.parked} }
+
+// countChange takes a change that has been applied.
+func (m *Master) countChange(ch *change) {
+	switch c := ch.command; {
+	case c.Change != nil:
+		m.log.Cachers.Observe(ch.enqueued.Sub(ch.accepted))
+		m.log.Commit.Observe(m.now.Sub(ch.enqueued))
+		m.log.Change.Observe(m.now.Sub(ch.accepted))
+	case c.Open != nil:
+		m.log.Opened++
+	case c.Expire:
+		m.log.Expired++
+	}
+}
+
+// keepLog closes each second as it ends. Those that a stall skips are empty.
+func (m *Master) keepLog() {
+	l := &m.log
+	l.busiest.age(m.now)
+	for l.secondAt = max(l.secondAt, m.now.Add(-history*time.Second)); m.now >= l.secondAt; l.secondAt = l.secondAt.Add(time.Second) {
+		commit := l.Commit.Since(&l.last.Commit)
+		l.seconds = append(l.seconds[max(len(l.seconds)-history+1, 0):], &pb.Pulse_Second{
+			Changes: uint32(commit.Count()), Reads: uint32(l.Reads - l.last.Reads), Sessions: uint32(m.state.SessionCount()),
+			CachersP99Seconds: l.Cachers.Since(&l.last.Cachers).Quantile(0.99).Seconds(),
+			CommitP99Seconds:  commit.Quantile(0.99).Seconds(),
+		})
+		l.last = *l.Tally
+	}
+}
+
+func (m *Master) pulse() *pb.Pulse {
+	size := m.state.Size()
+	return &pb.Pulse{
+		Epoch: m.epoch, Nodes: uint64(size.Nodes), Bytes: uint64(size.Bytes), Interests: uint64(size.Interests),
+		Seconds: m.log.seconds, // only ever appended to
+	}
+}

@@ -1,0 +1,44 @@
+package master
+
+import (
+	"net/netip"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// whereabouts are where a session last connected from. They stay when the
+// connection goes, for it is the dead that operators ask about. They are apart
+// from the standing, which every KeepAlive touches, and hold no pointer.
+type whereabouts struct {
+	session uint64 // its ID, since slots are used again
+	stamp   int64  // of the connection's newest KeepAlive
+	ip      [16]byte
+	port    uint16
+}
+
+// arrive notes the addresses that a proxy reports. A proxy may not know that a
+// connection is dead: of a session's connections, the live one has the newest stamp.
+func (m *Master) arrive(arrivals []*pb.Arrival) {
+	for _, a := range arrivals {
+		var from netip.AddrPort
+		sess := m.state.Session(a.Session)
+		if sess == nil || from.UnmarshalBinary(a.Address) != nil {
+			continue
+		}
+		if short := len(m.state.Slots()) - len(m.log.whereabouts); short > 0 {
+			m.log.whereabouts = append(m.log.whereabouts, make([]whereabouts, short)...)
+		}
+		if w := &m.log.whereabouts[sess.Slot]; w.session != sess.ID || a.Stamp >= w.stamp {
+			*w = whereabouts{sess.ID, a.Stamp, from.Addr().As16(), from.Port()}
+		}
+	}
+}
+
+func (m *Master) address(sess *state.Session) string {
+	if sess.Slot >= len(m.log.whereabouts) || m.log.whereabouts[sess.Slot].session != sess.ID {
+		return ""
+	}
+	w := &m.log.whereabouts[sess.Slot]
+	return netip.AddrPortFrom(netip.AddrFrom16(w.ip).Unmap(), w.port).String()
+}

@@ -1,0 +1,84 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Size is how much the state holds.
+type Size struct{ Sessions, Interests, Nodes, Bytes int }
+
+// Size takes constant time.
+func (s *State) Size() Size {
+	return Size{s.SessionCount(), s.sessions.interests, len(s.tree.nodes), s.tree.bytes}
+}
+
+func (n *node) size() int {
+	if n == nil {
+		return 0
+	}
+	return len(n.contents)
+}
+
+// SessionByID returns the open session that has the public ID, or nil.
+func (s *State) SessionByID(id uint64) *Session { return s.sessions.byID[id] }
+
+// Summary describes a session, but for what only the master knows.
+func (sess *Session) Summary() *pb.SessionSummary {
+	return &pb.SessionSummary{
+		Id: sess.ID, Principal: sess.Principal(), Evicted: sess.Evicted,
+		Locks: uint32(len(sess.claims)), Ephemerals: uint32(len(sess.ephemerals)), Interests: uint32(len(sess.interests)),
+	}
+}
+
+// Detail lists, in order, up to limit of each kind of thing that a session has.
+func (sess *Session) Detail(limit int) *pb.SessionDetail {
+	d := &pb.SessionDetail{}
+	claims := make([]*Claim, 0, len(sess.claims))
+	for _, c := range sess.claims {
+		claims = append(claims, c)
+	}
+	slices.SortFunc(claims, func(a, b *Claim) int { return cmp.Compare(a.ID, b.ID) })
+	d.Claims = listClaims(claims, limit)
+	for path := range sess.ephemerals {
+		d.Ephemerals = append(d.Ephemerals, path)
+	}
+	slices.Sort(d.Ephemerals)
+	d.Ephemerals = d.Ephemerals[:min(len(d.Ephemerals), limit)]
+	for _, in := range sess.interests[:min(len(sess.interests), limit)] {
+		d.Interests = append(d.Interests, in.topic.name)
+	}
+	slices.Sort(d.Interests)
+	return d
+}
+
+// Claims lists up to limit of a lock's holders, and as many of its waiters.
+// Of their sessions it gives only the IDs.
+func (s *State) Claims(path string, limit int) (*pb.LockClaims, *pb.Error) {
+	l := s.locks[path]
+	if l == nil && s.tree.nodes[path] == nil {
+		return nil, notFound(path)
+	}
+	l = cmp.Or(l, &lock{})
+	return &pb.LockClaims{
+		Claims:  append(listClaims(l.holders, limit), listClaims(l.waiters, limit)...),
+		Holders: uint32(len(l.holders)), Waiters: uint32(len(l.waiters)),
+	}, nil
+}
+
+func listClaims(claims []*Claim, limit int) (list []*pb.LockClaim) {
+	for _, c := range describe(claims[:min(len(claims), limit)]) {
+		list = append(list, c.OfLock(claims[len(list)].path))
+	}
+	return list
+}
+
+// evict marks a session, if it is still open, for no master to renew.
+func (s *State) evict(id uint64) {
+	if sess := s.SessionByID(id); sess != nil {
+		sess.Evicted = true
+		s.dirty[sessionKey(sess.Token)] = struct{}{}
+	}
+}
