@@ -27,6 +27,7 @@ lint:
 
 generate:
 	go tool -modfile=tools/go.mod buf generate
+	go tool -modfile=tools/go.mod buf generate --template buf.gateway.yaml
 
 clean:
 	rm -rf bin

@@ -1,6 +1,7 @@
 version: v2
 inputs:
   - directory: proto
+    exclude_paths: [proto/gateway.proto] # see buf.gateway.yaml
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
     out: internal/pb

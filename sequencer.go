@@ -1,13 +1,6 @@
 package bastion
 
-import (
-	"fmt"
-	"hash/crc32"
-	"strconv"
-	"strings"
-
-	"github.com/tallowmere/bastion/internal/pb"
-)
+import "github.com/tallowmere/bastion/internal/pb"
 
 // Mode is how a lock is held.
 type Mode int
@@ -53,26 +46,16 @@ func (s Sequencer) message() *pb.Sequencer {
 
 // String returns the form that ParseSequencer reads:
 // path, mode, number, and the cell's tag with a checksum of the whole.
-func (s Sequencer) String() string {
-	text := fmt.Sprintf("%s:%s:%d:%016x", s.Path, s.Mode, s.Number, s.tag)
-	return fmt.Sprintf("%s%08x", text, crc32.ChecksumIEEE([]byte(text)))
-}
+func (s Sequencer) String() string { return s.message().Text() }
 
 // ParseSequencer reads what String wrote. It fails with ErrInvalid if that has
 // been altered. Whether the grant still stands is for Client.Check to say.
 func ParseSequencer(text string) (Sequencer, error) {
-	var s Sequencer
-	parts := strings.Split(text, ":")
-	if n := len(parts) - 3; n > 0 && len(parts[n+2]) > 16 {
-		// A field that does not parse cannot print as it was, which is tested below.
-		s.Path, s.Mode = strings.Join(parts[:n], ":"), mode(parts[n] == "shared")
-		s.Number, _ = strconv.ParseUint(parts[n+1], 10, 64)
-		s.tag, _ = strconv.ParseUint(parts[n+2][:16], 16, 64)
+	s, err := pb.ParseSequencer(text)
+	if err != nil {
+		return Sequencer{}, err
 	}
-	if s.String() != text || pb.CheckPath(s.Path) != nil {
-		return Sequencer{}, pb.Errorf(pb.Code_INVALID, "%.100q is not a sequencer, or has been altered; pass it on exactly as it was given", text)
-	}
-	return s, nil
+	return sequencer(s), nil
 }
 
 // MarshalText implements encoding.TextMarshaler.

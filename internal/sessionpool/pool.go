@@ -107,7 +107,10 @@ func (p *Pool) client(ctx context.Context, m *member) (c *bastion.Client, err er
 		return nil, fmt.Errorf("%w: no session yet: %w", bastion.ErrUnavailable, ctx.Err())
 	}
 	if c == nil || c.Err() != nil {
-		c, err = bastion.Dial(ctx, p.cell, bastion.WithDialer(p.dial), bastion.WithPlacement(bastion.Pinned), bastion.WithPrincipal(m.name, m.admin))
+		c, err = bastion.Dial(ctx, p.cell, bastion.WithDialer(p.dial), bastion.WithPlacement(bastion.Pinned),
+			bastion.WithPrincipal(m.name, m.admin),
+			bastion.WithCacheSize(0), // so that our death holds up writes only to what is being watched (C2)
+		)
 	}
 	m.slot <- c
 	return c, err

@@ -1,6 +1,6 @@
 // Package web serves the HTTP address of a replica or proxy: probes, a status
-// page, metrics, and files for programs that have no client library. It knows
-// the cell only through the public client, so its answers are as fresh as any.
+// page, metrics, and files and the gateway for programs that have no client
+// library. It knows the cell only as a client, so its answers are as fresh as any.
 package web
 
 import (
@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/gateway"
 	"github.com/tallowmere/bastion/internal/sessionpool"
 	"github.com/tallowmere/bastion/internal/wire"
 )
@@ -41,6 +42,8 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
+		Protocols:         protocols(),
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: time.Minute}, // to end the streams of the vanished
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
@@ -59,12 +62,22 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	return err
 }
 
+// protocols includes HTTP/2 in the clear, as gRPC needs.
+func protocols() *http.Protocols {
+	p := new(http.Protocols)
+	p.SetHTTP1(true)
+	p.SetHTTP2(true)
+	p.SetUnencryptedHTTP2(true)
+	return p
+}
+
 func newHandler(cfg Config, sessions *sessionpool.Pool) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", statusPage(cfg))
 	mux.Handle("GET /metrics", metrics(cfg))
 	mux.Handle("GET /livez", probe(func() error { return nil }))
 	mux.Handle("GET /readyz", probe(cfg.Ready))
+	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Ready, Timeout: cfg.Timeout})
 	if cfg.Pprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

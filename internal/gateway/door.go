@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/bastion/internal/gateway/api"
+	"github.com/tallowmere/bastion/internal/identity"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// How many calls of each kind may be under way. Each holds at most one
+// connection to the proxy. The kinds are counted apart so that neither a crowd
+// of watchers nor a flood of writes can keep out a KeepAlive (L5).
+const (
+	maxKeepAlives = 4096
+	maxWaiting    = 4096
+	maxPrompt     = 1024
+	maxStrangers  = 256
+)
+
+var errFull = pb.Errorf(pb.Code_OVERLOADED, "this gateway has too many calls under way; try again, or try another")
+
+// A door decides which calls come in, before their messages are read.
+type door struct {
+	keepAlives, waiting, prompt, strangers room
+}
+
+// A room holds a token for each call that is under way.
+type room chan struct{}
+
+func newDoor() *door {
+	return &door{make(room, maxKeepAlives), make(room, maxWaiting), make(room, maxPrompt), make(room, maxStrangers)}
+}
+
+type callerKey struct{}
+
+// callerOf returns who was admitted.
+func callerOf(ctx context.Context) *pb.Principal { return ctx.Value(callerKey{}).(*pb.Principal) }
+
+func (*door) admit(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		caller, err := identity.Admit(r)
+		if err != nil {
+			refuse(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+	}
+}
+
+func (d *door) limit(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case api.BastionKeepAliveProcedure:
+			d.keepAlives.serve(next, w, r)
+		case api.BastionFramesProcedure:
+			// The request goes on for as long as the stream. The proxy ends a silent one.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // if it fails, the client connects again
+			d.waiting.serve(next, w, r)
+		case api.BastionAcquireProcedure, api.BastionWatchProcedure, api.BastionPollProcedure:
+			d.waiting.serve(next, w, r)
+		default:
+			d.prompt.serve(next, w, r)
+		}
+	}
+}
+
+func (d *door) limitStrangers(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) { d.strangers.serve(next, w, r) }
+}
+
+func (calls room) serve(next http.Handler, w http.ResponseWriter, r *http.Request) {
+	select {
+	case calls <- struct{}{}:
+		defer func() { <-calls }()
+		next.ServeHTTP(w, r)
+	default:
+		refuse(w, r, errFull)
+	}
+}
+
+// refuse answers in whichever protocol the call came in.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(w, r, translate(err)) // fails only if the caller has gone
+}

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/gateway/api"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+type frames = connect.BidiStream[api.FromClient, api.FromServer]
+
+var errHungUp = fmt.Errorf("%w: the connection has ended, but not the session; connect again", bastion.ErrUnavailable)
+
+// Frames joins a stream to a connection to the proxy, until either ends.
+func (s service) Frames(ctx context.Context, stream *frames) error {
+	first, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	hello := first.Hello
+	if hello.GetVersion() != wire.Version || hello.Role != pb.Hello_CLIENT || first.Frame != nil {
+		return pb.Errorf(pb.Code_INVALID, "begin with a client's hello alone, of version %d", wire.Version)
+	}
+	nc, welcome, err := s.dial(ctx, hello)
+	if err != nil {
+		return err
+	}
+	conn := wire.NewConn(nc, wire.ClientLimits)
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Hangup)()
+	go passUp(stream, nc)
+
+	for down := (&api.FromServer{Welcome: welcome}); ; {
+		if err := stream.Send(down); err != nil {
+			return err
+		}
+		down = &api.FromServer{Frame: &pb.ServerFrame{}}
+		if conn.Receive(down.Frame) != nil {
+			return errHungUp
+		}
+	}
+}
+
+// passUp waits for each frame to be taken, so that it is gRPC's flow control
+// that holds back a hasty client, and no queue of ours.
+func passUp(stream *frames, nc net.Conn) {
+	defer nc.Close()
+	for {
+		up, err := stream.Receive()
+		if err != nil || up.Frame == nil || wire.WriteMessage(nc, up.Frame) != nil {
+			return
+		}
+	}
+}
