@@ -1,0 +1,171 @@
+// Package authority is a cell's certificate authority: a directory that stays
+// on an operator's machine.
+//
+//	authority/   the authority's key, and what it gives every holder
+//	NAME/        one holder's credentials, to be copied to where it runs
+package authority
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/trust"
+)
+
+const (
+	// DefaultLife is how long a holder's certificate lasts, unless one is asked for.
+	DefaultLife = 365 * 24 * time.Hour
+
+	ownLife = 10 * DefaultLife
+	skew    = time.Hour // a certificate is good at once on a machine whose clock is behind
+	home    = "authority"
+)
+
+// An Authority issues and revokes the certificates of one cell.
+type Authority struct {
+	dir  string
+	pair tls.Certificate
+}
+
+// Create makes an authority in dir, which must not have one.
+func Create(dir, cell string) (*Authority, error) {
+	if _, err := trust.NewIdentity(cell, "admin", home); err != nil {
+		return nil, err
+	}
+	own := filepath.Join(dir, home)
+	if _, err := os.Stat(filepath.Join(own, trust.KeyFile)); err == nil {
+		return nil, fmt.Errorf("%s has an authority already; use 'bastion certs issue', or another directory", dir)
+	}
+	template := &x509.Certificate{
+		Subject:  pkix.Name{Organization: []string{cell}, CommonName: "Bastion authority " + rand.Text()[:8]},
+		NotAfter: time.Now().Add(ownLife),
+		KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
+	}
+	cert, key, err := sign(template, nil)
+	if err != nil {
+		return nil, err
+	}
+	err = write(own, map[string][]byte{
+		trust.CertificateFile: cert, trust.KeyFile: key,
+		trust.AuthorityFile: cert, trust.RevokedFile: nil, trust.TicketFile: newTicketSecret(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return Open(dir)
+}
+
+// Open finds the authority that Create made in dir.
+func Open(dir string) (*Authority, error) {
+	a := &Authority{dir: dir}
+	pair, err := tls.LoadX509KeyPair(a.own(trust.CertificateFile), a.own(trust.KeyFile))
+	if err != nil || len(pair.Leaf.Subject.Organization) != 1 {
+		return nil, errors.Join(fmt.Errorf("%s has no authority; 'bastion certs init' makes one", dir), err)
+	}
+	a.pair = pair
+	return a, nil
+}
+
+func (a *Authority) own(file string) string { return filepath.Join(a.dir, home, file) }
+
+// Dir returns the directory of a holder's credentials.
+func (a *Authority) Dir(name string) string { return filepath.Join(a.dir, name) }
+
+// A Request asks for a certificate.
+type Request struct {
+	Role, Name string
+	// Hosts are a server's names and IP addresses. Only callers of its HTTP port look at them.
+	Hosts []string
+	Life  time.Duration
+}
+
+// Issue writes a holder's credentials, with a new key. A certificate that it
+// had stays good until it expires or is revoked.
+func (a *Authority) Issue(r Request) (Issued, error) {
+	id, err := trust.NewIdentity(a.pair.Leaf.Subject.Organization[0], r.Role, r.Name)
+	if err != nil {
+		return Issued{}, err
+	}
+	if err := a.checkName(id); err != nil {
+		return Issued{}, err
+	}
+	cert, key, err := sign(template(id, r), &a.pair)
+	if err != nil {
+		return Issued{}, err
+	}
+	issued, err := a.record(cert)
+	if err != nil {
+		return Issued{}, err
+	}
+	return issued, errors.Join(a.share(id), write(a.Dir(id.Name), map[string][]byte{trust.CertificateFile: cert, trust.KeyFile: key}))
+}
+
+func template(id trust.Identity, r Request) *x509.Certificate {
+	t := &x509.Certificate{
+		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.URI()},
+		NotAfter: time.Now().Add(r.Life),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if !id.IsServer() {
+		return t
+	}
+	t.ExtKeyUsage = append(t.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	for _, host := range append([]string{"localhost", "127.0.0.1"}, r.Hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			t.IPAddresses = append(t.IPAddresses, ip)
+		} else {
+			t.DNSNames = append(t.DNSNames, host)
+		}
+	}
+	return t
+}
+
+// sign makes a key and its certificate, in PEM. With no signer it signs itself.
+func sign(template *x509.Certificate, signer *tls.Certificate) (certPEM, keyPEM []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.BasicConstraintsValid = time.Now().Add(-skew), true
+	cert, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), err
+}
+
+func newTicketSecret() []byte { return []byte(rand.Text() + rand.Text() + "\n") }
+
+// write replaces each file in one step, since a running server may be reading
+// it. Only their owner can read them.
+func write(dir string, files map[string][]byte) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for name, content := range files {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path+".new", content, 0o600); err != nil {
+			return err
+		}
+		if err := os.Rename(path+".new", path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/trust"
+)
+
+// The register has every certificate ever issued, in registerDir/NAME/SERIAL,
+// so that one can be revoked after its holder's directory has been renewed.
+const registerDir = "issued"
+
+// Issued describes a certificate in the register.
+type Issued struct {
+	trust.Identity
+	Serial  string
+	Expires time.Time
+	Revoked bool
+}
+
+func describe(certPEM []byte) (Issued, error) {
+	certs, err := trust.ParseCertificates(string(certPEM))
+	if err != nil {
+		return Issued{}, err
+	}
+	id, err := trust.IdentityOf(certs[0])
+	return Issued{Identity: id, Serial: trust.Serial(certs[0]), Expires: certs[0].NotAfter}, err
+}
+
+func (a *Authority) record(certPEM []byte) (Issued, error) {
+	issued, err := describe(certPEM)
+	if err != nil {
+		return Issued{}, err
+	}
+	return issued, write(filepath.Join(a.own(registerDir), issued.Name), map[string][]byte{issued.Serial: certPEM})
+}
+
+// List returns the register, by name.
+func (a *Authority) List() ([]Issued, error) { return a.list("*") }
+
+func (a *Authority) list(name string) (list []Issued, err error) {
+	revoked, err := os.ReadFile(a.own(trust.RevokedFile))
+	if err != nil {
+		return nil, err
+	}
+	register := os.DirFS(a.own(registerDir))
+	files, err := fs.Glob(register, name+"/*")
+	for _, file := range files {
+		var issued Issued
+		text, err := fs.ReadFile(register, file)
+		if err == nil {
+			issued, err = describe(text)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", filepath.Join(a.own(registerDir), file), err)
+		}
+		issued.Revoked = strings.Contains(string(revoked), issued.Serial)
+		list = append(list, issued)
+	}
+	return list, err
+}
+
+// checkName keeps a name to one role: ACLs and sessions know only the name.
+func (a *Authority) checkName(id trust.Identity) error {
+	if strings.EqualFold(id.Name, home) {
+		return fmt.Errorf("the name %q is the authority's own; choose another", home)
+	}
+	earlier, err := a.list(id.Name)
+	if i := slices.IndexFunc(earlier, func(e Issued) bool { return !e.Revoked && e.Role != id.Role }); i >= 0 {
+		return fmt.Errorf("that name belongs to %v; give that --role to renew it, or choose another name", earlier[i].Identity)
+	}
+	return err
+}
+
+// Revoke revokes the certificate with that serial number, or every one with
+// that name, and then does as Share.
+func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
+	list, err := a.List()
+	if err != nil {
+		return nil, err
+	}
+	list = slices.DeleteFunc(list, func(i Issued) bool { return i.Name != nameOrSerial && i.Serial != nameOrSerial })
+	if len(list) == 0 {
+		return nil, fmt.Errorf("no certificate has the name or serial number %q; see 'bastion certs list'", nameOrSerial)
+	}
+	lines, err := os.ReadFile(a.own(trust.RevokedFile))
+	if err != nil {
+		return nil, err
+	}
+	changes := map[string][]byte{}
+	for i, issued := range list {
+		if list[i].Revoked = true; !issued.Revoked {
+			lines = fmt.Appendf(lines, "%s %v\n", issued.Serial, issued.Identity)
+		}
+		if issued.IsServer() { // with the old secret it could forge any client's ticket
+			changes[trust.TicketFile] = newTicketSecret()
+		}
+	}
+	changes[trust.RevokedFile] = lines
+	if err := write(filepath.Join(a.dir, home), changes); err != nil {
+		return nil, err
+	}
+	return list, a.Share()
+}
+
+// Share copies the authorities, the revocations and the ticket secret into the
+// directory of each holder whose certificate is not revoked.
+func (a *Authority) Share() error {
+	list, err := a.List()
+	for _, issued := range list {
+		if _, gone := os.Stat(a.Dir(issued.Name)); gone == nil && !issued.Revoked {
+			err = errors.Join(err, a.share(issued.Identity))
+		}
+	}
+	return err
+}
+
+func (a *Authority) share(with trust.Identity) (err error) {
+	files := map[string][]byte{trust.AuthorityFile: nil, trust.RevokedFile: nil}
+	if with.IsServer() {
+		files[trust.TicketFile] = nil
+	}
+	for name := range files {
+		if files[name], err = os.ReadFile(a.own(name)); err != nil {
+			return err
+		}
+	}
+	return write(a.Dir(with.Name), files)
+}

@@ -1,0 +1,180 @@
+package trust
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// maxHandshakes bounds the descriptors that strangers hold. More wait in the kernel.
+	maxHandshakes = 4096
+	// serverProtocol is offered by callers that are not clients. Anybody may say
+	// it: it only keeps a replica's links out of the queue of a crowd of clients.
+	serverProtocol = "bastion-server"
+)
+
+// A Port says how a listener treats its callers.
+type Port struct {
+	// Web offers HTTP/2, lets in callers with no certificate, and gives no tickets.
+	Web bool
+	// InClear is the answer to a caller that does not speak TLS.
+	InClear []byte
+	Log     *slog.Logger
+}
+
+// A listener does handshakes on goroutines of its own, so those that serve
+// connections for days do not keep the deep stacks that a handshake needs.
+type listener struct {
+	net.Listener
+	creds            *Credentials
+	port             Port
+	refusals         *Refusals
+	clients, servers pacer
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	ready   chan net.Conn
+
+	mu     sync.Mutex
+	config *tls.Config // as made from bundle, on day
+	bundle *bundle
+	day    int64
+}
+
+// Listener returns l if c is nil. Otherwise what it accepts is a *tls.Conn
+// whose caller has been verified, and which Watch reviews.
+func (c *Credentials) Listener(l net.Listener, port Port) net.Listener {
+	if c == nil {
+		return l
+	}
+	s := &listener{Listener: l, creds: c, port: port, refusals: NewRefusals(port.Log), ready: make(chan net.Conn)}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.running.Go(s.accept)
+	return s
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.ready:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.stop()
+	defer l.running.Wait()
+	return l.Listener.Close()
+}
+
+func (l *listener) accept() {
+	defer l.stop()
+	outer := &tls.Config{GetConfigForClient: l.awaitTurn}
+	places := make(chan struct{}, maxHandshakes)
+	for {
+		nc, err := l.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(20 * time.Millisecond) // out of descriptors: some will come free
+			continue
+		}
+		places <- struct{}{}
+		l.running.Go(func() {
+			defer func() { <-places }()
+			if !l.shake(tls.Server(nc, outer)) {
+				_ = nc.Close()
+			}
+		})
+	}
+}
+
+// shake reports whether the connection was handed to Accept.
+func (l *listener) shake(conn *tls.Conn) bool {
+	stop := context.AfterFunc(l.ctx, func() { _ = conn.NetConn().Close() })
+	defer stop()
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // if that fails, so does what follows
+	if err := conn.Handshake(); err != nil {
+		l.refuse(conn.NetConn(), err)
+		return false
+	}
+	if !stop() || conn.SetDeadline(time.Time{}) != nil {
+		return false
+	}
+	if chains := conn.ConnectionState().VerifiedChains; len(chains) > 0 {
+		l.creds.open.add(conn, chains[0])
+	}
+	select {
+	case l.ready <- conn:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+// refuse logs a failed handshake, unless the caller merely went away, as a port's prober does.
+func (l *listener) refuse(nc net.Conn, err error) {
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op != "remote error" || errors.Is(err, io.EOF) || l.ctx.Err() != nil {
+		return
+	}
+	l.refusals.Log("from", nc.RemoteAddr().String(), "error", err)
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+		_, _ = nc.Write(l.port.InClear)
+	}
+	// To close with bytes unread would reset the connection, and lose the reason.
+	_, _ = io.CopyN(io.Discard, nc, 64<<10)
+}
+
+// awaitTurn runs once the caller's first message has come, before any arithmetic.
+func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	queue := &l.clients
+	if slices.Contains(hello.SupportedProtos, serverProtocol) {
+		queue = &l.servers
+	}
+	wait, err := queue.turn(time.Now())
+	if err != nil {
+		return nil, err
+	}
+	time.Sleep(wait)
+	return l.currentConfig(), nil
+}
+
+func (l *listener) currentConfig() *tls.Config {
+	b, _ := l.creds.current()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if today := dayOf(time.Now()); b != l.bundle || today != l.day {
+		l.config, l.bundle, l.day = b.serverConfig(l.port.Web, today), b, today
+	}
+	return l.config
+}
+
+func (b *bundle) serverConfig(web bool, today int64) *tls.Config {
+	cfg := b.config()
+	cfg.ClientCAs, cfg.ClientAuth = b.pool, tls.RequireAndVerifyClientCert
+	cfg.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if len(state.VerifiedChains) > 0 {
+			_, err = b.admit(state.VerifiedChains[0])
+		}
+		return err
+	}
+	if web {
+		cfg.ClientAuth, cfg.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2", "http/1.1"}
+	}
+	secret := b.files[TicketFile]
+	if cfg.SessionTicketsDisabled = web || secret == ""; !cfg.SessionTicketsDisabled {
+		cfg.SetSessionTicketKeys(ticketKeys(secret, today))
+	}
+	return cfg
+}

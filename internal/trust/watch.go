@@ -1,0 +1,104 @@
+package trust
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+	"weak"
+)
+
+// openConns are the connections to review. It holds them weakly, so that
+// whoever closes one, by whatever means, need not say so.
+type openConns struct {
+	mu    sync.Mutex
+	conns []openConn
+}
+
+type openConn struct {
+	conn weak.Pointer[tls.Conn]
+	peer chain
+}
+
+func (o *openConns) add(conn *tls.Conn, peer chain) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.conns) == cap(o.conns) {
+		o.conns = slices.DeleteFunc(o.conns, func(c openConn) bool { return c.conn.Value() == nil })
+		o.conns = slices.Grow(o.conns, len(o.conns))
+	}
+	o.conns = append(o.conns, openConn{weak.Make(conn), peer})
+}
+
+// review closes the connections that b would no longer admit.
+func (o *openConns) review(b *bundle, refusals *Refusals) {
+	now := time.Now()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.conns = slices.DeleteFunc(o.conns, func(c openConn) bool {
+		err := b.stillGood(c.peer, now)
+		if err == nil {
+			return false
+		}
+		if conn := c.conn.Value(); conn != nil && conn.NetConn().Close() == nil {
+			id, _ := IdentityOf(c.peer[0]) // it was admitted
+			refusals.Log("who", id.String(), "error", fmt.Errorf("connection closed: %w", err))
+		}
+		return true
+	})
+}
+
+// Watch keeps a server's connections to the same rules as new ones, until ctx
+// ends: one whose certificate expires or is revoked is closed, and a caller that
+// has a newer comes straight back. It also says when c needs an operator.
+// If c is nil it returns at once.
+func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
+	if c == nil {
+		return
+	}
+	refusals := NewRefusals(log)
+	news := bulletin{log: log.With("dir", c.dir)}
+	ticker := time.NewTicker(reloadInterval / 2)
+	defer ticker.Stop()
+	for {
+		b, trouble := c.current()
+		news.update(b, trouble)
+		c.open.review(b, refusals)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// A bulletin logs each thing about the credentials once.
+type bulletin struct {
+	log      *slog.Logger
+	bundle   *bundle
+	trouble  string
+	warnedOn int64 // the day
+}
+
+func (n *bulletin) update(b *bundle, trouble error) {
+	if n.bundle != nil && n.bundle != b {
+		n.log.Info("reloaded the credentials", "expires", b.expires)
+	}
+	n.bundle = b
+
+	if trouble == nil {
+		n.trouble = ""
+	} else if n.trouble != trouble.Error() {
+		n.trouble = trouble.Error()
+		n.log.Warn("cannot reload the credentials; keeping the last", "error", trouble)
+	}
+
+	life := b.expires.Sub(b.certificate.Leaf.NotBefore)
+	if today := dayOf(time.Now()); time.Until(b.expires) < life/10 && today != n.warnedOn {
+		n.warnedOn = today
+		n.log.Warn("the certificate is near its end; renew it with 'bastion certs issue'", "expires", b.expires)
+	}
+}
