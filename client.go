@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
+	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -33,13 +34,14 @@ const closeTimeout = 10 * time.Second
 type Option func(*options)
 
 type options struct {
-	dial       wire.Dialer
-	cacheBytes int
-	principal  *pb.Principal
-	placement  Placement
+	dial        wire.Dialer
+	cacheBytes  int
+	principal   *pb.Principal
+	credentials *trust.Credentials
+	placement   Placement
 }
 
-// WithDialer makes connections with dial instead of plain TCP.
+// WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
 	return func(o *options) { o.dial = dial }
 }
@@ -62,6 +64,7 @@ func newOptions(opts []Option) options {
 	for _, opt := range opts {
 		opt(&o)
 	}
+	o.dial = o.credentials.ClientDialer(o.dial)
 	return o
 }
 
@@ -85,7 +88,8 @@ type Client struct {
 }
 
 // Dial opens a session with the cell that has a replica or proxy at any of the
-// comma-separated addresses. It tries until ctx ends; the session outlives ctx.
+// comma-separated addresses. It tries until ctx ends, or fails sooner with
+// ErrPermission if credentials are the trouble. The session outlives ctx.
 func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	o := newOptions(opts)
 	connector, err := newConnector(cell, o)
@@ -102,10 +106,15 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 		Notify:     c.notify,
 	})
 	c.timer = time.AfterFunc(time.Hour, c.tick)
-	go c.stayConnected(life, connector)
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go c.stayConnected(life, connector, giveUp)
 
 	if err := c.awaitSafe(ctx); err != nil {
 		c.abandon()
+		if refusal := context.Cause(ctx); errors.Is(refusal, ErrPermission) {
+			return nil, refusal
+		}
 		if c.dialErr != nil {
 			return nil, fmt.Errorf("%w (last attempt: %v)", err, c.dialErr) //nolint:errorlint // only the first gives the kind
 		}

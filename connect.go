@@ -2,6 +2,7 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -26,6 +27,7 @@ type connector struct {
 	untried []string // in this round
 	rounds  int      // begun since a connection was last of use
 	timeout time.Duration
+	refusal error // of our credentials, or by us of a server's, since a connection was last made
 
 	settledUntil clock.Instant // a move has failed, and till then only a drain prompts another
 }
@@ -74,6 +76,9 @@ func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
 	}
 	if err == nil || l.welcome.GetError().GetCode() == pb.Code_OVERLOADED {
 		k.learn(l)
+		k.refusal = nil
+	} else if errors.Is(err, ErrPermission) {
+		k.refusal = err
 	}
 	k.book.tried(addr)
 	return l, err
@@ -95,15 +100,27 @@ func (k *connector) learn(l line) {
 	k.book.learn(l.welcome, l.addr, l.remote)
 }
 
+// shunned returns the refusal, once a round has ended with nobody letting us in.
+func (k *connector) shunned() error {
+	if len(k.untried) > 0 {
+		return nil
+	}
+	return k.refusal
+}
+
 func (k *connector) worked() { k.untried, k.rounds, k.timeout = nil, 0, dialTimeout }
 
-// stayConnected keeps the session on some connection until ctx ends.
-func (c *Client) stayConnected(ctx context.Context, k *connector) {
+// stayConnected keeps the session on some connection until ctx ends. It
+// calls shunned after each round in vain for want of trust, and goes on trying.
+func (c *Client) stayConnected(ctx context.Context, k *connector, shunned func(error)) {
 	defer close(c.stopped)
 	for ctx.Err() == nil {
 		l, err := k.connect(ctx, c.secret())
 		if ctx.Err() == nil {
 			c.dialErr = err
+		}
+		if err := k.shunned(); err != nil {
+			shunned(err)
 		}
 		// Only the first Welcome may send it on, or proxies could pass it round for ever.
 		for conn, asked := l.conn, l.welcome.GetMove(); conn != nil; asked = nil {

@@ -51,6 +51,8 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 		switch {
 		case err == nil:
 			return status, nil
+		case k.shunned() != nil:
+			return Status{}, k.shunned()
 		case ctx.Err() == nil || last == nil:
 			last = err
 		}

@@ -15,9 +15,13 @@ func (g *globals) operate(task func(context.Context, admin.Cell) error) error {
 	if err != nil {
 		return err
 	}
+	creds, err := g.credentials()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
 	defer cancel()
-	return task(ctx, admin.Cell(cell))
+	return task(ctx, admin.Cell{Addrs: cell, Credentials: creds})
 }
 
 func (g *globals) handover() *cobra.Command {

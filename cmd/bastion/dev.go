@@ -48,6 +48,7 @@ the same directory finds the data again.`,
 	flags.IntVar(&cfg.Port, "port", 0, "use ports from `P` to P+99 (default: those the directory began with, or 7400)")
 	flags.IntVar(&cfg.Proxies, "proxies", 0, "run `N` proxies, besides the one in each replica")
 	flags.IntVar(&cfg.Replicas, "replicas", 0, "1, 3 or 5 (default: as many as the directory has, or 5)")
+	flags.BoolVar(&cfg.TLS, "tls", false, "use mutual TLS, with an authority in DIR/certs")
 	flags.AddFlagSet(timing)
 	return cmd
 }
@@ -55,7 +56,11 @@ the same directory finds the data again.`,
 func (g *globals) printManifest(m devcell.Manifest) error {
 	rows := []string{"NAME\tROLE\tPID\tADDRESS\tSTATUS PAGE"}
 	for _, p := range m.Processes {
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\thttp://%s/", p.Name, p.Role, p.PID, p.Addr, p.HTTP))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\t%s/", p.Name, p.Role, p.PID, p.Addr, m.URL(p)))
 	}
-	return g.print(m, table(rows...)+"\nexport BASTION_CELL="+m.Cell+"\n")
+	exports := "\nexport BASTION_CELL=" + m.Cell
+	if m.Certs != "" {
+		exports += " BASTION_CERTS=" + m.Certs
+	}
+	return g.print(m, table(rows...)+exports+"\n")
 }

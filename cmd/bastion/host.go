@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/web"
 	"github.com/tallowmere/bastion/internal/wire"
 )
@@ -23,19 +24,25 @@ type server interface {
 // A host runs a server beside its HTTP address.
 type host struct {
 	*globals
-	http  string
-	pprof bool
+	http     string
+	pprof    bool
+	insecure bool
+	creds    *trust.Credentials // nil in the clear
 }
 
 func (g *globals) newHost(cmd *cobra.Command) *host {
 	h := &host{globals: g}
 	cmd.Flags().StringVar(&h.http, "http", "", "`HOST:PORT` for the status page, probes, metrics and /v1/files")
-	cmd.Flags().BoolVar(&h.pprof, "pprof", false, "serve Go's profiles at /debug/pprof/ on the --http address")
+	cmd.Flags().BoolVar(&h.pprof, "pprof", false, "serve Go's profiles at /debug/pprof/ on the --http address even in the clear")
+	cmd.Flags().BoolVar(&h.insecure, "insecure", false, "run without --certs beyond loopback, where anybody who can connect is an administrator")
 	return h
 }
 
-// run returns when the process is asked to stop, or the server calls fail.
-func (h *host) run(title string, start func(fail func(error)) (server, error)) error {
+// run returns when the process is asked to stop, or the server, which listens at addr, calls fail.
+func (h *host) run(title, addr string, start func(fail func(error)) (server, error)) error {
+	if err := h.secure(addr, h.http); err != nil {
+		return err
+	}
 	stopped := untilStopped()
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
@@ -55,7 +62,10 @@ func (h *host) run(title string, start func(fail func(error)) (server, error)) e
 		fail(nil)
 	})
 	if ln != nil {
-		fail(web.Serve(ctx, ln, web.Config{Title: title, Cell: s.Addr(), Dial: s.Dialer(), Ready: s.Ready, Timeout: h.timeout, Pprof: h.pprof, Logger: h.logger()}))
+		fail(web.Serve(ctx, ln, web.Config{
+			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Ready: s.Ready, Timeout: h.timeout,
+			Pprof: h.pprof || h.creds != nil, Credentials: h.creds, Logger: h.logger(),
+		}))
 	}
 	<-ctx.Done()
 	err = s.Close()
@@ -64,6 +74,23 @@ func (h *host) run(title string, start func(fail func(error)) (server, error)) e
 	}
 	if err != nil {
 		return exitError{exitNo, fmt.Errorf("%s failed: %w", title, err)}
+	}
+	return nil
+}
+
+// secure loads the credentials, or makes sure that it is safe to do without.
+func (h *host) secure(addrs ...string) (err error) {
+	if h.certsDir != "" && h.insecure {
+		return errors.New("give --certs or --insecure, not both")
+	}
+	if h.creds, err = h.credentials(); err != nil || h.creds != nil || h.insecure {
+		return err
+	}
+	for _, addr := range addrs {
+		// One that does not resolve cannot be listened at either, and that error says more.
+		if tcp, err := net.ResolveTCPAddr("tcp", addr); addr != "" && err == nil && !tcp.IP.IsLoopback() {
+			return fmt.Errorf("other machines could reach %s in the clear; give --certs (see 'bastion certs'), or --insecure if all of them are trusted", addr)
+		}
 	}
 	return nil
 }

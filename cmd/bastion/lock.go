@@ -92,7 +92,7 @@ func (g *globals) runLocked(want claim, argv []string) error {
 	cell, _ := g.addresses() // dial has checked them
 	status, err := guard.Run(c, guard.Command{
 		Argv:     argv,
-		Env:      append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell),
+		Env:      append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+g.certsDir),
 		Guardian: []string{self, guardianName},
 		Signals:  signals,
 		OnState:  announce,

@@ -24,9 +24,11 @@ func main() {
 
 // globals are the flags that every command takes.
 type globals struct {
-	cell    string
-	timeout time.Duration
-	json    bool
+	cell     string
+	certsDir string
+	config   string
+	timeout  time.Duration
+	json     bool
 }
 
 func newRoot() *cobra.Command {
@@ -36,30 +38,30 @@ func newRoot() *cobra.Command {
 		Short: "Locks, leaders and small files for many machines",
 		Long: `Bastion lets programs on many machines elect leaders, hold locks and share small files.
 
+The flags below, and those of a server, can also be set in the environment (--cell is
+BASTION_CELL) or in a --config file ("cell: ADDR,ADDR").
+
 Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usage or input;
 3 cell unreachable or outcome unknown; 4 not permitted; 5 lock lost.`,
 		Example: `  bastion dev &
   export BASTION_CELL=127.0.0.1:7400
   bastion put /demo/greeting hello
   bastion lock /demo/primary -- sh -c 'echo I lead, as $BASTION_SEQUENCER'`,
-		SilenceErrors: true,
-		SilenceUsage:  true,
-		PersistentPreRunE: func(*cobra.Command, []string) error {
-			if g.timeout == 0 {
-				return errors.New("--timeout must be above zero")
-			}
-			return nil
-		},
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: g.settle,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
 	flags := root.PersistentFlags()
-	flags.StringVar(&g.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR` (default $BASTION_CELL)")
+	flags.StringVar(&g.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`")
+	flags.StringVar(&g.certsDir, "certs", "", "use mutual TLS, with the credentials in this `directory` (see 'bastion certs')")
+	flags.StringVar(&g.config, "config", "", "a YAML `file` of flags that are not otherwise given")
 	flags.Var((*duration)(&g.timeout), "timeout", "limit on reaching the cell, and on each operation")
 	flags.BoolVar(&g.json, "json", false, "print results, and a server's log, as JSON")
 
 	addGroup(root, "Files", g.get(), g.put(), g.stat(), g.ls(), g.mkdir(), g.rm(), g.watch())
 	addGroup(root, "Locks", g.lock(), g.check(), guardianCommand())
-	addGroup(root, "Cells", g.status(), g.dev(), g.init(), g.serve(), g.proxy())
+	addGroup(root, "Cells", g.status(), g.dev(), g.certs(), g.init(), g.serve(), g.proxy())
 	addGroup(root, "Questions", g.holders(), g.sessions(), g.session(), g.slow(), g.top())
 	addGroup(root, "Operations", g.handover(), g.member(), g.vouch(), g.evict(), g.backup(), g.verify(), g.restore())
 	return root

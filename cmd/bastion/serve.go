@@ -78,8 +78,11 @@ start-up scripts. A replica that has lost its disk needs only 'bastion serve', a
 catches up from the others before it votes.`,
 		Example: "  bastion init " + exampleIdentity,
 		Args:    argCount(0, 0),
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(*cobra.Command, []string) (err error) {
 			cfg.Logger = g.logger()
+			if cfg.Credentials, err = g.credentials(); err != nil { // to hear now if they are another's
+				return err
+			}
 			if err := replica.Found(cfg); err != nil {
 				return err
 			}
@@ -99,7 +102,7 @@ func (g *globals) serve() *cobra.Command {
 		Long: `Run one replica, until SIGTERM or SIGINT.
 
 With an empty data directory it joins the cell and catches up. Only 'bastion init' founds a cell.`,
-		Example: "  bastion serve " + exampleIdentity + " --http :7410",
+		Example: "  bastion serve " + exampleIdentity + " --http :7410 --certs certs/r1\n  bastion serve --config /etc/bastion/replica.yaml",
 		Args:    argCount(0, 0),
 	}
 	identityFlags(cmd, &cfg)
@@ -108,7 +111,8 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		cfg.Logger = g.logger()
-		return host.run("replica "+cfg.Name, func(fail func(error)) (server, error) {
+		return host.run("replica "+cfg.Name, cfg.ListenAddr(), func(fail func(error)) (server, error) {
+			cfg.Credentials = host.creds
 			r, err := replica.Start(cfg)
 			if err != nil {
 				return nil, err
@@ -128,7 +132,7 @@ func (g *globals) proxy() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "proxy",
 		Short:   "Run one proxy, which holds clients' connections for the cell",
-		Example: "  bastion proxy --cell 10.0.0.1:7400,10.0.0.2:7400 --listen :7400 --http :7410",
+		Example: "  bastion proxy --cell 10.0.0.1:7400,10.0.0.2:7400 --listen :7400 --http :7410 --certs certs/p1",
 		Args:    argCount(0, 0),
 	}
 	cmd.Flags().StringVar(&listen, "listen", "", "`HOST:PORT` for clients")
@@ -140,8 +144,8 @@ func (g *globals) proxy() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return host.run("proxy "+listen, func(func(error)) (server, error) {
-			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Logger: g.logger()})
+		return host.run("proxy "+listen, listen, func(func(error)) (server, error) {
+			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Credentials: host.creds, Logger: g.logger()})
 		})
 	}
 	return cmd

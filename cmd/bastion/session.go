@@ -1,35 +1,51 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/trust"
 )
 
 // farewell is how long a command waits to close a session that no longer matters.
 const farewell = time.Second
 
-// addresses returns the cell's addresses, from the flag or the environment.
+// addresses returns the cell's addresses, or says how to give them.
 func (g *globals) addresses() (string, error) {
-	cell := cmp.Or(g.cell, os.Getenv("BASTION_CELL"))
-	if cell == "" {
+	if g.cell == "" {
 		return "", errors.New("no cell: give --cell ADDR,ADDR or set BASTION_CELL ('bastion dev' starts one on this machine)")
 	}
-	return cell, nil
+	return g.cell, nil
+}
+
+// reach returns where the cell is, and how a client gets in.
+func (g *globals) reach() (string, []bastion.Option, error) {
+	cell, err := g.addresses()
+	if err != nil || g.certsDir == "" {
+		return cell, nil, err
+	}
+	creds, err := bastion.LoadCredentials(g.certsDir)
+	return cell, []bastion.Option{bastion.WithCredentials(creds)}, err
+}
+
+// credentials returns a server's or an operator's, or nil in the clear.
+func (g *globals) credentials() (*trust.Credentials, error) {
+	if g.certsDir == "" {
+		return nil, nil
+	}
+	return trust.Load(g.certsDir)
 }
 
 func (g *globals) dial(ctx context.Context) (*bastion.Client, error) {
-	cell, err := g.addresses()
+	cell, opts, err := g.reach()
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, g.timeout)
 	defer cancel()
-	return bastion.Dial(ctx, cell)
+	return bastion.Dial(ctx, cell, opts...)
 }
 
 func shutDown(c *bastion.Client, patience time.Duration) error {

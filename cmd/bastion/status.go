@@ -84,13 +84,13 @@ func (g *globals) status() *cobra.Command {
 		Example: `  bastion status --json | jq -r .master`,
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			cell, err := g.addresses()
+			cell, opts, err := g.reach()
 			if err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
 			defer cancel()
-			status, err := bastion.FetchStatus(ctx, cell)
+			status, err := bastion.FetchStatus(ctx, cell, opts...)
 			if err != nil {
 				return err
 			}

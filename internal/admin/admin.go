@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -23,9 +24,13 @@ const (
 
 var errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
 
-// A Cell is the comma-separated addresses of any of its replicas or proxies.
-// Its methods try, through failovers, until they are done or ctx ends.
-type Cell string
+// A Cell's methods try, through failovers, until they are done or ctx ends.
+type Cell struct {
+	Addrs       string             // of any of its replicas or proxies, with commas
+	Credentials *trust.Credentials // an administrator's; nil in the clear
+}
+
+func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
 
 // HandOver moves the mastership to the replica named, or to any other if that
 // is empty, and returns the new master's name.
@@ -36,7 +41,7 @@ func (c Cell) HandOver(ctx context.Context, to string) (master string, err error
 		if master != "" && (master == to || to == "" && master != first) {
 			return nil
 		}
-		_, err := ask(ctx, status, master, &pb.AdminRequest{HandOver: &to})
+		_, err := c.ask(ctx, status, master, &pb.AdminRequest{HandOver: &to})
 		return cmp.Or(err, error(errNoMaster))
 	})
 	return master, err
@@ -62,14 +67,14 @@ func (c Cell) Evict(ctx context.Context, session uint64) error {
 // so, acknowledged writes may be lost.
 func (c Cell) Vouch(ctx context.Context, name string) error {
 	return c.retry(ctx, func(status bastion.Status) error {
-		_, err := ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
+		_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
 		return err
 	})
 }
 
 func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
 	return c.retry(ctx, func(status bastion.Status) error {
-		_, err := ask(ctx, status, status.Master, r)
+		_, err := c.ask(ctx, status, status.Master, r)
 		return err
 	})
 }
@@ -78,7 +83,7 @@ func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
 func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) error {
 	var last error
 	for ok := true; ok; ok = wire.Sleep(ctx, pause) {
-		status, err := bastion.FetchStatus(ctx, string(c))
+		status, err := bastion.FetchStatus(ctx, c.Addrs, bastion.WithDialer(c.dialer()))
 		if err != nil {
 			if last == nil {
 				return err
@@ -98,8 +103,8 @@ func passing(err error) bool {
 	return err != nil && (!refused || refusal.Code == pb.Code_OVERLOADED)
 }
 
-func ask(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (*pb.AdminReply, error) {
-	nc, reply, err := open(ctx, status, replica, r)
+func (c Cell) ask(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (*pb.AdminReply, error) {
+	nc, reply, err := c.open(ctx, status, replica, r)
 	if err == nil {
 		_ = nc.Close()
 	}
@@ -107,7 +112,7 @@ func ask(ctx context.Context, status bastion.Status, replica string, r *pb.Admin
 }
 
 // open sends a replica a request. If that succeeds it leaves the connection open.
-func open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (net.Conn, *pb.AdminReply, error) {
+func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (net.Conn, *pb.AdminReply, error) {
 	i := slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == replica })
 	switch {
 	case replica == "":
@@ -115,7 +120,7 @@ func open(ctx context.Context, status bastion.Status, replica string, r *pb.Admi
 	case i < 0:
 		return nil, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
 	}
-	caller := wire.Caller{Dial: wire.DialerFrom(nil), Cell: status.Cell}
+	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell}
 	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: status.Replicas[i].Addr}, pb.Hello_ADMIN)
 	if err != nil {
 		return nil, nil, err

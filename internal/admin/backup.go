@@ -43,10 +43,10 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	var source net.Conn
 	var cell string
 	err := c.retry(start, func(status bastion.Status) error {
-		at, err := ask(start, status, status.Master, &pb.AdminRequest{Locate: true})
+		at, err := c.ask(start, status, status.Master, &pb.AdminRequest{Locate: true})
 		if err == nil {
 			cell = status.Cell
-			source, _, err = open(start, status, backupSource(status), &pb.AdminRequest{Backup: at.Index})
+			source, _, err = c.open(start, status, backupSource(status), &pb.AdminRequest{Backup: at.Index})
 		}
 		return err
 	})

@@ -6,6 +6,7 @@
 package authority
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -19,6 +20,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/trust"
@@ -83,7 +86,8 @@ func (a *Authority) own(file string) string { return filepath.Join(a.dir, home, 
 // Dir returns the directory of a holder's credentials.
 func (a *Authority) Dir(name string) string { return filepath.Join(a.dir, name) }
 
-// A Request asks for a certificate.
+// A Request asks for a certificate. A Role or Hosts left empty are those of the
+// name's latest certificate. Failing that the role is "client".
 type Request struct {
 	Role, Name string
 	// Hosts are a server's names and IP addresses. Only callers of its HTTP port look at them.
@@ -94,7 +98,10 @@ type Request struct {
 // Issue writes a holder's credentials, with a new key. A certificate that it
 // had stays good until it expires or is revoked.
 func (a *Authority) Issue(r Request) (Issued, error) {
-	id, err := trust.NewIdentity(a.pair.Leaf.Subject.Organization[0], r.Role, r.Name)
+	if latest, err := os.ReadFile(filepath.Join(a.Dir(r.Name), trust.CertificateFile)); err == nil {
+		r.inherit(latest)
+	}
+	id, err := trust.NewIdentity(a.pair.Leaf.Subject.Organization[0], cmp.Or(r.Role, "client"), r.Name)
 	if err != nil {
 		return Issued{}, err
 	}
@@ -112,6 +119,15 @@ func (a *Authority) Issue(r Request) (Issued, error) {
 	return issued, errors.Join(a.share(id), write(a.Dir(id.Name), map[string][]byte{trust.CertificateFile: cert, trust.KeyFile: key}))
 }
 
+func (r *Request) inherit(certPEM []byte) {
+	if before, err := describe(certPEM); err == nil {
+		r.Role = cmp.Or(r.Role, strings.ToLower(before.Role.String()))
+		if len(r.Hosts) == 0 {
+			r.Hosts = before.hosts
+		}
+	}
+}
+
 func template(id trust.Identity, r Request) *x509.Certificate {
 	t := &x509.Certificate{
 		Subject: pkix.Name{CommonName: id.Name}, URIs: []*url.URL{id.URI()},
@@ -122,7 +138,9 @@ func template(id trust.Identity, r Request) *x509.Certificate {
 		return t
 	}
 	t.ExtKeyUsage = append(t.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	for _, host := range append([]string{"localhost", "127.0.0.1"}, r.Hosts...) {
+	hosts := append([]string{"localhost", "127.0.0.1"}, r.Hosts...)
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
 			t.IPAddresses = append(t.IPAddresses, ip)
 		} else {

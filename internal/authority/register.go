@@ -23,6 +23,7 @@ type Issued struct {
 	Serial  string
 	Expires time.Time
 	Revoked bool
+	hosts   []string
 }
 
 func describe(certPEM []byte) (Issued, error) {
@@ -31,7 +32,11 @@ func describe(certPEM []byte) (Issued, error) {
 		return Issued{}, err
 	}
 	id, err := trust.IdentityOf(certs[0])
-	return Issued{Identity: id, Serial: trust.Serial(certs[0]), Expires: certs[0].NotAfter}, err
+	issued := Issued{Identity: id, Serial: trust.Serial(certs[0]), Expires: certs[0].NotAfter, hosts: certs[0].DNSNames}
+	for _, ip := range certs[0].IPAddresses {
+		issued.hosts = append(issued.hosts, ip.String())
+	}
+	return issued, err
 }
 
 func (a *Authority) record(certPEM []byte) (Issued, error) {
@@ -74,7 +79,7 @@ func (a *Authority) checkName(id trust.Identity) error {
 	}
 	earlier, err := a.list(id.Name)
 	if i := slices.IndexFunc(earlier, func(e Issued) bool { return !e.Revoked && e.Role != id.Role }); i >= 0 {
-		return fmt.Errorf("that name belongs to %v; give that --role to renew it, or choose another name", earlier[i].Identity)
+		return fmt.Errorf("that name belongs to %v; revoke that, or choose another name", earlier[i].Identity)
 	}
 	return err
 }

@@ -5,6 +5,7 @@
 //	lock            held while the cell runs
 //	data/identity   the cell's name, size and ports
 //	data/r1 ...     each replica's disk
+//	certs/          with TLS, the authority and all that it has issued
 //	logs/r1.log ... each process's output
 //	cell.json       the Manifest, while the cell runs
 package devcell
@@ -30,6 +31,7 @@ type Config struct {
 	Port         int // the first of 100; zero: as Dir has it, or 7400
 	Replicas     int // zero: as many as Dir has, or five
 	Proxies      int
+	TLS          bool
 	ServeFlags   []string // more flags for each replica
 	StartTimeout time.Duration
 	Logger       *slog.Logger
@@ -89,6 +91,9 @@ func prepare(cfg Config) (Manifest, error) {
 	if !founded {
 		err = found(cfg, id)
 	}
+	if cfg.TLS && err == nil {
+		err = manifest.secure(filepath.Join(cfg.Dir, "certs"), id.Name)
+	}
 	return manifest, err
 }
 
@@ -116,25 +121,29 @@ func awaitCell(ctx context.Context, timeout time.Duration, m Manifest, f *family
 func answers(ctx context.Context, m Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
+	v, err := m.visitor()
+	if err != nil {
+		return err
+	}
 	for _, p := range m.Processes {
-		if err := isReady(ctx, p); err != nil {
+		if err := v.isReady(ctx, m.URL(p), p); err != nil {
 			return err
 		}
 	}
-	c, err := bastion.Dial(ctx, m.Cell)
+	c, err := bastion.Dial(ctx, m.Cell, v.options...)
 	if err != nil {
 		return err
 	}
 	return c.Shutdown(ctx)
 }
 
-func isReady(ctx context.Context, p Process) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTP+"/readyz", nil)
+func (v visitor) isReady(ctx context.Context, url string, p Process) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
 	if err != nil {
 		return err
 	}
 	req.Close = true
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := v.web.Do(req)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -43,6 +44,8 @@ func (f *family) start(p *Process) error {
 	}
 	defer log.Close()
 	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = log, log, childAttributes()
+	// Settings that are meant for another cell, such as BASTION_CERTS, must not reach this one.
+	c.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "BASTION_") })
 	if err := c.cmd.Start(); err != nil {
 		return err
 	}

@@ -12,7 +12,8 @@ import (
 
 // A Manifest is the content of cell.json.
 type Manifest struct {
-	Cell      string    `json:"cell"` // the value for BASTION_CELL
+	Cell      string    `json:"cell"`            // the value for BASTION_CELL
+	Certs     string    `json:"certs,omitempty"` // with TLS, the value for BASTION_CERTS: an administrator's
 	Processes []Process `json:"processes"`
 }
 

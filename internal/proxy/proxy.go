@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -32,7 +33,9 @@ type Config struct {
 	Cell   []string // addresses of any of the cell's replicas or proxies
 	// Advertise is where clients are told to find it, or Hidden. By default it is where it listens.
 	Advertise string
-	Logger    *slog.Logger
+	// Credentials put every connection in TLS. Without them it runs in the clear.
+	Credentials *trust.Credentials
+	Logger      *slog.Logger
 }
 
 // A Proxy is a wire.Service for clients.
@@ -65,24 +68,24 @@ func Start(cfg Config) (*Proxy, error) {
 			return nil, fmt.Errorf("cell address %q is not of the form host:port", addr)
 		}
 	}
-	if err := checkAdvertised(cfg.Advertise); err != nil {
+	if err := errors.Join(checkAdvertised(cfg.Advertise), cfg.Credentials.CheckProxy()); err != nil {
 		return nil, err
 	}
 	l, err := wire.Listen(cfg.Listen)
 	if err != nil {
 		return nil, err
 	}
-	p, err := Embed(l.Addr(), "", nil, cfg.Logger)
+	p, err := Embed(l.Addr(), "", nil, cfg.Credentials, cfg.Logger)
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	p.running.Go(func() { p.discover(cfg.Cell, cfg.Advertise) })
-	p.running.Go(func() { wire.Serve(p.ctx, l, p) })
+	p.running.Go(func() { wire.Serve(p.ctx, wire.Secure(l, cfg.Credentials, cfg.Logger), p) })
 	return p, nil
 }
 
 // Embed runs a proxy for a caller that listens at addr, and hands it clients.
-func Embed(addr net.Addr, cell string, replicas []*pb.Address, log *slog.Logger) (p *Proxy, err error) {
+func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Credentials, log *slog.Logger) (p *Proxy, err error) {
 	if log == nil {
 		log = slog.Default()
 	}
@@ -91,7 +94,8 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, log *slog.Logger)
 		return nil, err
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	p.links = wire.Mesh{Caller: wire.Caller{Dial: wire.DialerFrom(addr)}, Role: pb.Hello_PROXY, Log: log, Listen: p.listen}
+	p.links = wire.Mesh{Caller: wire.Caller{Dial: creds.ServerDialer(wire.DialerFrom(addr))}, Role: pb.Hello_PROXY, Log: log, Listen: p.listen}
+	p.running.Go(func() { creds.Watch(p.ctx, log) })
 	p.relay = relay.New(outbox{p})
 	p.step(func() { p.join(cell, replicas) })
 	p.running.Go(p.tick)

@@ -16,12 +16,14 @@ const (
 	handoverWait = time.Second     // on Close, for a successor to take over
 )
 
-func (r *Replica) serveAdmin(nc net.Conn) {
+func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	conn, request := wire.Impatient(nc), &pb.AdminRequest{}
 	if wire.ReadMessage(conn, request) != nil {
 		return
 	}
+	log := r.cfg.Logger.With("who", who.Name, "request", request.String(), "from", nc.RemoteAddr().String())
 	if request.Backup != 0 {
+		log.Info("sending a backup to an operator")
 		if err := r.sendBackup(conn, request.Backup); err != nil {
 			r.snapshotFailed("could not send a backup", nc.RemoteAddr().String(), err)
 		}
@@ -29,8 +31,12 @@ func (r *Replica) serveAdmin(nc net.Conn) {
 	}
 	reply := &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "%v", errStopped)}
 	r.ask(func(now clock.Instant) { reply = r.node.Administer(now, request) })
-	if reply.Error == nil && !request.Locate {
-		r.cfg.Logger.Info("done for an operator", "request", request.String(), "from", nc.RemoteAddr())
+	switch {
+	case request.Locate: // it changes nothing
+	case reply.Error == nil:
+		log.Info("done for an operator")
+	case reply.Error.Code != pb.Code_OVERLOADED: // which is asked again and again
+		log.Info("not done for an operator", "error", reply.Error)
 	}
 	_ = wire.WriteMessage(conn, reply) // if it has gone, it asks again
 }

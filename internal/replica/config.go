@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/trust"
 )
 
 const minCacheLease = 100 * time.Millisecond
@@ -25,6 +26,8 @@ type Config struct {
 	Members []Member
 	Dir     string
 	Listen  string // by default, this member's address
+	// Credentials put every connection in TLS. Without them it runs in the clear.
+	Credentials *trust.Credentials
 
 	SessionLease, CacheLease, Grace time.Duration
 	ElectionTimeout                 time.Duration
@@ -41,18 +44,16 @@ func (c *Config) complete() error {
 	c.SessionLease = cmp.Or(c.SessionLease, pb.DefaultSessionLease)
 	c.CacheLease = cmp.Or(c.CacheLease, min(pb.DefaultCacheLease, c.SessionLease/3))
 	c.Grace = cmp.Or(c.Grace, pb.DefaultGrace)
-	self := slices.IndexFunc(c.Members, func(m Member) bool { return m.Name == c.Name })
 	switch {
 	case c.Cell == "" || c.Name == "" || c.Dir == "":
 		return errors.New("a replica needs the cell's name, its own name, and a data directory")
-	case self < 0:
+	case c.self() == Member{}:
 		return fmt.Errorf("replica %q is not among the members; add it to the list", c.Name)
 	case c.CacheLease < minCacheLease || c.CacheLease > c.SessionLease:
 		return fmt.Errorf("the cache lease (%v) must be between %v and the session lease (%v)", c.CacheLease, minCacheLease, c.SessionLease)
 	case c.Grace < 0:
 		return fmt.Errorf("the grace period (%v) must not be negative", c.Grace)
 	}
-	c.Listen = cmp.Or(c.Listen, c.Members[self].Addr)
 	for i, m := range c.Members {
 		if _, _, err := net.SplitHostPort(m.Addr); err != nil {
 			return fmt.Errorf("the address %q of member %q is not of the form host:port", m.Addr, m.Name)
@@ -61,8 +62,18 @@ func (c *Config) complete() error {
 			return fmt.Errorf("member %s=%s has the name or address of another", m.Name, m.Addr)
 		}
 	}
-	return nil
+	return c.Credentials.CheckReplica(c.Cell, c.Name)
 }
+
+func (c *Config) self() Member {
+	if i := slices.IndexFunc(c.Members, func(m Member) bool { return m.Name == c.Name }); i >= 0 {
+		return c.Members[i]
+	}
+	return Member{}
+}
+
+// ListenAddr returns where the replica will listen.
+func (c *Config) ListenAddr() string { return cmp.Or(c.Listen, c.self().Addr) }
 
 func (c *Config) leases() *pb.Leases {
 	return &pb.Leases{Session: int64(c.SessionLease), Cache: int64(c.CacheLease), Grace: int64(c.Grace)}

@@ -29,6 +29,7 @@ import (
 	"github.com/tallowmere/bastion/internal/proxy"
 	"github.com/tallowmere/bastion/internal/storage"
 	"github.com/tallowmere/bastion/internal/tally"
+	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -52,6 +53,7 @@ type Replica struct {
 	disk     *disk
 	proxy    *proxy.Proxy
 	peers    wire.Mesh
+	refusals *trust.Refusals
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -86,7 +88,7 @@ func Start(cfg Config) (r *Replica, err error) {
 		return nil, err
 	}
 	r = &Replica{
-		cfg: cfg, looped: make(chan struct{}), done: make(chan struct{}),
+		cfg: cfg, refusals: trust.NewRefusals(cfg.Logger), looped: make(chan struct{}), done: make(chan struct{}),
 		urgent: make(chan input, queueLen), bulk: make(chan input, queueLen),
 		writes: make(chan consensus.Write, consensus.MaxPendingWrites),
 		saves:  make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
@@ -98,26 +100,26 @@ func Start(cfg Config) (r *Replica, err error) {
 	if err := r.open(); err != nil {
 		return nil, errors.Join(err, r.disk.close())
 	}
-	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Logger); err != nil {
+	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.Logger); err != nil {
 		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
 	}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.peers = wire.Mesh{
-		Caller: wire.Caller{Dial: wire.DialerFrom(r.listener.Addr()), Cell: cfg.Cell, Replica: cfg.Name},
+		Caller: wire.Caller{Dial: cfg.Credentials.ServerDialer(wire.DialerFrom(r.listener.Addr())), Cell: cfg.Cell, Replica: cfg.Name},
 		Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: r.hearPeer,
 	}
 	r.refresh(clock.Now())
 	r.running.Go(r.loop)
 	r.running.Go(r.writeLog)
 	r.running.Go(r.writeStore)
-	r.running.Go(func() { wire.Serve(r.ctx, r.listener, service{r}) })
+	r.running.Go(func() { wire.Serve(r.ctx, wire.Secure(r.listener, cfg.Credentials, cfg.Logger), service{r}) })
 	go r.shutDown()
 	return r, nil
 }
 
 // open takes the port first, so that a mistake there leaves the disk untouched.
 func (r *Replica) open() (err error) {
-	if r.listener, err = wire.Listen(r.cfg.Listen); err != nil {
+	if r.listener, err = wire.Listen(r.cfg.ListenAddr()); err != nil {
 		return err
 	}
 	found, st, err := r.disk.recover()

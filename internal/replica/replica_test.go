@@ -66,7 +66,7 @@ func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
 			must(t, cell.Restart(2))
 			awaitWhole(t, cell)
 
-			_, err := admin.Cell(cell.Addrs()).HandOver(ctx, "r2")
+			_, err := admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, "r2")
 			must(t, err)
 			for i := range 100 {
 				if f, err := c.Fetch(ctx, fmt.Sprint("/", i)); err != nil || f.Data != contents(i) {
@@ -85,8 +85,8 @@ func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
 	joined, err := replica.Start(cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, joined.Close()) })
-	must(t, admin.Cell(cell.Addrs()).AddMember(ctx, newcomer.Name, newcomer.Addr))
-	_, err = admin.Cell(cell.Addrs()).HandOver(ctx, newcomer.Name)
+	must(t, admin.Cell{Addrs: cell.Addrs()}.AddMember(ctx, newcomer.Name, newcomer.Addr))
+	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, newcomer.Name)
 	must(t, err)
 
 	must(t, cell.Restart(2))
@@ -101,7 +101,7 @@ func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
 	ctx, cell, c := start(t, replica.Config{})
 	_, err := c.Write(ctx, "/f", []byte("the true contents"))
 	must(t, err)
-	_, err = admin.Cell(cell.Addrs()).HandOver(ctx, "r2") // so it has applied the write
+	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, "r2") // so it has applied the write
 	must(t, err)
 	for !tamper(t, cell) {
 		must(t, cell.Restart(2)) // it had yet to save the write
@@ -120,7 +120,7 @@ func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
 
 	must(t, cell.Restart(2))
 	awaitWhole(t, cell)
-	_, err = admin.Cell(cell.Addrs()).HandOver(ctx, "r2")
+	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, "r2")
 	must(t, err)
 	if f, err := c.Fetch(ctx, "/f"); err != nil || f.Data != "the true contents" {
 		t.Fatalf("read %q, %v", f.Data, err)

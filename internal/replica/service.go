@@ -17,7 +17,10 @@ type service struct{ *Replica }
 
 func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
 	w := &pb.Welcome{Cell: s.cfg.Cell, Error: wire.CheckCell(s.cfg.Cell, hello)}
-	switch {
+	switch refusal := authorize(hello); {
+	case refusal != nil:
+		s.refusals.Log("who", hello.Principal.Name, "error", refusal)
+		w.Error = refusal
 	case hello.Role == pb.Hello_CLIENT:
 		w = s.proxy.Welcome(hello)
 	case hello.Cell == "":
@@ -36,7 +39,7 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello) {
 	case pb.Hello_PEER:
 		s.servePeer(wire.NewConn(nc, wire.ServerLimits), hello.Replica)
 	case pb.Hello_ADMIN:
-		s.serveAdmin(nc)
+		s.serveAdmin(nc, hello.Principal)
 	case pb.Hello_SNAPSHOT:
 		s.receiveSnapshot(nc, hello.Replica)
 	}
@@ -95,22 +98,28 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 	})
 	for {
 		m := &pb.PeerMessage{}
-		if conn.Receive(m) != nil || !r.post(r.urgent, func(now clock.Instant) { r.node.FromPeer(now, m) }) {
+		if conn.Receive(m) != nil || !r.fromPeer(name, m) {
 			return
 		}
 	}
 }
 
+// fromPeer reports false if the connection should end. A replica speaks only for itself.
+func (r *Replica) fromPeer(name string, m *pb.PeerMessage) bool {
+	if m.From != name {
+		r.refusals.Log("who", name, "error", "it sent a message in another replica's name")
+		return false
+	}
+	return r.post(r.urgent, func(now clock.Instant) { r.node.FromPeer(now, m) })
+}
+
 // hearPeer takes what comes back on our own connection: heartbeats, which are
 // empty, and the answers of a peer that has no connection to us.
-func (r *Replica) hearPeer(_ string, conn *wire.Conn) {
+func (r *Replica) hearPeer(name string, conn *wire.Conn) {
 	for {
 		m := &pb.PeerMessage{}
-		if conn.ReceiveWithin(wire.Silence, m) != nil {
+		if conn.ReceiveWithin(wire.Silence, m) != nil || m.From != "" && !r.fromPeer(name, m) {
 			return
-		}
-		if m.From != "" {
-			r.post(r.urgent, func(now clock.Instant) { r.node.FromPeer(now, m) })
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (c cellCollector) Collect(ch chan<- prometheus.Metric) {
 	gauge := func(d *prometheus.Desc, v uint64, labels ...string) {
 		ch <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, float64(v), labels...)
 	}
-	status, err := fetchStatus(context.Background(), c.cfg.Cell)
+	status, err := fetchStatus(context.Background(), c.cfg)
 	hasMaster := err == nil && status.Master != ""
 	gauge(readyDesc, oneIf(c.cfg.Ready() == nil))
 	gauge(masterDesc, oneIf(hasMaster))

@@ -12,10 +12,10 @@ import (
 // statusTimeout is well within the patience of a browser or a scraper.
 const statusTimeout = 3 * time.Second
 
-func fetchStatus(ctx context.Context, cell string) (bastion.Status, error) {
+func fetchStatus(ctx context.Context, cfg Config) (bastion.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return bastion.FetchStatus(ctx, cell)
+	return bastion.FetchStatus(ctx, cfg.Cell, bastion.WithDialer(cfg.Dial))
 }
 
 var page = template.Must(template.New("status").Parse(`<!doctype html>
@@ -41,7 +41,7 @@ th, td { text-align: left; padding: .2em 1.5em .2em 0 }
 
 func statusPage(cfg Config) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		status, err := fetchStatus(r.Context(), cfg.Cell)
+		status, err := fetchStatus(r.Context(), cfg)
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		// This fails only if the caller has gone.
 		_ = page.Execute(w, map[string]any{"Title": cfg.Title, "NotReady": cfg.Ready(), "Status": status, "Err": err})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/gateway"
 	"github.com/tallowmere/bastion/internal/sessionpool"
+	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type Config struct {
 	Timeout time.Duration // for each request to the cell
 	Pprof   bool          // serve /debug/pprof/ too
 	Logger  *slog.Logger
+	// Credentials put the address in TLS. Without them every caller is an administrator.
+	Credentials *trust.Credentials
 }
 
 // drainTime is how long requests in flight may delay a stop.
@@ -38,7 +41,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	sessions := sessionpool.New(cfg.Cell, cfg.Dial)
 	defer sessions.Close()
 	srv := &http.Server{
-		Handler:           newHandler(cfg, sessions),
+		Handler:           guard(newHandler(cfg, sessions), cfg.Logger),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
@@ -47,7 +50,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(ln) }()
+	go func() { failed <- srv.Serve(secure(ln, cfg)) }()
 	var err error
 	select {
 	case err = <-failed:

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/trust"
 )
 
 // Version is that of the protocol. Both ends must speak the same.
@@ -23,7 +23,7 @@ const (
 var Anonymous = &pb.Principal{Name: "anonymous", Role: pb.Principal_ADMIN}
 
 // A Dialer opens a connection to an address.
-type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+type Dialer = trust.Dialer
 
 // DialerFrom returns a TCP dialer for a process that listens at local, which
 // may be nil. If that is one IP the dialer uses it too, so that others see the
@@ -53,7 +53,7 @@ func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.C
 	hello.Version = Version
 	welcome := &pb.Welcome{}
 	if err = WriteMessage(nc, hello); err == nil {
-		err = ReadMessage(nc, welcome)
+		err = trust.Explain(ReadMessage(nc, welcome))
 	}
 	if !stop() {
 		err = ctx.Err()
@@ -82,8 +82,9 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 	case hello.Version != Version:
 		welcome.Error = pb.Errorf(pb.Code_INVALID, "this end speaks version %d of the protocol, not %d; upgrade the older one", Version, hello.Version)
 	default:
-		hello.Principal = cmp.Or(hello.Principal, Anonymous)
-		welcome = decide(hello)
+		if welcome.Error = identify(nc, hello); welcome.Error == nil {
+			welcome = decide(hello)
+		}
 	}
 	return hello, errors.Join(WriteMessage(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
 }

@@ -17,7 +17,15 @@ func Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; stop what holds that address, or choose another", err)
 	}
-	return l, nil
+	return bareListener{l}, nil
+}
+
+// A bareListener marks its connections before TLS can wrap them.
+type bareListener struct{ net.Listener }
+
+func (l bareListener) Accept() (net.Conn, error) {
+	nc, err := l.Listener.Accept()
+	return Bare(nc), err
 }
 
 // A Service is what answers on a port.
@@ -43,7 +51,7 @@ func Serve(ctx context.Context, l net.Listener, s Service) {
 			Sleep(ctx, 20*time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
-		wg.Go(func() { serve(ctx, Bare(nc), s) })
+		wg.Go(func() { serve(ctx, nc, s) })
 	}
 }
 

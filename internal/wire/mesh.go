@@ -34,11 +34,14 @@ func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (n
 	ctx, cancel := context.WithTimeout(ctx, redialTimeout)
 	defer cancel()
 	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, &pb.Hello{Role: role, Cell: c.Cell, Replica: c.Replica})
-	if err == nil && welcome.Replica != to.Name {
-		_ = nc.Close()
-		return nil, pb.Errorf(pb.Code_INVALID, "%s is replica %q, not %q; check the list of members", to.Addr, welcome.Replica, to.Name)
+	if err != nil {
+		return nil, err
 	}
-	return nc, err
+	if err := checkReplica(nc, welcome, to); err != nil {
+		_ = nc.Close()
+		return nil, err
+	}
+	return nc, nil
 }
 
 // A Mesh keeps a standing connection to each of a set of replicas.

@@ -1,0 +1,41 @@
+package web
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/identity"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/trust"
+)
+
+const onlyHTTPS = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\n\r\nthis address speaks only TLS; use https://\n"
+
+// secure puts the address in TLS, unless the process runs in the clear.
+func secure(ln net.Listener, cfg Config) net.Listener {
+	return cfg.Credentials.Listener(ln, trust.Port{Web: true, InClear: []byte(onlyHTTPS), Log: cfg.Logger})
+}
+
+// guard stands before every handler. A stranger may only probe, and profiles,
+// which show the process's memory and can slow it, are for administrators.
+func guard(next http.Handler, log *slog.Logger) http.Handler {
+	refusals := trust.NewRefusals(log)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch caller, path := identity.OfRequest(r), r.URL.Path; {
+		case path == "/livez" || path == "/readyz":
+			next.ServeHTTP(w, r)
+		case caller == nil:
+			http.Error(w, identity.ErrUnknown.Error(), http.StatusUnauthorized)
+		case !strings.HasPrefix(path, "/debug/"):
+			next.ServeHTTP(w, r)
+		case caller.Role != pb.Principal_ADMIN:
+			refusals.Log("who", caller.Name, "from", r.RemoteAddr, "error", "profiles are for administrators")
+			http.Error(w, "profiles are for administrators", http.StatusForbidden)
+		default:
+			log.Info("done for an operator", "who", caller.Name, "request", path, "from", r.RemoteAddr)
+			next.ServeHTTP(w, r)
+		}
+	})
+}
