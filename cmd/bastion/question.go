@@ -20,7 +20,11 @@ import (
 
 func (g *globals) line() (*inquiry.Line, error) {
 	cell, err := g.addresses()
-	return &inquiry.Line{Addrs: strings.Split(strings.ReplaceAll(cell, " ", ""), ","), Dial: wire.DialerFrom(nil)}, err
+	if err != nil {
+		return nil, err
+	}
+	creds, err := g.credentials()
+	return &inquiry.Line{Addrs: strings.Split(strings.ReplaceAll(cell, " ", ""), ","), Dial: creds.ClientDialer(wire.DialerFrom(nil))}, err
 }
 
 // ask puts one question to the master, within --timeout.
