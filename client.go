@@ -115,6 +115,9 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 		if refusal := context.Cause(ctx); errors.Is(refusal, ErrPermission) {
 			return nil, refusal
 		}
+		if refusal := c.session.Refusal(); refusal != nil {
+			return nil, refusal
+		}
 		if c.dialErr != nil {
 			return nil, fmt.Errorf("%w (last attempt: %v)", err, c.dialErr) //nolint:errorlint // only the first gives the kind
 		}

@@ -23,7 +23,7 @@ type Entry struct {
 
 // A Listing is a directory's children at one moment, in order of name.
 type Listing struct {
-	// Version is the revision at which a child last came or went.
+	// Version is the revision at which a child last came or went, or the ACL was set.
 	Version uint64
 	entries []*pb.DirEntry
 }

@@ -19,9 +19,10 @@ type Stat struct {
 
 	Instance      uint64 // when the node was created
 	Generation    uint64 // when its contents were last written
-	ACLGeneration uint64 // when its access rules were last set
+	ACLGeneration uint64 // when its ACL was last set
 	Checksum      uint64 // XXH64 of a file's contents
 	Size          int
+	ACL           ACL
 }
 
 // A File is a node's contents and metadata at one moment.
@@ -115,7 +116,7 @@ func node(a *session.Answer) File {
 		Stat: Stat{
 			Dir: s.GetDir(), Ephemeral: s.GetEphemeral(),
 			Instance: s.GetInstance(), Generation: s.GetGeneration(), ACLGeneration: s.GetAclGeneration(),
-			Checksum: s.GetChecksum(), Size: int(s.GetSize()),
+			Checksum: s.GetChecksum(), Size: int(s.GetSize()), ACL: aclOf(s.GetAcl()),
 		},
 		Data: unsafe.String(unsafe.SliceData(a.Contents), len(a.Contents)), // an Answer never changes
 	}

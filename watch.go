@@ -14,7 +14,8 @@ import (
 type Event struct {
 	Path   string
 	Exists bool
-	// Version is the node's Generation or the Listing's Version; 0 if absent.
+	// Version is the later of the node's Generation and ACLGeneration, or the
+	// Listing's Version; 0 if absent.
 	Version uint64
 	// File is the node itself. It is set by Watch, and not by WatchChildren.
 	File File
@@ -80,7 +81,7 @@ func (w *Watcher) tell(a *session.Answer, err error) {
 }
 
 // Events yields the present state first, and then each change. It is closed
-// when the Watcher or the session ends.
+// when the Watcher or the session ends, or the right to read is lost.
 func (w *Watcher) Events() <-chan Event { return w.events }
 
 // Err returns why Events was closed, or nil if it is open.

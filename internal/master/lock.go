@@ -18,13 +18,22 @@ func (m *Master) await(from caller, claim request) {
 		return
 	}
 	switch c := sess.Claim(claim.id); {
-	case c == nil:
-		from.fail(pb.Errorf(pb.Code_STALE, "the claim has been withdrawn"))
+	case c == nil: // or it has been released, and then its client no longer listens
+		from.fail(pb.Errorf(pb.Code_PERMISSION, "%s lost the right to write while it waited for the lock", sess.Principal()))
 	case c.Granted():
 		from.reply(&pb.Reply{Grant: c.Sequencer()})
 	default:
 		m.awaited[claim] = m.awaited[claim].yield(from)
 	}
+}
+
+func (m *Master) inspect(from caller, sess *state.Session, path string) {
+	if err := m.state.PermitInspect(sess, path); err != nil {
+		from.fail(err)
+		return
+	}
+	info, err := m.state.Inspect(path)
+	from.reply(&pb.Reply{Lock: info, Error: err})
 }
 
 func (m *Master) claimMoved(c *state.Claim) {

@@ -38,6 +38,7 @@ type Master struct {
 	parked      int // reads held in a contest or a proposal
 	awaited     map[request]caller
 	delays      []lockDelay
+	rates       rates
 
 	unproposed, proposed []*proposal
 
@@ -61,6 +62,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		changes:   map[request]*change{},
 		awaited:   map[request]caller{},
 		log:       newLogbook(now),
+		rates:     rates{byPrincipal: map[string]rate{}},
 	}
 	m.inheritLeases(want, bequest)
 	m.inheritDelays()
@@ -127,8 +129,10 @@ func (m *Master) call(from caller, token uint64, r *pb.Request) {
 	case r.Check != nil:
 		from.reply(&pb.Reply{Error: m.state.Check(r.Check)})
 	case r.Inspect != nil:
-		info, err := m.state.Inspect(r.Inspect.Path)
-		from.reply(&pb.Reply{Lock: info, Error: err})
+		m.inspect(from, sess, r.Inspect.Path)
+	case r.Usage != nil:
+		usage, err := m.state.Usage(sess, r.Usage.Principal)
+		from.reply(&pb.Reply{Usage: usage, Error: err})
 	default:
 		from.fail(pb.Errorf(pb.Code_INVALID, "status is for a proxy to answer"))
 	}
@@ -141,6 +145,7 @@ func (m *Master) Tick(now clock.Instant) {
 	m.endDelays()
 	m.expireSessions()
 	m.shortenLeases()
+	m.forgetRates()
 	m.audit()
 	m.keepLog()
 }

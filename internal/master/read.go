@@ -31,7 +31,11 @@ func (m *Master) read(r read) {
 		r.caller.fail(state.ErrExpired)
 		return
 	}
-	contest := m.contested[r.Name]
+	contest, err := m.permitRead(sess, r.Name)
+	if err != nil {
+		r.caller.fail(err)
+		return
+	}
 	wanted := r.Interest != 0
 	cacheable := wanted && sess.HasInterest(r.Name, r.Interest) && // C1
 		contest == nil // C3
@@ -52,12 +56,12 @@ func (m *Master) read(r read) {
 			contest.watchers = append(contest.watchers, r)
 			return
 		}
-	case !r.proposed && sess.InterestCount() < state.MaxInterests:
+	case !r.proposed && m.state.HasInterestRoom(sess):
 		m.parked++
 		m.enqueueInterest(r)
 		return
-	case noNews && sess.InterestCount() >= state.MaxInterests:
-		r.caller.fail(pb.Errorf(pb.Code_LIMIT, "a session may cache or watch %d names at most", state.MaxInterests))
+	case noNews && !m.state.HasInterestRoom(sess):
+		r.caller.fail(m.state.InterestLimit(sess))
 		return
 	}
 	version := m.state.Version(r.Name)

@@ -46,7 +46,7 @@ func (d debt) due(now clock.Instant) bool {
 // invalidate starts a round, or returns nil if no cache can hold the name.
 func (m *Master) invalidate(name string) *round {
 	var cachers []cacher
-	for _, sess := range m.state.Interested(name) {
+	for sess := range m.state.Cachers(name) {
 		if until := m.cacheUntil(sess); m.now < until {
 			cachers = append(cachers, cacher{sess, until})
 		}
@@ -55,7 +55,7 @@ func (m *Master) invalidate(name string) *round {
 		return nil
 	}
 	m.lastRound++
-	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name}, cachers: cachers, began: m.now}
+	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name, All: state.IsLoss(name)}, cachers: cachers, began: m.now}
 	m.log.Invalidations += uint64(len(cachers))
 	m.rounds = append(m.rounds, r)
 	for i, c := range cachers {

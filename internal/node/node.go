@@ -193,6 +193,11 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	outcomes := n.state.Apply(e.Term, batch)
 	if n.master != nil {
 		n.master.Applied(now, outcomes)
+		for i := range outcomes {
+			if text := outcomes[i].Notice; text != "" {
+				n.out.Notice(text)
+			}
+		}
 	}
 	if batch.Audit != nil {
 		n.audit(e.Index, batch.Audit)

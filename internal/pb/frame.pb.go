@@ -606,6 +606,7 @@ type Invalidation struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"` // a right is being revoked: distrust the whole cache, whatever the name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +660,13 @@ func (x *Invalidation) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Invalidation) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type Ack struct {
@@ -821,11 +829,12 @@ const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12,\n" +
-	"\x04owed\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\"N\n" +
+	"\x04owed\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\"`\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"1\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x10\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\"1\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"8\n" +

@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -31,11 +32,15 @@ const Heartbeat = 100 * time.Millisecond
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {
-	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil) {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing")
 	}
 	var err *Error
 	switch {
+	case r.Open != nil:
+		err = checkPrincipal(r.Open.Principal.GetName())
+	case r.Usage != nil:
+		err = checkPrincipal(r.Usage.Principal)
 	case r.Read != nil:
 		path, _ := name.Parse(r.Read.Name)
 		err = CheckPath(path)
@@ -56,10 +61,12 @@ func (r *Request) Validate() *Error {
 
 func (c *Change) validate() *Error {
 	switch {
-	case !exactlyOne(c.Txn != nil, c.Acquire != nil, c.Release != 0, c.Close):
+	case !exactlyOne(c.Txn != nil, c.Acquire != nil, c.Release != 0, c.Close, c.Quota != nil):
 		return Errorf(Code_INVALID, "a change must do exactly one thing")
 	case c.Lane >= MaxLanes:
 		return Errorf(Code_INVALID, "lane %d is not below %d", c.Lane, MaxLanes)
+	case c.Quota != nil:
+		return c.Quota.validate()
 	case c.Acquire != nil:
 		if d := time.Duration(c.Acquire.LockDelay); d < 0 || d > MaxLockDelay {
 			return Errorf(Code_INVALID, "lock-delay %v is not between 0 and %v", d, MaxLockDelay)
@@ -84,7 +91,7 @@ func (op *Op) validate() *Error {
 	}
 	writes := op.Kind == Op_WRITE || op.Kind == Op_CREATE
 	switch {
-	case op.Kind < Op_CHECK || op.Kind > Op_DELETE:
+	case op.Kind < Op_CHECK || op.Kind > Op_SET_ACL:
 		return Errorf(Code_INVALID, "%s: operation %d is unknown to this cell", op.Path, op.Kind)
 	case len(op.Contents) > MaxFile:
 		return Errorf(Code_TOO_LARGE, "%s: %d bytes is over the limit of %d for a file", op.Path, len(op.Contents), MaxFile)
@@ -92,10 +99,12 @@ func (op *Op) validate() *Error {
 		return Errorf(Code_INVALID, "%s: only a file that is written can have contents or be ephemeral", op.Path)
 	case op.Kind == Op_DELETE && op.Path == name.Root:
 		return Errorf(Code_INVALID, "the root cannot be deleted")
+	case op.Kind != Op_SET_ACL && op.Acl != nil:
+		return Errorf(Code_INVALID, "%s: an ACL is set by an operation of its own", op.Path)
 	case op.IfHeld != nil:
-		return CheckPath(op.IfHeld.Path)
+		return cmp.Or(CheckPath(op.IfHeld.Path), op.Acl.validate())
 	}
-	return nil
+	return op.Acl.validate()
 }
 
 // CheckPath is name.Check with a code.

@@ -196,6 +196,7 @@ type Command struct {
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	Request       uint64                 `protobuf:"varint,2,opt,name=request,proto3" json:"request,omitempty"`
 	Invalidated   []string               `protobuf:"bytes,3,rep,name=invalidated,proto3" json:"invalidated,omitempty"` // the only names that it may touch
+	Refusal       *Error                 `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`        // the result of a change that is over its rate, of which only the lane is left
 	Change        *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	Open          *Open                  `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
 	Expire        bool                   `protobuf:"varint,6,opt,name=expire,proto3" json:"expire,omitempty"`
@@ -254,6 +255,13 @@ func (x *Command) GetRequest() uint64 {
 func (x *Command) GetInvalidated() []string {
 	if x != nil {
 		return x.Invalidated
+	}
+	return nil
+}
+
+func (x *Command) GetRefusal() *Error {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -454,6 +462,8 @@ type NodeRecord struct {
 	Children      uint64                 `protobuf:"varint,7,opt,name=children,proto3" json:"children,omitempty"`
 	Checksum      uint64                 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Contents      []byte                 `protobuf:"bytes,9,opt,name=contents,proto3" json:"contents,omitempty"`
+	Acl           *ACL                   `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"`
+	Writer        string                 `protobuf:"bytes,11,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +559,20 @@ func (x *NodeRecord) GetContents() []byte {
 		return x.Contents
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetAcl() *ACL {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
 }
 
 type LockRecord struct {
@@ -727,11 +751,12 @@ const file_log_proto_rawDesc = "" +
 	"\x05Audit\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
 	"\aBequest\x12\x14\n" +
-	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xd5\x02\n" +
+	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\x82\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
-	"\vinvalidated\x18\x03 \x03(\tR\vinvalidated\x12*\n" +
+	"\vinvalidated\x18\x03 \x03(\tR\vinvalidated\x12+\n" +
+	"\arefusal\x18\v \x01(\v2\x11.bastion.v1.ErrorR\arefusal\x12*\n" +
 	"\x06change\x18\x04 \x01(\v2\x12.bastion.v1.ChangeR\x06change\x12$\n" +
 	"\x04open\x18\x05 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12\x16\n" +
 	"\x06expire\x18\x06 \x01(\bR\x06expire\x122\n" +
@@ -750,7 +775,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
-	"\aevicted\x18\x04 \x01(\bR\aevicted\"\x85\x02\n" +
+	"\aevicted\x18\x04 \x01(\bR\aevicted\"\xc0\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -763,7 +788,10 @@ const file_log_proto_rawDesc = "" +
 	"\alisting\x18\x06 \x01(\x04R\alisting\x12\x1a\n" +
 	"\bchildren\x18\a \x01(\x04R\bchildren\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\x06R\bchecksum\x12\x1a\n" +
-	"\bcontents\x18\t \x01(\fR\bcontents\"\x92\x01\n" +
+	"\bcontents\x18\t \x01(\fR\bcontents\x12!\n" +
+	"\x03acl\x18\n" +
+	" \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12\x16\n" +
+	"\x06writer\x18\v \x01(\tR\x06writer\"\x92\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1e\n" +
 	"\n" +
@@ -805,32 +833,36 @@ var file_log_proto_goTypes = []any{
 	(*LockRecord)(nil),    // 7: bastion.v1.LockRecord
 	(*ClaimRecord)(nil),   // 8: bastion.v1.ClaimRecord
 	(*Interest)(nil),      // 9: bastion.v1.Interest
-	(*Change)(nil),        // 10: bastion.v1.Change
-	(*Open)(nil),          // 11: bastion.v1.Open
-	(*Sequencer)(nil),     // 12: bastion.v1.Sequencer
-	(*Leases)(nil),        // 13: bastion.v1.Leases
-	(*Reply)(nil),         // 14: bastion.v1.Reply
-	(*Principal)(nil),     // 15: bastion.v1.Principal
+	(*Error)(nil),         // 10: bastion.v1.Error
+	(*Change)(nil),        // 11: bastion.v1.Change
+	(*Open)(nil),          // 12: bastion.v1.Open
+	(*Sequencer)(nil),     // 13: bastion.v1.Sequencer
+	(*Leases)(nil),        // 14: bastion.v1.Leases
+	(*Reply)(nil),         // 15: bastion.v1.Reply
+	(*Principal)(nil),     // 16: bastion.v1.Principal
+	(*ACL)(nil),           // 17: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
 	3,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
 	9,  // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
 	9,  // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
 	1,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	10, // 4: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	11, // 5: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	12, // 6: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	13, // 7: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	13, // 8: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	14, // 9: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	15, // 10: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	8,  // 11: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	8,  // 12: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 4: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	11, // 5: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	12, // 6: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	13, // 7: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	14, // 8: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	14, // 9: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	15, // 10: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	16, // 11: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	17, // 12: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	8,  // 13: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	8,  // 14: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

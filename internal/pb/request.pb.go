@@ -182,11 +182,12 @@ func (Principal_Role) EnumDescriptor() ([]byte, []int) {
 type Op_Kind int32
 
 const (
-	Op_CHECK  Op_Kind = 0 // guards only
-	Op_WRITE  Op_Kind = 1
-	Op_CREATE Op_Kind = 2
-	Op_MKDIR  Op_Kind = 3
-	Op_DELETE Op_Kind = 4
+	Op_CHECK   Op_Kind = 0 // guards only
+	Op_WRITE   Op_Kind = 1
+	Op_CREATE  Op_Kind = 2
+	Op_MKDIR   Op_Kind = 3
+	Op_DELETE  Op_Kind = 4
+	Op_SET_ACL Op_Kind = 5
 )
 
 // Enum value maps for Op_Kind.
@@ -197,13 +198,15 @@ var (
 		2: "CREATE",
 		3: "MKDIR",
 		4: "DELETE",
+		5: "SET_ACL",
 	}
 	Op_Kind_value = map[string]int32{
-		"CHECK":  0,
-		"WRITE":  1,
-		"CREATE": 2,
-		"MKDIR":  3,
-		"DELETE": 4,
+		"CHECK":   0,
+		"WRITE":   1,
+		"CREATE":  2,
+		"MKDIR":   3,
+		"DELETE":  4,
+		"SET_ACL": 5,
 	}
 )
 
@@ -231,7 +234,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13, 0}
+	return file_request_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
@@ -247,6 +250,7 @@ type Request struct {
 	Inspect       *Inspect               `protobuf:"bytes,7,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	Status        bool                   `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`    // needs no session
 	Question      *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
+	Usage         *UsageQuery            `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +348,13 @@ func (x *Request) GetQuestion() *Question {
 	return nil
 }
 
+func (x *Request) GetUsage() *UsageQuery {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 // A Reply answers the request of the same id.
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -356,6 +367,7 @@ type Reply struct {
 	Lock          *LockInfo              `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
 	Status        *CellStatus            `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	Findings      *Findings              `protobuf:"bytes,9,opt,name=findings,proto3" json:"findings,omitempty"`
+	Usage         []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +461,13 @@ func (x *Reply) GetStatus() *CellStatus {
 func (x *Reply) GetFindings() *Findings {
 	if x != nil {
 		return x.Findings
+	}
+	return nil
+}
+
+func (x *Reply) GetUsage() []*Usage {
+	if x != nil {
+		return x.Usage
 	}
 	return nil
 }
@@ -929,6 +948,7 @@ type Stat struct {
 	AclGeneration uint64                 `protobuf:"varint,5,opt,name=acl_generation,json=aclGeneration,proto3" json:"acl_generation,omitempty"`
 	Checksum      uint64                 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Size          uint32                 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	Acl           *ACL                   `protobuf:"bytes,8,opt,name=acl,proto3" json:"acl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1032,75 @@ func (x *Stat) GetSize() uint32 {
 	return 0
 }
 
+func (x *Stat) GetAcl() *ACL {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+// An ACL holds three names. Each is that of a list in /acl, or "*" for
+// everyone, or empty for administrators alone.
+type ACL struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Read          string                 `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
+	Write         string                 `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	Change        string                 `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ACL) Reset() {
+	*x = ACL{}
+	mi := &file_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ACL) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ACL) ProtoMessage() {}
+
+func (x *ACL) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ACL.ProtoReflect.Descriptor instead.
+func (*ACL) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ACL) GetRead() string {
+	if x != nil {
+		return x.Read
+	}
+	return ""
+}
+
+func (x *ACL) GetWrite() string {
+	if x != nil {
+		return x.Write
+	}
+	return ""
+}
+
+func (x *ACL) GetChange() string {
+	if x != nil {
+		return x.Change
+	}
+	return ""
+}
+
 type DirEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1023,7 +1112,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1124,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1137,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DirEntry) GetName() string {
@@ -1082,13 +1171,14 @@ type Change struct {
 	Acquire       *Acquire               `protobuf:"bytes,3,opt,name=acquire,proto3" json:"acquire,omitempty"`
 	Release       uint64                 `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"` // a claim, held or waiting: the id of its Acquire
 	Close         bool                   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
+	Quota         *Quota                 `protobuf:"bytes,6,opt,name=quota,proto3" json:"quota,omitempty"` // replaces its principal's; for administrators
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1190,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1203,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -1151,6 +1241,13 @@ func (x *Change) GetClose() bool {
 	return false
 }
 
+func (x *Change) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
 // A Txn does all of its operations, in order, or none.
 type Txn struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1161,7 +1258,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1270,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1283,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -1197,22 +1294,24 @@ func (x *Txn) GetOps() []*Op {
 }
 
 type Op struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Op_Kind                `protobuf:"varint,1,opt,name=kind,proto3,enum=bastion.v1.Op_Kind" json:"kind,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Contents      []byte                 `protobuf:"bytes,3,opt,name=contents,proto3" json:"contents,omitempty"`
-	Parents       bool                   `protobuf:"varint,4,opt,name=parents,proto3" json:"parents,omitempty"`
-	Ephemeral     bool                   `protobuf:"varint,5,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
-	IfGeneration  *uint64                `protobuf:"varint,6,opt,name=if_generation,json=ifGeneration,proto3,oneof" json:"if_generation,omitempty"` // 0: absent
-	IfInstance    uint64                 `protobuf:"varint,7,opt,name=if_instance,json=ifInstance,proto3" json:"if_instance,omitempty"`
-	IfHeld        *Sequencer             `protobuf:"bytes,8,opt,name=if_held,json=ifHeld,proto3" json:"if_held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Kind            Op_Kind                `protobuf:"varint,1,opt,name=kind,proto3,enum=bastion.v1.Op_Kind" json:"kind,omitempty"`
+	Path            string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Contents        []byte                 `protobuf:"bytes,3,opt,name=contents,proto3" json:"contents,omitempty"`
+	Parents         bool                   `protobuf:"varint,4,opt,name=parents,proto3" json:"parents,omitempty"`
+	Ephemeral       bool                   `protobuf:"varint,5,opt,name=ephemeral,proto3" json:"ephemeral,omitempty"`
+	IfGeneration    *uint64                `protobuf:"varint,6,opt,name=if_generation,json=ifGeneration,proto3,oneof" json:"if_generation,omitempty"` // 0: absent
+	IfInstance      uint64                 `protobuf:"varint,7,opt,name=if_instance,json=ifInstance,proto3" json:"if_instance,omitempty"`
+	IfHeld          *Sequencer             `protobuf:"bytes,8,opt,name=if_held,json=ifHeld,proto3" json:"if_held,omitempty"`
+	Acl             *ACL                   `protobuf:"bytes,9,opt,name=acl,proto3" json:"acl,omitempty"` // for SET_ACL
+	IfAclGeneration uint64                 `protobuf:"varint,10,opt,name=if_acl_generation,json=ifAclGeneration,proto3" json:"if_acl_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1323,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1336,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1296,6 +1395,20 @@ func (x *Op) GetIfHeld() *Sequencer {
 	return nil
 }
 
+func (x *Op) GetAcl() *ACL {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
+func (x *Op) GetIfAclGeneration() uint64 {
+	if x != nil {
+		return x.IfAclGeneration
+	}
+	return 0
+}
+
 type Acquire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1309,7 +1422,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1434,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1447,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Acquire) GetPath() string {
@@ -1382,7 +1495,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1507,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1520,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -1429,7 +1542,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1554,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1567,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -1494,7 +1607,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1619,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1632,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inspect) GetPath() string {
@@ -1540,7 +1653,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1665,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1678,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -1589,6 +1702,219 @@ func (x *LockInfo) GetWaiters() []*LockInfo_Claim {
 	return nil
 }
 
+// A Quota limits a principal or, for "*", each that has none. Zero is no limit.
+type Quota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Files         uint64                 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`
+	Sessions      uint64                 `protobuf:"varint,4,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Interests     uint64                 `protobuf:"varint,5,opt,name=interests,proto3" json:"interests,omitempty"`
+	Writes        uint64                 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"` // a second
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_request_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Quota) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *Quota) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Quota) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Quota) GetSessions() uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return 0
+}
+
+func (x *Quota) GetInterests() uint64 {
+	if x != nil {
+		return x.Interests
+	}
+	return 0
+}
+
+func (x *Quota) GetWrites() uint64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+type UsageQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"` // empty: the caller or, for an administrator, all with a quota
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageQuery) Reset() {
+	*x = UsageQuery{}
+	mi := &file_request_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageQuery) ProtoMessage() {}
+
+func (x *UsageQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
+func (*UsageQuery) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UsageQuery) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"` // its own, or else the default
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Files         uint64                 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	Sessions      uint64                 `protobuf:"varint,5,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Interests     uint64                 `protobuf:"varint,6,opt,name=interests,proto3" json:"interests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_request_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Usage) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *Usage) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *Usage) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Usage) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Usage) GetSessions() uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return 0
+}
+
+func (x *Usage) GetInterests() uint64 {
+	if x != nil {
+		return x.Interests
+	}
+	return 0
+}
+
 type CellStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Master        string                 `protobuf:"bytes,1,opt,name=master,proto3" json:"master,omitempty"`
@@ -1603,7 +1929,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1941,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1954,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -1685,7 +2011,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +2023,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +2036,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -1750,7 +2076,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +2088,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +2101,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -1846,7 +2172,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2184,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2197,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18, 0}
+	return file_request_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -1907,7 +2233,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\xe0\x02\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\x8e\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -1917,7 +2243,9 @@ const file_request_proto_rawDesc = "" +
 	"\x05check\x18\x06 \x01(\v2\x15.bastion.v1.SequencerR\x05check\x12-\n" +
 	"\ainspect\x18\a \x01(\v2\x13.bastion.v1.InspectR\ainspect\x12\x16\n" +
 	"\x06status\x18\b \x01(\bR\x06status\x120\n" +
-	"\bquestion\x18\t \x01(\v2\x14.bastion.v1.QuestionR\bquestion\"\xed\x02\n" +
+	"\bquestion\x18\t \x01(\v2\x14.bastion.v1.QuestionR\bquestion\x12,\n" +
+	"\x05usage\x18\n" +
+	" \x01(\v2\x16.bastion.v1.UsageQueryR\x05usage\"\x96\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -1927,7 +2255,9 @@ const file_request_proto_rawDesc = "" +
 	"\x05grant\x18\x06 \x01(\v2\x15.bastion.v1.SequencerR\x05grant\x12(\n" +
 	"\x04lock\x18\a \x01(\v2\x14.bastion.v1.LockInfoR\x04lock\x12.\n" +
 	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\x120\n" +
-	"\bfindings\x18\t \x01(\v2\x14.bastion.v1.FindingsR\bfindings\"G\n" +
+	"\bfindings\x18\t \x01(\v2\x14.bastion.v1.FindingsR\bfindings\x12'\n" +
+	"\x05usage\x18\n" +
+	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\"G\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\x01\n" +
@@ -1966,7 +2296,7 @@ const file_request_proto_rawDesc = "" +
 	"\bcontents\x18\x05 \x01(\fR\bcontents\x12.\n" +
 	"\aentries\x18\x06 \x03(\v2\x14.bastion.v1.DirEntryR\aentries\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x17\n" +
-	"\anot_dir\x18\b \x01(\bR\x06notDir\"\xc9\x01\n" +
+	"\anot_dir\x18\b \x01(\bR\x06notDir\"\xec\x01\n" +
 	"\x04Stat\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x1c\n" +
 	"\tephemeral\x18\x02 \x01(\bR\tephemeral\x12\x1a\n" +
@@ -1976,19 +2306,25 @@ const file_request_proto_rawDesc = "" +
 	"generation\x12%\n" +
 	"\x0eacl_generation\x18\x05 \x01(\x04R\raclGeneration\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x12\x12\n" +
-	"\x04size\x18\a \x01(\rR\x04size\"N\n" +
+	"\x04size\x18\a \x01(\rR\x04size\x12!\n" +
+	"\x03acl\x18\b \x01(\v2\x0f.bastion.v1.ACLR\x03acl\"G\n" +
+	"\x03ACL\x12\x12\n" +
+	"\x04read\x18\x01 \x01(\tR\x04read\x12\x14\n" +
+	"\x05write\x18\x02 \x01(\tR\x05write\x12\x16\n" +
+	"\x06change\x18\x03 \x01(\tR\x06change\"N\n" +
 	"\bDirEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\bR\x03dir\x12\x1c\n" +
-	"\tephemeral\x18\x03 \x01(\bR\tephemeral\"\x9e\x01\n" +
+	"\tephemeral\x18\x03 \x01(\bR\tephemeral\"\xc7\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12!\n" +
 	"\x03txn\x18\x02 \x01(\v2\x0f.bastion.v1.TxnR\x03txn\x12-\n" +
 	"\aacquire\x18\x03 \x01(\v2\x13.bastion.v1.AcquireR\aacquire\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\x04R\arelease\x12\x14\n" +
-	"\x05close\x18\x05 \x01(\bR\x05close\"'\n" +
+	"\x05close\x18\x05 \x01(\bR\x05close\x12'\n" +
+	"\x05quota\x18\x06 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\"'\n" +
 	"\x03Txn\x12 \n" +
-	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xe3\x02\n" +
+	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xbf\x03\n" +
 	"\x02Op\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.bastion.v1.Op.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -1998,7 +2334,10 @@ const file_request_proto_rawDesc = "" +
 	"\rif_generation\x18\x06 \x01(\x04H\x00R\fifGeneration\x88\x01\x01\x12\x1f\n" +
 	"\vif_instance\x18\a \x01(\x04R\n" +
 	"ifInstance\x12.\n" +
-	"\aif_held\x18\b \x01(\v2\x15.bastion.v1.SequencerR\x06ifHeld\"?\n" +
+	"\aif_held\x18\b \x01(\v2\x15.bastion.v1.SequencerR\x06ifHeld\x12!\n" +
+	"\x03acl\x18\t \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12*\n" +
+	"\x11if_acl_generation\x18\n" +
+	" \x01(\x04R\x0fifAclGeneration\"L\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\n" +
@@ -2006,7 +2345,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06CREATE\x10\x02\x12\t\n" +
 	"\x05MKDIR\x10\x03\x12\n" +
 	"\n" +
-	"\x06DELETE\x10\x04B\x10\n" +
+	"\x06DELETE\x10\x04\x12\v\n" +
+	"\aSET_ACL\x10\x05B\x10\n" +
 	"\x0e_if_generation\"\x89\x01\n" +
 	"\aAcquire\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -2035,7 +2375,24 @@ const file_request_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\bR\x06shared\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
-	"\adelayed\x18\x04 \x01(\bR\adelayed\"\xd6\x01\n" +
+	"\adelayed\x18\x04 \x01(\bR\adelayed\"\xa3\x01\n" +
+	"\x05Quota\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x1a\n" +
+	"\bsessions\x18\x04 \x01(\x04R\bsessions\x12\x1c\n" +
+	"\tinterests\x18\x05 \x01(\x04R\tinterests\x12\x16\n" +
+	"\x06writes\x18\x06 \x01(\x04R\x06writes\"*\n" +
+	"\n" +
+	"UsageQuery\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\xb4\x01\n" +
+	"\x05Usage\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12'\n" +
+	"\x05quota\x18\x02 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
+	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xd6\x01\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -2099,7 +2456,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_request_proto_goTypes = []any{
 	(Code)(0),              // 0: bastion.v1.Code
 	(Principal_Role)(0),    // 1: bastion.v1.Principal.Role
@@ -2114,57 +2471,67 @@ var file_request_proto_goTypes = []any{
 	(*Read)(nil),           // 10: bastion.v1.Read
 	(*Answer)(nil),         // 11: bastion.v1.Answer
 	(*Stat)(nil),           // 12: bastion.v1.Stat
-	(*DirEntry)(nil),       // 13: bastion.v1.DirEntry
-	(*Change)(nil),         // 14: bastion.v1.Change
-	(*Txn)(nil),            // 15: bastion.v1.Txn
-	(*Op)(nil),             // 16: bastion.v1.Op
-	(*Acquire)(nil),        // 17: bastion.v1.Acquire
-	(*Await)(nil),          // 18: bastion.v1.Await
-	(*Sequencer)(nil),      // 19: bastion.v1.Sequencer
-	(*Inspect)(nil),        // 20: bastion.v1.Inspect
-	(*LockInfo)(nil),       // 21: bastion.v1.LockInfo
-	(*CellStatus)(nil),     // 22: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),    // 23: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),  // 24: bastion.v1.ReplicaStatus
-	(*LockInfo_Claim)(nil), // 25: bastion.v1.LockInfo.Claim
-	(*Question)(nil),       // 26: bastion.v1.Question
-	(*Findings)(nil),       // 27: bastion.v1.Findings
+	(*ACL)(nil),            // 13: bastion.v1.ACL
+	(*DirEntry)(nil),       // 14: bastion.v1.DirEntry
+	(*Change)(nil),         // 15: bastion.v1.Change
+	(*Txn)(nil),            // 16: bastion.v1.Txn
+	(*Op)(nil),             // 17: bastion.v1.Op
+	(*Acquire)(nil),        // 18: bastion.v1.Acquire
+	(*Await)(nil),          // 19: bastion.v1.Await
+	(*Sequencer)(nil),      // 20: bastion.v1.Sequencer
+	(*Inspect)(nil),        // 21: bastion.v1.Inspect
+	(*LockInfo)(nil),       // 22: bastion.v1.LockInfo
+	(*Quota)(nil),          // 23: bastion.v1.Quota
+	(*UsageQuery)(nil),     // 24: bastion.v1.UsageQuery
+	(*Usage)(nil),          // 25: bastion.v1.Usage
+	(*CellStatus)(nil),     // 26: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),    // 27: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),  // 28: bastion.v1.ReplicaStatus
+	(*LockInfo_Claim)(nil), // 29: bastion.v1.LockInfo.Claim
+	(*Question)(nil),       // 30: bastion.v1.Question
+	(*Findings)(nil),       // 31: bastion.v1.Findings
 }
 var file_request_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
 	10, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	14, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	18, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	19, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	20, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	26, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
-	5,  // 7: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	8,  // 8: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	11, // 9: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	19, // 10: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	21, // 11: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	22, // 12: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	27, // 13: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
-	0,  // 14: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 15: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	6,  // 16: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	9,  // 17: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	12, // 18: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	13, // 19: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	15, // 20: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	17, // 21: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	16, // 22: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 23: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	19, // 24: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	25, // 25: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	25, // 26: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	24, // 27: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	23, // 28: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	19, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	20, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	21, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	30, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	24, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
+	5,  // 8: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	8,  // 9: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	11, // 10: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	20, // 11: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	22, // 12: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	26, // 13: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	31, // 14: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
+	25, // 15: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	0,  // 16: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 17: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	6,  // 18: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	9,  // 19: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	12, // 20: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	14, // 21: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	13, // 22: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	16, // 23: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	18, // 24: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	23, // 25: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	17, // 26: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 27: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	20, // 28: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	13, // 29: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	29, // 30: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	29, // 31: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	23, // 32: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	28, // 33: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	27, // 34: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2173,14 +2540,14 @@ func file_request_proto_init() {
 		return
 	}
 	file_question_proto_init()
-	file_request_proto_msgTypes[13].OneofWrappers = []any{}
+	file_request_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,7 +152,7 @@ func (r *Relay) send(c *client, id uint64, shared *pb.Reply) {
 	r.vitals.countReply(shared)
 	r.out.ToClient(c.id, &pb.ServerFrame{Replies: []*pb.Reply{{
 		Id: id, Error: shared.Error, Opened: shared.Opened, Answer: shared.Answer,
-		Revision: shared.Revision, Grant: shared.Grant, Lock: shared.Lock, Status: shared.Status, Findings: shared.Findings,
+		Revision: shared.Revision, Grant: shared.Grant, Lock: shared.Lock, Status: shared.Status, Findings: shared.Findings, Usage: shared.Usage,
 	}}}, false)
 }
 

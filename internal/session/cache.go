@@ -213,10 +213,12 @@ func (s *Session) forget(name string) {
 	}
 }
 
-// invalidate distrusts a name, then acknowledges.
+// invalidate distrusts a name, or all of them, then acknowledges.
 func (s *Session) invalidate(inv *pb.Invalidation) {
 	s.stats.Invalidations++
-	if e := s.cache.byName[inv.Name]; e != nil {
+	if inv.All {
+		s.distrustAll() // A2
+	} else if e := s.cache.byName[inv.Name]; e != nil {
 		e.doubt++
 		s.rewatch(e)
 	} else {

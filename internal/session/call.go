@@ -81,6 +81,12 @@ func (s *Session) Change(now clock.Instant, txn *pb.Txn, done func(*pb.Reply, er
 	return s.begin(&Call{request: &pb.Request{Change: &pb.Change{Txn: txn}}, window: &s.calls.changes, done: done})
 }
 
+// SetQuota is Change for a quota.
+func (s *Session) SetQuota(now clock.Instant, q *pb.Quota, done func(*pb.Reply, error)) *Call {
+	s.advance(now)
+	return s.begin(&Call{request: &pb.Request{Change: &pb.Change{Quota: q}}, window: &s.calls.changes, done: done})
+}
+
 // Query sends a request that changes nothing and is never cached. In jeopardy it fails.
 func (s *Session) Query(now clock.Instant, r *pb.Request, done func(*pb.Reply, error)) *Call {
 	s.advance(now)
@@ -189,7 +195,7 @@ func (s *Session) answered(r *pb.Reply) {
 
 // Cancel gives up on a call, which then fails for the given cause.
 func (s *Session) Cancel(c *Call, cause error) {
-	if c.sent && c.request.Change.GetTxn() != nil {
+	if change := c.request.Change; c.sent && (change.GetTxn() != nil || change.GetQuota() != nil) {
 		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
 	}
 	s.finish(c, nil, cause)

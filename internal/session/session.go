@@ -51,6 +51,7 @@ type Session struct {
 	state      State
 	closing    bool // Closed here, and the cell has yet to confirm it
 	secret, id uint64
+	refusal    error // why the cell would not open it
 
 	// Each is counted from when a KeepAlive was sent, less drift (L2).
 	cacheUntil, sessionUntil clock.Instant
@@ -72,8 +73,11 @@ func New(now clock.Instant, cfg Config) *Session {
 	s.start(&Call{
 		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64()}},
 		done: func(r *pb.Reply, err error) {
-			if err == nil && r.Opened != nil {
+			if r.GetOpened() != nil {
 				s.opened(now, r.Opened)
+			} else if r.GetError() != nil {
+				s.refusal = err
+				s.stop(Closed)
 			}
 		},
 	})
@@ -89,6 +93,9 @@ func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
 
 // Secret is that with which to resume the session; 0 until it is open.
 func (s *Session) Secret() uint64 { return s.secret }
+
+// Refusal is why the cell would not open the session, which is then Closed; or nil.
+func (s *Session) Refusal() error { return s.refusal }
 
 // ID is the session's public number.
 func (s *Session) ID() uint64 { return s.id }

@@ -5,8 +5,18 @@ import "github.com/tallowmere/bastion/internal/pb"
 // An account is what the principals of one name have in the cell. It follows
 // from the rest of the state, and so has no record.
 type account struct {
-	name     string
-	sessions []*Session // in no order
+	name      string
+	sessions  []*Session // in no order
+	interests int        // of all those
+	holdings
+}
+
+// holdings count the nodes that a principal was the last to write.
+type holdings struct{ files, bytes int }
+
+func (h *holdings) count(n *node, sign int) {
+	h.files += sign
+	h.bytes += sign * len(n.contents)
 }
 
 // Principal returns the name of whoever opened the session.
@@ -27,8 +37,19 @@ func (s *State) account(name string) *account {
 
 // pruneAccount forgets an account that has nothing in it.
 func (s *State) pruneAccount(a *account) {
-	if len(a.sessions) == 0 {
+	if len(a.sessions) == 0 && a.files == 0 {
 		delete(s.accounts, a.name)
+	}
+}
+
+// recharge moves the cost of a path from its old node's writer to its new one's. Either node may be nil.
+func (s *State) recharge(old, n *node) {
+	if n != nil {
+		n.writer.count(n, +1)
+	}
+	if old != nil {
+		old.writer.count(old, -1)
+		s.pruneAccount(old.writer)
 	}
 }
 

@@ -20,13 +20,17 @@ const (
 )
 
 // Audit hashes a part of the state, as it is in memory: the counts of
-// everything, the next nodes after the last audit with their locks, and the
-// sessions named. Replicas that do so at one place in the log must agree.
+// everything, the next nodes after the last audit with their locks, the
+// sessions named, and the accounts and quotas of both.
+//
+// Replicas that do so at one place in the log must agree.
 // One audit after another goes round the whole state, and none takes long.
 func (s *State) Audit(a *pb.Audit) uint64 {
 	h := &auditor{state: s, sum: xxhash.New()}
 	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(len(s.topics)), uint64(s.SessionCount()))
+	h.numbers(uint64(len(s.lists)), uint64(len(s.accounts)), uint64(len(s.quotas)))
 	h.record(cellKey)
+	h.record(quotaKey(pb.Everyone))
 	h.node(name.Root)
 
 	h.room = auditBytes
@@ -82,12 +86,33 @@ func (h *auditor) record(key string) {
 func (h *auditor) node(path string) {
 	h.record(nodeKey(path))
 	h.record(lockKey(path))
+	h.account(h.state.tree.nodes[path].writer)
+	if aclName, ok := listName(path); ok && h.state.lists[aclName] != nil {
+		h.list(h.state.lists[aclName])
+	}
+}
+
+func (h *auditor) account(a *account) {
+	h.write([]byte(a.name))
+	h.numbers(uint64(a.files), uint64(a.bytes), uint64(len(a.sessions)), uint64(a.interests))
+	h.record(quotaKey(a.name))
+}
+
+func (h *auditor) list(l *list) {
+	var sum uint64 // the same in any order
+	for member := range l.members {
+		sum += xxhash.Sum64String(member)
+	}
+	if l.everyone {
+		sum++
+	}
+	h.numbers(sum)
 }
 
 // session leaves out the wording of errors, which may differ between releases.
 func (h *auditor) session(sess *Session) {
-	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)), uint64(sess.role), uint64(len(sess.account.sessions)))
-	h.write([]byte(sess.Principal()))
+	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)), uint64(sess.role))
+	h.account(sess.account)
 	h.numbers(slices.Sorted(maps.Keys(sess.claims))...)
 	for _, r := range sess.lanes {
 		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber())

@@ -41,6 +41,9 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 			return nil, err
 		}
 	}
+	if err := d.checkQuota(); err != nil {
+		return nil, err
+	}
 	return d, nil
 }
 
@@ -56,7 +59,7 @@ func (s *State) newDraft(sess *Session) *draft {
 	return &draft{state: s, session: sess, revision: s.revision + 1, nodes: map[string]*node{}, ephemerals: len(sess.ephemerals)}
 }
 
-// touched returns, in order, the names whose answers the draft changes.
+// touched returns, in order, the names whose answers the draft changes, and its losses.
 func (d *draft) touched() []string {
 	if d == nil {
 		return nil
@@ -70,6 +73,7 @@ func (d *draft) touched() []string {
 		if n.listingVersion() != old.listingVersion() {
 			names = append(names, name.Listing(path))
 		}
+		names = append(names, d.state.losses(path, n)...)
 	}
 	slices.Sort(names)
 	return names
@@ -98,6 +102,9 @@ func (d *draft) at(path string) *node {
 
 func (d *draft) do(op *pb.Op) *pb.Error {
 	n := d.at(op.Path)
+	if err := d.permit(op, n); err != nil {
+		return err
+	}
 	if err := d.guard(op, n); err != nil {
 		return err
 	}
@@ -106,6 +113,8 @@ func (d *draft) do(op *pb.Op) *pb.Error {
 		return nil
 	case op.Kind == pb.Op_DELETE:
 		return d.delete(op.Path, n)
+	case op.Kind == pb.Op_SET_ACL:
+		return d.setACL(op, n)
 	case n == nil:
 		return d.create(op)
 	case op.Kind == pb.Op_WRITE:
@@ -125,9 +134,12 @@ func (d *draft) guard(op *pb.Op, n *node) *pb.Error {
 	if err := checkInstance(op.Path, n, op.IfInstance); err != nil {
 		return err
 	}
-	var generation uint64
+	var generation, aclGeneration uint64
 	if n != nil {
-		generation = n.generation
+		generation, aclGeneration = n.generation, n.aclGeneration
+	}
+	if op.IfAclGeneration != 0 && op.IfAclGeneration != aclGeneration {
+		return pb.Errorf(pb.Code_CONFLICT, "%s is at ACL generation %d, not %d", op.Path, aclGeneration, op.IfAclGeneration)
 	}
 	if op.IfGeneration != nil && *op.IfGeneration != generation {
 		return pb.Errorf(pb.Code_CONFLICT, "%s is at generation %d, not %d", op.Path, generation, *op.IfGeneration)
@@ -143,7 +155,7 @@ func checkInstance(path string, n *node, want uint64) *pb.Error {
 }
 
 func (d *draft) create(op *pb.Op) *pb.Error {
-	n := newNode(d.revision)
+	n := newNode(d.revision, d.session.account)
 	if n.dir = op.Kind == pb.Op_MKDIR; !n.dir {
 		n.fill(op.Contents)
 	}
@@ -167,7 +179,7 @@ func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 		return err
 	}
 	n := *old
-	n.generation = d.revision
+	n.generation, n.writer = d.revision, d.session.account
 	n.fill(op.Contents)
 	d.nodes[op.Path] = &n
 	return nil
@@ -210,6 +222,9 @@ func (d *draft) link(path string, n *node, parents bool) *pb.Error {
 		if err := d.create(&pb.Op{Kind: pb.Op_MKDIR, Path: dir, Parents: true}); err != nil {
 			return err
 		}
+	}
+	if err := d.inherit(path, n); err != nil {
+		return err
 	}
 	if !d.at(dir).dir {
 		return pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", dir)

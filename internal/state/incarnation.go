@@ -31,11 +31,15 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	s.revision, s.barred = incarnation<<incarnationShift, true
 	for _, token := range slices.Sorted(maps.Keys(s.sessions.byToken)) {
 		s.commit(s.draftEnd(s.Session(token)))
+		s.Session(token).account.interests = 0
 		s.disenrol(s.Session(token))
 	}
 	fresh := New()
 	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty
 	s.dirty[cellKey], s.interestLog = struct{}{}, nil
+	for principal := range s.quotas {
+		s.dirty[quotaKey(principal)] = struct{}{}
+	}
 	for path := range s.tree.nodes {
 		s.dirty[nodeKey(path)] = struct{}{}
 	}

@@ -43,9 +43,6 @@ func (sess *Session) HasInterest(name string, number uint64) bool {
 	return ok && sess.interests[i].number >= number
 }
 
-// InterestCount returns how many names the session may cache.
-func (sess *Session) InterestCount() int { return len(sess.interests) }
-
 func hashOf(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
 
 // findInterest returns where the interest in a name is, or would be.
@@ -59,20 +56,20 @@ func (sess *Session) findInterest(name string) (int, bool) {
 }
 
 func (s *State) gainInterest(in *pb.Interest) {
-	if sess := s.Session(in.Session); sess != nil && s.addInterest(sess, in.Name, in.Number) {
+	if sess := s.Session(in.Session); sess != nil && s.addInterest(sess, in.Name, in.Number, s.HasInterestRoom(sess)) {
 		s.interestLog = append(s.interestLog, interestChange{sess.Token, in.Name, in.Number})
 	}
 }
 
-// addInterest reports whether it changed anything.
-func (s *State) addInterest(sess *Session, name string, number uint64) bool {
+// addInterest reports whether it changed anything. Without room it only renumbers.
+func (s *State) addInterest(sess *Session, name string, number uint64, room bool) bool {
 	i, ok := sess.findInterest(name)
 	if ok {
 		old := sess.interests[i].number
 		sess.interests[i].number = max(old, number)
 		return number > old
 	}
-	if len(sess.interests) >= MaxInterests || number == 0 {
+	if !room || number == 0 {
 		return false
 	}
 	t := s.topics[name]
@@ -83,6 +80,7 @@ func (s *State) addInterest(sess *Session, name string, number uint64) bool {
 	sess.interests = slices.Insert(sess.interests, i, interest{t, number, int32(len(t.sessions)), hashOf(name)})
 	t.sessions = append(t.sessions, sess)
 	s.sessions.interests++
+	sess.account.interests++
 	return true
 }
 
@@ -108,5 +106,6 @@ func (s *State) dropInterest(sess *Session, i int) {
 	}
 	sess.interests = slices.Delete(sess.interests, i, i+1)
 	s.sessions.interests--
+	sess.account.interests--
 	s.interestLog = append(s.interestLog, interestChange{sess.Token, t.name, 0})
 }

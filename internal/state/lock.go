@@ -65,6 +65,11 @@ func (s *State) admits(l *lock, c *Claim) bool {
 
 func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
 	n := s.tree.nodes[a.Path]
+	if n != nil {
+		if err := s.permit(sess, toWrite, a.Path, n); err != nil {
+			return nil, err
+		}
+	}
 	if err := checkInstance(a.Path, n, a.IfInstance); err != nil {
 		return nil, err
 	}
@@ -128,11 +133,17 @@ func (s *State) withdraw(c *Claim, out *Outcome) {
 }
 
 // promote grants a lock to the waiters at the head of its queue, if it can.
+// One that has lost the right to write is turned away when its turn comes (A3).
 func (s *State) promote(path string, out *Outcome) {
 	l := s.locks[path]
 	for len(l.waiters) > 0 && s.admits(l, l.waiters[0]) {
-		s.grant(l, l.waiters[0])
-		out.Claims = append(out.Claims, l.waiters[0])
+		c := l.waiters[0]
+		if sess := s.Session(c.Token); s.permitLock(sess, toWrite, path) == nil {
+			s.grant(l, c)
+		} else {
+			delete(sess.claims, c.ID)
+		}
+		out.Claims = append(out.Claims, c)
 		l.waiters = l.waiters[1:]
 	}
 	s.dirty[lockKey(path)] = struct{}{}

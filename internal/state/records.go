@@ -20,6 +20,7 @@ const (
 	kindInterest
 	kindNode
 	kindLock
+	kindQuota
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 
 func nodeKey(path string) string { return string(rune(kindNode)) + path }
 func lockKey(path string) string { return string(rune(kindLock)) + path }
+
+func quotaKey(principal string) string { return string(rune(kindQuota)) + principal }
 
 func sessionKey(token uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte{kindSession}, token))
@@ -113,12 +116,17 @@ func (s *State) record(key string) pb.Message {
 		if n := s.tree.nodes[rest]; n != nil {
 			return &pb.NodeRecord{
 				Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
-				Listing: n.listing, Children: n.children, Checksum: n.checksum, Contents: n.contents,
+				Listing: n.listing, Children: uint64(n.children), Checksum: n.checksum, Contents: n.contents,
+				Acl: n.acl, Writer: n.writer.name,
 			}
 		}
 	case kindLock:
 		if l := s.locks[rest]; l != nil {
 			return &pb.LockRecord{Generation: l.generation, Holders: claimRecords(l.holders), Waiters: claimRecords(l.waiters)}
+		}
+	case kindQuota:
+		if q := s.quotas[rest]; q != nil {
+			return q
 		}
 	}
 	return nil
@@ -181,6 +189,9 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		return s.restoreNode(rest, value)
 	case kind == kindLock:
 		return s.restoreLock(rest, value)
+	case kind == kindQuota:
+		s.quotas[rest] = &pb.Quota{}
+		return s.quotas[rest].UnmarshalVT(value)
 	}
 	return errKey
 }
@@ -194,7 +205,7 @@ func (s *State) restoreInterest(rest string, value []byte) error {
 	if sess == nil {
 		return errOrphan
 	}
-	s.addInterest(sess, rest[tokenLen:], r.Number)
+	s.addInterest(sess, rest[tokenLen:], r.Number, true) // whatever the quota is now
 	return nil
 }
 
@@ -208,7 +219,8 @@ func (s *State) restoreNode(path string, value []byte) error {
 	}
 	s.put(path, &node{
 		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
-		listing: r.Listing, children: r.Children, checksum: r.Checksum, contents: r.Contents,
+		listing: r.Listing, children: uint32(r.Children), checksum: r.Checksum, contents: r.Contents,
+		acl: s.sharedACL(path, r.Acl), writer: s.account(r.Writer),
 	})
 	return nil
 }

@@ -57,6 +57,10 @@ func (s *State) Slots() []*Session { return s.sessions.bySlot }
 // open makes a session. The secret depends on the revision, so that a replayed
 // Open cannot bring an ended session back to have its changes replayed too.
 func (s *State) open(o *pb.Open, out *Outcome) {
+	if err := s.admitSession(o.Principal); err != nil {
+		out.Reply = &pb.Reply{Error: err}
+		return
+	}
 	sess := &Session{ID: s.next()}
 	for secret := digest(o.Nonce, sess.ID); sess.Token == 0 || s.Session(sess.Token) != nil; secret++ {
 		out.Secret, sess.Token = secret, pb.Token(secret, o.Principal)
@@ -81,9 +85,11 @@ func (t *sessions) add(sess *Session) {
 func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	// Newest first, so that no claim of its own is granted as an older one goes.
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(sess.claims))) {
-		if c := sess.claims[id]; expired && c.Granted() && c.Delay > 0 {
+		switch c := sess.claims[id]; {
+		case c == nil: // turned away as another went
+		case expired && c.Granted() && c.Delay > 0:
 			s.delay(c, out)
-		} else {
+		default:
 			s.withdraw(c, out)
 		}
 	}

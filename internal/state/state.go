@@ -26,19 +26,24 @@ type State struct {
 	locks    map[string]*lock // by path
 	delayed  map[*Claim]struct{}
 	sessions sessions
-	topics   map[string]*topic   // by name
-	accounts map[string]*account // by principal
+	topics   map[string]*topic // by name
+
+	lists    map[string]*list     // by ACL name
+	accounts map[string]*account  // by principal
+	quotas   map[string]*pb.Quota // likewise
 
 	dirty       map[string]struct{} // keys of the records changed since TakeChanges
 	interestLog []interestChange    // likewise, for interests
 }
 
-// New returns the state before the first entry: an empty root directory.
+// New returns the state before the first entry: an empty root directory, which
+// only administrators may use.
 func New() *State {
-	return &State{
+	s := &State{
 		revision: rootRevision,
 		leases:   &pb.Leases{},
-		tree:     newTree(),
+		lists:    map[string]*list{},
+		quotas:   map[string]*pb.Quota{},
 		locks:    map[string]*lock{},
 		delayed:  map[*Claim]struct{}{},
 		sessions: sessions{byToken: map[uint64]*Session{}, byID: map[uint64]*Session{}},
@@ -46,6 +51,11 @@ func New() *State {
 		accounts: map[string]*account{},
 		dirty:    map[string]struct{}{},
 	}
+	root := newNode(rootRevision, s.account(unnamed.Name))
+	root.dir = true
+	s.tree = newTree(root)
+	s.recharge(nil, root)
+	return s
 }
 
 // Leases returns the longest leases that may be running (L1).
@@ -65,6 +75,7 @@ type Outcome struct {
 	Opened *Session
 	Secret uint64 // of that session, for its client; the cell does not keep it
 	Ended  *Session
+	Notice string   // for the operator's log
 	Claims []*Claim // those granted, delayed or withdrawn
 }
 
@@ -123,6 +134,8 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 
 	out.Reply = &pb.Reply{Id: c.Request, Error: err}
 	switch {
+	case c.Refusal != nil:
+		out.Reply.Error = c.Refusal
 	case ends(c):
 		s.end(sess, c.Expire, out)
 		return
@@ -130,6 +143,8 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		out.Reply.Grant, out.Reply.Error = s.acquire(sess, c.Request, c.Change.Acquire)
 	case c.Change.Release != 0:
 		s.release(sess, c.Change.Release, out)
+	case c.Change.Quota != nil:
+		out.Reply.Error = s.setQuota(sess, c.Change.Quota, out)
 	case err == nil:
 		out.Reply.Revision = s.revision
 	}
@@ -137,7 +152,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 }
 
 // Touches returns, in order, the names whose answers the command would change
-// if it were applied now.
+// if it were applied now, and the losses of a right that it would bring.
 func (s *State) Touches(c *pb.Command) []string {
 	sess := s.Session(c.Session)
 	if sess.Recall(c) != nil {

@@ -142,7 +142,7 @@ func TestAuditsGoRoundAndFindOneBit(t *testing.T) {
 	good, bad := New(), New()
 	for _, s := range []*State{good, bad} {
 		for i := range 100 {
-			s.put(fmt.Sprintf("/%03d", i), &node{instance: 2, contents: make([]byte, 100<<10)})
+			s.put(fmt.Sprintf("/%03d", i), &node{instance: 2, writer: s.account("alice"), contents: make([]byte, 100<<10)})
 		}
 	}
 	bad.tree.nodes["/095"].contents[7] ^= 1

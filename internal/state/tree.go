@@ -18,22 +18,24 @@ const (
 // A node is a file or a directory. It never changes once it is in the tree, so
 // its contents can be shared with answers that are still on their way.
 type node struct {
-	dir   bool
-	owner uint64 // the token of an ephemeral file's session
+	dir      bool
+	children uint32
+	owner    uint64   // the token of an ephemeral file's session
+	acl      *pb.ACL  // shared with the nodes that inherited it; nil if all its names are empty
+	writer   *account // which it is charged to
 
 	instance      uint64
 	generation    uint64
 	aclGeneration uint64
 
-	listing  uint64 // when a child last came or went; for a file, its instance
-	children uint64
+	listing uint64 // when a child last came or went, or the ACL was set
 
 	checksum uint64
 	contents []byte
 }
 
-func newNode(revision uint64) *node {
-	return &node{instance: revision, generation: revision, aclGeneration: revision, listing: revision}
+func newNode(revision uint64, writer *account) *node {
+	return &node{writer: writer, instance: revision, generation: revision, aclGeneration: revision, listing: revision}
 }
 
 // version is that of the answer to a read of the node, which may be nil.
@@ -66,9 +68,7 @@ type tree struct {
 	bytes int                  // in all files
 }
 
-func newTree() tree {
-	root := newNode(rootRevision)
-	root.dir = true
+func newTree(root *node) tree {
 	return tree{
 		nodes: map[string]*node{name.Root: root},
 		index: btree.NewG(32, func(a, b child) bool {
@@ -89,6 +89,8 @@ func (s *State) put(path string, n *node) {
 	} else {
 		s.tree.nodes[path] = n
 	}
+	s.recharge(old, n)
+	s.reloadList(path, n)
 	if old.sameInstance(n) {
 		return
 	}
@@ -116,7 +118,7 @@ func (s *State) Version(of string) uint64 {
 	return s.tree.nodes[path].version()
 }
 
-// Read answers a read. Whether the answer may be cached is the master's to say.
+// Read answers a read. Whether the answer may be given, or cached, is the master's to say.
 func (s *State) Read(r *pb.Read) *pb.Answer {
 	a := &pb.Answer{Version: s.Version(r.Name)}
 	path, listing := name.Parse(r.Name)
@@ -141,7 +143,7 @@ func (n *node) stat() *pb.Stat {
 	return &pb.Stat{
 		Dir: n.dir, Ephemeral: n.owner != 0,
 		Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
-		Checksum: n.checksum, Size: uint32(len(n.contents)),
+		Checksum: n.checksum, Size: uint32(len(n.contents)), Acl: n.acl,
 	}
 }
 

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+)
+
+func (g *globals) acl() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "acl",
+		Short: "Show or set who may read a node, write or lock it, and change that",
+		Long: `Each node has three ACL names: read, write and change. Each is '*' for everyone, or empty for
+administrators alone, or names a list: a file in /acl with one principal on each line.
+A new node takes its directory's names. In a new cell only administrators may do anything.`,
+		Example: `  printf 'alice\nbob\n' | bastion put /acl/storage
+  bastion mkdir /storage
+  bastion acl set /storage --read '*' --write storage
+  bastion acl set / --read '*' --write '*' --recursive    # open all but /acl to every principal`,
+	}
+	cmd.AddCommand(g.aclShow(), g.aclSet())
+	return cmd
+}
+
+func (g *globals) aclShow() *cobra.Command {
+	return &cobra.Command{
+		Use:     "show PATH",
+		Short:   "Show a node's ACL names",
+		Example: `  bastion acl show /storage`,
+		Args:    pathArgs(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			stat, err := once(g, func(ctx context.Context, c *bastion.Client) (bastion.Stat, error) { return c.Stat(ctx, args[0]) })
+			if err != nil {
+				return err
+			}
+			acl, none := stat.ACL, "(administrators only)"
+			return g.print(struct {
+				Path       string `json:"path"`
+				Read       string `json:"read"`
+				Write      string `json:"write"`
+				Change     string `json:"change"`
+				Generation uint64 `json:"acl_generation"`
+			}{args[0], acl.Read, acl.Write, acl.Change, stat.ACLGeneration},
+				table("read\t"+cmp.Or(acl.Read, none), "write\t"+cmp.Or(acl.Write, none), "change\t"+cmp.Or(acl.Change, none)))
+		},
+	}
+}
+
+// An aclEdit holds the names to be set. Those that are nil stay as they are.
+type aclEdit struct{ read, write, change *string }
+
+func (g *globals) aclSet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set PATH [--read LIST] [--write LIST] [--change LIST]",
+		Short: "Set some of a node's ACL names; it returns once those who lose access have lost it",
+		Example: `  bastion acl set /storage --read '*' --write storage
+  bastion acl set /storage/keys --read '' --recursive    # administrators only`,
+		Args: pathArgs(1, 1),
+	}
+	flags := cmd.Flags()
+	flags.String("read", "", "the `LIST` of those who may read, list and watch")
+	flags.String("write", "", "the `LIST` of those who may write, delete and lock, and create in a directory")
+	flags.String("change", "", "the `LIST` of those who may set these names")
+	recursive := flags.BoolP("recursive", "R", false, "do the same to all below PATH, one node at a time, but do not enter /acl")
+	given := func(flag string) *string {
+		if !flags.Changed(flag) {
+			return nil
+		}
+		return new(flags.Lookup(flag).Value.String())
+	}
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		edit := aclEdit{given("read"), given("write"), given("change")}
+		if edit == (aclEdit{}) {
+			return usageError(cmd, "give --read, --write or --change")
+		}
+		c, err := g.dial(context.Background())
+		if err != nil {
+			return err
+		}
+		defer leave(c)
+		return g.editTree(c, args[0], edit, *recursive)
+	}
+	return cmd
+}
+
+// editTree does a directory before it lists it, so that what is created
+// meanwhile either inherits the new names or is found.
+func (g *globals) editTree(c *bastion.Client, at string, edit aclEdit, descend bool) error {
+	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	defer cancel()
+	generation, err := edit.apply(ctx, c, at)
+	if err != nil {
+		return err
+	}
+	if err := g.print(struct {
+		Path       string `json:"path"`
+		Generation uint64 `json:"acl_generation"`
+	}{at, generation}, ""); err != nil || !descend {
+		return err
+	}
+	var children []bastion.Entry
+	for e, err := range c.Entries(ctx, at) {
+		if err != nil && !errors.Is(err, bastion.ErrNotDir) {
+			return err
+		}
+		if err == nil && path.Join(at, e.Name) != bastion.ListDir {
+			children = append(children, e)
+		}
+	}
+	for _, e := range children {
+		if err := g.editTree(c, path.Join(at, e.Name), edit, e.Dir); err != nil && !errors.Is(err, bastion.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+// apply sets a node's names without undoing what another caller sets meanwhile.
+func (e aclEdit) apply(ctx context.Context, c *bastion.Client, at string) (uint64, error) {
+	for {
+		var old bastion.Stat
+		if e.read == nil || e.write == nil || e.change == nil { // or there is no need of the right to read
+			var err error
+			if old, err = c.Stat(ctx, at); err != nil {
+				return 0, err
+			}
+		}
+		acl := bastion.ACL{Read: *cmp.Or(e.read, &old.ACL.Read), Write: *cmp.Or(e.write, &old.ACL.Write), Change: *cmp.Or(e.change, &old.ACL.Change)}
+		if generation, err := c.SetACL(ctx, at, acl, bastion.IfACLGeneration(old.ACLGeneration)); !errors.Is(err, bastion.ErrConflict) {
+			return generation, err
+		}
+	}
+}

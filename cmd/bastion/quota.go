@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+)
+
+func (g *globals) quota() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "quota",
+		Short: "Show or set the limits on a principal",
+		Long: `A quota limits one principal, over all its sessions. That of '*' is for all who have none of their own.
+No quota binds an administrator, and none stops a deletion or a release.`,
+		Example: `  bastion quota set indexer --bytes 100000000 --files 5000 --writes 200
+  bastion quota show indexer`,
+	}
+	cmd.AddCommand(g.quotaShow(), g.quotaSet())
+	return cmd
+}
+
+func (g *globals) quotaSet() *cobra.Command {
+	var q bastion.Quota
+	cmd := &cobra.Command{
+		Use:   "set PRINCIPAL [--bytes N] [--files N] [--sessions N] [--interests N] [--writes N]",
+		Short: "Replace a principal's quota; what is left out has no limit",
+		Example: `  bastion quota set '*' --sessions 1000 --writes 100    # the default
+  bastion quota set indexer                             # back to the default`,
+		Args: argCount(1, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			_, err := once(g, func(ctx context.Context, c *bastion.Client) (any, error) { return nil, c.SetQuota(ctx, args[0], q) })
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&q.Bytes, "bytes", 0, "at most `N` bytes in the files that it was the last to write")
+	flags.Uint64Var(&q.Files, "files", 0, "at most `N` such files and directories")
+	flags.Uint64Var(&q.Sessions, "sessions", 0, "at most `N` open sessions")
+	flags.Uint64Var(&q.Interests, "interests", 0, "at most `N` names cached or watched")
+	flags.Uint64Var(&q.Writes, "writes", 0, "at most `N` changes and lock requests a second")
+	return cmd
+}
+
+// A share is how much of a limit is used. A limit of zero is none.
+type share struct {
+	Used  uint64 `json:"used"`
+	Limit uint64 `json:"limit"`
+}
+
+func (s share) String() string { return fmt.Sprint(s.Used, "/", limitText(s.Limit)) }
+
+func limitText(limit uint64) string {
+	if limit == 0 {
+		return "-"
+	}
+	return fmt.Sprint(limit)
+}
+
+type usageResult struct {
+	Principal string `json:"principal"`
+	Bytes     share  `json:"bytes"`
+	Files     share  `json:"files"`
+	Sessions  share  `json:"sessions"`
+	Interests share  `json:"interests"`
+	Writes    uint64 `json:"writes_limit"`
+}
+
+func (g *globals) quotaShow() *cobra.Command {
+	return &cobra.Command{
+		Use:     "show [PRINCIPAL]",
+		Short:   "Show what a principal uses and may use; with no name, all with a quota, or else yourself",
+		Example: `  bastion quota show --json indexer | jq '.principals[0].bytes'`,
+		Args:    argCount(0, 1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			all, err := once(g, func(ctx context.Context, c *bastion.Client) ([]bastion.Usage, error) {
+				return c.Usage(ctx, append(args, "")[0])
+			})
+			if err != nil {
+				return err
+			}
+			results, rows := []usageResult{}, []string{"PRINCIPAL\tBYTES\tFILES\tSESSIONS\tINTERESTS\tWRITES/S"}
+			for _, u := range all {
+				q := u.Quota
+				r := usageResult{u.Principal, share{u.Bytes, q.Bytes}, share{u.Files, q.Files}, share{u.Sessions, q.Sessions}, share{u.Interests, q.Interests}, q.Writes}
+				results = append(results, r)
+				rows = append(rows, fmt.Sprintf("%s\t%v\t%v\t%v\t%v\t%s", r.Principal, r.Bytes, r.Files, r.Sessions, r.Interests, limitText(r.Writes)))
+			}
+			return g.print(map[string]any{"principals": results}, table(rows...))
+		},
+	}
+}

@@ -1,0 +1,42 @@
+package pb
+
+import (
+	"strings"
+	"unicode"
+
+	"github.com/tallowmere/bastion/internal/name"
+)
+
+const (
+	// ListDir holds the lists: the ACL name x means the principals in ListDir/x.
+	ListDir = "/acl"
+	// Everyone stands for every principal: as an ACL name, as a line of a
+	// list, and as the owner of the default quota.
+	Everyone = "*"
+
+	maxPrincipal = 255 // bytes in its name
+	maxACLName   = 255
+)
+
+func (a *ACL) validate() *Error {
+	for _, list := range []string{a.GetRead(), a.GetWrite(), a.GetChange()} {
+		if list != "" && (len(list) > maxACLName || name.Check(ListDir+"/"+list) != nil) {
+			return Errorf(Code_INVALID, "%.40q is not an ACL name: give that of a file in %s, without the directory", list, ListDir)
+		}
+	}
+	return nil
+}
+
+func checkPrincipal(p string) *Error {
+	if len(p) > maxPrincipal || strings.ContainsFunc(p, unicode.IsControl) {
+		return Errorf(Code_INVALID, "%.40q is not a principal's name, which has at most %d bytes and no control characters", p, maxPrincipal)
+	}
+	return nil
+}
+
+func (q *Quota) validate() *Error {
+	if q.Principal == "" {
+		return Errorf(Code_INVALID, "a quota needs a principal, or %q for the default", Everyone)
+	}
+	return checkPrincipal(q.Principal)
+}
