@@ -18,8 +18,8 @@ func (m *Master) await(from caller, claim request) {
 		return
 	}
 	switch c := sess.Claim(claim.id); {
-	case c == nil: // or it has been released, and then its client no longer listens
-		from.fail(pb.Errorf(pb.Code_PERMISSION, "%s lost the right to write while it waited for the lock", sess.Principal()))
+	case c == nil:
+		from.fail(pb.Errorf(pb.Code_STALE, "the claim has been withdrawn: it was released, or lost the right to write as it waited"))
 	case c.Granted():
 		from.reply(&pb.Reply{Grant: c.Sequencer()})
 	default:

@@ -39,6 +39,10 @@ func (c *cell) run(words []string) {
 		for _, name := range args {
 			c.open(name, administrator)
 		}
+	case "as": // principal client...
+		for _, name := range args[1:] {
+			c.open(name, &pb.Principal{Name: args[0]})
+		}
 	case "advance":
 		c.advance(c.duration(args[0]))
 	case "ask":
@@ -130,7 +134,7 @@ func (c *cell) runFor(cl *client, verb string, args []string) {
 			c.say(cl, "check %s's %s: %s", args[0], args[1], outcome(err))
 		})
 	default:
-		c.t.Fatalf("unknown command %q", verb)
+		c.runAccess(cl, verb, args)
 	}
 }
 
@@ -208,7 +212,10 @@ func show(a *session.Answer, err error) string {
 }
 
 func outcome(err error) string {
-	if e, ok := errors.AsType[*pb.Error](err); ok {
+	if e, ok := errors.AsType[*pb.Error](err); ok && e.Code == pb.Code_LIMIT {
+		limit, _, _ := strings.Cut(e.Message, ";")
+		return limit
+	} else if ok {
 		return strings.ToLower(strings.ReplaceAll(e.Code.String(), "_", " "))
 	} else if err != nil {
 		return err.Error()

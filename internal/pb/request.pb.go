@@ -1485,7 +1485,8 @@ func (x *Acquire) GetIfInstance() uint64 {
 	return 0
 }
 
-// Await is answered when a queued claim is granted or withdrawn.
+// Await is answered when a queued claim is granted or withdrawn. One whose
+// principal may no longer write the node is withdrawn when its turn comes.
 type Await struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         uint64                 `protobuf:"varint,1,opt,name=claim,proto3" json:"claim,omitempty"`

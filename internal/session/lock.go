@@ -20,7 +20,12 @@ type Claim struct {
 func (s *Session) Acquire(now clock.Instant, a *pb.Acquire, done func(*pb.Sequencer, error)) *Claim {
 	s.advance(now)
 	c := &Claim{}
-	settled := func(r *pb.Reply, err error) { done(r.GetGrant(), err) }
+	settled := func(r *pb.Reply, err error) {
+		if r.GetError().GetCode() == pb.Code_STALE { // the claim has gone, and we did not release it (A3)
+			err = pb.Errorf(pb.Code_PERMISSION, "%s: the right to write was lost during the wait for the lock", a.Path)
+		}
+		done(r.GetGrant(), err)
+	}
 	c.acquire = &Call{request: &pb.Request{Change: &pb.Change{Acquire: a}}, window: &s.calls.changes}
 	c.acquire.done = func(r *pb.Reply, err error) {
 		if err != nil || r.Grant != nil {
