@@ -2,6 +2,7 @@ package bastion_test
 
 import (
 	"go/ast"
+	"go/build"
 	"go/parser"
 	"go/token"
 	"os/exec"
@@ -74,6 +75,31 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	for dep := range strings.FieldsSeq(string(out)) {
 		if dep != module && !slices.ContainsFunc(allowed, func(prefix string) bool { return strings.HasPrefix(dep, prefix) }) {
 			t.Errorf("the client depends on %s", dep)
+		}
+	}
+}
+
+// recipes has what each may use besides the client and the standard library.
+var recipes = map[string][]string{
+	"internal/recipe": {},
+	"election":        {module + "/internal/recipe"},
+	"group":           {module + "/internal/recipe"},
+	"config":          {module + "/internal/recipe"},
+	"cellfs":          {},
+	"fence":           {},
+	"grpcfence":       {module + "/fence", "google.golang.org/grpc"},
+	"resolver":        {module + "/election", module + "/group", "google.golang.org/grpc"},
+}
+
+func TestRecipesUseOnlyThePublicClient(t *testing.T) {
+	for recipe, allowed := range recipes {
+		pkg, err := build.ImportDir(recipe, 0)
+		is(t, err, nil)
+		for _, path := range pkg.Imports {
+			standard := !strings.Contains(path, ".")
+			if !standard && path != module && !slices.ContainsFunc(allowed, func(prefix string) bool { return strings.HasPrefix(path, prefix) }) {
+				t.Errorf("%s imports %s", recipe, path)
+			}
 		}
 	}
 }

@@ -267,6 +267,11 @@ func (r *Replica) Err() error {
 // Close hands over the mastership, stops the replica, and returns Err.
 func (r *Replica) Close() error {
 	r.stepDown()
+	return r.Abort()
+}
+
+// Abort is Close without the handover: to the others it is a crash.
+func (r *Replica) Abort() error {
 	r.stop(errStopped)
 	<-r.done
 	return r.err

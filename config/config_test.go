@@ -1,0 +1,60 @@
+package config_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
+	"github.com/tallowmere/bastion/config"
+	"github.com/tallowmere/bastion/internal/expect"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(bastiontest.WithCell(m)) }
+
+func TestGetIsCurrentAndDecodesOnce(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, writer, decoded := cell.Context(), cell.Dial(), 0
+	v := config.New(cell.Dial(), "/n", func(data []byte) (int, error) {
+		decoded++
+		return strconv.Atoi(string(data))
+	})
+	expect.That(v.Get(ctx)).Fails(t, bastion.ErrNotFound)
+	for n := range 20 {
+		expect.That(writer.Write(ctx, "/n", []byte(strconv.Itoa(n)))).OK(t)
+		expect.Equal(t, expect.That(v.Get(ctx)).OK(t), n)
+		expect.Equal(t, expect.That(v.Get(ctx)).OK(t), n)
+	}
+	expect.Equal(t, decoded, 20)
+}
+
+func TestLastGoodValueComesOnlyWithAnError(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(3*time.Second, time.Minute))
+	ctx, writer, reader := cell.Context(), cell.Dial(), cell.Dial()
+	write := func(text string) { expect.That(writer.Write(ctx, "/n", []byte(text))).OK(t) }
+	seen := expect.Pull(t, config.New(reader, "/n", config.JSON[int]).Watch(ctx))
+	write("1")
+	expect.Equal(t, seen().OK(t), 1)
+
+	write("two")
+	expect.Equal(t, seen().Fails(t, config.ErrMalformed), 1)
+	cell.FailOver()
+	write("3")
+	expect.Equal(t, seen().OK(t), 3)
+
+	cell.Stop()
+	expect.Equal(t, seen().Fails(t, bastion.ErrJeopardy), 3)
+	cell.Restart()
+	expect.Equal(t, seen().OK(t), 3)
+
+	expect.That(writer.Delete(ctx, "/n")).OK(t)
+	expect.Equal(t, seen().Fails(t, bastion.ErrNotFound), 3)
+	expect.Is(t, reader.Close(), nil)
+	expect.Equal(t, seen().Fails(t, bastion.ErrClosed), 3)
+	seen().Fails(t, expect.ErrEnded)
+}

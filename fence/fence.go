@@ -1,0 +1,209 @@
+// Package fence protects a server from a lock's former holders.
+//
+// A holder can be frozen for a minute, wake after its lock has moved, and send
+// requests that look valid. Checking its sequencer with the cell is not enough,
+// for the request can as well be frozen just after the check, and write after
+// the next holder has. A Guard makes the check and the write one step:
+//
+//	Once a request of a later holder has begun here, no request of an earlier
+//	holder is still running, and none ever begins.
+//
+// That is all that any server can promise. The lock can move while a write is
+// under way, so the write may end after the grant has; but it ends before
+// anything that the next holder does here. A new holder should therefore read,
+// under its sequencer, before it relies on what the server has.
+//
+// The promise covers what is done inside Write and Read, in this process. It
+// does not cover work that they leave running, or another process that reaches
+// the same data. Nor is a sequencer a password: authenticate callers as well.
+package fence
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tallowmere/bastion"
+)
+
+// Why a Guard refuses a request, besides bastion.ErrStale and its Checker's errors.
+var (
+	ErrWrongLock = fmt.Errorf("%w: the sequencer is of another lock", bastion.ErrPermission)
+	ErrShared    = fmt.Errorf("%w: a shared holder may only read", bastion.ErrPermission)
+)
+
+// A Checker asks the cell whether a grant stands. A *bastion.Client is one.
+type Checker interface {
+	Check(context.Context, bastion.Sequencer) error
+}
+
+// A Guard stands before whatever one lock protects. It is safe for concurrent use.
+type Guard struct {
+	lock string
+	cell Checker    // may be nil, if there is a disk
+	disk *markStore // may be nil, if there is a cell
+
+	mu      sync.Mutex
+	marks   marks
+	running map[*request]struct{}
+	moved   chan struct{} // closed, and replaced, when an overtaken request ends or the marks rise
+}
+
+// A request is a call of Write or Read that has begun.
+type request struct {
+	sequencer bastion.Sequencer
+	cancel    context.CancelCauseFunc
+}
+
+// Checked returns a Guard that asks the cell about every request. It refuses a
+// former holder even if no later one has come here, refuses forgeries, and needs
+// no disk. It costs a round trip to the master, and admits nobody without one.
+func Checked(lock string, cell Checker) *Guard {
+	if cell == nil {
+		panic("fence: Checked needs a cell")
+	}
+	return newGuard(lock, cell, nil, marks{})
+}
+
+// Durable returns a Guard that keeps, in a directory of its own, the highest
+// sequencers that it has seen, and refuses those that they outrank. It costs a
+// sync for each new holder. Keep dir on the same disk as the guarded data: an
+// empty one admits anybody.
+//
+// The cell may be nil, and then the Guard believes what it is shown: one forged
+// high number shuts the real holders out, until dir is deleted. Otherwise it asks
+// once about each new holder, and serves a known one even while the cell is down.
+func Durable(lock, dir string, cell Checker) (*Guard, error) {
+	disk, found, err := openMarks(dir, lock)
+	if err != nil {
+		return nil, err
+	}
+	return newGuard(lock, cell, disk, found), nil
+}
+
+func newGuard(lock string, cell Checker, disk *markStore, m marks) *Guard {
+	return &Guard{lock: lock, cell: cell, disk: disk, marks: m, running: map[*request]struct{}{}, moved: make(chan struct{})}
+}
+
+// Close lets another Guard use a Durable one's directory. Call it only when no
+// more requests are running or to come.
+func (g *Guard) Close() error {
+	if g.disk == nil {
+		return nil
+	}
+	return g.disk.close()
+}
+
+// Write runs write if s is of an exclusive holder that has no known successor,
+// and returns its error. Otherwise it fails, usually with bastion.ErrStale.
+//
+// One holder's requests run side by side. When a successor comes their contexts
+// are cancelled, with that error as the cause, and it waits for them to return.
+func (g *Guard) Write(ctx context.Context, s bastion.Sequencer, write func(context.Context) error) error {
+	if s.Mode != bastion.ModeExclusive {
+		return ErrShared
+	}
+	return g.Read(ctx, s, write)
+}
+
+// Read is Write for what changes nothing, and so admits shared holders too.
+func (g *Guard) Read(ctx context.Context, s bastion.Sequencer, read func(context.Context) error) error {
+	if s.Path != g.lock {
+		return fmt.Errorf("%w: %s, not %s", ErrWrongLock, s.Path, g.lock)
+	}
+	if err := g.check(ctx, s); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r := &request{s, cancel}
+	if err := g.enter(ctx, r); err != nil {
+		return err
+	}
+	defer g.leave(r)
+	return read(ctx)
+}
+
+// check asks the cell, if need be. Its answer may be any age by the time that
+// the request enters, and the order of requests does not rest on it. It keeps
+// forgeries out of the marks, and stands in for those that a restart forgot.
+func (g *Guard) check(ctx context.Context, s bastion.Sequencer) error {
+	g.mu.Lock()
+	m := g.marks
+	g.mu.Unlock()
+	switch {
+	case m.outrank(s):
+		return m.stale(s)
+	case g.cell == nil, g.disk != nil && m.after(s) == m:
+		return nil
+	}
+	return g.cell.Check(ctx, s)
+}
+
+// enter returns nil once r is running, and no request of an earlier holder is.
+func (g *Guard) enter(ctx context.Context, r *request) error {
+	for {
+		moved, err := g.tryEnter(r)
+		if moved == nil {
+			return err
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: a request of the last holder is still running: %w", bastion.ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// tryEnter admits r, refuses it, or returns a channel to wait for.
+func (g *Guard) tryEnter(r *request) (moved <-chan struct{}, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.marks.outrank(r.sequencer) {
+		return nil, g.marks.stale(r.sequencer)
+	}
+	if err := g.raise(g.marks.after(r.sequencer)); err != nil {
+		return nil, err
+	}
+	for other := range g.running {
+		if g.marks.outrank(other.sequencer) {
+			return g.moved, nil
+		}
+	}
+	g.running[r] = struct{}{}
+	return nil, nil
+}
+
+// raise saves the marks before any request relies on them. A crash just after
+// leaves them above every write that was made, which refuses only the stale.
+func (g *Guard) raise(m marks) error {
+	if m == g.marks {
+		return nil
+	}
+	if g.disk != nil {
+		if err := g.disk.save(m); err != nil {
+			return fmt.Errorf("fence: saving sequencer %d: %w", m.any, err)
+		}
+	}
+	g.marks = m
+	for r := range g.running {
+		if m.outrank(r.sequencer) {
+			r.cancel(m.stale(r.sequencer))
+		}
+	}
+	g.wake()
+	return nil
+}
+
+func (g *Guard) leave(r *request) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if delete(g.running, r); g.marks.outrank(r.sequencer) {
+		g.wake()
+	}
+}
+
+func (g *Guard) wake() {
+	close(g.moved)
+	g.moved = make(chan struct{})
+}

@@ -1,0 +1,119 @@
+package fence
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tallowmere/bastion"
+)
+
+// marks are the highest numbers seen: of any grant, and of an exclusive one.
+//
+// A later grant proves that an earlier one has ended, unless both are shared.
+// Numbers rise across a restore from backup too, so marks outlive that. They do
+// not outlive founding a new cell, whose numbers start again.
+type marks struct{ any, exclusive uint64 }
+
+// outrank reports whether the marks prove that the grant of s has ended.
+func (m marks) outrank(s bastion.Sequencer) bool {
+	if s.Mode == bastion.ModeShared {
+		return s.Number <= m.exclusive
+	}
+	return s.Number < m.any
+}
+
+// after returns the marks once s has been seen.
+func (m marks) after(s bastion.Sequencer) marks {
+	if s.Mode != bastion.ModeShared {
+		m.exclusive = max(m.exclusive, s.Number)
+	}
+	m.any = max(m.any, s.Number)
+	return m
+}
+
+func (m marks) stale(s bastion.Sequencer) error {
+	return fmt.Errorf("%w: number %d of %s has been followed by %d", bastion.ErrStale, s.Number, s.Path, m.any)
+}
+
+const (
+	marksFile   = "marks"
+	marksFormat = "bastion fence 1: any %d exclusive %d of %q "
+)
+
+// A markStore is a directory with one small file, which is replaced whole.
+type markStore struct {
+	dir  *os.File // locked, since two processes would each lower the other's marks
+	lock string
+}
+
+func openMarks(dir, lock string) (*markStore, marks, error) {
+	if err := os.Mkdir(dir, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, marks{}, err
+	}
+	if err := syncPath(filepath.Dir(filepath.Clean(dir))); err != nil {
+		return nil, marks{}, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, marks{}, err
+	}
+	store := &markStore{f, lock}
+	m, err := store.load()
+	if err != nil {
+		return nil, marks{}, errors.Join(err, store.close())
+	}
+	return store, m, nil
+}
+
+func (s *markStore) path() string { return filepath.Join(s.dir.Name(), marksFile) }
+
+func (s *markStore) encode(m marks) string {
+	text := fmt.Sprintf(marksFormat, m.any, m.exclusive, s.lock)
+	return fmt.Sprintf("%s%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
+}
+
+func (s *markStore) load() (m marks, err error) {
+	if err := lockFile(s.dir); err != nil {
+		return m, fmt.Errorf("fence: cannot lock %s (%w); is another guard using it?", s.dir.Name(), err)
+	}
+	text, err := os.ReadFile(s.path())
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	} else if err != nil {
+		return m, err
+	}
+	_, _ = fmt.Sscanf(string(text), marksFormat, &m.any, &m.exclusive, new(string)) // what does not parse cannot encode as it was
+	if s.encode(m) != string(text) {
+		return m, fmt.Errorf("fence: %s is damaged, or not of the lock %s; delete it only once every former holder has stopped", s.path(), s.lock)
+	}
+	// The last process may have died between its rename and its sync.
+	return m, s.dir.Sync()
+}
+
+func (s *markStore) save(m marks) error {
+	next := s.path() + ".next"
+	if err := os.WriteFile(next, []byte(s.encode(m)), 0o600); err != nil {
+		return err
+	}
+	if err := syncPath(next); err != nil {
+		return err
+	}
+	if err := os.Rename(next, s.path()); err != nil {
+		return err
+	}
+	return s.dir.Sync()
+}
+
+func (s *markStore) close() error { return s.dir.Close() }
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

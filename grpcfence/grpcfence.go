@@ -1,0 +1,132 @@
+// Package grpcfence puts a gRPC server's methods inside a fence.Guard.
+//
+// A call is refused with FailedPrecondition if its sequencer is stale,
+// InvalidArgument if that is missing or garbled, PermissionDenied if it is of
+// the wrong lock or mode, and Unavailable if the Guard cannot tell.
+package grpcfence
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/fence"
+)
+
+// Key is the metadata key that carries a sequencer. It is a binary one because a path need not be ASCII.
+const Key = "bastion-sequencer-bin"
+
+// Attach makes the calls that are made with the returned context carry a sequencer.
+func Attach(ctx context.Context, s bastion.Sequencer) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, Key, s.String())
+}
+
+// Access is what a method asks of its callers.
+type Access int
+
+// The kinds of Access.
+const (
+	Write Access = iota // the exclusive holder's sequencer
+	Read                // any holder's
+	Open                // none, as for health checks
+)
+
+// Methods gives the Access of methods by their full names, such as
+// "/store.Store/Get". Any that it leaves out is a Write.
+type Methods map[string]Access
+
+// Unary returns an interceptor for a server's unary methods.
+func Unary(g *fence.Guard, methods Methods) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
+		err = guard(ctx, g, methods[info.FullMethod], func(ctx context.Context) (err error) {
+			reply, err = handler(ctx, request)
+			return err
+		})
+		return reply, err
+	}
+}
+
+// Stream returns an interceptor for a server's streaming methods. A stream is
+// one request: it is checked when it begins, and broken when a successor comes.
+func Stream(g *fence.Guard, methods Methods) grpc.StreamServerInterceptor {
+	return func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if methods[info.FullMethod] == Open {
+			return handler(server, stream)
+		}
+		return guard(stream.Context(), g, methods[info.FullMethod], func(ctx context.Context) error {
+			return handler(server, breakable{stream, ctx})
+		})
+	}
+}
+
+func guard(ctx context.Context, g *fence.Guard, access Access, handle func(context.Context) error) error {
+	guarded := g.Write
+	switch access {
+	case Open:
+		return handle(ctx)
+	case Read:
+		guarded = g.Read
+	}
+	values := metadata.ValueFromIncomingContext(ctx, Key)
+	if len(values) != 1 {
+		return status.Errorf(codes.InvalidArgument, "send one sequencer, in the metadata %s", Key)
+	}
+	var handled error // passes as it is, whatever kind it is of
+	s, err := bastion.ParseSequencer(values[0])
+	if err == nil {
+		err = guarded(ctx, s, func(ctx context.Context) error {
+			handled = handle(ctx)
+			return nil
+		})
+	}
+	if err != nil {
+		return refusal(err)
+	}
+	return handled
+}
+
+func refusal(err error) error {
+	code := codes.Unavailable
+	switch {
+	case errors.Is(err, bastion.ErrStale):
+		code = codes.FailedPrecondition
+	case errors.Is(err, bastion.ErrInvalid):
+		code = codes.InvalidArgument
+	case errors.Is(err, bastion.ErrPermission):
+		code = codes.PermissionDenied
+	}
+	return status.Error(code, err.Error())
+}
+
+// A breakable stream stops waiting for its peer when its request is overtaken.
+// A frozen holder would otherwise keep its successor out for as long as it slept.
+type breakable struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (b breakable) Context() context.Context { return b.ctx }
+func (b breakable) RecvMsg(m any) error      { return b.unlessOvertaken(b.ServerStream.RecvMsg, m) }
+func (b breakable) SendMsg(m any) error      { return b.unlessOvertaken(b.ServerStream.SendMsg, m) }
+
+// unlessOvertaken may leave transfer running. It ends with the stream, when the handler returns.
+func (b breakable) unlessOvertaken(transfer func(any) error, m any) error {
+	if b.ctx.Err() == nil {
+		done := make(chan error, 1)
+		go func() { done <- transfer(m) }()
+		select {
+		case err := <-done:
+			return err
+		case <-b.ctx.Done():
+		}
+	}
+	if cause := context.Cause(b.ctx); errors.Is(cause, bastion.ErrStale) {
+		return refusal(cause)
+	}
+	return status.FromContextError(b.ctx.Err()).Err()
+}

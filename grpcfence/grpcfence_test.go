@@ -1,0 +1,93 @@
+package grpcfence_test
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"go.uber.org/goleak"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/reflection"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
+	"github.com/tallowmere/bastion/fence"
+	"github.com/tallowmere/bastion/grpcfence"
+	"github.com/tallowmere/bastion/internal/expect"
+)
+
+const lock = "/storage/première"
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// serve guards two stock services: health has unary methods, and reflection a two-way stream.
+func serve(t *testing.T, guard *fence.Guard, methods grpcfence.Methods) *grpc.ClientConn {
+	server := grpc.NewServer(
+		grpc.ChainUnaryInterceptor(grpcfence.Unary(guard, methods)),
+		grpc.ChainStreamInterceptor(grpcfence.Stream(guard, methods)),
+	)
+	healthpb.RegisterHealthServer(server, health.NewServer())
+	reflection.Register(server)
+	ln := expect.That(net.Listen("tcp", "127.0.0.1:0")).OK(t)
+	go server.Serve(ln)
+	t.Cleanup(server.Stop)
+	conn := expect.That(grpc.NewClient(ln.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))).OK(t)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func check(ctx context.Context, conn *grpc.ClientConn, service string) codes.Code {
+	_, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{Service: service})
+	return status.Code(err)
+}
+
+func TestUnaryCodes(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, c := cell.Context(), cell.Dial()
+	guard := fence.Checked(lock, c)
+	as := func(access grpcfence.Access) *grpc.ClientConn {
+		return serve(t, guard, grpcfence.Methods{healthpb.Health_Check_FullMethodName: access})
+	}
+	write, read, open := serve(t, guard, nil), as(grpcfence.Read), as(grpcfence.Open)
+	expect.Equal(t, check(ctx, open, ""), codes.OK)
+	expect.Equal(t, check(ctx, read, ""), codes.InvalidArgument)
+	expect.Equal(t, check(metadata.AppendToOutgoingContext(ctx, grpcfence.Key, "junk"), read, ""), codes.InvalidArgument)
+
+	held := expect.That(c.Acquire(ctx, lock, bastion.CreateIfAbsent())).OK(t)
+	holder := grpcfence.Attach(ctx, held.Sequencer())
+	expect.Equal(t, check(holder, write, ""), codes.OK)
+	expect.Equal(t, check(holder, write, "absent"), codes.NotFound)
+	expect.Is(t, held.Release(ctx), nil)
+	expect.Equal(t, check(holder, write, ""), codes.FailedPrecondition)
+
+	reader := grpcfence.Attach(ctx, expect.That(c.Acquire(ctx, lock, bastion.Shared())).OK(t).Sequencer())
+	expect.Equal(t, check(reader, read, ""), codes.OK)
+	expect.Equal(t, check(reader, write, ""), codes.PermissionDenied)
+	cell.Stop()
+	expect.Equal(t, check(reader, read, ""), codes.Unavailable)
+}
+
+func TestSuccessorBreaksAFrozenHoldersStream(t *testing.T) {
+	t.Parallel()
+	guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+	t.Cleanup(func() { guard.Close() })
+	conn := serve(t, guard, nil)
+	holder := func(n uint64) context.Context {
+		return grpcfence.Attach(t.Context(), bastion.Sequencer{Path: lock, Number: n})
+	}
+	stream := expect.That(reflectionpb.NewServerReflectionClient(conn).ServerReflectionInfo(holder(1))).OK(t)
+	expect.Is(t, stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}), nil)
+	expect.That(stream.Recv()).OK(t)
+
+	expect.Equal(t, check(holder(2), conn, ""), codes.OK)
+	_, err := stream.Recv()
+	expect.Equal(t, status.Code(err), codes.FailedPrecondition)
+}

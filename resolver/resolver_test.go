@@ -1,0 +1,103 @@
+package resolver_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
+	"github.com/tallowmere/bastion/election"
+	"github.com/tallowmere/bastion/group"
+	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/resolver"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func serve(t *testing.T) (address string) {
+	server := grpc.NewServer()
+	healthpb.RegisterHealthServer(server, health.NewServer())
+	ln := expect.That(net.Listen("tcp", "127.0.0.1:0")).OK(t)
+	go server.Serve(ln)
+	t.Cleanup(server.Stop)
+	return ln.Addr().String()
+}
+
+// A channel's servers all stay up, so only the resolver can move its calls.
+type channel struct {
+	t    *testing.T
+	conn *grpc.ClientConn
+}
+
+func open(t *testing.T, c *bastion.Client, target string) channel {
+	conn, err := grpc.NewClient(target, resolver.With(c),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"round_robin": {}}]}`),
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	expect.Is(t, err, nil)
+	t.Cleanup(func() { conn.Close() })
+	return channel{t, conn}
+}
+
+// reaches waits until a run of calls goes to just these addresses; "" stands for a failure.
+func (c channel) reaches(ctx context.Context, want ...string) {
+	c.t.Helper()
+	expect.Eventually(c.t, "calls reach the right servers", func() bool {
+		reached := map[string]bool{}
+		for range 10 {
+			var server peer.Peer
+			if _, err := healthpb.NewHealthClient(c.conn).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Peer(&server)); err != nil {
+				reached[""] = true
+			} else {
+				reached[server.Addr.String()] = true
+			}
+		}
+		return len(reached) == len(want) && reached[want[0]] && reached[want[len(want)-1]]
+	})
+	expect.Is(c.t, ctx.Err(), nil)
+}
+
+func TestCallsFollowAGroup(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(3*time.Second, time.Minute))
+	ctx, c, servers, a, b := cell.Context(), cell.Dial(), cell.Dial(), serve(t), serve(t)
+	calls := open(t, c, "bastion-group:///services/index")
+	calls.reaches(ctx, "")
+	member := expect.That(group.Join(ctx, servers, "/services/index", a)).OK(t)
+	expect.That(group.Join(ctx, servers, "/services/index", b)).OK(t)
+	calls.reaches(ctx, a, b)
+
+	cell.Stop()
+	expect.Eventually(t, "the client is in jeopardy", func() bool { return c.State() == bastion.Jeopardy })
+	calls.reaches(ctx, a, b)
+	cell.Restart()
+	expect.Is(t, member.Leave(ctx), nil)
+	calls.reaches(ctx, b)
+
+	expect.Is(t, c.Close(), nil)
+	calls.reaches(ctx, "")
+}
+
+func TestCallsFollowALeader(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, c := cell.Context(), cell.Dial()
+	calls := open(t, c, "bastion-leader:///storage/primary")
+	for range 2 {
+		leader, address := cell.Dial(), serve(t)
+		term := expect.That(election.Campaign(ctx, leader, "/storage/primary")).OK(t)
+		expect.Is(t, term.Publish(ctx, address), nil)
+		calls.reaches(ctx, address)
+		open(t, c, "bastion-leader://storage/primary").reaches(ctx, "")
+		cell.Expire(leader)
+		calls.reaches(ctx, "")
+	}
+}
