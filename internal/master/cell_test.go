@@ -231,7 +231,7 @@ func (c *cell) runMaster() (busy bool) {
 		c.master.Receive(c.now, link, up)
 	}
 	c.uplinks = nil
-	c.master.Propose(func(data []byte) bool {
+	c.master.Propose(c.now, func(data []byte) bool {
 		c.log = append(c.log, data)
 		return true
 	})

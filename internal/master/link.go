@@ -7,8 +7,12 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// bulkBytes is about the most that an urgent batch finds ahead of it (L5).
-const bulkBytes = 512 << 10
+const (
+	// bulkBytes is about the most that an urgent batch finds ahead of it (L5).
+	bulkBytes = 512 << 10
+	// smallReply is the most that may travel in an urgent batch.
+	smallReply = 256
+)
 
 // A LinkID names one connection from a proxy. It is never used again.
 type LinkID uint64
@@ -18,8 +22,8 @@ type link struct {
 	id     LinkID
 	closed bool
 
-	urgent  *pb.Downlink   // renewals and invalidations
-	bulk    []*pb.Downlink // replies
+	urgent  *pb.Downlink   // renewals, invalidations and small replies
+	bulk    []*pb.Downlink // answers to reads, and large replies
 	room    int            // left in the last of bulk
 	answers map[answerKey]*pb.Replies
 }
@@ -81,9 +85,12 @@ func (l *link) urgentBatch() *pb.Downlink {
 	return l.urgent
 }
 
-func (l *link) bulkBatch() *pb.Downlink {
+func (l *link) batch(bulk bool) *pb.Downlink {
+	if !bulk {
+		return l.urgentBatch()
+	}
 	if len(l.bulk) == 0 || l.room <= 0 {
-		l.bulk, l.room = append(l.bulk, &pb.Downlink{}), bulkBytes
+		l.bulk, l.room = append(l.bulk, &pb.Downlink{Bulk: true, Versions: &pb.Versions{}}), bulkBytes
 	}
 	return l.bulk[len(l.bulk)-1]
 }
@@ -97,10 +104,21 @@ func (c caller) reply(r *pb.Reply) *pb.Replies {
 	}
 	replies := &pb.Replies{Reply: r}
 	c.join(replies)
-	batch := c.link.bulkBatch()
-	batch.Replies = append(batch.Replies, replies)
-	c.link.room -= replies.SizeVT()
+	size := replies.SizeVT()
+	batch := c.link.batch(r.Answer != nil || size > smallReply)
+	if batch.Replies = append(batch.Replies, replies); batch.Bulk {
+		c.link.room -= size
+	}
 	return replies
+}
+
+// confirm answers a read with a version whose bytes are at the other end already.
+func (c caller) confirm(version uint64, cacheable bool) {
+	const size = 16
+	v := c.link.batch(true).Versions
+	v.Clients, v.Ids = append(v.Clients, c.client), append(v.Ids, c.id)
+	v.Versions, v.Cacheable = append(v.Versions, version), append(v.Cacheable, cacheable)
+	c.link.room -= size
 }
 
 func (c caller) join(r *pb.Replies) {

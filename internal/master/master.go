@@ -41,6 +41,7 @@ type Master struct {
 	rates       rates
 
 	unproposed, proposed []*proposal
+	proposedAt           clock.Instant
 
 	auditAt   clock.Instant
 	auditSlot int
@@ -88,16 +89,17 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 		}
 	}
 	for _, call := range up.Calls {
-		m.call(caller{l, call.Client, call.Request.GetId()}, call.Session, call.Request)
+		m.call(l, call)
 	}
 	m.arrive(up.Arrivals)
 	m.forget(up.Forgets)
 	if up.IsBulk() {
-		l.bulkBatch().Taken++
+		l.batch(up.Reads).Taken++
 	}
 }
 
-func (m *Master) call(from caller, token uint64, r *pb.Request) {
+func (m *Master) call(l *link, call *pb.Call) {
+	from, token, r := caller{l, call.Client, call.Request.GetId()}, call.Session, call.Request
 	if err := r.Validate(); err != nil {
 		from.fail(err)
 		return
@@ -121,7 +123,7 @@ func (m *Master) call(from caller, token uint64, r *pb.Request) {
 	m.countCall(sess, r)
 	switch {
 	case r.Read != nil:
-		m.read(read{Read: r.Read, caller: from, session: token})
+		m.read(read{Read: r.Read, caller: from, session: token, kept: call.Kept})
 	case r.Change != nil:
 		m.change(from, sess, &pb.Command{Session: token, Request: r.Id, Change: r.Change})
 	case r.Await != nil:

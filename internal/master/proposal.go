@@ -1,6 +1,8 @@
 package master
 
 import (
+	"time"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
@@ -15,6 +17,11 @@ const (
 	// maxProposed is how many entries may be in flight. While that many are,
 	// the next one grows: batches follow the load, with no timer.
 	maxProposed = 2
+	// In a large cell entries also keep this far apart, unless they are full.
+	// Each costs every replica a sync and several wakings, whatever it carries.
+	gapPerSession = 100 * time.Nanosecond
+	minGap        = 100 * time.Microsecond
+	maxGap        = 2 * time.Millisecond
 	// maxBacklog is the number of full batches past which Forgets are dropped.
 	// That costs no more than a needless invalidation.
 	maxBacklog = 1024
@@ -63,14 +70,27 @@ func (m *Master) forget(interests []*pb.Interest) {
 	}
 }
 
+// ProposeAt returns when Propose will next have something to offer, unless
+// something happens first.
+func (m *Master) ProposeAt() clock.Instant {
+	gap := min(time.Duration(m.state.SessionCount())*gapPerSession, maxGap)
+	switch {
+	case len(m.unproposed) == 0 || len(m.proposed) >= maxProposed:
+		return clock.Never
+	case len(m.unproposed) > 1 || gap < minGap:
+		return 0
+	}
+	return m.proposedAt.Add(gap)
+}
+
 // Propose offers the log what is ready, in order, until the log refuses.
-func (m *Master) Propose(appendToLog func(data []byte) bool) {
-	for len(m.unproposed) > 0 && len(m.proposed) < maxProposed {
+func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) {
+	for now >= m.ProposeAt() {
 		p := m.unproposed[0]
 		if !appendToLog(pb.Encode(&p.batch)) {
 			return
 		}
-		m.unproposed[0] = nil
+		m.unproposed[0], m.proposedAt = nil, now
 		m.unproposed, m.proposed = m.unproposed[1:], append(m.proposed, p)
 	}
 }

@@ -15,14 +15,15 @@ type read struct {
 	*pb.Read
 	caller   caller
 	session  uint64
-	proposed bool // its interest has been through the log
+	kept     uint64 // the version that the proxy has
+	proposed bool   // its interest has been through the log
 }
 
 // An answerKey tells apart all answers that can differ.
 type answerKey struct {
-	name, after                    string
-	version                        uint64
-	statOnly, unchanged, cacheable bool
+	name, after         string
+	version             uint64
+	statOnly, cacheable bool
 }
 
 func (m *Master) read(r read) {
@@ -64,15 +65,21 @@ func (m *Master) read(r read) {
 		r.caller.fail(m.state.InterestLimit(sess))
 		return
 	}
-	version := m.state.Version(r.Name)
-	m.answer(r, answerKey{r.Name, r.After, version, r.StatOnly, version == r.Known, cacheable})
+	m.answer(r, cacheable)
 }
 
-// answer sends each distinct answer to a proxy once, however many ask for it.
-func (m *Master) answer(r read, key answerKey) {
+// answer sends a proxy no bytes that it or its client has, and each distinct
+// answer once, however many ask for it.
+func (m *Master) answer(r read, cacheable bool) {
 	if r.caller.gone() {
 		return
 	}
+	version := m.state.Version(r.Name)
+	if version == 0 || version == r.Known || version == r.kept {
+		r.caller.confirm(version, cacheable)
+		return
+	}
+	key := answerKey{r.Name, r.After, version, r.StatOnly, cacheable}
 	if same := r.caller.link.answers[key]; same != nil {
 		r.caller.join(same)
 		return

@@ -119,6 +119,14 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 	return more
 }
 
+// Deadline returns when Settle is next needed, if that may be before the next Tick.
+func (n *Node) Deadline() clock.Instant {
+	if n.master == nil {
+		return clock.Never
+	}
+	return n.master.ProposeAt()
+}
+
 // serving is the one place where the master lease is checked (L1). Nothing that
 // the master decides or reads is let out until this has been true after it.
 func (n *Node) serving(now clock.Instant) bool {
@@ -149,7 +157,7 @@ func (n *Node) propose(now clock.Instant) (proposed bool) {
 		n.ticked = false
 		n.master.Tick(now)
 	}
-	n.master.Propose(func(data []byte) bool {
+	n.master.Propose(now, func(data []byte) bool {
 		ok := n.consensus.Propose(now, data)
 		proposed = proposed || ok
 		return ok

@@ -23,8 +23,9 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// An Uplink is urgent (KeepAlives, acknowledgements, probes) or bulk (calls,
-// forgets), never both, so that the one can overtake the other.
+// An Uplink is urgent (KeepAlives, acknowledgements, probes), or has reads and
+// forgets, or has other calls. It is never two of these, so that each kind can
+// overtake the others.
 type Uplink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that it is meant for
@@ -35,6 +36,7 @@ type Uplink struct {
 	Forgets       []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
 	Proxy         *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
 	Arrivals      []*Arrival             `protobuf:"bytes,8,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Reads         bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,17 +127,27 @@ func (x *Uplink) GetArrivals() []*Arrival {
 	return nil
 }
 
+func (x *Uplink) GetReads() bool {
+	if x != nil {
+		return x.Reads
+	}
+	return false
+}
+
 type Downlink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that sent the rest
-	Leases        *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"`
-	Renewed       *KeepAlives            `protobuf:"bytes,4,opt,name=renewed,proto3" json:"renewed,omitempty"`   // sessions that owe nothing
-	Renewals      []*SessionRenewal      `protobuf:"bytes,5,rep,name=renewals,proto3" json:"renewals,omitempty"` // the others
-	Fanouts       []*Fanout              `protobuf:"bytes,6,rep,name=fanouts,proto3" json:"fanouts,omitempty"`
-	Ended         []uint64               `protobuf:"fixed64,7,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	Replies       []*Replies             `protobuf:"bytes,8,rep,name=replies,proto3" json:"replies,omitempty"`
-	Taken         uint32                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"` // bulk Uplinks dealt with: the proxy may send as many more
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Report   *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that sent the rest
+	Leases   *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"`
+	Renewed  *KeepAlives            `protobuf:"bytes,4,opt,name=renewed,proto3" json:"renewed,omitempty"`   // sessions that owe nothing
+	Renewals []*SessionRenewal      `protobuf:"bytes,5,rep,name=renewals,proto3" json:"renewals,omitempty"` // the others
+	Fanouts  []*Fanout              `protobuf:"bytes,6,rep,name=fanouts,proto3" json:"fanouts,omitempty"`
+	Ended    []uint64               `protobuf:"fixed64,7,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Replies  []*Replies             `protobuf:"bytes,8,rep,name=replies,proto3" json:"replies,omitempty"`
+	Taken    uint32                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"` // Uplinks of calls dealt with: the proxy may send as many more
+	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
+	Bulk          bool      `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Versions      *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +243,20 @@ func (x *Downlink) GetTaken() uint32 {
 		return x.Taken
 	}
 	return 0
+}
+
+func (x *Downlink) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
+func (x *Downlink) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 // A Report is a replica's heartbeat, and how a new master announces itself.
@@ -622,6 +648,7 @@ type Call struct {
 	Client        uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"` // the proxy's number for the connection
 	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	Request       *Request               `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	Kept          uint64                 `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"` // for a read: the version whose answer the proxy has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +702,13 @@ func (x *Call) GetRequest() *Request {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Call) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
 }
 
 // Replies is one reply for several calls: ids[i] of clients[i].
@@ -738,6 +772,76 @@ func (x *Replies) GetIds() []uint64 {
 	return nil
 }
 
+// Versions answers reads whose bytes need not travel: the name is absent, or at
+// the version that the client knows or the proxy has kept. Its lists are of one length.
+type Versions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Clients       []uint64               `protobuf:"varint,1,rep,packed,name=clients,proto3" json:"clients,omitempty"`
+	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Versions      []uint64               `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Cacheable     []bool                 `protobuf:"varint,4,rep,packed,name=cacheable,proto3" json:"cacheable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_link_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Versions) GetClients() []uint64 {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *Versions) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Versions) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Versions) GetCacheable() []bool {
+	if x != nil {
+		return x.Cacheable
+	}
+	return nil
+}
+
 type Interest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -749,7 +853,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +865,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +878,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -804,7 +908,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xcb\x02\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe1\x02\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -814,7 +918,8 @@ const file_link_proto_rawDesc = "" +
 	"\x05calls\x18\x05 \x03(\v2\x10.bastion.v1.CallR\x05calls\x12.\n" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
 	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\x12/\n" +
-	"\barrivals\x18\b \x03(\v2\x13.bastion.v1.ArrivalR\barrivals\"\xeb\x02\n" +
+	"\barrivals\x18\b \x03(\v2\x13.bastion.v1.ArrivalR\barrivals\x12\x14\n" +
+	"\x05reads\x18\t \x01(\bR\x05reads\"\xb1\x03\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -824,7 +929,10 @@ const file_link_proto_rawDesc = "" +
 	"\afanouts\x18\x06 \x03(\v2\x12.bastion.v1.FanoutR\afanouts\x12\x14\n" +
 	"\x05ended\x18\a \x03(\x06R\x05ended\x12-\n" +
 	"\areplies\x18\b \x03(\v2\x13.bastion.v1.RepliesR\areplies\x12\x14\n" +
-	"\x05taken\x18\t \x01(\rR\x05taken\"\xae\x01\n" +
+	"\x05taken\x18\t \x01(\rR\x05taken\x12\x12\n" +
+	"\x04bulk\x18\n" +
+	" \x01(\bR\x04bulk\x120\n" +
+	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\"\xae\x01\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -848,15 +956,21 @@ const file_link_proto_rawDesc = "" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"g\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\"{\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12-\n" +
-	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\"^\n" +
+	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\x04R\x04kept\"^\n" +
 	"\aReplies\x12'\n" +
 	"\x05reply\x18\x01 \x01(\v2\x11.bastion.v1.ReplyR\x05reply\x12\x18\n" +
 	"\aclients\x18\x02 \x03(\x04R\aclients\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"P\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\"p\n" +
+	"\bVersions\x12\x18\n" +
+	"\aclients\x18\x01 \x03(\x04R\aclients\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x1c\n" +
+	"\tcacheable\x18\x04 \x03(\bR\tcacheable\"P\n" +
 	"\bInterest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -874,7 +988,7 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_link_proto_goTypes = []any{
 	(*Uplink)(nil),         // 0: bastion.v1.Uplink
 	(*Downlink)(nil),       // 1: bastion.v1.Downlink
@@ -887,44 +1001,46 @@ var file_link_proto_goTypes = []any{
 	(*Acks)(nil),           // 8: bastion.v1.Acks
 	(*Call)(nil),           // 9: bastion.v1.Call
 	(*Replies)(nil),        // 10: bastion.v1.Replies
-	(*Interest)(nil),       // 11: bastion.v1.Interest
-	(*ProxyStatus)(nil),    // 12: bastion.v1.ProxyStatus
-	(*Leases)(nil),         // 13: bastion.v1.Leases
-	(*ReplicaStatus)(nil),  // 14: bastion.v1.ReplicaStatus
-	(*Address)(nil),        // 15: bastion.v1.Address
-	(*Renewal)(nil),        // 16: bastion.v1.Renewal
-	(*Invalidation)(nil),   // 17: bastion.v1.Invalidation
-	(*Ack)(nil),            // 18: bastion.v1.Ack
-	(*Request)(nil),        // 19: bastion.v1.Request
-	(*Reply)(nil),          // 20: bastion.v1.Reply
+	(*Versions)(nil),       // 11: bastion.v1.Versions
+	(*Interest)(nil),       // 12: bastion.v1.Interest
+	(*ProxyStatus)(nil),    // 13: bastion.v1.ProxyStatus
+	(*Leases)(nil),         // 14: bastion.v1.Leases
+	(*ReplicaStatus)(nil),  // 15: bastion.v1.ReplicaStatus
+	(*Address)(nil),        // 16: bastion.v1.Address
+	(*Renewal)(nil),        // 17: bastion.v1.Renewal
+	(*Invalidation)(nil),   // 18: bastion.v1.Invalidation
+	(*Ack)(nil),            // 19: bastion.v1.Ack
+	(*Request)(nil),        // 20: bastion.v1.Request
+	(*Reply)(nil),          // 21: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
 	8,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
 	9,  // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	11, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	12, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	12, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	13, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
 	5,  // 5: bastion.v1.Uplink.arrivals:type_name -> bastion.v1.Arrival
 	2,  // 6: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	13, // 7: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	14, // 7: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
 	4,  // 8: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
 	6,  // 9: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
 	7,  // 10: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
 	10, // 11: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	14, // 12: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	15, // 13: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	3,  // 14: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
-	12, // 15: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
-	16, // 16: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	17, // 17: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	18, // 18: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	19, // 19: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	20, // 20: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 12: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
+	15, // 13: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	16, // 14: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	3,  // 15: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
+	13, // 16: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
+	17, // 17: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	18, // 18: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	19, // 19: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	20, // 20: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	21, // 21: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -940,7 +1056,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,9 +24,6 @@ func EncodeInto(b []byte, m Message) {
 // IsBulk reports whether the batch may be overtaken by those that are not (L5).
 func (u *Uplink) IsBulk() bool { return len(u.Calls) > 0 || len(u.Forgets) > 0 }
 
-// IsBulk reports whether the batch may be overtaken by those that are not (L5).
-func (d *Downlink) IsBulk() bool { return len(d.Replies) > 0 || d.Taken > 0 }
-
 // FindAddress returns the address of the replica named, or nil.
 func FindAddress(among []*Address, name string) *Address {
 	for _, a := range among {

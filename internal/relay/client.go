@@ -28,10 +28,9 @@ type client struct {
 	from  netip.AddrPort
 	token uint64 // 0 until its session is open
 
-	calls  map[uint64]*pb.Request // unanswered, by id
-	bytes  int
-	unsent []*pb.Request // of those, the ones that this master has not had
-	inTurn bool          // it is in pending.turns
+	calls map[uint64]*call // unanswered, by id
+	bytes int
+	lines [kinds]line // those of them that this master has not had
 
 	stamp           int64 // of its newest KeepAlive
 	unrenewed       bool  // which has not been answered
@@ -40,10 +39,17 @@ type client struct {
 	owes int // invalidations passed to it, less acknowledgements passed on
 }
 
+// A call is a request that has not been answered.
+type call struct {
+	*pb.Request
+	size int
+	kept *pb.Answer // what the master has been told that we have
+}
+
 // Connect adds a client, with the secret of its session if it has one.
 func (r *Relay) Connect(id ClientID, who *pb.Principal, secret uint64) {
 	r.vitals.Connects++
-	r.clients[id] = &client{id: id, who: who, token: pb.Token(secret, who), calls: map[uint64]*pb.Request{}}
+	r.clients[id] = &client{id: id, who: who, token: pb.Token(secret, who), calls: map[uint64]*call{}}
 }
 
 // Disconnect removes a client. Its session is the master's business (L4).
@@ -54,7 +60,7 @@ func (r *Relay) Disconnect(id ClientID) {
 		delete(r.bySession, c.token)
 	}
 	r.bytes -= c.bytes
-	c.unsent = nil
+	c.lines = [kinds]line{}
 }
 
 // FromClient takes a frame from a client.
@@ -84,8 +90,6 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	}
 }
 
-func cost(request *pb.Request) int { return request.SizeVT() + callOverhead }
-
 func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 	if c.calls[request.Id] != nil {
 		return
@@ -93,7 +97,7 @@ func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 	if request.Open != nil {
 		request.Open.Principal = c.who
 	}
-	size := cost(request)
+	size := request.SizeVT() + callOverhead
 	r.vitals.Requests++
 	r.vitals.RequestBytes += uint64(size - callOverhead)
 	if q := request.Question; q != nil && !q.Pulse && c.who.GetRole() != pb.Principal_ADMIN {
@@ -104,30 +108,28 @@ func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 		r.send(c, request.Id, errOverloaded)
 		return
 	}
-	c.calls[request.Id] = request
+	k := &call{Request: request, size: size}
+	c.calls[request.Id] = k
 	c.bytes += size
 	r.bytes += size
 	if request.Status {
 		r.askStatus(now, c, request.Id)
 		return
 	}
-	c.unsent = append(c.unsent, request)
-	r.takeTurn(c)
+	r.queueCall(c, k)
 }
 
-// requeue marks all unanswered calls as unsent, and reports whether any is a change.
-func (c *client) requeue() (changes bool) {
-	c.unsent = nil
+// requeue gives a new master all of a client's calls.
+func (r *Relay) requeue(c *client) {
+	c.lines = [kinds]line{}
 	if len(c.calls) == 0 {
-		return false
+		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
-		if request := c.calls[id]; !request.Status {
-			c.unsent = append(c.unsent, request)
-			changes = changes || request.Change != nil
+		if k := c.calls[id]; !k.Status {
+			r.queueCall(c, k)
 		}
 	}
-	return changes
 }
 
 // reply passes on the first reply to a call, if the client (maybe nil) is still here.
@@ -135,7 +137,7 @@ func (r *Relay) reply(c *client, id uint64, reply *pb.Reply) {
 	if c == nil || c.calls[id] == nil || reply == nil {
 		return
 	}
-	size := cost(c.calls[id])
+	size := c.calls[id].size
 	delete(c.calls, id)
 	c.bytes -= size
 	r.bytes -= size

@@ -35,6 +35,7 @@ type Relay struct {
 	master  string // the linked replica that claims the highest epoch, if any
 	epoch   uint64
 	pending pending
+	shelf   shelf
 	vitals  Vitals
 }
 
@@ -72,16 +73,27 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	for _, sr := range d.Renewals {
 		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal})
 	}
+	for _, replies := range d.Replies {
+		r.deal(replies)
+	}
+	r.dealVersions(d.Versions)
 	for _, token := range d.Ended {
 		r.toSession(token, &pb.ServerFrame{Ended: true})
 	}
-	for _, replies := range d.Replies {
-		for i, id := range replies.Ids[:min(len(replies.Ids), len(replies.Clients))] {
-			r.reply(r.clients[ClientID(replies.Clients[i])], id, replies.Reply)
-		}
-	}
 	if name == r.master && d.Epoch == r.epoch {
-		r.pending.credit = min(r.pending.credit+int(d.Taken), window)
+		q := &r.pending.queues[kindOf(d.Bulk)]
+		q.out = max(q.out-int(d.Taken), 0)
+	}
+}
+
+// deal passes on a reply to all who asked for it.
+func (r *Relay) deal(replies *pb.Replies) {
+	for i, id := range replies.Ids[:min(len(replies.Ids), len(replies.Clients))] {
+		c := r.clients[ClientID(replies.Clients[i])]
+		if a := replies.Reply.GetAnswer(); a != nil {
+			r.shelf.put(c.read(id), a)
+		}
+		r.reply(c, id, replies.Reply)
 	}
 }
 
@@ -103,24 +115,16 @@ func (r *Relay) follow() {
 		return
 	}
 	r.master, r.epoch = master, epoch
-	r.pending = pending{credit: window}
+	r.pending, r.shelf = pending{}, shelf{}
 	if master == "" {
 		return
 	}
-	var readers []*client // after those with changes, for whom somebody is waiting
 	for _, id := range slices.Sorted(maps.Keys(r.clients)) {
 		c := r.clients[id]
-		c.keepAliveQueued, c.inTurn = false, false
+		c.keepAliveQueued = false
 		r.queueKeepAlive(c)
 		r.queueArrival(c)
-		if c.requeue() {
-			r.takeTurn(c)
-		} else {
-			readers = append(readers, c)
-		}
-	}
-	for _, c := range readers {
-		r.takeTurn(c)
+		r.requeue(c)
 	}
 	r.flushKeepAlives()
 }

@@ -12,6 +12,7 @@ type wires struct {
 	*Relay
 	up      []*pb.Uplink
 	refused map[ClientID]int
+	answers []*pb.Answer
 }
 
 func newWires(clients int) *wires {
@@ -28,6 +29,8 @@ func (w *wires) ToReplica(_ string, batch *pb.Uplink) { w.up = append(w.up, batc
 func (w *wires) ToClient(id ClientID, f *pb.ServerFrame, _ bool) {
 	if len(f.Replies) > 0 && f.Replies[0].Error.GetCode() == pb.Code_OVERLOADED {
 		w.refused[id]++
+	} else if len(f.Replies) > 0 {
+		w.answers = append(w.answers, f.Replies[0].Answer)
 	}
 }
 
@@ -73,7 +76,12 @@ func TestFloodIsBoundedAndDelaysNobody(t *testing.T) {
 	if w.Tick(2); len(sent) != 0 || len(w.up) != 1 || !slices.Equal(w.up[0].KeepAlives.GetSessions(), []uint64{101}) {
 		t.Fatalf("sent %v", w.up)
 	}
-	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1})
+	w.ask(0, &pb.Request{Id: flood, Change: &pb.Change{Close: true}})
+	w.ask(1, &pb.Request{Id: 2, Change: &pb.Change{Close: true}})
+	if sent := w.callers(); !slices.Equal(sent, []uint64{1}) {
+		t.Fatalf("sent the changes of clients %v; want the quiet one's, past all the reads", sent)
+	}
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Bulk: true})
 	if sent := w.callers(); len(sent) != batchCalls {
 		t.Fatalf("sent %d calls for one batch taken", len(sent))
 	}
@@ -92,6 +100,33 @@ func TestNewMasterGetsWhatIsUnansweredChangesFirst(t *testing.T) {
 	w.announce("r1", 1) // the old master has yet to find out
 	if sent := w.callers(); w.Master() != "r2" || !slices.Equal(sent, []uint64{2, 0}) {
 		t.Fatalf("sent %s the calls of clients %v", w.Master(), sent)
+	}
+}
+
+func TestBytesCrossOnceAndOnlyTheMasterSaysWhatIsCurrent(t *testing.T) {
+	w := newWires(3)
+	w.announce("r1", 1)
+	read := func(id ClientID) (kept uint64) {
+		w.ask(id, &pb.Request{Id: 1, Read: &pb.Read{Name: "/f", Interest: 1}})
+		w.callers()
+		return w.up[0].Calls[0].Kept
+	}
+	confirm := func(id, version uint64) {
+		w.FromReplica("r1", &pb.Downlink{Versions: &pb.Versions{Clients: []uint64{id}, Ids: []uint64{1}, Versions: []uint64{version}, Cacheable: []bool{false}}})
+	}
+	read(0)
+	first := &pb.Reply{Answer: &pb.Answer{Version: 7, Cacheable: true, Contents: []byte("seven")}}
+	w.FromReplica("r1", &pb.Downlink{Replies: []*pb.Replies{{Reply: first, Clients: []uint64{0}, Ids: []uint64{1}}}})
+	if kept := read(1); kept != 7 || len(w.answers) != 1 {
+		t.Fatalf("the second read offered version %d, and there have been %d answers", kept, len(w.answers))
+	}
+	confirm(1, 6) // of something that it no longer has
+	confirm(1, 7)
+	if a := w.answers[1]; a.Version != 7 || string(a.Contents) != "seven" || a.Cacheable {
+		t.Fatalf("the second answer is %v", a)
+	}
+	if w.announce("r2", 2); read(2) != 0 {
+		t.Fatal("another master was offered what the first had sent")
 	}
 }
 

@@ -3,7 +3,7 @@ package relay
 import "github.com/tallowmere/bastion/internal/pb"
 
 const (
-	// window is how many bulk batches the master may have from us at once.
+	// window is how many batches of one kind the master may have from us at once.
 	// It keeps the master's queue short, so that it always reads on and finds
 	// the urgent batches (L5). The rest waits here, in each client's own queue.
 	window     = 8
@@ -19,10 +19,33 @@ type pending struct {
 	acks       []*pb.Acks
 	ackOf      map[uint64]*pb.Acks // by round
 
-	turns   []*client // those with unsent calls, who send one each in turn
-	forgets []*pb.Interest
-	credit  int
+	queues  [kinds]queue
+	forgets []*pb.Interest // they go with reads
 }
+
+// Reads wait apart from other calls. A fleet with cold caches has a million
+// of them, and their answers are large: no change should queue behind that.
+const (
+	kindPrompt = iota
+	kindRead
+	kinds
+)
+
+func kindOf(read bool) int {
+	if read {
+		return kindRead
+	}
+	return kindPrompt
+}
+
+// A queue is the calls of one kind.
+type queue struct {
+	turns []*client // those with unsent calls, who send one each in turn
+	out   int       // batches that the master has yet to take
+}
+
+// A line is one client's part of a queue. It has a turn unless it is empty.
+type line []*call
 
 func (r *Relay) queueKeepAlive(c *client) {
 	if r.master != "" && c.unrenewed && !c.keepAliveQueued {
@@ -55,14 +78,15 @@ func (r *Relay) queueForgets(c *client, forgets []*pb.Forget) {
 	}
 }
 
-func (r *Relay) takeTurn(c *client) {
-	if r.master != "" && len(c.unsent) > 0 && !c.inTurn {
-		c.inTurn = true
-		r.pending.turns = append(r.pending.turns, c)
+func (r *Relay) queueCall(c *client, k *call) {
+	if r.master == "" {
+		return // the next is given it
+	}
+	kind := kindOf(k.Read != nil)
+	if c.lines[kind] = append(c.lines[kind], k); len(c.lines[kind]) == 1 {
+		r.pending.queues[kind].turns = append(r.pending.queues[kind].turns, c)
 	}
 }
-
-func (p *pending) bulk() bool { return p.credit > 0 && len(p.turns)+len(p.forgets) > 0 }
 
 // Flush sends what somebody is waiting for. KeepAlives wait for Tick.
 func (r *Relay) Flush() {
@@ -71,30 +95,37 @@ func (r *Relay) Flush() {
 		r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, Acks: p.acks})
 		p.acks, p.ackOf = nil, nil
 	}
-	for p.bulk() {
-		batch := &pb.Uplink{Epoch: r.epoch, Calls: r.nextCalls(), Forgets: p.forgets}
-		if p.forgets = nil; batch.IsBulk() {
-			p.credit--
-			r.out.ToReplica(r.master, batch)
+	for kind := range p.queues {
+		for q := &p.queues[kind]; q.out < window && (len(q.turns) > 0 || kind == kindRead && len(p.forgets) > 0); {
+			batch := &pb.Uplink{Epoch: r.epoch, Calls: r.nextCalls(kind), Reads: kind == kindRead}
+			if batch.Reads {
+				batch.Forgets, p.forgets = p.forgets, nil
+			}
+			if batch.IsBulk() {
+				q.out++
+				r.out.ToReplica(r.master, batch)
+			}
 		}
 	}
 }
 
-func (r *Relay) nextCalls() []*pb.Call {
+func (r *Relay) nextCalls(kind int) []*pb.Call {
 	var calls []*pb.Call
-	p := &r.pending
-	for size := 0; len(p.turns) > 0 && len(calls) < batchCalls && size < batchBytes; {
-		c := p.turns[0]
-		p.turns, c.inTurn = p.turns[1:], false
-		if len(c.unsent) == 0 {
+	q := &r.pending.queues[kind]
+	for size := 0; len(q.turns) > 0 && len(calls) < batchCalls && size < batchBytes; {
+		c := q.turns[0]
+		q.turns = q.turns[1:]
+		line := c.lines[kind]
+		if len(line) == 0 {
 			continue // it has left
 		}
-		request := c.unsent[0]
-		c.unsent[0] = nil
-		c.unsent = c.unsent[1:]
-		calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: request})
-		size += request.SizeVT()
-		r.takeTurn(c)
+		k := line[0]
+		if line[0], c.lines[kind] = nil, line[1:]; len(line) > 1 {
+			q.turns = append(q.turns, c)
+		}
+		k.kept = r.shelf.get(k.Read)
+		calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, Kept: k.kept.GetVersion()})
+		size += k.size
 	}
 	return calls
 }

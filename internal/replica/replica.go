@@ -1,10 +1,11 @@
 // Package replica runs a node against a real disk, real sockets and a real clock.
 //
 // One goroutine, the loop, owns the node. All others do I/O, and post what they
-// learn to one of its two queues:
+// learn to one of its three queues:
 //
 //	peers, disk, snapshots, KeepAlives and acknowledgements ─ urgent ─┐
-//	clients' calls ─────────────────────────────────────────── bulk ──┴─ loop
+//	clients' changes and checks ────────────────────────────── calls ─┼─ loop
+//	clients' reads ─────────────────────────────────────────── reads ─┘
 //
 // The loop never waits for I/O: what the node asks for goes to queues whose
 // bounds the node keeps to.
@@ -36,9 +37,9 @@ import (
 const (
 	tick     = 10 * time.Millisecond
 	queueLen = 4096
-	// bulkTurn is how long the loop takes calls before it settles them, and
-	// looks for something urgent again.
-	bulkTurn = time.Millisecond
+	// turn is how long the loop takes calls, and then reads, before it settles
+	// them and looks for something urgent again.
+	turn = 500 * time.Microsecond
 )
 
 var errStopped = errors.New("the replica has been stopped")
@@ -62,15 +63,15 @@ type Replica struct {
 	done    chan struct{}
 	err     error // why it stopped, once done is closed
 
-	urgent, bulk chan input
-	writes       chan consensus.Write
-	saves        chan node.Save
-	saving       sync.WaitGroup // the Save that is queued or under way
-	staged       chan *storage.Staged
-	receiving    sync.Mutex // held while a snapshot comes in
-	lastLink     atomic.Uint64
-	status       atomic.Pointer[pb.ReplicaStatus]
-	vitals       atomic.Pointer[Vitals]
+	urgent, calls, reads chan input
+	writes               chan consensus.Write
+	saves                chan node.Save
+	saving               sync.WaitGroup // the Save that is queued or under way
+	staged               chan *storage.Staged
+	receiving            sync.Mutex // held while a snapshot comes in
+	lastLink             atomic.Uint64
+	status               atomic.Pointer[pb.ReplicaStatus]
+	vitals               atomic.Pointer[Vitals]
 
 	// Only the loop uses these.
 	node      *node.Node
@@ -89,7 +90,7 @@ func Start(cfg Config) (r *Replica, err error) {
 	}
 	r = &Replica{
 		cfg: cfg, refusals: trust.NewRefusals(cfg.Logger), looped: make(chan struct{}), done: make(chan struct{}),
-		urgent: make(chan input, queueLen), bulk: make(chan input, queueLen),
+		urgent: make(chan input, queueLen), calls: make(chan input, queueLen), reads: make(chan input, queueLen),
 		writes: make(chan consensus.Write, consensus.MaxPendingWrites),
 		saves:  make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
 		links: map[master.LinkID]*wire.Conn{}, callers: map[string]*wire.Conn{},
@@ -142,16 +143,26 @@ func (r *Replica) loop() {
 	defer close(r.looped)
 	defer r.out.Flush() // closing a connection waits for its writer
 	defer close(r.saves)
+	alarm, alarmAt := time.NewTimer(tick), clock.Never
+	defer alarm.Stop()
 	for r.ctx.Err() == nil {
-		more := r.node.Settle(clock.Now())
+		now := clock.Now()
+		more := r.node.Settle(now)
+		if at := r.node.Deadline(); at != alarmAt && now < at && at < now.Add(tick) {
+			alarmAt = at
+			alarm.Reset(at.Sub(now))
+		}
 		if r.out.Flush(); !more {
 			select {
 			case in := <-r.urgent:
 				in(clock.Now())
-			case in := <-r.bulk:
+			case in := <-r.calls:
+				in(clock.Now())
+			case in := <-r.reads:
 				in(clock.Now())
 			case <-ticker.C:
 				r.tick()
+			case <-alarm.C:
 			case <-r.ctx.Done():
 			}
 		}
@@ -159,15 +170,20 @@ func (r *Replica) loop() {
 			in := <-r.urgent
 			in(clock.Now())
 		}
-		for end := clock.Now().Add(bulkTurn); len(r.bulk) > 0 && clock.Now() < end; {
-			in := <-r.bulk
-			in(clock.Now())
-		}
+		takeTurn(r.calls)
+		takeTurn(r.reads)
 		select {
 		case <-ticker.C:
 			r.tick()
 		default:
 		}
+	}
+}
+
+func takeTurn(queue chan input) {
+	for end := clock.Now().Add(turn); len(queue) > 0 && clock.Now() < end; {
+		in := <-queue
+		in(clock.Now())
 	}
 }
 
@@ -219,7 +235,7 @@ func (e effects) Write(w consensus.Write)  { e.r.writes <- w }
 func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
 
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
-	e.r.out.Send(e.r.links[link], d, !d.IsBulk())
+	e.r.out.Send(e.r.links[link], d, !d.Bulk)
 }
 
 func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }

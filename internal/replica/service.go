@@ -61,8 +61,10 @@ func (r *Replica) serveProxy(conn *wire.Conn) {
 		if conn.Receive(up) != nil {
 			return
 		}
-		if up.IsBulk() {
-			queue = r.bulk
+		if up.Reads {
+			queue = r.reads
+		} else if up.IsBulk() {
+			queue = r.calls
 		}
 		if !r.post(queue, func(now clock.Instant) { r.node.FromProxy(now, link, up) }) {
 			return

@@ -42,7 +42,9 @@ type entry struct {
 
 	used    clock.Instant
 	size    int
-	reading int // calls in flight
+	reading int     // calls in flight
+	first   *Call   // of the application's, if any is
+	behind  []*Call // those that wait to see if its answer is kept
 	watches []*Watch
 }
 
@@ -72,10 +74,7 @@ func (e *entry) covering(statOnly bool) *Answer {
 // It needs no Flush.
 func (s *Session) Cached(now clock.Instant, name string, statOnly bool) *Answer {
 	e := s.cache.byName[name]
-	if e == nil || now >= s.cacheUntil || !s.cache.good(e) { // P5
-		return nil
-	}
-	a := e.covering(statOnly)
+	a := s.current(now, e, statOnly)
 	if a != nil {
 		e.used = now
 		s.stats.Hits++
@@ -83,13 +82,48 @@ func (s *Session) Cached(now clock.Instant, name string, statOnly bool) *Answer 
 	return a
 }
 
+func (s *Session) current(now clock.Instant, e *entry, statOnly bool) *Answer {
+	if e == nil || now >= s.cacheUntil || !s.cache.good(e) { // P5
+		return nil
+	}
+	return e.covering(statOnly)
+}
+
 // Read asks the master for a name that Cached did not have, and keeps the
-// answer if it may.
+// answer if it may. If the name is on its way already it waits for that, or a
+// slow cell would be asked for ever more copies, and grow slower.
 func (s *Session) Read(now clock.Instant, name string, statOnly bool, done func(*Answer, error)) *Call {
 	s.advance(now)
 	s.stats.Misses++
 	e := s.entry(name)
-	return s.begin(s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, done))
+	if e.first != nil {
+		c := s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, done)
+		c.phase, e.behind = joined, append(e.behind, c)
+		return c
+	}
+	e.first = s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, func(a *Answer, err error) {
+		e.first = nil
+		done(a, err)
+		s.follow(e)
+	})
+	return s.begin(e.first)
+}
+
+// follow takes up the reads that waited for another. Its answer may be from
+// before they began, so they can have it only as a cache hit, or ask for themselves.
+func (s *Session) follow(e *entry) {
+	behind := e.behind
+	e.behind = nil
+	for _, c := range behind {
+		if c.phase != joined {
+			continue // cancelled
+		}
+		if a := s.current(s.now, s.cache.byName[e.name], c.request.Read.StatOnly); a != nil {
+			s.finish(c, &pb.Reply{Answer: a.Answer}, nil)
+		} else {
+			s.begin(c)
+		}
+	}
 }
 
 // Fetch asks the master, and leaves the cache out of it.

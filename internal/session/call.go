@@ -42,6 +42,7 @@ type phase int
 
 const (
 	waiting phase = iota // for room in its window
+	joined               // behind another read of its name
 	launched
 	finished
 )
@@ -114,7 +115,7 @@ func (s *Session) start(c *Call) {
 		s.launch(c)
 		return
 	}
-	c.place = c.window.waiting.PushBack(c)
+	c.phase, c.place = waiting, c.window.waiting.PushBack(c)
 	s.admit(c.window)
 }
 
@@ -166,6 +167,8 @@ func (s *Session) finish(c *Call, r *pb.Reply, err error) {
 	switch c.phase {
 	case finished:
 		return
+	case joined:
+		c.phase = finished
 	case waiting:
 		w.waiting.Remove(c.place)
 		c.phase = finished

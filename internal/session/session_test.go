@@ -1,7 +1,9 @@
 package session_test
 
 import (
+	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,4 +105,34 @@ func TestClientLetsGoBeforeItSaysSo(t *testing.T) {
 			t.Errorf("a cache with no room removes interest in %v, and answers: %v", forgets, c.caches("/f"))
 		}
 	})
+}
+
+func TestReadsOfOneNameShareAnAnswerOnlyIfItIsKept(t *testing.T) {
+	for _, cacheable := range []bool{true, false} {
+		c := open(1 << 20)
+		var versions []uint64
+		read := func() *session.Call {
+			return c.Read(c.now, "/f", false, func(a *session.Answer, err error) {
+				if err == nil {
+					versions = append(versions, a.Version)
+				}
+			})
+		}
+		read()
+		c.Cancel(read(), context.Canceled)
+		read()
+		asked, _ := c.sent()
+		if len(asked) != 1 {
+			t.Fatalf("three reads sent %d requests", len(asked))
+		}
+		c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: asked[0].Id, Answer: &pb.Answer{Version: 1, Cacheable: cacheable}}}})
+		want := []uint64{1, 1}
+		if !cacheable { // a write may have been acknowledged between that answer and the last read
+			c.answer(&pb.Reply{Answer: &pb.Answer{Version: 2}})
+			want[1] = 2
+		}
+		if !slices.Equal(versions, want) {
+			t.Errorf("with cacheable %v the reads saw versions %v, not %v", cacheable, versions, want)
+		}
+	}
 }

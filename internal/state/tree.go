@@ -124,8 +124,6 @@ func (s *State) Read(r *pb.Read) *pb.Answer {
 	path, listing := name.Parse(r.Name)
 	switch n := s.tree.nodes[path]; {
 	case n == nil:
-	case a.Version == r.Known:
-		a.Unchanged = true
 	case listing && !n.dir:
 		a.NotDir = true
 	case listing:

@@ -212,7 +212,7 @@ func (r *replica) ToProxy(link master.LinkID, d *pb.Downlink) {
 	for _, f := range d.Fanouts {
 		r.intercept(f)
 	}
-	r.links[link].send(d, !d.IsBulk())
+	r.links[link].send(d, !d.Bulk)
 }
 
 func (r *replica) Write(w consensus.Write) {
