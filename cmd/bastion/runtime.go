@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/hugepage"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -25,6 +26,7 @@ const (
 // tuneRuntime fits Go's runtime to a server until ctx ends, in whatever
 // GOMAXPROCS and GOGC have left unsaid.
 func tuneRuntime(ctx context.Context) {
+	go hugepage.Keep(ctx)
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}

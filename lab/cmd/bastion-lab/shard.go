@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/bastion/internal/hugepage"
 	"github.com/tallowmere/bastion/lab/internal/driver"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -103,6 +104,7 @@ func (f *driverFlags) runShard(ctx context.Context, startText string) error {
 		return err
 	}
 	defer shard.Close()
+	go hugepage.Keep(ctx)
 	go showProgress(shard, supervised)
 	if err := shard.Open(ctx); err != nil {
 		return err
