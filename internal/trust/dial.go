@@ -26,6 +26,7 @@ func (c *Credentials) ClientDialer(dial Dialer) Dialer {
 		b, _ := c.current()
 		cfg := b.config()
 		cfg.ClientSessionCache = tickets.under(b)
+		cfg.CurvePreferences = []tls.CurveID{tls.X25519} // ML-KEM would add nearly half to a crowd's cost
 		conn, _, err := b.dial(ctx, dial, addr, cfg)
 		return conn, err
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// handshakeShare is the time that one thread is given for each handshake: some
-	// three times what it takes (journal/tls.md), so KeepAlives have the rest (L5).
+	// handshakeShare is the time that one thread is given for each handshake. A full
+	// one takes half of it, a resumed one a quarter, and KeepAlives have the rest (L5).
 	handshakeShare = time.Millisecond
 	// burst lets a quiet server start a few at once.
 	burst = 5 * time.Millisecond
