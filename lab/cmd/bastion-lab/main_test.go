@@ -75,7 +75,10 @@ func readJSON[T any](t *testing.T, file string) (r T) {
 	return r
 }
 
-func TestEveryOperationAndEvent(t *testing.T) {
+func TestEveryOperationAndEvent(t *testing.T)      { everyOperationAndEvent(t, "--tls=false") }
+func TestEveryOperationAndEventInTLS(t *testing.T) { everyOperationAndEvent(t, "--tls") }
+
+func everyOperationAndEvent(t *testing.T, tls string) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/everything.yaml")
 	if err != nil {
@@ -83,7 +86,7 @@ func TestEveryOperationAndEvent(t *testing.T) {
 	}
 	data, result := t.TempDir(), filepath.Join(t.TempDir(), "result.json")
 	run := func() (string, int) {
-		return lab(t, "run", write(t, text), "--shards", "2", "--bastion", filepath.Join(bin, "bastion"), "--dir", data, "--json", result)
+		return lab(t, "run", write(t, text), tls, "--shards", "2", "--bastion", filepath.Join(bin, "bastion"), "--dir", data, "--json", result)
 	}
 	out, status := run()
 	if strings.Contains(out, cell.ErrNoNetwork.Error()) {
@@ -165,7 +168,7 @@ func TestRefusals(t *testing.T) {
 	file := write(t, []byte(brief))
 	for want, args := range map[string][]string{
 		"there is no system":     {"run", file, "--system", "consul"},
-		"leave out --tls":        {"run", file, "--tls"},
+		"leave out --tls":        {"run", file, "--tls", "--system", "etcd"},
 		"field colour not found": {"run", write(t, []byte(brief+"colour: red\n"))},
 		"run make build":         {"run", file},
 		"give --clock-error":     {"merge", file, file},

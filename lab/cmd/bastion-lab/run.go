@@ -115,6 +115,7 @@ func (f *runFlags) configure(choice systemFlags) (local.Config, error) {
 		return cfg, err
 	}
 	cfg.Shard, cfg.Report = []string{self, "shard", "--system", choice.name}, report
+	cfg.TLS = choice.tls
 	return cfg, installed(cfg.System)
 }
 

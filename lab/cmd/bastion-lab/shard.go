@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/local"
+	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
 // driverFlags are those that setup and shard share.
@@ -25,6 +26,7 @@ type driverFlags struct {
 	driver.Config
 	system    systemFlags
 	cell, out string
+	certs     string
 }
 
 func (f *driverFlags) register(cmd *cobra.Command) {
@@ -32,6 +34,7 @@ func (f *driverFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Float64Var(&f.Scale, "scale", 1, "multiply sessions, rates and counts by this")
 	flags.StringVar(&f.cell, "cell", os.Getenv("BASTION_CELL"), "the `addresses` that clients connect to, with commas")
+	flags.StringVar(&f.certs, "certs", "", "as --tls, with the credentials named lab-* in this `directory`, and for setup those named admin")
 	flags.StringVar(&f.Root, "root", "/lab", "the `directory` in the cell for all that the workload makes")
 	flags.StringVar(&f.out, "out", "", "write the history to this `file`, for merge")
 }
@@ -41,11 +44,23 @@ func (f *driverFlags) complete(file string) (err error) {
 		return errors.New("give --cell and --out")
 	}
 	f.Cell = strings.Split(f.cell, ",")
-	if f.System, err = f.system.system("", ""); err != nil {
+	if f.System, err = f.clientsSystem(); err != nil {
 		return err
 	}
 	f.Workload, err = readWorkload(file, f.Scale)
 	return err
+}
+
+func (f *driverFlags) clientsSystem() (system.System, error) {
+	if f.system.tls && f.certs == "" {
+		return nil, errors.New("a cell that is already up has its own authority: give --certs")
+	}
+	f.system.tls = f.certs != ""
+	s, err := f.system.system("", "")
+	if err != nil || !f.system.tls {
+		return s, err
+	}
+	return system.Bastion{}.Secure(f.certs)
 }
 
 func setupCommand() *cobra.Command {

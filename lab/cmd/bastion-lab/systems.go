@@ -22,13 +22,13 @@ type systemFlags struct {
 
 func (f *systemFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.name, "system", "bastion", "one of "+strings.Join(systemNames, ", "))
-	cmd.Flags().BoolVar(&f.tls, "tls", false, "connect with TLS")
+	cmd.Flags().BoolVar(&f.tls, "tls", false, "put every connection in mutual TLS, and check every operation against an ACL")
 }
 
 // system returns the chosen system. Only its servers need the two programs.
 func (f systemFlags) system(bastion, lab string) (system.System, error) {
-	if f.tls {
-		return nil, fmt.Errorf("the lab cannot run %s with TLS yet: leave out --tls", f.name)
+	if f.tls && f.name != "bastion" {
+		return nil, fmt.Errorf("the lab runs only bastion with TLS, not %s: leave out --tls", f.name)
 	}
 	switch name, tuned := strings.CutSuffix(f.name, "-tuned"); {
 	case f.name == "bastion":

@@ -94,6 +94,11 @@ func (d *driver) makeDirs(ctx context.Context, crew crew) error {
 	} else if !errors.Is(err, bastion.ErrNotFound) {
 		return err
 	}
+	if guarded, ok := d.System.(system.Guarded); ok {
+		if err := guarded.Guard(ctx, d.Cell, d.Root); err != nil {
+			return while("setting the ACL", err)
+		}
+	}
 	return while("creating directories", inParallel(ctx, len(d.layout.dirs), func(ctx context.Context, i int) error {
 		return crew.member(i).conn.Mkdir(ctx, d.layout.dirs[i])
 	}))

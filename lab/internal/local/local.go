@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ type Config struct {
 	Workload []byte // the file
 	Scale    float64
 	System   system.System
+	// TLS makes certificates, and runs System, which must be Bastion, with them.
+	TLS bool
 	// Shard is the command that runs a shard, less what this package adds.
 	Shard []string
 	// Proxies and Shards are numbers of processes, or Enough.
@@ -70,6 +73,9 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	} else {
 		defer func() { err = errors.Join(err, os.RemoveAll(r.dir)) }()
 	}
+	if err := r.secure(); err != nil {
+		return nil, err
+	}
 	parts, servers, err := r.withCell(ctx)
 	if err != nil {
 		return nil, err
@@ -80,6 +86,19 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	}
 	result.Servers = servers
 	return result, nil
+}
+
+func (r *run) secure() (err error) {
+	if !r.TLS {
+		return nil
+	}
+	certs := filepath.Join(r.dir, "certs")
+	if err := system.IssueCertificates(certs, replicas); err != nil {
+		return err
+	}
+	r.Shard = slices.Concat(r.Shard, []string{"--certs", certs})
+	r.System, err = r.System.(system.Bastion).Secure(certs)
+	return err
 }
 
 func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *figures.Servers, err error) {

@@ -11,6 +11,8 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
 
+const cellName = "lab"
+
 // Bastion is the shipped program and the public client, with their defaults.
 type Bastion struct {
 	Program string
@@ -31,7 +33,7 @@ func (b Bastion) replica(command string, self cell.Node, replicas []cell.Node) [
 	for _, r := range replicas {
 		members = append(members, r.Name+"="+r.Addr.String())
 	}
-	return []string{b.Program, command, "--cell-name", "lab", "--name", self.Name, "--members", strings.Join(members, ","), "--data", self.Data}
+	return []string{b.Program, command, "--cell-name", cellName, "--name", self.Name, "--members", strings.Join(members, ","), "--data", self.Data}
 }
 
 // Proxy implements cell.Commands.
@@ -53,13 +55,21 @@ func (Bastion) Traits() Traits { return Traits{} }
 
 // Master implements System.
 func (Bastion) Master(ctx context.Context, addr string) (string, uint64, error) {
-	status, err := bastion.FetchStatus(ctx, addr)
+	return masterOf(ctx, addr)
+}
+
+func masterOf(ctx context.Context, addr string, opts ...bastion.Option) (string, uint64, error) {
+	status, err := bastion.FetchStatus(ctx, addr, opts...)
 	return status.Master, status.Epoch, err
 }
 
 // Dial implements System.
 func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer) (Session, error) {
-	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), bastion.WithDialer(dial))
+	return dialBastion(ctx, addrs, dial)
+}
+
+func dialBastion(ctx context.Context, addrs []string, dial Dialer, opts ...bastion.Option) (Session, error) {
+	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), append(opts, bastion.WithDialer(dial))...)
 	if err != nil {
 		return nil, err
 	}
