@@ -34,6 +34,9 @@ func (c *client) overhear(f *pb.ServerFrame) {
 		}
 		c.entitle(clock.Instant(r.KeepAlive), r.Leases)
 	}
+	if len(f.Invalidations) > 0 && f.Invalidations[0].All {
+		c.reach(CacheRevoked)
+	}
 	for _, r := range f.Replies {
 		switch {
 		case r.Opened != nil && r.Opened.Secret == c.session.Secret():
@@ -96,6 +99,8 @@ func (c *client) checkBelief() {
 	for _, name := range c.ledger.names {
 		if a := c.session.Cached(now, name, true); a != nil && a.Version != c.ledger.current(name).version {
 			c.fail("P4", "%s has version %d of %s in its cache, but the cell has %+v", c.name, a.Version, name, c.ledger.current(name))
+		} else if a != nil && c.barred(c.ledger.current(name)) {
+			c.fail("A2", "%s has %s in its cache, though %s may no longer read it", c.name, name, c.who.Name)
 		}
 	}
 	if c.now >= c.belief.safeUntil {

@@ -63,7 +63,9 @@ func (c *client) settled(cl *claim, grant *pb.Sequencer, err error) {
 		return
 	}
 	c.abandon(cl)
-	if refusal, ok := errors.AsType[*pb.Error](err); ok && !gaveUp(err) {
+	if errors.Is(err, errPermission) && c.ledger.model.turnedAway[request{c.token(), id}] {
+		c.reach(WaiterTurnedAway)
+	} else if refusal, ok := errors.AsType[*pb.Error](err); ok && !gaveUp(err) {
 		c.ledger.checkResult(c, id, result{code: refusal.Code})
 		if refusal.Code == pb.Code_NOT_FOUND {
 			create := &pb.Op{Kind: pb.Op_CREATE, Path: cl.acquire.Path, Parents: true}
@@ -122,7 +124,9 @@ func (c *client) check(now clock.Instant) {
 func (c *client) inspect(now clock.Instant) {
 	path := c.someLock()
 	c.query(now, &pb.Request{Inspect: &pb.Inspect{Path: path}}, func(r *pb.Reply, since uint64) {
-		c.ledger.explain(c, "P4", lockName(path), since, lockView(r.Lock).matches)
+		if !c.refused(r.Error.Err(), lockName(path), since) {
+			c.ledger.explain(c, "P4", lockName(path), since, c.given(lockView(r.Lock)))
+		}
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A client drives one session. When that ends, another client takes its place.
@@ -30,7 +29,7 @@ type client struct {
 }
 
 func newClient(w *world, m *machine, place int) *client {
-	c := &client{process: process{world: w, machine: m}, place: place, who: wire.Anonymous, timerAt: clock.Never}
+	c := &client{process: process{world: w, machine: m}, place: place, who: w.drawPrincipal(place), timerAt: clock.Never}
 	c.mute = !w.settings.sheltered && w.chance(0.1)
 	c.nextProxy = w.rand.IntN(w.settings.proxies)
 	c.launch()

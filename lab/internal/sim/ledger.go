@@ -138,6 +138,7 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 		l.reach(Redone)
 	case c.Open != nil:
 		l.model.sessions[outcome.Opened.Token] = l.model.next()
+		l.model.principals[outcome.Opened.Token] = c.Open.Principal
 	case c.Leases != nil:
 		l.offices[len(l.offices)-1].allow(c.Leases)
 	case c.EndDelay != nil:
@@ -155,15 +156,15 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 // publish adds to the histories what an entry has changed.
 func (l *ledger) publish(index uint64) {
 	record := func(name string, v view) {
-		if h := l.history[name]; len(h) == 0 || !v.matches(h[len(h)-1].view) {
+		if h := l.history[name]; len(h) == 0 || !v.matches(h[len(h)-1].view) || !slices.Equal(v.barred, h[len(h)-1].barred) {
 			l.history[name] = append(h, period{index, v})
 		}
 	}
 	for _, name := range l.names {
-		record(name, l.model.files.view(name))
+		record(name, l.model.guardedView(name))
 	}
 	for _, path := range lockPaths {
-		record(lockName(path), lockView(l.model.inspect(path)))
+		record(lockName(path), l.model.guardedLockView(path))
 	}
 }
 

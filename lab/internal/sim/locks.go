@@ -26,8 +26,10 @@ type modelClaim struct {
 }
 
 func (m *model) acquire(by request, a *pb.Acquire) pb.Code {
-	if _, exists := m.files[a.Path]; !exists {
+	if f, exists := m.files[a.Path]; !exists {
 		return pb.Code_NOT_FOUND
+	} else if !m.caller(by.session).admits(f.acl.write) {
+		return pb.Code_PERMISSION
 	}
 	l := cmp.Or(m.locks[a.Path], &modelLock{})
 	m.locks[a.Path] = l
@@ -49,6 +51,11 @@ func (m *model) grant(l *modelLock) {
 		if c.number != 0 {
 			continue
 		}
+		if !m.caller(c.session).admits(m.files.nearest(c.asked.Path).acl.write) { // A3
+			m.turnedAway[c.request] = true
+			m.withdraw(c)
+			return
+		}
 		c.number = m.next() // P3
 		if m.granted[c.request] = c.number; i == 0 {
 			l.generation = c.number
@@ -56,9 +63,9 @@ func (m *model) grant(l *modelLock) {
 	}
 }
 
-// withdraw removes a claim, which may be nil.
+// withdraw removes a claim, which may be nil or have gone.
 func (m *model) withdraw(c *modelClaim) {
-	if c == nil {
+	if c == nil || m.claim(c.request) == nil {
 		return
 	}
 	l := m.locks[c.asked.Path]

@@ -15,6 +15,9 @@ type model struct {
 	sessions map[uint64]uint64 // the ID of each open one, by token
 	locks    map[string]*modelLock
 	granted  map[request]uint64 // the number of every grant there has been
+
+	principals map[uint64]*pb.Principal // of every session there has been, by token
+	turnedAway map[request]bool         // the claims that lost their right as they waited
 }
 
 // A request names one request of one session.
@@ -35,15 +38,20 @@ type file struct {
 	owner                         uint64
 	instance, generation, listing uint64
 	contents                      string
+	acl                           acl
+	aclGeneration                 uint64
 }
 
 func newModel() *model {
 	return &model{
 		revision: 1,
-		files:    files{"/": {dir: true, instance: 1, generation: 1, listing: 1}},
+		files:    files{"/": {dir: true, instance: 1, generation: 1, listing: 1, aclGeneration: 1}},
 		sessions: map[uint64]uint64{},
 		locks:    map[string]*modelLock{},
 		granted:  map[request]uint64{},
+
+		principals: map[uint64]*pb.Principal{},
+		turnedAway: map[request]bool{},
 	}
 }
 
@@ -69,12 +77,15 @@ func (m *model) change(by request, c *pb.Change) result {
 }
 
 func (m *model) transact(session uint64, txn *pb.Txn) result {
-	after := maps.Clone(m.files)
+	after, by := maps.Clone(m.files), m.caller(session)
 	for _, op := range txn.Ops {
+		if f, exists := after[op.Path]; exists && !by.mayDo(op, f) {
+			return result{code: pb.Code_PERMISSION}
+		}
 		if op.IfHeld != nil && !m.stands(op.IfHeld) {
 			return result{code: pb.Code_STALE}
 		}
-		if code := after.do(op, session, m.revision+1); code != succeeded {
+		if code := after.do(op, by, m.revision+1); code != succeeded {
 			return result{code: code}
 		}
 	}
@@ -97,9 +108,9 @@ func (m *model) end(session uint64, expired bool) {
 	delete(m.sessions, session)
 }
 
-func (fs files) do(op *pb.Op, session, revision uint64) pb.Code {
+func (fs files) do(op *pb.Op, by caller, revision uint64) pb.Code {
 	f, exists := fs[op.Path]
-	foreign := f.owner != 0 && f.owner != session
+	foreign := f.owner != 0 && f.owner != by.session
 	switch {
 	case op.IfInstance != 0 && op.IfInstance != f.instance:
 		return pb.Code_GONE
@@ -109,12 +120,18 @@ func (fs files) do(op *pb.Op, session, revision uint64) pb.Code {
 		return succeeded
 	case op.Kind == pb.Op_DELETE:
 		return fs.remove(op.Path, foreign, revision)
+	case op.Kind == pb.Op_SET_ACL && !exists:
+		return pb.Code_NOT_FOUND
+	case op.Kind == pb.Op_SET_ACL:
+		f.acl, f.aclGeneration, f.listing = aclOf(op.Acl), revision, revision
+		fs[op.Path] = f
+		return succeeded
 	case !exists:
 		f = file{dir: op.Kind == pb.Op_MKDIR, contents: string(op.Contents)}
 		if op.Ephemeral {
-			f.owner = session
+			f.owner = by.session
 		}
-		return fs.create(op.Path, f, op.Parents, revision)
+		return fs.create(op.Path, f, by, op.Parents, revision)
 	case op.Kind == pb.Op_WRITE && f.dir:
 		return pb.Code_IS_DIR
 	case op.Kind != pb.Op_WRITE, op.Ephemeral && f.owner == 0:
@@ -127,19 +144,26 @@ func (fs files) do(op *pb.Op, session, revision uint64) pb.Code {
 	return succeeded
 }
 
-func (fs files) create(p string, f file, parents bool, revision uint64) pb.Code {
+func (fs files) create(p string, f file, by caller, parents bool, revision uint64) pb.Code {
 	dir := path.Dir(p)
-	switch parent, exists := fs[dir]; {
-	case exists && !parent.dir:
-		return pb.Code_NOT_DIR
+	switch _, exists := fs[dir]; {
 	case !exists && !parents:
 		return pb.Code_NOT_FOUND
 	case !exists:
-		if code := fs.create(dir, file{dir: true}, true, revision); code != succeeded {
+		if code := fs.create(dir, file{dir: true}, by, true, revision); code != succeeded {
 			return code
 		}
 	}
-	f.instance, f.generation, f.listing = revision, revision, revision
+	if p != "/acl" {
+		f.acl = fs[dir].acl
+	}
+	if !by.admits(f.acl.write) {
+		return pb.Code_PERMISSION
+	}
+	if !fs[dir].dir {
+		return pb.Code_NOT_DIR
+	}
+	f.instance, f.generation, f.listing, f.aclGeneration = revision, revision, revision, revision
 	fs[p] = f
 	fs.relist(dir, revision)
 	return succeeded

@@ -41,6 +41,11 @@ const (
 	Expired         Path = "session expired"
 	Closed          Path = "session closed"
 
+	ReadRefused      Path = "read refused by an ACL"
+	CacheRevoked     Path = "whole cache invalidated by a list"
+	WatchRevoked     Path = "watch ended by a revocation"
+	WaiterTurnedAway Path = "waiter turned away by a revocation"
+
 	WaitCancelled      Path = "claim withdrawn before its grant was known"
 	StaleSequencer     Path = "stale sequencer rejected"
 	LockDelayEnded     Path = "lock-delay ran out"

@@ -102,6 +102,9 @@ func (c *client) amiss() string {
 		if w.told == nil || w.told.Version != c.ledger.current(w.name).version {
 			return "has not been told the latest of " + w.name + " (P9)"
 		}
+		if c.barred(c.ledger.current(w.name)) {
+			return "still watches " + w.name + ", which it may not read (A2)"
+		}
 	}
 	return ""
 }

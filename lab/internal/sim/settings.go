@@ -31,6 +31,7 @@ type settings struct {
 	// sheltered says that faults strike only replicas, and leases are long
 	// enough for a proxy to find a new master. Then no session may be lost.
 	sheltered bool
+	guarded   bool // see access.go
 }
 
 // timing is what replicas are configured with, and need not agree on.

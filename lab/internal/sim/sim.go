@@ -95,6 +95,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 
 func (w *world) build() {
 	w.settings = drawSettings(w.dice)
+	w.settings.guarded = w.seed%guardedEvery == 0
 	w.note("settings: %+v", w.settings)
 	w.ledger = newLedger(w)
 	w.net.world = w

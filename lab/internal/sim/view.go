@@ -18,6 +18,7 @@ type view struct {
 	stat     stat
 	body     string
 	standing []uint64 // of a lock: the numbers of the grants in force
+	barred   []string // in the history: the principals that may not read it
 	partial  bool     // the body was not asked for
 }
 
@@ -25,6 +26,8 @@ type stat struct {
 	dir, ephemeral                 bool
 	instance, generation, checksum uint64
 	size                           int
+	acl                            acl
+	aclGeneration                  uint64
 }
 
 func (v view) matches(truth view) bool {
@@ -36,7 +39,7 @@ func viewOf(a *session.Answer, statOnly bool) view {
 	s := a.Stat
 	v := view{
 		version: a.Version, body: string(a.Contents), partial: statOnly,
-		stat: stat{s.GetDir(), s.GetEphemeral(), s.GetInstance(), s.GetGeneration(), s.GetChecksum(), int(s.GetSize())},
+		stat: stat{s.GetDir(), s.GetEphemeral(), s.GetInstance(), s.GetGeneration(), s.GetChecksum(), int(s.GetSize()), aclOf(s.GetAcl()), s.GetAclGeneration()},
 	}
 	if a.NotDir {
 		v.body = notDir
@@ -90,7 +93,8 @@ func (fs files) view(of string) view {
 		}
 		return v
 	}
-	v := view{version: f.generation, body: f.contents, stat: stat{f.dir, f.owner != 0, f.instance, f.generation, 0, len(f.contents)}}
+	v := view{version: max(f.generation, f.aclGeneration), body: f.contents}
+	v.stat = stat{f.dir, f.owner != 0, f.instance, f.generation, 0, len(f.contents), f.acl, f.aclGeneration}
 	if !f.dir {
 		v.stat.checksum = xxhash.Sum64String(f.contents)
 	}

@@ -40,6 +40,9 @@ func (c *client) drawHabits() {
 	c.habits = mix(c.dice, 2+c.rand.IntN(6), []input{
 		c.read, c.read, c.read, c.fetch, c.watch, c.write, c.write, c.transact, c.acquire, c.acquire, c.check, c.inspect,
 	})
+	if c.settings.guarded {
+		c.habits = append(c.habits, c.govern)
+	}
 	c.impatient = pick(c.dice, 0, 0.1, 0.5)
 	c.transient = pick(c.dice, 0, 0.15, 0.7)
 	c.sent, c.lastSeen = map[any]uint64{}, map[string]*pb.Stat{}
@@ -113,9 +116,9 @@ func (c *client) expectAnswer(name string, statOnly bool) func(*session.Answer, 
 	since := c.reading.revealed
 	c.pending++
 	return func(a *session.Answer, err error) {
-		if c.pending--; !gaveUp(err) {
+		if c.pending--; !gaveUp(err) && !c.refused(err, name, since) {
 			must(err)
-			c.ledger.explain(c, "P4", name, since, viewOf(a, statOnly).matches)
+			c.ledger.explain(c, "P4", name, since, c.given(viewOf(a, statOnly)))
 			c.lastSeen[name] = a.Stat
 		}
 	}
@@ -139,13 +142,17 @@ func (c *client) watch(now clock.Instant) {
 	w := &watch{name: pick(c.dice, c.ledger.names...), since: c.reading.revealed}
 	c.watches = append(c.watches, w)
 	w.watch = c.session.Watch(now, w.name, func(a *session.Answer, err error) {
-		if gaveUp(err) {
+		refused := c.refused(err, w.name, w.since)
+		if refused && w.told != nil {
+			c.reach(WatchRevoked)
+		}
+		if refused || gaveUp(err) {
 			c.watches = slices.DeleteFunc(c.watches, func(other *watch) bool { return other == w })
 			return
 		}
 		must(err)
 		c.reach(WatchFired)
-		w.since, w.told = c.ledger.explain(c, "P9", w.name, w.since, viewOf(a, false).matches), a
+		w.since, w.told = c.ledger.explain(c, "P9", w.name, w.since, c.given(viewOf(a, false))), a
 	})
 }
 

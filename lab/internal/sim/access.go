@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// In a guarded seed the first client is an administrator, who keeps changing
+// ACLs and lists, and the others are not. Who may read a name is then part of
+// its history, so a revocation is held to the same instants as a write (A2).
+
+// guardedEvery is how many seeds there are to each guarded one.
+const guardedEvery = 3
+
+var (
+	principals = []string{"alice", "bob"}
+	lists      = []string{"team", "crew"}
+
+	errPermission = &pb.Error{Code: pb.Code_PERMISSION}
+)
+
+type acl struct{ read, write, change string }
+
+func aclOf(a *pb.ACL) acl { return acl{a.GetRead(), a.GetWrite(), a.GetChange()} }
+
+// A caller is a session, and whom the ACL names admit as its change begins.
+type caller struct {
+	session uint64
+	admits  func(aclName string) bool
+}
+
+func (m *model) caller(session uint64) caller {
+	who, before := m.principals[session], m.files
+	return caller{session, func(aclName string) bool { return who.Role == pb.Principal_ADMIN || before.admit(aclName, who.Name) }}
+}
+
+func (fs files) admit(aclName, principal string) bool {
+	members := strings.Fields(fs["/acl/"+aclName].contents)
+	return aclName == "*" || slices.Contains(members, "*") || slices.Contains(members, principal)
+}
+
+// mayDo says whether an operation is allowed on a node that exists.
+func (by caller) mayDo(op *pb.Op, f file) bool {
+	switch op.Kind {
+	case pb.Op_CHECK:
+		return op.IfGeneration == nil && op.IfInstance == 0 || by.admits(f.acl.read)
+	case pb.Op_SET_ACL:
+		return by.admits(f.acl.change)
+	}
+	return by.admits(f.acl.write) || op.Kind == pb.Op_DELETE && f.owner == by.session
+}
+
+// nearest returns the node at a path, or else the first above it.
+func (fs files) nearest(p string) file {
+	if f, exists := fs[p]; exists {
+		return f
+	}
+	return fs.nearest(path.Dir(p))
+}
+
+// barredFrom returns the principals that may not read a node.
+func (fs files) barredFrom(f file) []string {
+	return slices.DeleteFunc(slices.Clone(principals), func(p string) bool { return fs.admit(f.acl.read, p) })
+}
+
+// guardedView adds to the view of a name those who may not have it.
+func (m *model) guardedView(of string) view {
+	v := m.files.view(of)
+	if p, _ := name.Parse(of); v.version != 0 {
+		v.barred = m.files.barredFrom(m.files[p])
+	}
+	return v
+}
+
+func (m *model) guardedLockView(p string) view {
+	v := lockView(m.inspect(p))
+	if v.version != 0 {
+		v.barred = m.files.barredFrom(m.files.nearest(p))
+	}
+	return v
+}
+
+func (w *world) drawPrincipal(place int) *pb.Principal {
+	if !w.settings.guarded || place == 0 {
+		return wire.Anonymous
+	}
+	return &pb.Principal{Name: pick(w.dice, principals...)}
+}
+
+func (c *client) barred(truth view) bool { return slices.Contains(truth.barred, c.who.Name) }
+
+// given returns the test of an answer: it was true, and the client might have it (A1).
+func (c *client) given(answer view) func(view) bool {
+	return func(truth view) bool { return answer.matches(truth) && !c.barred(truth) }
+}
+
+// refused reports whether a read failed for want of a right, and holds that to the history.
+func (c *client) refused(err error, name string, since uint64) bool {
+	if !errors.Is(err, errPermission) {
+		return false
+	}
+	c.reach(ReadRefused)
+	c.ledger.explain(c, "A1", name, since, c.barred)
+	return true
+}
+
+// govern changes an ACL or a list. It gives more often than it takes, or there
+// would be little in caches to take.
+func (c *client) govern(now clock.Instant) {
+	someName := func() string { return pick(c.dice, "*", "*", lists[0], lists[0], lists[0], lists[1], lists[1], "") }
+	op := &pb.Op{Kind: pb.Op_WRITE, Path: "/acl/" + pick(c.dice, lists...), Parents: true}
+	switch n := c.rand.IntN(12); {
+	case n < 4 || c.ledger.model.files["/"].acl.write == "":
+		op = &pb.Op{Kind: pb.Op_SET_ACL, Path: pick(c.dice, "/", c.somePath(), c.somePath())}
+		op.Acl = &pb.ACL{Read: someName(), Write: someName(), Change: someName()}
+	case n == 4:
+		op.Kind = pb.Op_DELETE
+	default:
+		op.Contents = []byte(pick(c.dice, "alice\nbob", "alice\nbob", "*", "*", "alice", "bob"))
+	}
+	c.commit(now, &pb.Txn{Ops: []*pb.Op{op}})
+	if c.chance(0.3) { // so that one is accepted before the other is applied
+		c.govern(now)
+	}
+}
