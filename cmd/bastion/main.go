@@ -26,6 +26,7 @@ func main() {
 type globals struct {
 	cell     string
 	certsDir string
+	as       string
 	config   string
 	timeout  time.Duration
 	json     bool
@@ -55,6 +56,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`")
 	flags.StringVar(&g.certsDir, "certs", "", "use mutual TLS, with the credentials in this `directory` (see 'bastion certs')")
+	flags.StringVar(&g.as, "as", "", "act as this `principal`, and no administrator, in a cell that runs in the clear")
 	flags.StringVar(&g.config, "config", "", "a YAML `file` of flags that are not otherwise given")
 	flags.Var((*duration)(&g.timeout), "timeout", "limit on reaching the cell, and on each operation")
 	flags.BoolVar(&g.json, "json", false, "print results, and a server's log, as JSON")

@@ -23,7 +23,12 @@ func (g *globals) addresses() (string, error) {
 // reach returns where the cell is, and how a client gets in.
 func (g *globals) reach() (string, []bastion.Option, error) {
 	cell, err := g.addresses()
-	if err != nil || g.certsDir == "" {
+	switch {
+	case g.as != "" && g.certsDir != "":
+		return "", nil, errors.New("with --certs the certificate says who you are: leave out --as")
+	case g.as != "":
+		return cell, []bastion.Option{bastion.WithPrincipal(g.as, false)}, err
+	case err != nil || g.certsDir == "":
 		return cell, nil, err
 	}
 	creds, err := bastion.LoadCredentials(g.certsDir)

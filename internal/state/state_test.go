@@ -31,13 +31,15 @@ func (p *player) coin() bool   { return p.rand.IntN(2) == 0 }
 func (p *player) batch() *pb.Batch {
 	p.request++
 	tokens := slices.Sorted(maps.Keys(p.sessions.byToken))
-	if len(tokens) < 3 {
-		return &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}}
+	for _, who := range principals {
+		if a := p.accounts[who.Name]; a == nil || len(a.sessions) == 0 || p.rand.IntN(1000) == 0 {
+			return &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{Principal: who}}}}
+		}
 	}
 	sess := p.Session(tokens[p.rand.IntN(len(tokens))])
 	c := &pb.Command{Session: sess.Token, Request: p.request, Change: &pb.Change{Lane: p.rand.Uint32N(3)}}
 	interest := []*pb.Interest{{Session: sess.Token, Name: p.path(), Number: p.request}}
-	switch n := p.rand.IntN(40); {
+	switch n := p.rand.IntN(50); {
 	case n == 0:
 		c.Change, c.Expire = nil, true
 	case n == 1 && len(p.delayed) > 0:
@@ -50,6 +52,8 @@ func (p *player) batch() *pb.Batch {
 		c.Change.Acquire = &pb.Acquire{Path: p.path(), Shared: p.coin(), Wait: p.coin(), LockDelay: p.rand.Int64N(2)}
 	case n < 19 && len(sess.claims) > 0:
 		c.Change.Release = slices.Min(slices.Collect(maps.Keys(sess.claims)))
+	case n >= 40:
+		p.govern(c.Change)
 	default:
 		c.Change.Txn = &pb.Txn{}
 		for range 1 + p.rand.IntN(3) {
@@ -72,7 +76,7 @@ func (p *player) play(steps int) {
 
 func (p *player) answers() map[string]string {
 	all := map[string]string{}
-	for _, path := range append(paths, name.Root) {
+	for _, path := range append(paths, name.Root, pb.ListDir, listPath("x"), listPath("y")) {
 		for _, name := range []string{path, name.Listing(path)} {
 			all[name] = string(pb.Encode(p.Read(&pb.Read{Name: name})))
 		}
@@ -111,7 +115,7 @@ func TestTouchesNamesExactlyTheAnswersThatChange(t *testing.T) {
 				changed = append(changed, name)
 			}
 		}
-		if slices.Sort(changed); len(outcomes) > 0 && !slices.Equal(changed, b.Commands[0].Invalidated) {
+		if slices.Sort(changed); len(outcomes) > 0 && !slices.Equal(changed, slices.DeleteFunc(b.Commands[0].Invalidated, IsLoss)) {
 			t.Fatalf("%v changed %q", b.Commands[0], changed)
 		}
 	}
@@ -161,7 +165,7 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 	for seed := range uint64(50) {
 		p := newPlayer(seed)
 		p.play(200)
-		old, files := p.revision, maps.Clone(p.tree.nodes)
+		old, files, quotas := p.revision, maps.Clone(p.tree.nodes), len(p.quotas)
 		maps.DeleteFunc(files, func(_ string, n *node) bool { return n.owner != 0 })
 		if p.Reincarnate(0) == nil {
 			t.Fatal("the incarnation need not rise")
@@ -169,8 +173,13 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 		if err := p.Reincarnate(1); err != nil {
 			t.Fatal(err)
 		}
-		p.State = p.reload(t)
-		same := func(a, b *node) bool { return a.version() == b.version() && a.checksum == b.checksum }
+		live := p.State
+		if p.State = p.reload(t); auditAll(live) != auditAll(p.State) || len(p.quotas) != quotas {
+			t.Fatalf("seed %d: the state read back differs, with %d quotas of %d", seed, len(p.quotas), quotas)
+		}
+		same := func(a, b *node) bool {
+			return a.version() == b.version() && a.checksum == b.checksum && sameACL(a.acl, b.acl) && a.writer.name == b.writer.name
+		}
 		if !maps.EqualFunc(files, p.tree.nodes, same) || p.SessionCount()+len(p.locks)+len(p.topics) > 0 {
 			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.SessionCount(), len(p.locks))
 		}

@@ -1,0 +1,95 @@
+package bastion_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion"
+)
+
+// dialAs returns a client that is no administrator.
+func dialAs(ctx context.Context, t *testing.T, principal string) *bastion.Client {
+	t.Helper()
+	c, err := bastion.Dial(ctx, os.Getenv("BASTION_CELL"), bastion.WithPrincipal(principal, false))
+	is(t, err, nil)
+	t.Cleanup(func() { is(t, c.Close(), nil) })
+	return c
+}
+
+func TestRevocationReachesCachesHandlesAndWatches(t *testing.T) {
+	for _, how := range []string{"name", "list", "deletion"} {
+		t.Run(how, func(t *testing.T) {
+			ctx, admin, dir := dial(t)
+			list, path := fmt.Sprint("readers-", admin.ID()), dir+"/f"
+			changed(t, nil)(admin.Write(ctx, bastion.ListDir+"/"+list, []byte("alice\n"), bastion.Parents()))
+			changed(t, nil)(admin.SetACL(ctx, dir, bastion.ACL{Read: list, Write: list}))
+
+			alice := dialAs(ctx, t, "alice")
+			changed(t, nil)(alice.Create(ctx, path, []byte("secret")))
+			handle, err := alice.Open(ctx, path)
+			is(t, err, nil)
+			watcher, err := alice.Watch(ctx, path)
+			is(t, err, nil)
+			equal(t, (<-watcher.Events()).File.ACL, bastion.ACL{Read: list, Write: list})
+			lock, err := handle.Acquire(ctx)
+			is(t, err, nil)
+			hits := alice.Stats().Hits
+			is(t, errOf(handle.Read(ctx)), nil)
+			equal(t, alice.Stats().Hits, hits+1)
+
+			changed(t, nil)(admin.Commit(ctx, map[string]bastion.Op{
+				"name":     bastion.OpSetACL(path, bastion.ACL{}),
+				"list":     bastion.OpWrite(bastion.ListDir+"/"+list, []byte("bob\n")),
+				"deletion": bastion.OpDelete(bastion.ListDir + "/" + list),
+			}[how]))
+			is(t, errOf(alice.Read(ctx, path)), bastion.ErrPermission)
+			is(t, errOf(handle.Stat(ctx)), bastion.ErrPermission)
+			changed(t, bastion.ErrPermission)(handle.Write(ctx, nil))
+			changed(t, nil)(admin.Write(ctx, path, []byte("newer")))
+			for event := range watcher.Events() {
+				t.Errorf("the watcher is told %+v", event)
+			}
+			is(t, watcher.Err(), bastion.ErrPermission)
+			is(t, lock.Err(), nil)
+			is(t, lock.Release(ctx), nil)
+			is(t, errOf(handle.Acquire(ctx)), bastion.ErrPermission)
+		})
+	}
+}
+
+func TestSetACLChecksItsInput(t *testing.T) {
+	ctx, c, dir := dial(t)
+	for _, list := range []string{"/acl/x", "..", "a\tb", strings.Repeat("x", 256)} {
+		changed(t, bastion.ErrInvalid)(c.SetACL(ctx, dir, bastion.ACL{Change: list}))
+	}
+	changed(t, bastion.ErrNotFound)(c.SetACL(ctx, dir+"/absent", bastion.ACL{}))
+	generation := changed(t, nil)(c.SetACL(ctx, dir, bastion.ACL{Read: "x"}))
+	changed(t, nil)(c.SetACL(ctx, dir, bastion.ACL{}, bastion.IfACLGeneration(generation)))
+	changed(t, bastion.ErrConflict)(c.SetACL(ctx, dir, bastion.ACL{}, bastion.IfACLGeneration(generation)))
+}
+
+func TestQuotaRefusesByName(t *testing.T) {
+	ctx, admin, dir := dial(t)
+	principal, quota := fmt.Sprint("tenant-", admin.ID()), bastion.Quota{Bytes: 5, Sessions: 1}
+	changed(t, nil)(admin.SetACL(ctx, dir, bastion.ACL{Write: bastion.Everyone}))
+	is(t, admin.SetQuota(ctx, "", quota), bastion.ErrInvalid)
+	is(t, admin.SetQuota(ctx, principal, quota), nil)
+	over := func(err error, limit string) {
+		t.Helper()
+		if is(t, err, bastion.ErrLimit); !strings.Contains(err.Error(), limit) {
+			t.Errorf("%q does not name the limit of %s", err, limit)
+		}
+	}
+
+	c := dialAs(ctx, t, principal)
+	over(errOf(bastion.Dial(ctx, os.Getenv("BASTION_CELL"), bastion.WithPrincipal(principal, false))), "1 sessions")
+	over(errOf(c.Write(ctx, dir+"/f", []byte("123456"))), "5 bytes")
+	changed(t, nil)(c.Write(ctx, dir+"/f", []byte("1234")))
+	is(t, c.SetQuota(ctx, principal, bastion.Quota{}), bastion.ErrPermission)
+	usage, err := c.Usage(ctx, "")
+	is(t, err, nil)
+	equal(t, usage[0], bastion.Usage{Principal: principal, Quota: quota, Bytes: 4, Files: 1, Sessions: 1})
+}
