@@ -1,0 +1,112 @@
+"""Channels to a cell's HTTP addresses, and its schema, fetched by reflection."""
+
+import itertools
+import os
+import pathlib
+import time
+
+import grpc
+from google.protobuf import descriptor_pb2, descriptor_pool, empty_pb2, message_factory, unknown_fields
+
+SERVICE = "bastion.v1.Bastion"
+SECOND = 10**9
+
+
+def now():
+    """Returns nanoseconds on a clock that goes on while the machine sleeps."""
+    return time.clock_gettime_ns(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
+
+
+class Error(Exception):
+    """An answer from the cell. Its kind is a name such as "NOT_FOUND"."""
+
+    def __init__(self, kind, message):
+        super().__init__(f"{kind}: {message}")
+        self.kind = kind
+
+
+class Cell:
+    """A cell, reached at any of some comma-separated HTTP addresses."""
+
+    def __init__(self, addresses):
+        self._channels = itertools.cycle([_channel(address) for address in addresses.split(",")])
+        self._channel = next(self._channels)
+        self._schema = self._persist(_reflect)
+        self._factory = message_factory.MessageFactory(self._schema)
+
+    def message(self, name):
+        """Returns the class of one of the schema's messages."""
+        descriptor = self._schema.FindMessageTypeByName("bastion.v1." + name)
+        if hasattr(message_factory, "GetMessageClass"):  # protobuf 4.22 and later
+            return message_factory.GetMessageClass(descriptor)
+        return self._factory.GetPrototype(descriptor)
+
+    def kind(self, code):
+        """Returns the name of an error's code in a frame."""
+        value = self._schema.FindEnumTypeByName("bastion.v1.Code").values_by_number.get(code)
+        return value.name if value else "UNKNOWN_OUTCOME"
+
+    def call(self, method, timeout=5, **fields):
+        """Calls a method, at one address after another, until the cell answers.
+
+        So a change must have a ticket, or be harmless to repeat.
+        """
+        schema = self._schema.FindServiceByName(SERVICE).methods_by_name[method]
+        request = self.message(schema.input_type.name)(**fields).SerializeToString()
+        response = self._persist(lambda channel: channel.unary_unary(f"/{SERVICE}/{method}")(request, timeout))
+        return self.message(schema.output_type.name).FromString(response)
+
+    def frames(self, messages):
+        """Opens a stream of frames, at the next address."""
+        return next(self._channels).stream_stream(
+            f"/{SERVICE}/Frames", self.message("FromClient").SerializeToString, self.message("FromServer").FromString
+        )(messages)
+
+    def _persist(self, attempt):
+        while True:
+            channel = self._channel
+            try:
+                return attempt(channel)
+            except grpc.RpcError as e:
+                kind = dict(e.trailing_metadata() or ()).get("bastion-error")
+                if kind and e.code() != grpc.StatusCode.UNAVAILABLE:
+                    raise Error(kind, e.details()) from None
+                if e.code() in _HOPELESS:
+                    raise
+            if self._channel is channel:  # or another thread has moved on already
+                self._channel = next(self._channels)
+            time.sleep(0.05)
+
+
+_HOPELESS = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.RESOURCE_EXHAUSTED, grpc.StatusCode.UNIMPLEMENTED)
+
+
+def _channel(address):
+    options = [("grpc.max_reconnect_backoff_ms", 1000)]  # gRPC's own two minutes would outlast a lease
+    if not os.environ.get("BASTION_CERTS"):
+        return grpc.insecure_channel(address, options)
+    files = (pathlib.Path(os.environ["BASTION_CERTS"], name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))
+    return grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), options)
+
+
+def _reflect(channel):
+    """Fetches the schema. Reflection's own messages are few enough to do by hand."""
+
+    def field(message, number):
+        parsed = empty_pb2.Empty.FromString(message)
+        return [f.data for f in unknown_fields.UnknownFieldSet(parsed) if f.field_number == number]
+
+    file_containing_symbol = bytes([4 << 3 | 2, len(SERVICE)]) + SERVICE.encode()
+    ask = channel.stream_stream("/grpc.reflection.v1.ServerReflection/ServerReflectionInfo")
+    (response,) = ask(iter([file_containing_symbol]), timeout=5)
+    (file_descriptor_response,) = field(response, 4)
+    files = {f.name: f for f in map(descriptor_pb2.FileDescriptorProto.FromString, field(file_descriptor_response, 1))}
+    pool = descriptor_pool.DescriptorPool()
+
+    def add(name):
+        for dependency in files[name].dependency:
+            add(dependency)
+        pool.Add(files[name])
+
+    add("gateway.proto")
+    return pool

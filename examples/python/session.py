@@ -1,0 +1,52 @@
+"""A session and its locks, by plain calls. See "Sessions and locks" in docs/protocol.md."""
+
+import threading
+
+from cell import SECOND, Error, now
+
+
+class Session:
+    """A session that a thread keeps alive. It makes one change at a time, and so needs one lane."""
+
+    def __init__(self, cell):
+        self._cell = cell
+        self._number = 0
+        self._changing = threading.Lock()
+        self._safe_until = 0
+        self.ended = threading.Event()
+        asked = now()
+        opened = cell.call("Open")
+        self._secret = opened.secret
+        self._renewed(asked, opened.lease)
+        threading.Thread(target=self._keep_alive, daemon=True).start()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.ended.set()  # we let go before we say so
+        self._cell.call("Close", session=self._secret)
+
+    def safe(self):
+        """Reports whether the session's locks are sure to be its own at this moment."""
+        return not self.ended.is_set() and now() < self._safe_until
+
+    def change(self, method, **fields):
+        """Calls Write, Delete, Commit, Acquire or Release, with effect at most once."""
+        with self._changing:
+            self._number += 1
+            return self._cell.call(method, ticket={"session": self._secret, "number": self._number}, **fields)
+
+    def _renewed(self, asked, lease):
+        # Count from before the call: we cannot know how long its answer travelled.
+        self._safe_until = max(self._safe_until, asked + lease.safe.ToNanoseconds())
+        self._renew_every = lease.renew.ToNanoseconds() / SECOND
+
+    def _keep_alive(self):
+        asked = now()
+        while not self.ended.wait(max(0, self._renew_every - (now() - asked) / SECOND)):
+            asked = now()
+            try:
+                self._renewed(asked, self._cell.call("KeepAlive", timeout=self._renew_every, session=self._secret))
+            except Error:
+                self.ended.set()
