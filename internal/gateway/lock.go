@@ -33,10 +33,13 @@ func (s service) Acquire(ctx context.Context, r *api.AcquireRequest) (*api.Grant
 	return grant(reply.Grant), nil
 }
 
-// create makes sure of a node. It looks first, since the right to lock a node
-// need not come with the right to make it.
+// create makes sure of a node. It looks first, since most often the node is
+// there, and a read is cheaper than a write.
 func (s service) create(ctx context.Context, path string) error {
 	_, err := s.Stat(ctx, &api.ReadRequest{Path: path})
+	if errors.Is(err, bastion.ErrPermission) {
+		return nil // only what exists can be forbidden
+	}
 	if errors.Is(err, bastion.ErrNotFound) {
 		_, err = s.commit(ctx, nil, "", &pb.Op{Kind: pb.Op_CREATE, Path: path, Parents: true})
 	}

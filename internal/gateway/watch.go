@@ -89,6 +89,13 @@ func (w watch) node(e bastion.Event) *api.Node {
 	return &api.Node{Version: e.Version, Contents: f.Bytes(), Stat: &pb.Stat{
 		Dir: f.Dir, Ephemeral: f.Ephemeral,
 		Instance: f.Instance, Generation: f.Generation, AclGeneration: f.ACLGeneration,
-		Checksum: f.Checksum, Size: uint32(f.Size),
+		Checksum: f.Checksum, Size: uint32(f.Size), Acl: acl(f.ACL),
 	}}
+}
+
+func acl(a bastion.ACL) *pb.ACL {
+	if a == (bastion.ACL{}) {
+		return nil
+	}
+	return &pb.ACL{Read: a.Read, Write: a.Write, Change: a.Change}
 }

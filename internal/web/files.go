@@ -167,8 +167,9 @@ func change(ctx context.Context, c *bastion.Client, req request, apply func(exis
 	for {
 		file, err := c.Fetch(ctx, req.path)
 		existed := !errors.Is(err, bastion.ErrNotFound)
+		unreadable := errors.Is(err, bastion.ErrIsDir) || errors.Is(err, bastion.ErrPermission)
 		switch {
-		case !req.conditional() && (err == nil || !existed || errors.Is(err, bastion.ErrIsDir)):
+		case !req.conditional() && (err == nil || !existed || unreadable):
 			return apply(existed, req.guards)
 		case err != nil && existed:
 			return err

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"github.com/tallowmere/bastion/internal/gateway"
 	"github.com/tallowmere/bastion/internal/sessionpool"
 	"github.com/tallowmere/bastion/internal/trust"
@@ -33,8 +35,12 @@ type Config struct {
 	Credentials *trust.Credentials
 }
 
-// drainTime is how long requests in flight may delay a stop.
-const drainTime = time.Second
+const (
+	// drainTime is how long requests in flight may delay a stop.
+	drainTime = time.Second
+	// maxConns leaves descriptors for the process's real work. More wait in the kernel.
+	maxConns = 4096
+)
 
 // Serve answers on ln until ctx ends, and then returns nil.
 func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
@@ -50,7 +56,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(secure(ln, cfg)) }()
+	go func() { failed <- srv.Serve(secure(netutil.LimitListener(ln, maxConns), cfg)) }()
 	var err error
 	select {
 	case err = <-failed:
