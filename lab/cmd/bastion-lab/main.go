@@ -40,6 +40,7 @@ func main() {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(runCommand(), simCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
 	root.AddCommand(tortureCommand(), compareCommand(), peakCommand(), etcdCommand())
+	root.AddCommand(overloadCommand(), neighboursCommand())
 
 	// There are files to remove, even if whoever was reading our output has gone.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
@@ -73,11 +74,18 @@ func conclude(result *figures.Result, jsonFile string) error {
 	if failure != nil {
 		report("the run failed: %v", failure)
 	}
-	err := result.Print(os.Stdout)
-	if jsonFile != "" {
-		err = errors.Join(err, writeJSON(jsonFile, result))
+	if err := result.Print(os.Stdout); err != nil {
+		return err
 	}
-	if err == nil && failure != nil {
+	return verdict(jsonFile, result, failure != nil)
+}
+
+// verdict writes a result as JSON if a file is named, and gives the exit status.
+func verdict(jsonFile string, result any, failed bool) (err error) {
+	if jsonFile != "" {
+		err = writeJSON(jsonFile, result)
+	}
+	if err == nil && failed {
 		return exitStatus(broken)
 	}
 	return err

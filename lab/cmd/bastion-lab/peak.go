@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,38 +26,37 @@ func peakCommand() *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return f.peak(cmd.Context()) },
 	}
 	f.register(cmd)
+	return cmd
+}
+
+func (f *peakFlags) register(cmd *cobra.Command) {
+	f.runFlags.register(cmd)
 	flags := cmd.Flags()
 	flags.Float64Var(&f.search.From, "from", 10_000, "the first `rate` to try")
 	flags.Float64Var(&f.search.To, "to", 1_000_000, "the highest `rate` to try")
 	flags.DurationVar(&f.search.Trial, "trial", 8*time.Second, "how long each rate is timed")
-	return cmd
 }
 
 func (f *peakFlags) peak(ctx context.Context) error {
-	cfg, err := f.configure(f.system)
+	cfg, err := f.prepare()
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
-		return fmt.Errorf("--json: %w", err)
-	}
-	cfg.Scale, cfg.Report = 1, func(string, ...any) {}
-	if cfg.Shards == local.Enough {
-		cfg.Shards = peak.Shards
-	}
-	result, err := f.search.Run(ctx, report, func(workload []byte) (*figures.Result, error) {
-		cfg.Workload = workload
-		return local.Run(ctx, cfg)
-	})
+	result, err := f.find(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("checked_ops   %d\nviolations    %d\np99_ms        %.1f\nwrites_per_s  %.0f\n", result.CheckedOps, result.Violations, result.P99Ms, result.WritesPerS)
-	if f.json != "" {
-		err = writeJSON(f.json, result)
+	return verdict(f.json, result, result.Violations > 0)
+}
+
+func (f *peakFlags) find(ctx context.Context, cfg local.Config) (*peak.Result, error) {
+	cfg.Scale, cfg.Report = 1, func(string, ...any) {}
+	if cfg.Shards == local.Enough {
+		cfg.Shards = peak.Shards
 	}
-	if err == nil && result.Violations > 0 {
-		return exitStatus(broken)
-	}
-	return err
+	return f.search.Run(ctx, report, func(workload []byte) (*figures.Result, error) {
+		cfg.Workload = workload
+		return local.Run(ctx, cfg)
+	})
 }

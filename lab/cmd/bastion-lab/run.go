@@ -88,11 +88,8 @@ func readWorkload(file string, scale float64) ([]byte, error) {
 }
 
 func (f *runFlags) run(ctx context.Context) (err error) {
-	if f.Config, err = f.configure(f.system); err != nil {
+	if f.Config, err = f.prepare(); err != nil {
 		return err
-	}
-	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
-		return fmt.Errorf("--json: %w", err)
 	}
 	if err := f.arrangeIsolation(ctx, f.System.Traits().Peer); err != nil {
 		return err
@@ -102,6 +99,14 @@ func (f *runFlags) run(ctx context.Context) (err error) {
 		return err
 	}
 	return conclude(result, f.json)
+}
+
+// prepare is configure, once it knows that there will be somewhere to put the result.
+func (f *runFlags) prepare() (local.Config, error) {
+	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
+		return local.Config{}, fmt.Errorf("--json: %w", err)
+	}
+	return f.configure(f.system)
 }
 
 // configure returns the Config for a system, once it knows that its servers can be run.

@@ -46,6 +46,18 @@ type Config struct {
 	// PauseToIsolate pauses the servers that the workload would cut off.
 	PauseToIsolate bool
 	Report         func(format string, args ...any)
+
+	// Before, if set, runs once the files exist, and before the sessions are opened.
+	Before func(context.Context, *cell.Cell) error
+	// Beside, if set, runs from just before the warm-up, and is waited for.
+	Beside func(context.Context, Stage) error
+}
+
+// A Stage is where and when a workload is being played.
+type Stage struct {
+	System     system.System
+	Cell       *cell.Cell
+	Begin, End time.Time // of the timed part
 }
 
 type run struct {
@@ -133,6 +145,9 @@ func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *fig
 	watchers.Go(func() { r.masters.watch(ctx) })
 
 	setup, err := r.setUp(ctx)
+	if err == nil && r.Before != nil {
+		err = r.Before(ctx, r.cell)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -177,9 +192,20 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 			abort(err)
 		}
 	})
+	beside := r.startBeside(ctx, begin)
 	servers := r.measure(ctx, start, begin)
 	parts, err := fleet.finish(ctx)
-	return parts, servers, err
+	return parts, servers, errors.Join(err, <-beside)
+}
+
+func (r *run) startBeside(ctx context.Context, begin time.Time) <-chan error {
+	done := make(chan error, 1)
+	if r.Beside == nil {
+		close(done)
+	} else {
+		go func() { done <- r.Beside(ctx, Stage{r.System, r.cell, begin, begin.Add(r.w.Duration.Duration)}) }()
+	}
+	return done
 }
 
 // measure watches the servers from the start of the warm-up to the end of the

@@ -32,14 +32,17 @@ type Law struct {
 }
 
 // Law returns the law of a stream.
-func (w *Workload) Law(s *Stream) *Law {
-	l := &Law{items: w.Items(s), offset: s.Offset}
-	if s.Zipf > 0 {
+func (w *Workload) Law(s *Stream) *Law { return NewLaw(w.Items(s), s.Zipf, s.Offset) }
+
+// NewLaw returns a law over the given number of items.
+func NewLaw(items int, zipf float64, offset int) *Law {
+	l := &Law{items: items, offset: offset}
+	if zipf > 0 {
 		// The standard library's Zipf cannot do exponents of 1 or less.
 		l.cumulative = make([]float64, l.items)
 		sum := 0.0
 		for k := range l.cumulative {
-			sum += math.Pow(float64(k+1), -s.Zipf)
+			sum += math.Pow(float64(k+1), -zipf)
 			l.cumulative[k] = sum
 		}
 	}

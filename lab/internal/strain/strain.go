@@ -1,0 +1,46 @@
+// Package strain takes a system past its limits: with twice the writes that it
+// can answer, or with one client that has no manners.
+//
+// Each trial is an ordinary checked run, whose sessions are the bystanders. What
+// a workload cannot say, a deadline or "flat out", is played beside it by real
+// clients in this process, on files of their own. Their answers are not checked.
+package strain
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/local"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+const (
+	root      = "/strain"
+	setupTime = 30 * time.Second
+)
+
+func file(i int) string { return fmt.Sprint(root, "/", i) }
+
+// incompressible returns bytes that no layer can shrink.
+func incompressible(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.Read(data) // never fails
+	return data
+}
+
+func dial(ctx context.Context, at local.Stage) (system.Session, error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTime)
+	defer cancel()
+	return at.System.Dial(ctx, at.Cell.ClientAddrs(), func(ctx context.Context, addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})
+}
+
+func makeRoot(ctx context.Context, s system.Session) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTime)
+	defer cancel()
+	return s.Mkdir(ctx, root)
+}
