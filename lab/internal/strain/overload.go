@@ -89,7 +89,9 @@ func (o Overload) Run(ctx context.Context, cfg local.Config) (*Outcome, error) {
 }
 
 func (o Overload) fate(h *hdrhistogram.Histogram) Fate {
-	ms := func(percent float64) float64 { return float64(h.ValueAtPercentile(percent)) / float64(time.Millisecond) }
+	ms := func(percent float64) float64 {
+		return float64(h.ValueAtPercentile(percent)) / float64(time.Millisecond)
+	}
 	return Fate{math.Round(float64(h.TotalCount()) / o.Trial.Seconds()), ms(50), ms(99)}
 }
 
