@@ -12,16 +12,21 @@ import (
 // included, and the bytes that are now resident, as the kernel counts them.
 func (c *Cell) Usage() (cpu time.Duration, resident int64) {
 	for _, s := range c.Servers() {
-		s.mu.Lock()
-		cpu += s.spent
-		if s.process != nil {
-			used, pages := readStat(s.process.Pid)
-			cpu += used
-			resident += pages * int64(os.Getpagesize())
-		}
-		s.mu.Unlock()
+		used, held := s.Usage()
+		cpu, resident = cpu+used, resident+held
 	}
 	return cpu, resident
+}
+
+// Usage is Cell.Usage for one server.
+func (s *Server) Usage() (cpu time.Duration, resident int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.process == nil {
+		return s.spent, 0
+	}
+	used, pages := readStat(s.process.Pid)
+	return s.spent + used, pages * int64(os.Getpagesize())
 }
 
 // readStat returns zeros for a process that has just exited.

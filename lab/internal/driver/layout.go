@@ -43,6 +43,11 @@ func newLayout(w *workload.Workload, root string) *layout {
 	return l
 }
 
+// Paths returns where the files of a fileset are, by item.
+func Paths(w *workload.Workload, root, fileset string) []string {
+	return newLayout(w, root).files[fileset]
+}
+
 func (l *layout) addDirs(parent string, n int) []string {
 	dirs := make([]string, n)
 	for i := range dirs {

@@ -64,7 +64,7 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 	for i := 0; i < r.Shards && ctx.Err() == nil; i++ {
 		s := &shard{out: filepath.Join(r.dir, fmt.Sprintf("shard%d.part", i))}
 		s.cmd = cell.Command(slices.Concat(r.Shard, []string{
-			file, "--scale", fmt.Sprint(r.Scale), "--cell", strings.Join(r.cell.ClientAddrs(), ","), "--root", root,
+			file, "--scale", fmt.Sprint(r.Scale), "--cell", strings.Join(r.cell.ClientAddrs(), ","), "--root", Root,
 			"--shard", fmt.Sprint(i), "--shards", fmt.Sprint(r.Shards), "--board", board, "--start", "-", "--out", s.out,
 		}))
 		// Idle threads spin, and would take the cores from the servers. And each

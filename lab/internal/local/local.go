@@ -23,7 +23,8 @@ import (
 
 const (
 	replicas = 5
-	root     = "/lab"
+	// Root is the directory that a run has to itself.
+	Root = "/lab"
 	// leadTime lets every shard hear the start, and the first elections end.
 	leadTime = 2 * time.Second
 )
@@ -159,7 +160,7 @@ func (r *run) setUp(ctx context.Context) (*figures.Part, error) {
 	if err := r.masters.await(ctx); err != nil {
 		return nil, err
 	}
-	cfg := driver.Config{Workload: r.Workload, Scale: r.Scale, System: r.System, Cell: r.cell.ClientAddrs(), Root: root}
+	cfg := driver.Config{Workload: r.Workload, Scale: r.Scale, System: r.System, Cell: r.cell.ClientAddrs(), Root: Root}
 	setup, err := driver.Setup(ctx, cfg, r.Report)
 	if err == nil && r.Keep {
 		err = setup.Save(filepath.Join(r.dir, "setup.part"))

@@ -1,0 +1,103 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/wire"
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/system"
+)
+
+// A Load is what the master did in a stretch of time.
+type Load struct {
+	Cores             float64 `json:"cores"`
+	OutBytesPerS      float64 `json:"out_bytes_per_s"` // to the shared connections
+	RenewalsPerS      float64 `json:"renewals_per_s"`
+	InvalidationsPerS float64 `json:"invalidations_per_s"`
+}
+
+type sample struct {
+	census
+	at  time.Time
+	cpu map[string]time.Duration // by replica
+}
+
+func (t *trial) sample() sample {
+	s := sample{t.crowd.count(), time.Now(), map[string]time.Duration{}}
+	for _, r := range t.cell.Replicas {
+		s.cpu[r.Name], _ = r.Usage()
+	}
+	return s
+}
+
+func (s sample) since(before sample, master string) Load {
+	seconds := s.at.Sub(before.at).Seconds()
+	return Load{
+		Cores:             (s.cpu[master] - before.cpu[master]).Seconds() / seconds,
+		OutBytesPerS:      float64(s.bytes[master]-before.bytes[master]) / seconds,
+		RenewalsPerS:      float64(s.renewals-before.renewals) / seconds,
+		InvalidationsPerS: float64(s.invalidations-before.invalidations) / seconds,
+	}
+}
+
+func (t *trial) loadOver(ctx context.Context, master string, d time.Duration) Load {
+	before := t.sample()
+	wire.Sleep(ctx, d)
+	return t.sample().since(before, master)
+}
+
+// replica returns nil if there is none of that name.
+func (t *trial) replica(name string) *cell.Server {
+	if i := slices.IndexFunc(t.cell.Replicas, func(r *cell.Server) bool { return r.Name == name }); i >= 0 {
+		return t.cell.Replicas[i]
+	}
+	return nil
+}
+
+// profiled is a system whose replicas serve Go's profiles.
+type profiled struct{ system.System }
+
+func (p profiled) Serve(self cell.Node, replicas []cell.Node) []string {
+	return append(p.System.Serve(self, replicas), "--http", httpAddr(self).String(), "--pprof")
+}
+
+func httpAddr(n cell.Node) netip.AddrPort { return netip.AddrPortFrom(n.Addr.Addr(), n.Addr.Port()+1) }
+
+// A weight is a replica's memory, in bytes.
+type weight struct{ heap, resident float64 }
+
+var heapAlloc = regexp.MustCompile(`# HeapAlloc = (\d+)`)
+
+// weigh has the master collect its garbage, to see what is left.
+func (t *trial) weigh(ctx context.Context, master string) (weight, error) {
+	r := t.replica(master)
+	if r == nil {
+		return weight{}, errors.New("the cell lost its master before any was killed: try a quieter machine")
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/debug/pprof/heap?gc=1&debug=1", httpAddr(r.Node)), nil)
+	if err != nil {
+		return weight{}, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return weight{}, err
+	}
+	defer response.Body.Close()
+	profile, err := io.ReadAll(response.Body)
+	found := heapAlloc.FindSubmatch(profile)
+	if found == nil {
+		return weight{}, errors.Join(fmt.Errorf("%s gave no heap profile (%s)", master, response.Status), err)
+	}
+	heap, err := strconv.ParseFloat(string(found[1]), 64)
+	_, resident := r.Usage()
+	return weight{heap, float64(resident)}, err
+}
