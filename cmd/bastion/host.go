@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/bastion/internal/metrics"
 	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/web"
 	"github.com/tallowmere/bastion/internal/wire"
@@ -17,7 +18,7 @@ import (
 type server interface {
 	Addr() string
 	Dialer() wire.Dialer
-	Ready() error
+	metrics.Server
 	Close() error
 }
 
@@ -63,7 +64,7 @@ func (h *host) run(title, addr string, start func(fail func(error)) (server, err
 	})
 	if ln != nil {
 		fail(web.Serve(ctx, ln, web.Config{
-			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Ready: s.Ready, Timeout: h.timeout,
+			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Server: s, Timeout: h.timeout,
 			Pprof: h.pprof || h.creds != nil, Credentials: h.creds, Logger: h.logger(),
 		}))
 	}

@@ -27,16 +27,20 @@ func (g *globals) line() (*inquiry.Line, error) {
 	return &inquiry.Line{Addrs: strings.Split(strings.ReplaceAll(cell, " ", ""), ","), Dial: creds.ClientDialer(wire.DialerFrom(nil))}, err
 }
 
-// ask puts one question to the master, within --timeout.
-func (g *globals) ask(q *pb.Question) (*pb.Findings, error) {
+// inquire uses a line to the master, within --timeout.
+func inquire[T any](g *globals, use func(context.Context, *inquiry.Line) (T, error)) (result T, err error) {
 	line, err := g.line()
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	defer line.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
 	defer cancel()
-	return line.Ask(ctx, q)
+	return use(ctx, line)
+}
+
+func (g *globals) ask(q *pb.Question) (*pb.Findings, error) {
+	return inquire(g, func(ctx context.Context, line *inquiry.Line) (*pb.Findings, error) { return line.Ask(ctx, q) })
 }
 
 func (g *globals) holders() *cobra.Command {
@@ -49,16 +53,13 @@ An administrator sees each session's principal and address. Others see only its 
 		Example: "  bastion holders /storage/primary",
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if err := pb.CheckPath(args[0]); err != nil {
-				return err
-			}
-			found, err := g.ask(&pb.Question{Lock: args[0]})
-			lock := found.GetLock()
-			if errors.Is(err, bastion.ErrPermission) {
-				lock, err = once(g, func(ctx context.Context, c *bastion.Client) (*pb.LockClaims, error) {
-					return inquiry.Claims(ctx, c, args[0])
+			lock, err := inquire(g, func(ctx context.Context, line *inquiry.Line) (*pb.LockClaims, error) {
+				return line.Lock(ctx, args[0], func() (bastion.LockInfo, error) {
+					return once(g, func(ctx context.Context, c *bastion.Client) (bastion.LockInfo, error) {
+						return c.LockInfo(ctx, args[0])
+					})
 				})
-			}
+			})
 			if err != nil {
 				return err
 			}

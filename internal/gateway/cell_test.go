@@ -57,7 +57,7 @@ func startCell(t *testing.T, replicas int, cfg replica.Config) *cell {
 func (c *cell) startGateway(r *replica.Replica, cfg web.Config) *gateway {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	c.ok(err)
-	cfg.Cell, cfg.Dial, cfg.Ready, cfg.Logger = r.Addr(), r.Dialer(), r.Ready, slog.New(slog.DiscardHandler)
+	cfg.Cell, cfg.Dial, cfg.Server, cfg.Logger = r.Addr(), r.Dialer(), r, slog.New(slog.DiscardHandler)
 	ctx, cancel := context.WithCancel(c.ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { web.Serve(ctx, ln, cfg) })

@@ -2,10 +2,11 @@
 package inquiry
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -40,6 +41,8 @@ func (l *Line) Ask(ctx context.Context, q *pb.Question) (*pb.Findings, error) {
 	for ok := true; ok; ok = wire.Sleep(ctx, pause) {
 		reply, err := l.attempt(ctx, q)
 		switch {
+		case errors.Is(err, bastion.ErrPermission): // it is our credentials, and would be again
+			return nil, err
 		case err != nil:
 			l.Close()
 			if last == nil || ctx.Err() == nil {
@@ -107,26 +110,31 @@ func (l *Line) Sessions(ctx context.Context, timeout time.Duration, principal st
 	return &pb.SessionList{Sessions: all[:min(len(all), limit)], More: len(all) > limit}, nil
 }
 
-// Claims asks what any client that may read a lock can know of it: the
-// sessions' IDs, but not whose they are.
-func Claims(ctx context.Context, c *bastion.Client, path string) (*pb.LockClaims, error) {
-	info, err := c.LockInfo(ctx, path)
+// Lock says who holds a lock and who waits. If the asker is no administrator it
+// falls back on what a client is told: the sessions' IDs, but not whose they are.
+func (l *Line) Lock(ctx context.Context, path string, asClient func() (bastion.LockInfo, error)) (*pb.LockClaims, error) {
+	if err := pb.CheckPath(path); err != nil {
+		return nil, err
+	}
+	found, err := l.Ask(ctx, &pb.Question{Lock: path})
+	if !errors.Is(err, bastion.ErrPermission) {
+		return found.GetLock(), err
+	}
+	info, err := asClient()
 	lock := &pb.LockClaims{Holders: uint32(len(info.Holders)), Waiters: uint32(len(info.Waiters))}
-	for _, c := range append(info.Holders, info.Waiters...) {
+	for _, c := range slices.Concat(info.Holders, info.Waiters) {
 		claim := &pb.LockInfo_Claim{Session: c.Session, Shared: c.Mode == bastion.ModeShared, Number: c.Number, Delayed: c.Delayed}
 		lock.Claims = append(lock.Claims, claim.OfLock(path))
 	}
 	return lock, err
 }
 
-// JSON encodes findings on one line, with every field present. Numbers of 64
+// JSON encodes findings with every field present. Numbers of 64
 // bits are strings, as in all JSON that is made from the schema.
 func JSON(m proto.Message) json.RawMessage {
-	var compact bytes.Buffer
 	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
-	if err != nil || json.Compact(&compact, text) != nil {
-		text, _ = json.Marshal(map[string]string{"error": fmt.Sprint(err)}) // a name that is not UTF-8
-		return text
+	if err != nil {
+		text, _ = json.Marshal(map[string]string{"error": err.Error()}) // a map of strings always encodes
 	}
-	return compact.Bytes()
+	return text
 }

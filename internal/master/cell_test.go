@@ -28,7 +28,7 @@ var administrator = &pb.Principal{Name: "anonymous", Role: pb.Principal_ADMIN}
 // A cell is sessions, a relay, a master and the state, joined by a network and
 // a log that take no time unless a script says so.
 type cell struct {
-	t          *testing.T
+	t          testing.TB
 	now, began clock.Instant // began: when the present command did
 	out        strings.Builder
 
@@ -68,7 +68,7 @@ type client struct {
 	slowInbox []*pb.ServerFrame
 }
 
-func newCell(t *testing.T) *cell {
+func newCell(t testing.TB) *cell {
 	c := &cell{t: t, now: 1, state: state.New(), disk: map[string][]byte{}}
 	c.leases = &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	c.relay = relay.New(c)

@@ -95,14 +95,20 @@ func TestOnlyThePulseIsForEverybody(t *testing.T) {
 	}
 }
 
+// crowd opens n sessions that have no client. The last is p1's, and the rest are p0's.
+func (c *cell) crowd(n uint64) {
+	batch := &pb.Batch{Epoch: c.master.Epoch()}
+	for i := range n {
+		open := &pb.Open{Nonce: i, Principal: &pb.Principal{Name: fmt.Sprint("p", i/(n-1)), Role: pb.Principal_ADMIN}}
+		batch.Commands = append(batch.Commands, &pb.Command{Open: open})
+	}
+	c.apply(pb.Encode(batch))
+}
+
 func TestSessionsComeInPagesThatBeginAgainAfterAFailover(t *testing.T) {
 	const sessions = 10_000
 	c := newCell(t)
-	batch := &pb.Batch{Epoch: c.master.Epoch()}
-	for i := range uint64(sessions) {
-		batch.Commands = append(batch.Commands, &pb.Command{Open: &pb.Open{Nonce: i, Principal: &pb.Principal{Name: fmt.Sprint("p", i/(sessions-1))}}})
-	}
-	c.apply(pb.Encode(batch))
+	c.crowd(sessions)
 	page := func(from *pb.SessionCursor) *pb.SessionPage {
 		return c.question(administrator, &pb.Question{Sessions: from}).Findings.Sessions
 	}
@@ -111,7 +117,7 @@ func TestSessionsComeInPagesThatBeginAgainAfterAFailover(t *testing.T) {
 		t.Errorf("a search for the last session did not stop on the way, and then find it")
 	}
 	cursor := page(&pb.SessionCursor{}).Next
-	c.run([]string{"failover"})
+	c.script("failover")
 	if !page(cursor).First {
 		t.Errorf("a new master goes on from the old one's cursor")
 	}
@@ -130,27 +136,21 @@ func TestSessionsComeInPagesThatBeginAgainAfterAFailover(t *testing.T) {
 
 func TestRatesAndTheSplitOfTheWait(t *testing.T) {
 	c := newCell(t)
-	script := func(text string) {
-		for line := range strings.Lines(text) {
-			c.run(strings.Fields(line))
-			c.settle()
-		}
-	}
-	script("open a b")
+	c.script("open a b")
 	for range 50 {
-		script("a write /hot 12345\na write /hot 12345\na write /warm 1\nadvance 100ms")
+		c.script("a write /hot 12345\na write /hot 12345\na write /warm 1\nadvance 100ms")
 	}
 	top := c.question(administrator, &pb.Question{Busiest: true}).Findings.Busiest.FilesChanged
 	if len(top) != 2 || top[0].Name != "/hot" || math.Abs(top[0].PerSecond-20) > 1 || math.Abs(top[1].PerSecond-10) > 1 {
 		t.Errorf("the busiest files are %v, want /hot at 20 a second and then 10", top)
 	}
 
-	script("b read /hot\nb freeze\na write /hot 123\nadvance 5s\nhold-log\na write /warm 1\nadvance 100ms\nresume-log\nadvance 1s")
+	c.script("b read /hot\nb freeze\na write /hot 123\nadvance 5s\nhold-log\na write /warm 1\nadvance 100ms\nresume-log\nadvance 1s")
 	pulse := c.question(administrator, &pb.Question{Pulse: true}).Findings.Pulse
 	var changes uint32
 	var cachers, commit float64
 	for _, s := range pulse.Seconds {
-		changes, cachers, commit = changes+s.Changes, max(cachers, s.CachersP99Seconds), max(commit, s.CommitP99Seconds)
+		changes, cachers, commit = changes+s.Changes, max(cachers, s.CachersLongestSeconds), max(commit, s.CommitP99Seconds)
 	}
 	if changes != 152 || cachers < 2 || cachers > 5 || commit < 0.064 || commit > 0.128 || pulse.Nodes != 3 || pulse.Bytes != 4 || pulse.Interests != 1 {
 		t.Errorf("the pulse is %v", pulse)
@@ -158,5 +158,37 @@ func TestRatesAndTheSplitOfTheWait(t *testing.T) {
 	c.advance(10 * time.Minute)
 	if pulse = c.question(administrator, &pb.Question{Pulse: true}).Findings.Pulse; len(pulse.Seconds) != 180 || pulse.Interests != 0 {
 		t.Errorf("long after, the pulse has %d seconds and %d interests", len(pulse.Seconds), pulse.Interests)
+	}
+}
+
+// BenchmarkQuestions is how long each keeps the master from other work, in the worst case:
+// a million sessions all silently cache one name and wait for its lock, and one has all the locks that it may.
+func BenchmarkQuestions(b *testing.B) {
+	c := newCell(b)
+	c.script("open a\na write /l x\na acquire /l")
+	c.crowd(1_000_000)
+	batch := &pb.Batch{Epoch: c.master.Epoch()}
+	claim := func(token, id uint64) {
+		batch.Commands = append(batch.Commands, &pb.Command{Session: token, Request: id, Change: &pb.Change{Acquire: &pb.Acquire{Path: "/l", Wait: true}}})
+	}
+	crowd := c.state.Slots()[1:]
+	for _, sess := range crowd {
+		batch.Gained = append(batch.Gained, &pb.Interest{Session: sess.Token, Name: "/l", Number: 1})
+		claim(sess.Token, 1)
+	}
+	for id := range uint64(1 << 14) {
+		claim(crowd[0].Token, id+2)
+	}
+	c.apply(pb.Encode(batch))
+	c.script("failover\na write /l y")
+	for name, q := range map[string]*pb.Question{
+		"lock": {Lock: "/l"}, "session": {Session: crowd[0].ID}, "page": {Sessions: &pb.SessionCursor{}},
+		"search": {Sessions: &pb.SessionCursor{Principal: "p1"}}, "holdups": {Holdups: true}, "busiest": {Busiest: true},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				c.question(administrator, q)
+			}
+		})
 	}
 }

@@ -23,14 +23,18 @@ func TestScripts(t *testing.T) {
 		c := newCell(t)
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			c.out.Reset()
-			for line := range strings.Lines(d.Input) {
-				c.began = c.now
-				c.run(strings.Fields(line))
-				c.settle()
-			}
+			c.script(d.Input)
 			return c.out.String()
 		})
 	})
+}
+
+func (c *cell) script(text string) {
+	for line := range strings.Lines(text) {
+		c.began = c.now
+		c.run(strings.Fields(line))
+		c.settle()
+	}
 }
 
 func (c *cell) run(words []string) {

@@ -29,7 +29,8 @@ type Backlog struct{ Rounds, Changes, Reads int }
 // A logbook is what the master notes for operators alone.
 type logbook struct {
 	*Tally
-	last     Tally // as it was a second ago
+	last     Tally         // as it was a second ago
+	longest  time.Duration // wait for cachers since then
 	secondAt clock.Instant
 	seconds  []*pb.Pulse_Second
 
@@ -53,6 +54,7 @@ func (m *Master) Backlog() Backlog { return Backlog{len(m.rounds), len(m.changes
 func (m *Master) countChange(ch *change) {
 	switch c := ch.command; {
 	case c.Change != nil:
+		m.log.longest = max(m.log.longest, ch.enqueued.Sub(ch.accepted))
 		m.log.Cachers.Observe(ch.enqueued.Sub(ch.accepted))
 		m.log.Commit.Observe(m.now.Sub(ch.enqueued))
 		m.log.Change.Observe(m.now.Sub(ch.accepted))
@@ -71,10 +73,10 @@ func (m *Master) keepLog() {
 		commit := l.Commit.Since(&l.last.Commit)
 		l.seconds = append(l.seconds[max(len(l.seconds)-history+1, 0):], &pb.Pulse_Second{
 			Changes: uint32(commit.Count()), Reads: uint32(l.Reads - l.last.Reads), Sessions: uint32(m.state.SessionCount()),
-			CachersP99Seconds: l.Cachers.Since(&l.last.Cachers).Quantile(0.99).Seconds(),
-			CommitP99Seconds:  commit.Quantile(0.99).Seconds(),
+			CachersLongestSeconds: l.longest.Seconds(),
+			CommitP99Seconds:      commit.Quantile(0.99).Seconds(),
 		})
-		l.last = *l.Tally
+		l.last, l.longest = *l.Tally, 0
 	}
 }
 

@@ -1091,11 +1091,11 @@ type Pulse_Second struct {
 	Changes  uint32                 `protobuf:"varint,1,opt,name=changes,proto3" json:"changes,omitempty"`
 	Reads    uint32                 `protobuf:"varint,2,opt,name=reads,proto3" json:"reads,omitempty"`
 	Sessions uint32                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	// Of those changes, the 99th percentile of each part of the wait.
-	CachersP99Seconds float64 `protobuf:"fixed64,4,opt,name=cachers_p99_seconds,json=cachersP99Seconds,proto3" json:"cachers_p99_seconds,omitempty"`
-	CommitP99Seconds  float64 `protobuf:"fixed64,5,opt,name=commit_p99_seconds,json=commitP99Seconds,proto3" json:"commit_p99_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The two parts of those changes' wait. One silent cacher delays too few to move a percentile.
+	CachersLongestSeconds float64 `protobuf:"fixed64,4,opt,name=cachers_longest_seconds,json=cachersLongestSeconds,proto3" json:"cachers_longest_seconds,omitempty"`
+	CommitP99Seconds      float64 `protobuf:"fixed64,5,opt,name=commit_p99_seconds,json=commitP99Seconds,proto3" json:"commit_p99_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Pulse_Second) Reset() {
@@ -1149,9 +1149,9 @@ func (x *Pulse_Second) GetSessions() uint32 {
 	return 0
 }
 
-func (x *Pulse_Second) GetCachersP99Seconds() float64 {
+func (x *Pulse_Second) GetCachersLongestSeconds() float64 {
 	if x != nil {
-		return x.CachersP99Seconds
+		return x.CachersLongestSeconds
 	}
 	return 0
 }
@@ -1248,18 +1248,18 @@ const file_question_proto_rawDesc = "" +
 	"\x04Rate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x01R\tperSecond\"\xd0\x02\n" +
+	"per_second\x18\x02 \x01(\x01R\tperSecond\"\xd8\x02\n" +
 	"\x05Pulse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x04R\x05nodes\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\tinterests\x18\x04 \x01(\x04R\tinterests\x122\n" +
-	"\aseconds\x18\x05 \x03(\v2\x18.bastion.v1.Pulse.SecondR\aseconds\x1a\xb2\x01\n" +
+	"\aseconds\x18\x05 \x03(\v2\x18.bastion.v1.Pulse.SecondR\aseconds\x1a\xba\x01\n" +
 	"\x06Second\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\rR\achanges\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\rR\x05reads\x12\x1a\n" +
-	"\bsessions\x18\x03 \x01(\rR\bsessions\x12.\n" +
-	"\x13cachers_p99_seconds\x18\x04 \x01(\x01R\x11cachersP99Seconds\x12,\n" +
+	"\bsessions\x18\x03 \x01(\rR\bsessions\x126\n" +
+	"\x17cachers_longest_seconds\x18\x04 \x01(\x01R\x15cachersLongestSeconds\x12,\n" +
 	"\x12commit_p99_seconds\x18\x05 \x01(\x01R\x10commitP99SecondsB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (

@@ -1011,9 +1011,9 @@ func (m *Pulse_Second) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.CachersP99Seconds != 0 {
+	if m.CachersLongestSeconds != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CachersP99Seconds))))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CachersLongestSeconds))))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1491,7 +1491,7 @@ func (m *Pulse_Second) SizeVT() (n int) {
 	if m.Sessions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sessions))
 	}
-	if m.CachersP99Seconds != 0 {
+	if m.CachersLongestSeconds != 0 {
 		n += 9
 	}
 	if m.CommitP99Seconds != 0 {
@@ -3914,7 +3914,7 @@ func (m *Pulse_Second) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CachersP99Seconds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CachersLongestSeconds", wireType)
 			}
 			var v uint64
 			if (iNdEx + 8) > l {
@@ -3922,7 +3922,7 @@ func (m *Pulse_Second) UnmarshalVT(dAtA []byte) error {
 			}
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-			m.CachersP99Seconds = float64(math.Float64frombits(v))
+			m.CachersLongestSeconds = float64(math.Float64frombits(v))
 		case 5:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitP99Seconds", wireType)

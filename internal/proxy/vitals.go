@@ -11,7 +11,9 @@ import (
 func (p *Proxy) ProxyVitals() relay.Vitals {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.relay.Vitals()
+	v := p.relay.Vitals()
+	v.MaxClients = p.maxClients
+	return v
 }
 
 // origin returns where a client has connected from. One within the process has no address.

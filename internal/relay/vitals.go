@@ -9,6 +9,7 @@ type Vitals struct {
 	Errors                           [32]uint64 // replies that were errors, the master's too, by pb.Code
 
 	Clients, WaitingBytes int
+	MaxClients            int // filled in by whoever owns the sockets
 }
 
 // Vitals takes constant time.

@@ -57,8 +57,8 @@ func TestASampleFindsTheHeavyAmongTheMany(t *testing.T) {
 		top.Add(name, sampler.Take())
 	}
 	got := top.Heaviest(2)
-	if got[0].Name != "hot" || math.Abs(got[0].Weight/(events/10)-1) > 0.15 || got[1].Weight > events/1000 {
-		t.Errorf("got %v, want hot with about %d, and then nothing much", got, events/10)
+	if len(got) != 1 || got[0].Name != "hot" || math.Abs(got[0].Weight/(events/10)-1) > 0.15 {
+		t.Errorf("got %v, want hot with about %d, and nothing else", got, events/10)
 	}
 	if samples > events/200 {
 		t.Errorf("%d samples of %d events", samples, events)

@@ -53,11 +53,13 @@ func (t *Top) Fade(factor float64) {
 	}
 }
 
-// Heaviest returns up to n names, the heaviest first.
-func (t *Top) Heaviest(n int) []Share {
-	shares := make([]Share, len(t.places))
-	for i, p := range t.places {
-		shares[i] = Share{p.name, p.weight - p.inherited}
+// Heaviest returns up to n names, the heaviest first. It leaves out those that
+// inherited most of their weight, which are only passing through.
+func (t *Top) Heaviest(n int) (shares []Share) {
+	for _, p := range t.places {
+		if own := p.weight - p.inherited; own > p.inherited {
+			shares = append(shares, Share{p.name, own})
+		}
 	}
 	slices.SortStableFunc(shares, func(a, b Share) int { return cmp.Compare(b.Weight, a.Weight) })
 	return shares[:min(n, len(shares))]

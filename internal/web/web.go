@@ -17,19 +17,21 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/tallowmere/bastion/internal/gateway"
+	"github.com/tallowmere/bastion/internal/metrics"
 	"github.com/tallowmere/bastion/internal/sessionpool"
 	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/web/console"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // Config describes the process that the address belongs to.
 type Config struct {
-	Title   string        // such as "replica r1"
-	Cell    string        // the process's own address for clients
-	Dial    wire.Dialer   // reaches that address, as anybody
-	Ready   func() error  // nil while it can serve them
-	Timeout time.Duration // for each request to the cell
-	Pprof   bool          // serve /debug/pprof/ too
+	Title   string         // such as "replica r1"
+	Cell    string         // the process's own address for clients
+	Dial    wire.Dialer    // reaches that address, as anybody
+	Server  metrics.Server // what answers there
+	Timeout time.Duration  // for each request to the cell
+	Pprof   bool           // serve /debug/pprof/ too
 	Logger  *slog.Logger
 	// Credentials put the address in TLS. Without them every caller is an administrator.
 	Credentials *trust.Credentials
@@ -82,11 +84,11 @@ func protocols() *http.Protocols {
 
 func newHandler(cfg Config, sessions *sessionpool.Pool) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", statusPage(cfg))
-	mux.Handle("GET /metrics", metrics(cfg))
+	console.Console{Title: cfg.Title, Cell: cfg.Cell, Dial: cfg.Dial, Sessions: sessions}.Register(mux)
+	mux.Handle("GET /metrics", metricsOf(cfg))
 	mux.Handle("GET /livez", probe(func() error { return nil }))
-	mux.Handle("GET /readyz", probe(cfg.Ready))
-	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Ready, Timeout: cfg.Timeout})
+	mux.Handle("GET /readyz", probe(cfg.Server.Ready))
+	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout})
 	if cfg.Pprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

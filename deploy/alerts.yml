@@ -1,0 +1,94 @@
+# Prometheus alerts for Bastion. They take one scrape job to be one cell, with all
+# its replicas and proxies. docs/operations.md says what to do about each.
+groups:
+  - name: bastion
+    rules:
+      - alert: BastionNoMaster
+        expr: max by (job) (bastion_has_master) == 0
+        for: 15s # well within the 45 s for which clients keep their locks
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} has no master. 'bastion status' says what it waits for."
+
+      - alert: BastionProcessDown
+        expr: up == 0 and on (job, instance) max_over_time(bastion_ready[1d]) >= 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+
+      - alert: BastionNoSpareReplica
+        expr: max by (job) (bastion_spare_replicas) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} stops if one more replica fails."
+
+      - alert: BastionReplicaOut
+        expr: max by (job, replica) (bastion_replica_state{state=~"unreachable|unproven"})
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is unreachable or has not caught up."
+
+      - alert: BastionReplicaLagging
+        expr: min by (job, replica) (bastion_lag_entries) > 5000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is {{ $value }} entries behind."
+
+      - alert: BastionFrequentElections
+        expr: sum by (job) (increase(bastion_replica_elections_won_total[15m])) > 6
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} changes master more often than a rolling restart explains."
+
+      - alert: BastionWritesWaitForCachers
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(bastion_master_change_cachers_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Clients that do not answer are holding up writes. 'bastion slow' names them."
+
+      - alert: BastionSlowCommits
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(bastion_master_change_commit_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Commits are slow in {{ $labels.job }}: look at its disks, its network and 'bastion top'."
+
+      - alert: BastionSlowDisk
+        expr: histogram_quantile(0.99, rate(bastion_replica_log_write_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log's disk on {{ $labels.instance }} is slow."
+
+      - alert: BastionSessionsExpiring
+        expr: >-
+          sum by (job) (increase(bastion_master_sessions_expired_total[5m]))
+          > 10 + 0.05 * max by (job) (max_over_time(bastion_sessions[10m]))
+        labels: {severity: page}
+        annotations:
+          summary: "More than 5% of the sessions of {{ $labels.job }} have expired, and lost their locks."
+
+      - alert: BastionRefusingRequests
+        expr: sum by (job, code) (rate(bastion_proxy_errors_total{code=~"overloaded|limit"}[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} refuses requests ({{ $labels.code }}). 'bastion top' shows who asks most."
+
+      - alert: BastionProxyNearlyFull
+        expr: bastion_proxy_connections > 0.9 * bastion_proxy_max_connections
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is nearly full. Add a proxy."
+
+      - alert: BastionCertificateExpiring
+        expr: bastion_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks."

@@ -1,0 +1,158 @@
+# For "promtool test rules". In each case all is well for 20 minutes, and then it is not.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_has_master{job="c", instance="a"}', values: 1 0x59}
+      - {series: 'bastion_has_master{job="c", instance="b"}', values: 1x20 0x39}
+    alert_rule_test:
+      - {alertname: BastionNoMaster, eval_time: 20m}
+      - alertname: BastionNoMaster
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: page}
+            exp_annotations: {summary: "c has no master. 'bastion status' says what it waits for."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="c", instance="a"}', values: 1x20 0x39}
+      - {series: 'bastion_ready{job="c", instance="a"}', values: 1x20}
+      - {series: 'up{job="other", instance="z"}', values: 0x60}
+    alert_rule_test:
+      - {alertname: BastionProcessDown, eval_time: 20m}
+      - alertname: BastionProcessDown
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "a does not answer scrapes."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_spare_replicas{job="c", instance="a"}', values: 1x20 0x39}
+    alert_rule_test:
+      - {alertname: BastionNoSpareReplica, eval_time: 20m}
+      - alertname: BastionNoSpareReplica
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: page}
+            exp_annotations: {summary: "c stops if one more replica fails."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_replica_state{job="c", replica="r1", state="follower"}', values: 1x60}
+      - {series: 'bastion_replica_state{job="c", replica="r2", state="unproven"}', values: _x15 1x44}
+    alert_rule_test:
+      - {alertname: BastionReplicaOut, eval_time: 20m}
+      - alertname: BastionReplicaOut
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, replica: r2, severity: ticket}
+            exp_annotations: {summary: "Replica r2 is unreachable or has not caught up."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_lag_entries{job="c", replica="r2"}', values: 10x20 9000x39}
+    alert_rule_test:
+      - {alertname: BastionReplicaLagging, eval_time: 20m}
+      - alertname: BastionReplicaLagging
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, replica: r2, severity: ticket}
+            exp_annotations: {summary: "Replica r2 is 9000 entries behind."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_replica_elections_won_total{job="c", instance="a"}', values: 0x10 5x9 6+1x39}
+    alert_rule_test:
+      - {alertname: BastionFrequentElections, eval_time: 20m}
+      - alertname: BastionFrequentElections
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: ticket}
+            exp_annotations: {summary: "c changes master more often than a rolling restart explains."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_master_change_cachers_seconds_bucket{job="c", instance="a", le="0.064"}', values: 0+1000x20 20000+900x40}
+      - {series: 'bastion_master_change_cachers_seconds_bucket{job="c", instance="a", le="4.096"}', values: 0+1000x60}
+      - {series: 'bastion_master_change_cachers_seconds_bucket{job="c", instance="a", le="+Inf"}', values: 0+1000x60}
+    alert_rule_test:
+      - {alertname: BastionWritesWaitForCachers, eval_time: 20m}
+      - alertname: BastionWritesWaitForCachers
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: ticket}
+            exp_annotations: {summary: "Clients that do not answer are holding up writes. 'bastion slow' names them."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_master_change_commit_seconds_bucket{job="c", instance="a", le="0.064"}', values: 0+1000x20 20000+900x40}
+      - {series: 'bastion_master_change_commit_seconds_bucket{job="c", instance="a", le="4.096"}', values: 0+1000x60}
+      - {series: 'bastion_master_change_commit_seconds_bucket{job="c", instance="a", le="+Inf"}', values: 0+1000x60}
+    alert_rule_test:
+      - {alertname: BastionSlowCommits, eval_time: 20m}
+      - alertname: BastionSlowCommits
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: page}
+            exp_annotations: {summary: "Commits are slow in c: look at its disks, its network and 'bastion top'."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_replica_log_write_seconds_bucket{job="c", instance="a", le="0.064"}', values: 0+1000x20 20000+900x40}
+      - {series: 'bastion_replica_log_write_seconds_bucket{job="c", instance="a", le="4.096"}', values: 0+1000x60}
+      - {series: 'bastion_replica_log_write_seconds_bucket{job="c", instance="a", le="+Inf"}', values: 0+1000x60}
+    alert_rule_test:
+      - {alertname: BastionSlowDisk, eval_time: 20m}
+      - alertname: BastionSlowDisk
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "The log's disk on a is slow."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_master_sessions_expired_total{job="c", instance="a"}', values: 0+100x20 2000+2000x39}
+      - {series: 'bastion_sessions{job="c", instance="a"}', values: 90000x60}
+    alert_rule_test:
+      - {alertname: BastionSessionsExpiring, eval_time: 20m}
+      - alertname: BastionSessionsExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: page}
+            exp_annotations: {summary: "More than 5% of the sessions of c have expired, and lost their locks."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_proxy_errors_total{job="c", code="conflict"}', values: 0+600x60}
+      - {series: 'bastion_proxy_errors_total{job="c", code="limit"}', values: 0x20 0+600x39}
+    alert_rule_test:
+      - {alertname: BastionRefusingRequests, eval_time: 20m}
+      - alertname: BastionRefusingRequests
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, code: limit, severity: ticket}
+            exp_annotations: {summary: "c refuses requests (limit). 'bastion top' shows who asks most."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_proxy_connections{job="c", instance="a"}', values: 15000x20 18000x39}
+      - {series: 'bastion_proxy_max_connections{job="c", instance="a"}', values: 19000x60}
+    alert_rule_test:
+      - {alertname: BastionProxyNearlyFull, eval_time: 20m}
+      - alertname: BastionProxyNearlyFull
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "a is nearly full. Add a proxy."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_certificate_expiry_timestamp_seconds{job="c", instance="a"}', values: 1211400x60}
+    alert_rule_test:
+      - {alertname: BastionCertificateExpiring, eval_time: 20m}
+      - alertname: BastionCertificateExpiring
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "The certificate of a expires within two weeks."}

@@ -1,0 +1,129 @@
+// Package metrics puts a process's vitals in Prometheus's terms.
+//
+// Nothing here runs between scrapes. The cores count in plain integers, and a
+// scrape reads a snapshot of those: see package tally.
+package metrics
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/replica"
+)
+
+// A Server is a proxy or a replica.
+type Server interface {
+	Ready() error
+	ProxyVitals() relay.Vitals
+}
+
+// A Source is what a scrape reads. What it cannot learn it leaves out, since a
+// zero would be taken for a measurement.
+type Source struct {
+	Server  Server
+	Status  func() (bastion.Status, error)
+	Expires func() time.Time // of its certificate; nil in the clear
+}
+
+// Handler serves the metrics.
+func Handler(source Source) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), source)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// Describe implements prometheus.Collector. It promises nothing, for the set varies.
+func (Source) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (s Source) Collect(ch chan<- prometheus.Metric) {
+	out := scrape(ch)
+	gauge(out, "ready", "Whether this process can serve clients.", oneIf(s.Server.Ready() == nil))
+	if s.Expires != nil {
+		gauge(out, "certificate_expiry_timestamp_seconds", "When this process's certificate, or its authority's, expires.", s.Expires().Unix())
+	}
+	out.proxy(s.Server.ProxyVitals())
+	if r, ok := s.Server.(*replica.Replica); ok {
+		v := r.Vitals()
+		out.replica(v)
+		out.master(v)
+	}
+	status, _ := s.Status() // without one, there is no master to be known of
+	out.cell(status)
+}
+
+func (out scrape) cell(s bastion.Status) {
+	gauge(out, "has_master", "Whether this process knows of a master.", oneIf(s.Master != ""))
+	var newest uint64
+	for _, r := range s.Replicas {
+		newest = max(newest, r.Applied)
+	}
+	for _, r := range s.Replicas {
+		gauge(out, "replica_state", "1, for what a replica is doing as this process sees it.", 1, "replica", r.Name, "state", r.State)
+		if r.State != "unreachable" {
+			gauge(out, "applied_index", "The last log entry that a replica has applied.", r.Applied, "replica", r.Name)
+			gauge(out, "lag_entries", "How far a replica is behind the furthest.", newest-r.Applied, "replica", r.Name)
+		}
+	}
+	if s.Master != "" {
+		gauge(out, "epoch", "The master's epoch.", s.Epoch)
+		gauge(out, "sessions", "Open sessions in the cell.", s.Sessions)
+		gauge(out, "spare_replicas", "How many more replicas can fail before the cell stops.", s.Spare)
+		gauge(out, "proxies", "Proxies that stand alone, and that the master hears from.", len(s.Proxies))
+	}
+}
+
+func (out scrape) proxy(v relay.Vitals) {
+	gauge(out, "proxy_connections", "Clients' connections to this process.", v.Clients)
+	gauge(out, "proxy_max_connections", "How many it will take.", v.MaxClients)
+	gauge(out, "proxy_waiting_bytes", "Memory held by requests that are not yet answered.", v.WaitingBytes)
+	out.counter("proxy_connects_total", "Connections accepted.", v.Connects)
+	out.counter("proxy_requests_total", "Requests from clients, KeepAlives and acknowledgements aside.", v.Requests)
+	out.counter("proxy_request_bytes_total", "Bytes in those requests.", v.RequestBytes)
+	out.counter("proxy_file_bytes_total", "Bytes of files sent to clients.", v.FileBytes)
+	out.counter("proxy_invalidations_total", "Invalidations sent to clients.", v.Invalidations)
+	for code, count := range v.Errors {
+		// The refusals are there from the start, so that an alert sees the first.
+		if code := pb.Code(code); count > 0 || code == pb.Code_OVERLOADED || code == pb.Code_LIMIT || code == pb.Code_PERMISSION {
+			out.counter("proxy_errors_total", "Requests that failed or were refused, here or by the master.", count, "code", strings.ToLower(code.String()))
+		}
+	}
+}
+
+func (out scrape) replica(v *replica.Vitals) {
+	gauge(out, "replica_is_master", "Whether this replica is master.", oneIf(v.Master))
+	gauge(out, "replica_term", "This replica's term. It rises with each election, won or not.", v.Term)
+	gauge(out, "replica_vitals_age_seconds", "Since this replica's loop last reported; 0.1 at most, unless it is stalled.", clock.Now().Sub(v.Taken).Seconds())
+	out.counter("replica_elections_won_total", "Times that this replica has become master.", v.Offices)
+	out.histogram("replica_log_write_seconds", "Time to write a group of entries to the log and sync it.", &v.LogWrites)
+	gauge(out, "stored_nodes", "Files and directories.", v.Size.Nodes)
+	gauge(out, "stored_bytes", "Bytes in files.", v.Size.Bytes)
+	gauge(out, "stored_interests", "Names that sessions cache or watch, counted for each session.", v.Size.Interests)
+}
+
+// master is exported by every replica, so that a sum over them carries on through a failover.
+func (out scrape) master(v *replica.Vitals) {
+	t := &v.Tally
+	out.histogram("master_change_seconds", "A client's change, from when it was accepted until it was applied.", &t.Change)
+	out.histogram("master_change_cachers_seconds", "The part of that spent waiting for cachers.", &t.Cachers)
+	out.histogram("master_change_commit_seconds", "The rest: waiting for the log.", &t.Commit)
+	out.counter("master_reads_total", "Reads that reached the master.", t.Reads)
+	out.counter("master_renewals_total", "KeepAlives answered.", t.Renewals)
+	out.counter("master_sessions_opened_total", "Sessions opened.", t.Opened)
+	out.counter("master_sessions_expired_total", "Sessions whose lease ran out, evicted ones included.", t.Expired)
+	out.counter("master_invalidations_total", "Invalidations, one for each cacher of each round.", t.Invalidations)
+	out.counter("master_rounds_total", "Rounds of invalidation that have ended.", t.Rounds)
+	out.counter("master_lapsed_rounds_total", "Those that ended only when a silent cacher's lease did.", t.LapsedRounds)
+	gauge(out, "master_open_rounds", "Names whose changes are waiting for cachers.", v.Backlog.Rounds)
+	gauge(out, "master_waiting_changes", "Clients' changes accepted and not yet applied.", v.Backlog.Changes)
+	gauge(out, "master_waiting_reads", "Reads and watches held for a commit.", v.Backlog.Reads)
+}
