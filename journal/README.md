@@ -10,6 +10,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [lanes](lanes.md) | at most once, without a floor |
 | [watches](watches.md) | a watch is a cache entry that is read again |
 | [locks](locks.md) | a lock belongs to its name |
+| [acls](acls.md) | revocation is invalidation; who pays for a file |
 | [audits](audits.md) | comparing replicas' states |
 | [storage](storage.md) | our own log, and Pebble |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
