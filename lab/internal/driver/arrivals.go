@@ -16,9 +16,11 @@ import (
 // millisecond and every wait is timed from when it was due. A nap is long
 // enough to gather a few arrivals, and short enough to notice being cancelled.
 const (
-	shortestNap = 100 * time.Microsecond
+	shortestNap = 250 * time.Microsecond
 	longestNap  = 100 * time.Millisecond
-	maxBatch    = 1024
+	// readPatience lets one worker do all the cache hits of one nap.
+	readPatience = 4 * shortestNap
+	maxBatch     = 1024
 )
 
 var errOverwhelmed = errors.New("the driver's backlog of operations is full: the cell has stalled, or the scale is too large for this machine")
@@ -29,7 +31,8 @@ type arrival struct {
 	stream  *stream
 	due     history.Time
 	item    int32
-	variant bool // a shared lock, or a check of an older sequencer
+	place   int32 // of the item in the session's working set, or -1
+	variant bool  // a shared lock, or a check of an older sequencer
 }
 
 // A poisson is a Poisson process.
@@ -80,11 +83,11 @@ func (sh *Shard) sources() (all []source) {
 // draw makes the next arrival. Its session is nil if none is live.
 func (src source) draw() arrival {
 	s := src.stream
-	a := arrival{session: src.group.pick(src.Rand), stream: s, due: src.next}
+	a := arrival{session: src.group.pick(src.Rand), stream: s, due: src.next, place: -1}
 	if s.WorkingSet == 0 {
 		a.item = int32(s.law.Draw(src.Rand))
 	} else if i := src.IntN(min(s.WorkingSet, len(s.paths))); a.session != nil {
-		a.item = int32(a.session.workingSets[s.index][i])
+		a.place = int32(i)
 	}
 	a.variant = s.Shared+s.Stale > 0 && src.Float64() < s.Shared+s.Stale
 	src.advance()
@@ -117,6 +120,9 @@ func (sh *Shard) dispatch(ctx context.Context, readers, workers *pool) error {
 		if next == history.Never {
 			return nil
 		}
+		if !readers.quiet() {
+			next = min(next, now.Add(shortestNap)) // to wake another worker, if this one has blocked
+		}
 		if next > now {
 			nap := unix.NsecToTimespec(int64(min(max(next.Sub(history.Now()), shortestNap), longestNap)))
 			_ = unix.Nanosleep(&nap, nil) // waking early does no harm
@@ -128,10 +134,16 @@ func (sh *Shard) dispatch(ctx context.Context, readers, workers *pool) error {
 // perform does an operation and times it.
 func (sh *Shard) perform(a arrival) {
 	s, item := a.session, int(a.item)
+	if a.place >= 0 {
+		item = s.workingSets[a.stream.index][a.place]
+	}
 	defer s.busy.Done()
 	t := timing{op: a.stream.Op, due: a.due, began: history.Now()}
 	switch name := a.stream.target(item); t.op {
 	case workload.Read, workload.List, workload.Leader:
+		if s.firstRead(a.stream, a.place) {
+			s.noteCached(name.path)
+		}
 		_, t.err = s.read(s.ctx, name)
 	case workload.Write, workload.CAS, workload.Delete:
 		var change history.Change

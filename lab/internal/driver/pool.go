@@ -1,12 +1,17 @@
 package driver
 
-import "sync"
+import (
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/history"
+)
 
 // Bounds of a pool. An arrival that finds every worker blocked waits in the
 // backlog, where it costs a hundredth of a goroutine and its wait shows as lag.
 const (
 	// maxReaders is lower because when reads outrun the cell, as they do from
-	// empty caches, more at once only ask for the same names again.
+	// empty caches, more at once would only queue for Go's scheduler.
 	maxReaders = 2_000
 	maxWorkers = 100_000
 	maxIdle    = 64
@@ -15,12 +20,14 @@ const (
 
 // A pool runs arrivals without making one wait for another that blocks, up to a limit.
 //
-// Most arrivals are cache hits, which take less time than waking a goroutine.
-// So only one worker is being woken at a time, and each that takes an arrival
-// and leaves others behind wakes the next, in case it is about to block.
+// Most arrivals are cache hits, which take far less time than waking a thread.
+// So only one worker is being woken at a time, for each submit. One that takes
+// an arrival and leaves others behind wakes the next, in case it is about to
+// block, but only if they have waited for as long as the pool's patience.
 type pool struct {
-	run   func(arrival)
-	limit int // of workers
+	run      func(arrival)
+	limit    int // of workers
+	patience time.Duration
 
 	mu            sync.Mutex
 	wake          sync.Cond
@@ -31,8 +38,8 @@ type pool struct {
 	working       sync.WaitGroup
 }
 
-func newPool(limit int, run func(arrival)) *pool {
-	p := &pool{run: run, limit: limit}
+func newPool(limit int, patience time.Duration, run func(arrival)) *pool {
+	p := &pool{run: run, limit: limit, patience: patience}
 	p.wake.L = &p.mu
 	return p
 }
@@ -47,6 +54,13 @@ func (p *pool) submit(arrivals []arrival) bool {
 	p.backlog = append(p.backlog, arrivals...)
 	p.rouse()
 	return true
+}
+
+// quiet reports whether every arrival has been taken.
+func (p *pool) quiet() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.backlog) == 0
 }
 
 func (p *pool) rouse() {
@@ -71,7 +85,9 @@ func (p *pool) work() {
 		for len(p.backlog) > 0 {
 			a := p.backlog[0]
 			p.backlog = p.backlog[1:]
-			p.rouse()
+			if history.Now().Sub(a.due) >= p.patience {
+				p.rouse()
+			}
 			p.mu.Unlock()
 			p.run(a)
 			p.mu.Lock()

@@ -10,7 +10,7 @@ func TestBlockedArrivalsHoldUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var begun atomic.Int64
 		unblock := make(chan struct{})
-		p := newPool(maxReaders, func(a arrival) {
+		p := newPool(maxReaders, 0, func(a arrival) {
 			if begun.Add(1); a.item%2 == 0 {
 				<-unblock
 			}

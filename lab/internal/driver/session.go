@@ -38,8 +38,9 @@ type session struct {
 	watching sync.WaitGroup
 	silenced atomic.Bool // ever
 
-	mu     sync.Mutex
-	cached map[string]struct{} // all it has read; nil unless it may be silenced
+	placesRead atomic.Uint64
+	mu         sync.Mutex
+	cached     map[string]struct{} // all it has read; nil unless it may be silenced
 }
 
 // open opens a session in a seat, with its ephemeral file. It is not yet
@@ -78,12 +79,18 @@ func (s *session) begin() {
 	s.group.add(s)
 }
 
-// read is client.read, and notes what the cache may now hold.
-func (s *session) read(ctx context.Context, t target) (uint64, error) {
-	s.noteCached(t.path)
-	return s.client.read(ctx, t)
+// firstRead reports whether this may be the first read of a place in a working
+// set. To look up every name that is read would cost more than the reads do.
+func (s *session) firstRead(stream *stream, place int32) bool {
+	const places = 8 // for each of as many streams
+	if place < 0 || place >= places || stream.index >= places {
+		return true
+	}
+	bit := uint64(1) << (stream.index*places + int(place))
+	return s.placesRead.Or(bit)&bit == 0
 }
 
+// noteCached notes what the cache may hold from now on.
 func (s *session) noteCached(path string) {
 	if s.cached != nil {
 		s.mu.Lock()

@@ -143,7 +143,7 @@ func (sh *Shard) play(ctx context.Context) error {
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })
 	}
-	readers, workers := newPool(maxReaders, sh.perform), newPool(maxWorkers, sh.perform)
+	readers, workers := newPool(maxReaders, readPatience, sh.perform), newPool(maxWorkers, 0, sh.perform)
 	if err := sh.dispatch(ctx, readers, workers); err != nil {
 		return err
 	}

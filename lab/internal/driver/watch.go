@@ -64,7 +64,7 @@ func (w *watch) follow(events iter.Seq[system.File]) {
 			s.found(history.Call{Session: s.id, End: history.Now()}, history.Read, w.target, event)
 		}
 		w.last.Store(&event)
-		version, err := s.client.read(s.ctx, w.target)
+		version, err := s.read(s.ctx, w.target)
 		if s.stay.Err() == nil { // a read may lose the race with the session's close
 			s.problem("read after an event", err)
 		}
@@ -81,7 +81,7 @@ func (w *watch) settle(ctx context.Context, quiet history.Time) error {
 	s := w.session
 	call := history.Call{Session: s.id, Start: quiet}
 	for {
-		version, err := s.client.read(ctx, w.target)
+		version, err := s.read(ctx, w.target)
 		if err != nil {
 			return err
 		}
