@@ -15,7 +15,7 @@ import (
 const (
 	// A server's work is short bursts between system calls. Given more threads
 	// than this, Go spends more on waking and spinning them than they save.
-	maxThreads = 4
+	maxThreads = 8
 
 	// Garbage may pile up to this share of the live heap. Go's default, as much
 	// again, is too dear for a heap of files, which costs little to scan.

@@ -1,12 +1,17 @@
 package wire
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"runtime"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 const (
 	// inlineBytes is the most that Flush writes to one connection itself.
 	inlineBytes = 64 << 10
-	// inlineConns is how many connections one goroutine writes to, in a
-	// millisecond or so. A fan-out is shared among several.
+	// inlineConns is how many connections Flush writes to itself, in a
+	// millisecond or so. More are a fan-out.
 	inlineConns = 128
 )
 
@@ -34,10 +39,15 @@ func (o *Outbox) Take() Outbox {
 // Flush starts to write all that has been sent. It never waits for the network.
 func (o *Outbox) Flush() {
 	conns := o.Take().conns
-	for ; len(conns) > inlineConns; conns = conns[inlineConns:] {
-		go flushAll(conns[:inlineConns])
+	if len(conns) <= inlineConns {
+		flushAll(conns)
+		return
 	}
-	flushAll(conns)
+	// Leave threads to read the answers, or all else would queue behind them.
+	writers := max(runtime.GOMAXPROCS(0)/2, 1)
+	for share := range slices.Chunk(conns, max(len(conns)/writers+1, inlineConns)) {
+		go flushAll(share)
+	}
 }
 
 func flushAll(conns []*Conn) {

@@ -2,7 +2,7 @@
 // records what they are told. It judges nothing: that is for package check.
 //
 // A run is one Setup, and then any number of shards, each in a process of its
-// own. The seats of every group are dealt out to the shards in turn, and each
+// own. The seats of every group are dealt out to its shards in turn, and each
 // shard plays its seats' share of every stream.
 package driver
 

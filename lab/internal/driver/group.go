@@ -39,11 +39,12 @@ func (s *stream) target(item int) target {
 
 // newGroups deals the seats of all groups to the shards, and returns this one's.
 func (d *driver) newGroups() (groups []*group) {
+	hands, _ := d.w.Deal(d.Shards)
 	dealt := 0
 	for _, name := range workload.Names(d.w.Groups) {
 		g := &group{Group: d.w.Groups[name], name: name, bySeat: map[int]*session{}}
 		for seat := range g.Sessions {
-			if (dealt+seat)%d.Shards == d.Shard {
+			if hand := hands[name]; hand.First+(dealt+seat)%hand.Count == d.Shard {
 				g.seats = append(g.seats, seat)
 			}
 		}

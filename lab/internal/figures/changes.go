@@ -136,7 +136,7 @@ func (r *run) longestGap() (gap time.Duration) {
 		marks = append(marks, r.end)
 	}
 	slices.Sort(marks)
-	for i := 1; i < len(marks); i++ {
+	for i := 1; i < len(marks) && marks[i-1] <= lastDue; i++ { // after that, nothing is offered
 		gap = max(gap, marks[i].Sub(marks[i-1]))
 	}
 	return gap

@@ -21,9 +21,7 @@ const (
 	maxDescriptors = 20_000
 	// imbalance is how much more than its share of the clients a proxy may draw.
 	imbalance = 1.05
-	// arrivalsPerShard is what one dispatcher can deal out in a second with time to spare.
-	arrivalsPerShard = 100_000
-	maxShards        = 200
+	maxShards = 200
 )
 
 // connectionsPerProcess leaves a process some descriptors for other things.
@@ -69,14 +67,18 @@ func connections(w *workload.Workload) float64 {
 	return n
 }
 
-func shardsFor(w *workload.Workload, room float64) int {
-	rate := 0.0
-	for _, g := range w.Groups {
-		for _, s := range g.Ops {
-			rate += s.Rate
+// shardsFor returns the fewest that keep the groups apart, and within their descriptors.
+func shardsFor(w *workload.Workload, room float64) (n int) {
+	room *= float64(w.Sessions()) / connections(w)
+	for fits := false; !fits && n <= maxShards; {
+		n++
+		var hands map[string]workload.Hand
+		hands, fits = w.Deal(n)
+		for name, hand := range hands {
+			fits = fits && float64(w.Groups[name].Sessions) <= max(room, 1)*float64(hand.Count)
 		}
 	}
-	return int(math.Ceil(max(connections(w)/room, rate/arrivalsPerShard)))
+	return n
 }
 
 // proxiesFor adds spares for the clients of those that fail. A proxy that

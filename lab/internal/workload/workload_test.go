@@ -131,3 +131,15 @@ func TestWorkingSetUnderASteepLaw(t *testing.T) {
 		t.Errorf("drew %d items, %d distinct, want all 1000", len(items), distinct)
 	}
 }
+
+func TestGroupsAreDealtApartIfThereAreShardsEnough(t *testing.T) {
+	w := &Workload{Groups: map[string]*Group{"few": {Sessions: 10}, "many": {Sessions: 30_000}}}
+	for shards, want := range map[int]map[string]Hand{
+		2: {"few": {0, 2}, "many": {0, 2}},
+		4: {"few": {0, 1}, "many": {1, 3}},
+	} {
+		if hands, _ := w.Deal(shards); hands["few"] != want["few"] || hands["many"] != want["many"] {
+			t.Errorf("%d shards are dealt as %v, not %v", shards, hands, want)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package workload
+
+// What one driver process can hold, and deal out in a second with time to spare.
+const (
+	sessionsPerShard = 18_000
+	arrivalsPerShard = 100_000
+)
+
+// A Hand is the run of shards that play one group.
+type Hand struct{ First, Count int }
+
+// Deal shares out the shards among the groups. If there are enough, no two
+// groups have one in common: real programs do not share a scheduler or a heap,
+// and a writer should not wait because readers in its process have woken.
+func (w *Workload) Deal(shards int) (hands map[string]Hand, apart bool) {
+	names, counts := Names(w.Groups), map[string]int{}
+	strain := func(name string) float64 { return w.Groups[name].weight() / float64(counts[name]) } // infinite at first
+	for range shards {
+		worst := names[0]
+		for _, name := range names {
+			if strain(name) > strain(worst) {
+				worst = name
+			}
+		}
+		counts[worst]++
+	}
+	hands, apart = map[string]Hand{}, true
+	first := 0
+	for _, name := range names {
+		hands[name], first = Hand{first, counts[name]}, first+counts[name]
+		apart = apart && strain(name) <= 1
+	}
+	if !apart {
+		for _, name := range names {
+			hands[name] = Hand{0, shards}
+		}
+	}
+	return hands, apart
+}
+
+// weight is how many shards the group needs.
+func (g *Group) weight() float64 {
+	rate := 0.0
+	for _, s := range g.Ops {
+		rate += s.Rate
+	}
+	return max(float64(g.Sessions)/sessionsPerShard, rate/arrivalsPerShard)
+}
