@@ -1,0 +1,109 @@
+// Package dns answers DNS queries for a cell's elections and groups.
+//
+// A name is a path backwards: primary.storage.ZONE is /storage/primary. It has
+// an A or AAAA record for each of the leader's or the members' IP addresses, and
+// an SRV record for each that has a port.
+//
+// Anyone can send a query, for any name, and every name that a client caches
+// costs the cell an interest. So no name is read until its parent's listing has
+// shown that it exists. A flood of made-up names then costs the cell nothing,
+// and the cache holds no more than the tree does.
+package dns
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/election"
+	"github.com/tallowmere/bastion/group"
+)
+
+var errNoSuchName = errors.New("no such name")
+
+// serviceLabels is how many labels that begin with an underscore, as in
+// _grpc._tcp, may lead a name. Any will do, since an address has one port.
+const serviceLabels = 2
+
+// A node is what is at a name.
+type node struct {
+	name      string     // without service labels
+	endpoints []endpoint // for A and AAAA
+	services  []endpoint // for SRV
+}
+
+// find looks up the labels, in lower case, that come before the zone's.
+func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (node, error) {
+	service := 0
+	for service < min(len(labels), serviceLabels) && strings.HasPrefix(labels[service], "_") {
+		service++
+	}
+	labels = labels[service:]
+	dir, rest, err := descend(ctx, c, s.cfg.Root, labels)
+	if err != nil {
+		return node{}, err
+	}
+	if len(rest) > 1 || len(rest) == 1 && (service > 0 || !strings.HasPrefix(rest[0], hostPrefix)) {
+		return node{}, errNoSuchName
+	}
+	found, err := endpointsAt(ctx, c, dir)
+	n := node{name: strings.Join(append(slices.Clip(labels), s.cfg.Zone), ".")}
+	switch {
+	case err != nil:
+		return n, err
+	case len(rest) == 1: // the target of an SRV record
+		if n.endpoints = slices.DeleteFunc(found, func(e endpoint) bool { return e.label() != rest[0] }); len(n.endpoints) == 0 {
+			return n, errNoSuchName
+		}
+	case service == 0:
+		n.endpoints, n.services = found, found
+	case service == serviceLabels:
+		n.services = found
+	}
+	return n, nil
+}
+
+// descend follows labels, from the last, for as long as they name directories.
+func descend(ctx context.Context, c *bastion.Client, dir string, labels []string) (reached string, rest []string, err error) {
+	for ; len(labels) > 0; labels = labels[:len(labels)-1] {
+		e, err := child(ctx, c, dir, labels[len(labels)-1])
+		if err != nil || !e.Dir {
+			return dir, labels, err
+		}
+		dir = path.Join(dir, e.Name)
+	}
+	return dir, nil, nil
+}
+
+// child returns the zero Entry if there is none of that name.
+func child(ctx context.Context, c *bastion.Client, dir, name string) (bastion.Entry, error) {
+	l, err := c.List(ctx, dir)
+	if errors.Is(err, bastion.ErrNotFound) {
+		return bastion.Entry{}, nil
+	}
+	if i, ok := sort.Find(l.Len(), func(i int) int { return strings.Compare(name, l.At(i).Name) }); ok {
+		return l.At(i), nil
+	}
+	return bastion.Entry{}, err
+}
+
+// endpointsAt returns the leader of the election at dir, or else the members of the group.
+func endpointsAt(ctx context.Context, c *bastion.Client, dir string) ([]endpoint, error) {
+	e, err := child(ctx, c, dir, election.LeaderFile)
+	if err != nil {
+		return nil, err
+	}
+	if !e.Ephemeral {
+		members, err := group.Members(ctx, c, dir)
+		return parseEndpoints(members...), err
+	}
+	leader, err := election.Current(ctx, c, dir)
+	if errors.Is(err, election.ErrNoLeader) {
+		return nil, nil
+	}
+	return parseEndpoints(leader.Address), err
+}
