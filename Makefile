@@ -1,4 +1,4 @@
-.PHONY: build test mutants model demo lint generate clean
+.PHONY: build test mutants model demo fencing-demo lint generate clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -17,6 +17,11 @@ model:
 
 demo: build
 	bin/bastion-lab demo
+
+FENCING = true
+fencing-demo:
+	go build -o bin/ ./cmd/bastion ./examples/storage
+	bin/storage demo -fencing=$(FENCING)
 
 lint:
 	go vet ./...

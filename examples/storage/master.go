@@ -1,0 +1,109 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/election"
+	"github.com/tallowmere/bastion/fence"
+)
+
+// A master appends each record that is posted to it, and answers with its slot.
+type master struct {
+	term *election.Term
+	disk string
+	used atomic.Int64 // slots; only the leader takes more, so it need not ask the disk again
+}
+
+func runMaster(ctx context.Context, disk string) error {
+	c, err := bastion.Dial(ctx, os.Getenv("BASTION_CELL"))
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ln, err := listen()
+	if err != nil {
+		return err
+	}
+	log.Print("is a candidate")
+	term, err := election.Campaign(ctx, c, primary)
+	if err != nil {
+		return err
+	}
+	m := &master{term: term, disk: disk}
+	if err := m.takeOver(ctx); err != nil {
+		return err
+	}
+	server := &http.Server{Handler: m}
+	go func() { _ = server.Serve(ln) }()
+	if err := term.Publish(ctx, ln.Addr().String()); err != nil {
+		return err
+	}
+	for state := range term.States(ctx) {
+		log.Printf("%v, with sequencer %d", state, term.Sequencer().Number)
+	}
+	return server.Shutdown(context.Background())
+}
+
+// takeOver reads the disk under our sequencer. From then on no former leader can change it.
+func (m *master) takeOver(ctx context.Context) error {
+	count, err := m.ask(ctx, http.MethodGet, "/slots", nil)
+	if err != nil {
+		return err
+	}
+	used, err := strconv.ParseInt(count, 10, 64)
+	m.used.Store(used)
+	return err
+}
+
+func (m *master) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if m.term.State() != election.Leading {
+		http.Error(w, "not the leader", http.StatusServiceUnavailable)
+		return
+	}
+	// We can be frozen from here on. Checking again would only move the gap.
+	record, err := io.ReadAll(http.MaxBytesReader(w, r.Body, slotSize))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	slot := m.used.Add(1) - 1
+	if _, err := m.ask(r.Context(), http.MethodPut, fmt.Sprint("/slots/", slot), record); err != nil {
+		log.Printf("REFUSED %q for slot %d: %v", record, slot, err)
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	log.Printf("stored %q in slot %d", record, slot)
+	fmt.Fprint(w, slot)
+}
+
+func (m *master) ask(ctx context.Context, method, path string, body []byte) (string, error) {
+	r, err := http.NewRequestWithContext(ctx, method, "http://"+m.disk+path, bytes.NewReader(body))
+	if err != nil {
+		return "", err
+	}
+	fence.Attach(r, m.term.Sequencer())
+	return send(r)
+}
+
+// send returns the body of a response that says OK.
+func send(r *http.Request) (string, error) {
+	response, err := http.DefaultClient.Do(r)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%d %s", response.StatusCode, bytes.TrimSpace(body))
+	}
+	return string(body), err
+}
