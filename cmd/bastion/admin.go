@@ -48,6 +48,8 @@ func (g *globals) member() *cobra.Command {
 		Short: "Add or remove a replica",
 		Long: `Add or remove a replica, one at a time. To replace one, add the new and then remove the old.
 A replica that has only lost its disk needs neither: start it again as it was.`,
+		Example: `  bastion member add r6=10.0.0.6:7400 --timeout 5m
+  bastion member remove r3`,
 		Args: argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error { return usageError(cmd, "say add or remove") },
 	}
@@ -71,7 +73,11 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 				return usageError(cmd, fmt.Sprintf("%q is not NAME=HOST:PORT", args[0]))
 			}
 			return g.operate(func(ctx context.Context, cell admin.Cell) error {
-				if err := cell.AddMember(ctx, m[0].Name, m[0].Addr); err != nil {
+				_, err := withProgress(func(p admin.Progress) (any, error) {
+					cell.Progress = p
+					return nil, cell.AddMember(ctx, m[0].Name, m[0].Addr)
+				})
+				if err != nil {
 					return err
 				}
 				return g.print(map[string]string{"added": m[0].Name}, m[0].Name+" is a voting member\n")

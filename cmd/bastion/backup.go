@@ -29,7 +29,10 @@ FILE appears whole and verified, or not at all. --timeout bounds the wait for th
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			return g.operate(func(start context.Context, cell admin.Cell) error {
-				summary, err := cell.Backup(untilStopped(), start, args[0])
+				summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) {
+					cell.Progress = p
+					return cell.Backup(untilStopped(), start, args[0])
+				})
 				if err != nil {
 					return err
 				}
@@ -46,7 +49,7 @@ func (g *globals) verify() *cobra.Command {
 		Example: "  bastion verify prod.backup",
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			summary, err := admin.Verify(args[0])
+			summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) { return admin.Verify(args[0], p) })
 			if errors.Is(err, storage.ErrBadSnapshot) {
 				return exitError{exitNo, err}
 			} else if err != nil {
@@ -76,7 +79,7 @@ lease and a minute, by when every old holder has stopped.`,
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			cfg.Logger = g.logger()
-			summary, err := admin.Restore(args[0], incarnation, cfg)
+			summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) { return admin.Restore(args[0], incarnation, cfg, p) })
 			if err != nil {
 				return err
 			}

@@ -27,7 +27,8 @@ func (g *globals) certs() *cobra.Command {
 DIR/authority can sign anything: keep it off the servers. Each DIR/NAME is one holder's
 credentials: copy it to where that runs, and name it with --certs. A running process
 takes up new files within two seconds.`,
-		Args: argCount(0, 0),
+		Example: "  bastion certs issue scheduler --dir /etc/bastion/certs",
+		Args:    argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return usageError(cmd, "say init, issue, list, revoke or share")
 		},
@@ -101,7 +102,7 @@ func (c *certsCommand) list() *cobra.Command {
 			return err
 		}
 		return c.printIssued(a, list, "")
-	}, &cobra.Command{Use: "list", Short: "Show every certificate that has been issued", Args: argCount(0, 0)})
+	}, &cobra.Command{Use: "list", Short: "Show every certificate that has been issued", Example: "  bastion certs list", Args: argCount(0, 0)})
 }
 
 func (c *certsCommand) revoke() *cobra.Command {
@@ -121,9 +122,10 @@ func (c *certsCommand) revoke() *cobra.Command {
 
 func (c *certsCommand) share() *cobra.Command {
 	return c.withAuthority(func(a *authority.Authority, _ []string) error { return a.Share() }, &cobra.Command{
-		Use:   "share",
-		Short: "Copy DIR/authority/ca.crt into every holder's directory, once you have changed it",
-		Args:  argCount(0, 0),
+		Use:     "share",
+		Short:   "Copy DIR/authority/ca.crt into every holder's directory, once you have changed it",
+		Example: "  bastion certs share",
+		Args:    argCount(0, 0),
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/election"
 	"github.com/tallowmere/bastion/internal/guard"
 )
 
@@ -39,7 +40,7 @@ var exitKinds = []struct {
 	{exitForbidden, []error{bastion.ErrPermission, bastion.ErrLimit}},
 	{exitNo, []error{
 		bastion.ErrNotFound, bastion.ErrExists, bastion.ErrNotDir, bastion.ErrIsDir, bastion.ErrNotEmpty,
-		bastion.ErrConflict, bastion.ErrGone, bastion.ErrBusy, bastion.ErrStale,
+		bastion.ErrConflict, bastion.ErrGone, bastion.ErrBusy, bastion.ErrStale, election.ErrNoLeader,
 	}},
 }
 

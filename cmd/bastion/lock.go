@@ -60,7 +60,7 @@ the lock is released.`,
 			} else if !cmd.Flags().Changed("wait") {
 				want.wait = forever
 			}
-			return g.runLocked(want, args[1:])
+			return g.runHolding(want.path, args[1:], func(ctx context.Context, c *bastion.Client) (grant, error) { return g.acquire(ctx, c, want) })
 		},
 	}
 	flags := cmd.Flags()
@@ -71,7 +71,11 @@ the lock is released.`,
 	return cmd
 }
 
-func (g *globals) runLocked(want claim, argv []string) error {
+// A grant is a lock, or a term as leader.
+type grant interface{ Sequencer() bastion.Sequencer }
+
+// runHolding runs a command for as long as what acquire gets protects it.
+func (g *globals) runHolding(path string, argv []string, acquire func(context.Context, *bastion.Client) (grant, error)) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -82,12 +86,12 @@ func (g *globals) runLocked(want claim, argv []string) error {
 	if err != nil {
 		return stopWaiting(err)
 	}
-	lock, err := g.acquire(ctx, c, want)
+	lock, err := acquire(ctx, c)
 	if err := stopWaiting(err); err != nil {
 		leave(c)
 		return err
 	}
-	defer g.release(c, want.path)
+	defer g.release(c, path)
 
 	cell, _ := g.addresses() // dial has checked them
 	status, err := guard.Run(c, guard.Command{

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -26,26 +24,14 @@ succession may be merged, but the last line always comes to show the latest stat
   bastion watch --children --json /services/index/members`,
 		Args: pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			// A watcher is a cacher: one that dies with its session open holds up the next write.
-			signal.Ignore(syscall.SIGPIPE)
-			ctx := untilStopped()
-			err := g.follow(ctx, args[0], children)
-			if ctx.Err() != nil || errors.Is(err, syscall.EPIPE) {
-				return nil
-			}
-			return err
+			return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error { return g.follow(ctx, c, args[0], children) })
 		},
 	}
 	cmd.Flags().BoolVarP(&children, "children", "c", false, "watch for children, even if PATH is not a directory yet")
 	return cmd
 }
 
-func (g *globals) follow(ctx context.Context, path string, children bool) error {
-	c, err := g.dial(ctx)
-	if err != nil {
-		return err
-	}
-	defer leave(c)
+func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, children bool) error {
 	w, children, err := g.register(ctx, c, path, children)
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ var errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
 type Cell struct {
 	Addrs       string             // of any of its replicas or proxies, with commas
 	Credentials *trust.Credentials // an administrator's; nil in the clear
+	Progress    Progress
 }
 
 func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
@@ -50,7 +51,20 @@ func (c Cell) HandOver(ctx context.Context, to string) (master string, err error
 // AddMember adds a replica, which must be running on an empty disk, and
 // returns once it has caught up and votes.
 func (c Cell) AddMember(ctx context.Context, name, addr string) error {
-	return c.askMaster(ctx, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
+	return c.retry(ctx, func(status bastion.Status) error {
+		joiner := statusOf(status, name)
+		c.Progress.say("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
+		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
+		return err
+	})
+}
+
+// statusOf returns the zero value for a replica that the cell does not have.
+func statusOf(status bastion.Status, name string) bastion.ReplicaStatus {
+	if i := slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == name }); i >= 0 {
+		return status.Replicas[i]
+	}
+	return bastion.ReplicaStatus{}
 }
 
 // RemoveMember removes a replica. If that is the master, it hands over first.
@@ -113,15 +127,15 @@ func (c Cell) ask(ctx context.Context, status bastion.Status, replica string, r 
 
 // open sends a replica a request. If that succeeds it leaves the connection open.
 func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (net.Conn, *pb.AdminReply, error) {
-	i := slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == replica })
+	addr := statusOf(status, replica).Addr
 	switch {
 	case replica == "":
 		return nil, nil, errNoMaster
-	case i < 0:
+	case addr == "":
 		return nil, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
 	}
 	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell}
-	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: status.Replicas[i].Addr}, pb.Hello_ADMIN)
+	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: addr}, pb.Hello_ADMIN)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -55,7 +55,7 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
-	return save(file, cell, wire.Impatient(source))
+	return save(file, cell, wire.Impatient(source), c.Progress)
 }
 
 // backupSource prefers a follower: the master's outgoing bytes are scarce.
@@ -72,7 +72,7 @@ func backupSource(status bastion.Status) string {
 	return followers[rand.N(len(followers))]
 }
 
-func save(file, cell string, snapshot io.Reader) (Summary, error) {
+func save(file, cell string, snapshot io.Reader, progress Progress) (Summary, error) {
 	f, err := os.CreateTemp(filepath.Dir(file), filepath.Base(file)+".*.partial")
 	if err != nil {
 		return Summary{}, err
@@ -80,12 +80,12 @@ func save(file, cell string, snapshot io.Reader) (Summary, error) {
 	defer os.Remove(f.Name())
 	_, err = io.WriteString(f, header(cell))
 	if err == nil {
-		_, err = io.Copy(f, snapshot)
+		_, err = io.Copy(f, progress.count("receiving", snapshot, 0))
 	}
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return Summary{}, err
 	}
-	summary, err := Verify(f.Name())
+	summary, err := Verify(f.Name(), progress)
 	if err != nil {
 		return Summary{}, fmt.Errorf("the backup did not arrive whole; try again: %w", err)
 	}
@@ -100,15 +100,15 @@ func save(file, cell string, snapshot io.Reader) (Summary, error) {
 }
 
 // Verify reads a backup as a restore would.
-func Verify(file string) (Summary, error) {
-	summary, _, err := load(file)
+func Verify(file string, progress Progress) (Summary, error) {
+	summary, _, err := load(file, progress)
 	return summary, err
 }
 
 // Restore founds one replica of a new cell from a backup. Every founder must be
 // given the same file and incarnation.
-func Restore(file string, incarnation uint64, cfg replica.Config) (Summary, error) {
-	summary, st, err := load(file)
+func Restore(file string, incarnation uint64, cfg replica.Config, progress Progress) (Summary, error) {
+	summary, st, err := load(file, progress)
 	if err != nil {
 		return summary, err
 	}
@@ -118,16 +118,21 @@ func Restore(file string, incarnation uint64, cfg replica.Config) (Summary, erro
 	if err := st.Reincarnate(incarnation); err != nil {
 		return summary, err
 	}
+	progress.say("writing %d nodes to %s", summary.Nodes, cfg.Dir)
 	return summary, replica.FoundWith(cfg, st)
 }
 
-func load(file string) (Summary, *state.State, error) {
+func load(file string, progress Progress) (Summary, *state.State, error) {
 	f, err := os.Open(file)
 	if err != nil {
 		return Summary{}, nil, err
 	}
 	defer f.Close()
-	in := bufio.NewReaderSize(f, 1<<20)
+	info, err := f.Stat()
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	in := bufio.NewReaderSize(progress.count("verifying", f, info.Size()), 1<<20)
 	line, _ := in.ReadSlice('\n')
 	var summary Summary
 	if _, err := fmt.Sscanf(string(line), headerFormat, &summary.Cell, new(uint32)); err != nil || string(line) != header(summary.Cell) {

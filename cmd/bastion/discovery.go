@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+)
+
+// A discovery is a question about a path that can be asked once, or followed.
+type discovery[T any] struct {
+	once  func(context.Context, *bastion.Client, string) (T, error)
+	watch func(context.Context, *bastion.Client, string) iter.Seq2[T, error]
+	show  func(answer T, oneLine bool) (result any, text string)
+}
+
+func (d discovery[T]) command(g *globals, cmd *cobra.Command) *cobra.Command {
+	watch := cmd.Flags().BoolP("watch", "w", false, `print a line now and at each change, until interrupted; one that begins "?" says why there is no answer`)
+	cmd.Args = pathArgs(1, 1)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if *watch {
+			return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error { return d.follow(ctx, g, c, args[0]) })
+		}
+		answer, err := once(g, func(ctx context.Context, c *bastion.Client) (T, error) { return d.once(ctx, c, args[0]) })
+		if err != nil {
+			return err
+		}
+		return g.print(d.show(answer, false))
+	}
+	return cmd
+}
+
+func (d discovery[T]) follow(ctx context.Context, g *globals, c *bastion.Client, path string) (last error) {
+	for answer, err := range d.watch(ctx, c, path) {
+		result, text := d.show(answer, true)
+		if last = err; err != nil {
+			result, text = map[string]string{"error": err.Error()}, "? "+err.Error()+"\n"
+		}
+		if err := g.print(result, text); err != nil {
+			return err
+		}
+	}
+	return last
+}
+
+// untilInterrupted runs a task in a session of its own. It is no failure if
+// the user stops it, or stops reading.
+func (g *globals) untilInterrupted(task func(context.Context, *bastion.Client) error) error {
+	// A session that dies open keeps what it holds, and holds up writes to what it has cached.
+	signal.Ignore(syscall.SIGPIPE)
+	ctx := untilStopped()
+	c, err := g.dial(ctx)
+	if err == nil {
+		defer leave(c)
+		err = task(ctx, c)
+	}
+	if ctx.Err() != nil || errors.Is(err, syscall.EPIPE) {
+		return nil
+	}
+	return err
+}

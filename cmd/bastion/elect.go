@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/election"
+	"github.com/tallowmere/bastion/internal/guard"
+	"github.com/tallowmere/bastion/internal/name"
+)
+
+// A candidacy is what the user asks of an election.
+type candidacy struct {
+	path, address string
+	delay         time.Duration
+}
+
+func (want candidacy) win(ctx context.Context, c *bastion.Client) (*election.Term, error) {
+	term, err := election.Campaign(ctx, c, want.path, bastion.LockDelay(want.delay))
+	if err != nil {
+		return nil, err
+	}
+	return term, term.Publish(ctx, want.address)
+}
+
+func (g *globals) elect() *cobra.Command {
+	var want candidacy
+	cmd := &cobra.Command{
+		Use:   "elect [flags] PATH ADDRESS [-- COMMAND [ARG...]]",
+		Short: "Wait to be leader, publish an address, and lead",
+		Long: `Wait to be the leader of the election at PATH, and publish ADDRESS for 'bastion leader' and DNS.
+
+With a COMMAND it leads for as long as that runs, which it guards as 'bastion lock' does.
+Without one it leads until interrupted, and prints a line for each state: "leading" and the
+sequencer, "jeopardy" (pause; it may pass), or "lost" (exit status 5).`,
+		Example: `  bastion elect /storage/primary 10.0.0.7:9000 -- ./storage-master
+  bastion elect --json /storage/primary 10.0.0.7:9000`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if dash := cmd.ArgsLenAtDash(); (dash != -1 || len(args) != 2) && (dash != 2 || len(args) == 2) {
+				return usageError(cmd, "give a PATH and an ADDRESS, and then perhaps -- and a command")
+			}
+			return name.Check(args[0])
+		},
+		RunE: func(_ *cobra.Command, args []string) error {
+			if want.path, want.address = args[0], args[1]; len(args) == 2 {
+				return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error { return g.lead(ctx, c, want) })
+			}
+			return g.runHolding(want.path, args[2:], func(ctx context.Context, c *bastion.Client) (grant, error) { return want.win(ctx, c) })
+		},
+	}
+	cmd.Flags().Var((*duration)(&want.delay), "lock-delay", "if this leader vanishes, keep others out for this much longer (at most 1m)")
+	return cmd
+}
+
+func (g *globals) lead(ctx context.Context, c *bastion.Client, want candidacy) error {
+	term, err := want.win(ctx, c)
+	if err != nil {
+		return err
+	}
+	for state := range term.States(ctx) {
+		result, line := map[string]string{"state": state.String()}, state.String()
+		if state == election.Leading {
+			result["sequencer"] = term.Sequencer().String()
+			line += " " + result["sequencer"]
+		}
+		if err := g.print(result, line+"\n"); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", guard.ErrLost, c.Err())
+}
+
+func (g *globals) leader() *cobra.Command {
+	type result struct {
+		Address string `json:"address"`
+		Since   uint64 `json:"since"`
+	}
+	return discovery[election.Leader]{
+		once: election.Current, watch: election.Observe,
+		show: func(l election.Leader, _ bool) (any, string) { return result(l), l.Address + "\n" },
+	}.command(g, &cobra.Command{
+		Use:   "leader PATH",
+		Short: "Print the address of an election's leader; exit 1 if there is none",
+		Example: `  bastion leader /storage/primary
+  bastion leader --watch --json /storage/primary`,
+	})
+}
