@@ -33,12 +33,13 @@ func aclOf(a *pb.ACL) acl { return acl{a.GetRead(), a.GetWrite(), a.GetChange()}
 // A caller is a session, and whom the ACL names admit as its change begins.
 type caller struct {
 	session uint64
+	name    string
 	admits  func(aclName string) bool
 }
 
 func (m *model) caller(session uint64) caller {
 	who, before := m.principals[session], m.files
-	return caller{session, func(aclName string) bool { return who.Role == pb.Principal_ADMIN || before.admit(aclName, who.Name) }}
+	return caller{session, who.Name, func(aclName string) bool { return who.Role == pb.Principal_ADMIN || before.admit(aclName, who.Name) }}
 }
 
 func (fs files) admit(aclName, principal string) bool {
@@ -111,9 +112,38 @@ func (c *client) refused(err error, name string, since uint64) bool {
 	return true
 }
 
-// govern changes an ACL or a list. It gives more often than it takes, or there
-// would be little in caches to take.
+// govern mostly changes an ACL or a list.
 func (c *client) govern(now clock.Instant) {
+	switch c.rand.IntN(20) {
+	case 0:
+		c.ration(now)
+	case 1:
+		c.steal(pick(c.dice, c.clients...))
+	default:
+		c.changeAccess(now)
+	}
+}
+
+// steal presents another's secret under a name of its own, and tries to close
+// the session. If it could, the victim would lose a session that is safe (A4).
+func (c *client) steal(victim *client) {
+	p, secret := pick(c.dice, c.proxies...), victim.session.Secret()
+	thief := pick(c.dice, &pb.Principal{Name: "mallory", Role: victim.who.Role}, &pb.Principal{Name: victim.who.Name, Role: pb.Principal_PROXY})
+	c.dial(&p.process, func(near, far *end) {
+		if near == nil {
+			return
+		}
+		c.reach(SecretStolen)
+		near.receive, near.broken = func(clock.Instant, []byte) { near.hangUp() }, func(clock.Instant) {}
+		p.accept(far, thief, secret)
+		c.post(func(clock.Instant) {
+			near.send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1 << 40, Change: &pb.Change{Close: true}}}}, false)
+		})
+	})
+}
+
+// changeAccess gives more often than it takes, or there would be little in caches to take.
+func (c *client) changeAccess(now clock.Instant) {
 	someName := func() string { return pick(c.dice, "*", "*", lists[0], lists[0], lists[0], lists[1], lists[1], "") }
 	op := &pb.Op{Kind: pb.Op_WRITE, Path: "/acl/" + pick(c.dice, lists...), Parents: true}
 	switch n := c.rand.IntN(12); {
@@ -127,6 +157,6 @@ func (c *client) govern(now clock.Instant) {
 	}
 	c.commit(now, &pb.Txn{Ops: []*pb.Op{op}})
 	if c.chance(0.3) { // so that one is accepted before the other is applied
-		c.govern(now)
+		c.changeAccess(now)
 	}
 }

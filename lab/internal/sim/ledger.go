@@ -148,6 +148,8 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 		l.expire(r, c.Session)
 	case done || outcome.Reply.Error.GetCode() == pb.Code_UNKNOWN_OUTCOME:
 		l.reach(DuplicateInLog)
+	case c.Refusal != nil:
+		l.results[by] = l.refuseForRate(by)
 	default:
 		l.results[by] = l.model.change(by, c.Change)
 	}

@@ -17,6 +17,7 @@ type model struct {
 	granted  map[request]uint64 // the number of every grant there has been
 
 	principals map[uint64]*pb.Principal // of every session there has been, by token
+	quotas     map[string]quota         // by principal
 	turnedAway map[request]bool         // the claims that lost their right as they waited
 }
 
@@ -40,6 +41,7 @@ type file struct {
 	contents                      string
 	acl                           acl
 	aclGeneration                 uint64
+	writer                        string
 }
 
 func newModel() *model {
@@ -51,6 +53,7 @@ func newModel() *model {
 		granted:  map[request]uint64{},
 
 		principals: map[uint64]*pb.Principal{},
+		quotas:     map[string]quota{},
 		turnedAway: map[request]bool{},
 	}
 }
@@ -68,6 +71,8 @@ func (m *model) change(by request, c *pb.Change) result {
 		return m.transact(by.session, c.Txn)
 	case c.Acquire != nil:
 		return result{code: m.acquire(by, c.Acquire)}
+	case c.Quota != nil:
+		return result{code: m.setQuota(by.session, c.Quota)}
 	case c.Close:
 		m.end(by.session, false)
 	default:
@@ -88,6 +93,9 @@ func (m *model) transact(session uint64, txn *pb.Txn) result {
 		if code := after.do(op, by, m.revision+1); code != succeeded {
 			return result{code: code}
 		}
+	}
+	if m.overQuota(by.name, after) {
+		return result{code: pb.Code_LIMIT}
 	}
 	m.files = after
 	m.forgetIdleLocks()
@@ -139,7 +147,7 @@ func (fs files) do(op *pb.Op, by caller, revision uint64) pb.Code {
 	case foreign:
 		return pb.Code_PERMISSION
 	}
-	f.contents, f.generation = string(op.Contents), revision
+	f.contents, f.generation, f.writer = string(op.Contents), revision, by.name
 	fs[op.Path] = f
 	return succeeded
 }
@@ -163,6 +171,7 @@ func (fs files) create(p string, f file, by caller, parents bool, revision uint6
 	if !fs[dir].dir {
 		return pb.Code_NOT_DIR
 	}
+	f.writer = by.name
 	f.instance, f.generation, f.listing, f.aclGeneration = revision, revision, revision, revision
 	fs[p] = f
 	fs.relist(dir, revision)

@@ -45,6 +45,8 @@ const (
 	CacheRevoked     Path = "whole cache invalidated by a list"
 	WatchRevoked     Path = "watch ended by a revocation"
 	WaiterTurnedAway Path = "waiter turned away by a revocation"
+	SecretStolen     Path = "secret presented by another principal"
+	OverRate         Path = "change refused for its rate"
 
 	WaitCancelled      Path = "claim withdrawn before its grant was known"
 	StaleSequencer     Path = "stale sequencer rejected"

@@ -15,7 +15,7 @@ var everyPath = []Path{
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, InterestDropped, Redone, WatchFired,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	LeftSilentProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
-	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway,
+	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
 	WaitCancelled, StaleSequencer, LockDelayEnded, LockDelayInherited,
 }
 

@@ -146,7 +146,7 @@ func (c *client) watch(now clock.Instant) {
 		if refused && w.told != nil {
 			c.reach(WatchRevoked)
 		}
-		if refused || gaveUp(err) {
+		if refused || c.overInterests(err) || gaveUp(err) {
 			c.watches = slices.DeleteFunc(c.watches, func(other *watch) bool { return other == w })
 			return
 		}
