@@ -56,7 +56,7 @@ func Register(mux *http.ServeMux, cfg Config) {
 	d := newDoor()
 	mux.Handle(path, d.admit(d.limit(handler)))
 
-	// These tell nothing of the cell's data, and so are open to all, as the probes are.
+	// These tell nothing of the cell's data, and so need not know who calls.
 	open := func(path string, handler http.Handler) { mux.Handle(path, d.limitStrangers(handler)) }
 	small := connect.WithReadMaxBytes(maxSmallMessage)
 	reflector := grpcreflect.NewStaticReflector(api.BastionName, grpchealth.HealthV1ServiceName)

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/identity"
@@ -12,6 +13,9 @@ import (
 )
 
 const onlyHTTPS = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\n\r\nthis address speaks only TLS; use https://\n"
+
+// probes are all that a caller with no certificate may ask.
+var probes = []string{"/livez", "/readyz", "/grpc.health.v1.Health/Check"}
 
 // secure puts the address in TLS, unless the process runs in the clear.
 func secure(ln net.Listener, cfg Config) net.Listener {
@@ -24,7 +28,7 @@ func guard(next http.Handler, log *slog.Logger) http.Handler {
 	refusals := trust.NewRefusals(log)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch caller, path := identity.OfRequest(r), r.URL.Path; {
-		case path == "/livez" || path == "/readyz":
+		case slices.Contains(probes, path):
 			next.ServeHTTP(w, r)
 		case caller == nil:
 			http.Error(w, identity.ErrUnknown.Error(), http.StatusUnauthorized)

@@ -1,0 +1,119 @@
+package security
+
+import (
+	"context"
+	"errors"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/authority"
+	"github.com/tallowmere/bastion/internal/devcell"
+)
+
+// patience bounds every wait. It is reached only by a test that fails.
+const patience = time.Minute
+
+// The tests share one cell, of three replicas and a proxy.
+var (
+	cell     devcell.Manifest
+	cellName string
+	dir      string
+	ca       *authority.Authority
+	// servers are one of each kind. Each has a port for frames and one for HTTP.
+	servers []devcell.Process
+)
+
+func TestMain(m *testing.M) {
+	dir = must(os.MkdirTemp("", "bastion-security-"))
+	defer os.RemoveAll(dir)
+	build := exec.Command("go", "build", "-o", dir, "./cmd/bastion")
+	build.Dir, build.Stderr = "../..", os.Stderr
+	check(build.Run())
+
+	ctx, stop := context.WithCancel(context.Background())
+	cfg := devcell.Config{
+		Program: filepath.Join(dir, "bastion"), Dir: dir, Replicas: 3, Proxies: 1, TLS: true,
+		ServeFlags:   []string{"--session-lease=2m", "--cache-lease=1m"}, // so that no lapse does what an attack could not
+		StartTimeout: patience, Logger: slog.Default(),
+	}
+	var err error
+	for try := 0; try < 10 && ctx.Err() == nil; try++ { // the ports may be taken
+		cfg.Port = 7500 + 100*rand.N(25)
+		err = devcell.Run(ctx, cfg, func(manifest devcell.Manifest) error {
+			defer stop()
+			cell, servers = manifest, manifest.Processes[2:]
+			ca = must(authority.Open(filepath.Join(dir, "certs")))
+			cellName = must(ca.List())[0].Cell
+			m.Run()
+			return nil
+		})
+	}
+	stop()
+	check(err)
+}
+
+func check(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func errOf[T any](_ T, err error) error { return err }
+
+func within(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func wantForbidden(t *testing.T, what string, err error) {
+	t.Helper()
+	if !errors.Is(err, bastion.ErrPermission) {
+		t.Errorf("%s: got %v, want not permitted", what, err)
+	}
+}
+
+// logged reports whether a line in any server's log has all the words.
+func logged(words ...string) bool {
+	for _, p := range cell.Processes {
+	lines:
+		for line := range strings.Lines(string(must(os.ReadFile(filepath.Join(dir, "logs", p.Name+".log"))))) {
+			for _, word := range words {
+				if !strings.Contains(line, word) {
+					continue lines
+				}
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// atEveryServer runs an attack on a replica, and then on a proxy.
+func atEveryServer(t *testing.T, attack func(*testing.T, devcell.Process)) {
+	for _, server := range servers {
+		t.Run(server.Role, func(t *testing.T) { attack(t, server) })
+	}
+}

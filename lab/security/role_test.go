@@ -1,0 +1,143 @@
+package security
+
+import (
+	"crypto/tls"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/admin"
+	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+func TestEachRolePlaysOnlyItsPart(t *testing.T) {
+	allowed := map[pb.Hello_Role][]string{
+		pb.Hello_CLIENT:   {"client", "admin", "proxy", "replica"},
+		pb.Hello_ADMIN:    {"admin"},
+		pb.Hello_PROXY:    {"proxy", "replica"},
+		pb.Hello_PEER:     {"replica"},
+		pb.Hello_SNAPSHOT: {"replica"},
+		99:                nil,
+	}
+	atEveryServer(t, func(t *testing.T, server devcell.Process) {
+		for part, roles := range allowed {
+			for _, role := range allowed[pb.Hello_CLIENT] {
+				for _, claim := range []*pb.Principal{nil, wire.Anonymous, {Name: "r9", Role: pb.Principal_REPLICA}} {
+					_, err := showing("", sound(role, "r9")).greet(t, server.Addr, &pb.Hello{Role: part, Replica: "r9", Principal: claim})
+					if want := slices.Contains(roles, role) && (server.Role == "replica" || part == pb.Hello_CLIENT); want != (err == nil) {
+						t.Errorf("a %s, as %v, that claims to be %v: %v", role, part, claim, err)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestAReplicaSpeaksOnlyForItself(t *testing.T) {
+	r9, victim := showing("", sound("replica", "r9")), servers[0]
+	for _, part := range []pb.Hello_Role{pb.Hello_PEER, pb.Hello_SNAPSHOT} {
+		wantForbidden(t, "a hello in another's name", errOf(r9.greet(t, victim.Addr, &pb.Hello{Role: part, Replica: "r1"})))
+	}
+	nc := must(r9.greet(t, victim.Addr, &pb.Hello{Role: pb.Hello_PEER, Replica: "r9"}))
+	check(wire.WriteMessage(nc, &pb.PeerMessage{From: "r9"}))
+	for range 3 {
+		check(wire.ReadMessage(nc, &pb.PeerMessage{})) // heartbeats
+	}
+	err := wire.WriteMessage(nc, &pb.PeerMessage{From: "r1"})
+	for err == nil {
+		err = wire.ReadMessage(nc, &pb.PeerMessage{})
+	}
+	if os.IsTimeout(err) {
+		t.Error("a message in another's name did not end the connection")
+	}
+}
+
+func TestOnlyTheReplicaThatWasCalledMayAnswer(t *testing.T) {
+	call := func(answerer tls.Certificate) error {
+		r2 := wire.Caller{Dial: must(trust.Load(ca.Dir("r2"))).ServerDialer(wire.DialerFrom(nil)), Cell: cellName, Replica: "r2"}
+		nc, err := r2.Call(within(t), &pb.Address{Name: "r1", Addr: impostor(t, &answerer)}, pb.Hello_PEER)
+		if err == nil {
+			nc.Close()
+		}
+		return err
+	}
+	check(call(sound("replica", "r1")))
+	wantForbidden(t, "another replica", call(sound("replica", "r3")))
+	wantForbidden(t, "a proxy of that name", call(sound("proxy", "r1")))
+}
+
+// A proxy has the ticket secret, and so could make the ticket that is here honestly come by.
+func TestATicketMakesNobodyAServerOrAnOperator(t *testing.T) {
+	for part, role := range map[pb.Hello_Role]string{pb.Hello_PEER: "replica", pb.Hello_SNAPSHOT: "replica", pb.Hello_PROXY: "proxy", pb.Hello_ADMIN: "admin"} {
+		c := showing("", sound(role, "r9"))
+		c.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+		must(c.greet(t, servers[0].Addr, &pb.Hello{Role: part, Replica: "r9"}))
+		wantForbidden(t, part.String(), errOf(c.greet(t, servers[0].Addr, &pb.Hello{Role: part, Replica: "r9"})))
+		for _, server := range servers {
+			if nc := must(c.greet(t, server.Addr, &pb.Hello{})); !nc.(*tls.Conn).ConnectionState().DidResume {
+				t.Errorf("a client did not resume at %s", server.Name)
+			}
+		}
+	}
+}
+
+func TestAdministrationIsForAdministratorsAndIsLogged(t *testing.T) {
+	mallory, root := newHolder("client", "mallory"), newHolder("admin", "root")
+	operator := func(c caller) admin.Cell {
+		return admin.Cell{Addrs: cell.Cell, Credentials: must(trust.Load(ca.Dir(c.name)))}
+	}
+	ctx, file := within(t), t.TempDir()+"/backup"
+	for _, c := range []caller{mallory, holder("p1")} {
+		wantForbidden(t, "handover", errOf(operator(c).HandOver(ctx, "")))
+		wantForbidden(t, "add", operator(c).AddMember(ctx, "r9", "127.0.0.1:1"))
+		wantForbidden(t, "remove", operator(c).RemoveMember(ctx, "r1"))
+		wantForbidden(t, "vouch", operator(c).Vouch(ctx, "r1"))
+		wantForbidden(t, "backup", errOf(operator(c).Backup(ctx, ctx, file)))
+	}
+	must(operator(root).Backup(ctx, ctx, file))
+	if !logged("backup", "who="+root.name) {
+		t.Error("the backup was not logged")
+	}
+	eventually(t, "a refusal is logged", func() bool { // those of other tests may have used up the allowance
+		operator(mallory).Vouch(ctx, "r1")
+		return logged("refused", "who="+mallory.name, "administrator")
+	})
+
+	atEveryServer(t, func(t *testing.T, server devcell.Process) {
+		for c, want := range map[caller]int{root: http.StatusOK, mallory: http.StatusForbidden, holder("p1"): http.StatusForbidden} {
+			for _, path := range []string{"/debug/pprof/heap", "//debug/pprof/heap", "/v1/../debug/pprof/heap", "/%64ebug/pprof/heap"} {
+				if status, _ := c.request(t, server, "GET", path, ""); status != want {
+					t.Errorf("%s asks for %s: %d, want %d", c.name, path, status, want)
+				}
+			}
+		}
+	})
+	if !logged("pprof", "who="+root.name) {
+		t.Error("the profile was not logged")
+	}
+}
+
+func TestAClientCannotCallItselfAnAdministrator(t *testing.T) {
+	atEveryDoor(t, func(t *testing.T, d door) {
+		claim := &pb.Principal{Name: "admin", Role: pb.Principal_ADMIN}
+		for c, allowed := range map[caller]bool{holder("admin"): true, newHolder("client", "mallory"): false} {
+			l := d.enter(t, c, &pb.Hello{Principal: claim})
+			l.open(t, claim)
+			for _, r := range []*pb.Request{
+				{Question: &pb.Question{Sessions: &pb.SessionCursor{}}},
+				{Change: &pb.Change{Quota: &pb.Quota{Principal: "nobody", Files: 1}}},
+				{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/acl/planted", Parents: true}}}}},
+			} {
+				if err := l.ask(r).Error.Err(); allowed {
+					check(err)
+				} else {
+					wantForbidden(t, r.String(), err)
+				}
+			}
+		}
+	})
+}
