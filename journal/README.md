@@ -13,6 +13,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [acls](acls.md) | revocation is invalidation; who pays for a file |
 | [audits](audits.md) | comparing replicas' states |
 | [storage](storage.md) | our own log, and Pebble |
+| [questions](questions.md) | metrics, addresses and eviction that the master can afford |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
 
 | evidence | |

@@ -19,12 +19,16 @@ import (
 )
 
 func (g *globals) line() (*inquiry.Line, error) {
-	cell, err := g.addresses()
+	cell, _, err := g.reach()
 	if err != nil {
 		return nil, err
 	}
 	creds, err := g.credentials()
-	return &inquiry.Line{Addrs: strings.Split(strings.ReplaceAll(cell, " ", ""), ","), Dial: creds.ClientDialer(wire.DialerFrom(nil))}, err
+	line := &inquiry.Line{Addrs: strings.Split(strings.ReplaceAll(cell, " ", ""), ","), Dial: creds.ClientDialer(wire.DialerFrom(nil))}
+	if g.as != "" {
+		line.Principal = &pb.Principal{Name: g.as}
+	}
+	return line, err
 }
 
 // inquire uses a line to the master, within --timeout.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,6 +42,20 @@ func TestStatusCountsTheFailuresLeft(t *testing.T) {
 	eventually(t, "none is spare", func() bool {
 		return strings.Contains(c.bastion("status").wantExit(0), "cannot take another failure")
 	})
+}
+
+func TestQuestionsAndMetricsOverTLS(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--tls")
+	certs := filepath.Dir(c.Certs)
+	start(t, "bastion", "certs", "issue", "--dir", certs, "ann").wantExit(0)
+	c.bastion("--certs", c.Certs, "slow").wantExit(0)
+	c.bastion("--certs", filepath.Join(certs, "ann"), "slow").wantFailure(exitForbidden, "administrator")
+	c.bastion("slow").wantExit(exitForbidden)
+	c.visitor("ann").want(200, "GET", "/console/overview", "")
+	if metrics := c.visitor("ann").want(200, "GET", "/metrics", ""); !strings.Contains(metrics, "bastion_certificate_expiry_timestamp_seconds ") {
+		t.Errorf("the certificate's expiry is not in:\n%s", metrics)
+	}
 }
 
 func TestHostileNamesCannotDriveATerminal(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -40,8 +41,9 @@ func (l *Line) Ask(ctx context.Context, q *pb.Question) (*pb.Findings, error) {
 	var last error
 	for ok := true; ok; ok = wire.Sleep(ctx, pause) {
 		reply, err := l.attempt(ctx, q)
+		_, malformed := errors.AsType[*net.AddrError](err)
 		switch {
-		case errors.Is(err, bastion.ErrPermission): // it is our credentials, and would be again
+		case malformed, errors.Is(err, bastion.ErrPermission): // it is our address or credentials, and would be again
 			return nil, err
 		case err != nil:
 			l.Close()

@@ -12,7 +12,7 @@ export function breadcrumbs({path}) {
 
 export function files({file, entries, more, lock}, {path}) {
   const claims = card("Lock", lock.claims.length > 0 && `${count(lock.holders)} holding, ${count(lock.waiters)} waiting`,
-    table([...claimHeadings, ...sessionHeadings], lock.claims.map(c => [...claimCells(c), ...sessionCells(c.session)]), "Nobody holds it."));
+    el("div.scroll", table([...claimHeadings, ...sessionHeadings], lock.claims.map(c => [...claimCells(c), ...sessionCells(c.session)]), "Nobody holds it.")));
   if (!file) return [lock.claims.length > 0 && claims, directory(path, entries ?? [], more)];
   const facts = [bytes(file.size), `generation ${file.generation}`, file.ephemeral && "ephemeral", file.cut && "only the start is shown"];
   return [claims, card("Contents", facts.filter(fact => fact).join(" · "), file.size > 0 ? el("pre", file.preview) : quiet("Empty."))];
