@@ -2,6 +2,7 @@ package metrics_test
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -47,7 +48,7 @@ func scrapeAfterWork(t *testing.T, want ...string) string {
 	})
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		w := httptest.NewRecorder()
-		handler.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
+		handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 		for len(want) > 0 && strings.Contains(w.Body.String(), "\nbastion_"+want[0]+"\n") {
 			want = want[1:]
 		}
