@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/metrics"
 )
 
-// statusTimeout is well within the patience of a scraper.
+// statusTimeout is well within the patience of a browser or a scraper.
 const statusTimeout = 3 * time.Second
 
 func metricsOf(cfg Config) http.Handler {

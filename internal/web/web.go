@@ -84,7 +84,7 @@ func protocols() *http.Protocols {
 
 func newHandler(cfg Config, sessions *sessionpool.Pool) http.Handler {
 	mux := http.NewServeMux()
-	console.Console{Title: cfg.Title, Cell: cfg.Cell, Dial: cfg.Dial, Sessions: sessions}.Register(mux)
+	console.Console{Title: cfg.Title, Cell: cfg.Cell, Dial: cfg.Dial, Sessions: sessions, Patience: statusTimeout}.Register(mux)
 	mux.Handle("GET /metrics", metricsOf(cfg))
 	mux.Handle("GET /livez", probe(func() error { return nil }))
 	mux.Handle("GET /readyz", probe(cfg.Server.Ready))

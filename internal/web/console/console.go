@@ -26,9 +26,6 @@ import (
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-// patience bounds each request, so that the page goes on changing while the cell has no master.
-const patience = 2 * time.Second
-
 var (
 	//go:embed assets
 	assets embed.FS
@@ -43,6 +40,8 @@ type Console struct {
 	Cell     string      // the process's own address for clients
 	Dial     wire.Dialer // reaches that address, as anybody
 	Sessions *sessionpool.Pool
+	// Patience bounds each request. Keep it short, so that the page goes on changing while the cell cannot answer.
+	Patience time.Duration
 }
 
 // Register adds the page to a mux, at / and under /console/.
@@ -51,7 +50,7 @@ func (c Console) Register(mux *http.ServeMux) {
 	mux.Handle("GET /console/assets/{file}", guarded(http.StripPrefix("/console", http.FileServerFS(assets))))
 	mux.Handle("GET /console/overview", guarded(c.data(c.overview)))
 	mux.Handle("GET /console/node", guarded(c.data(c.node)))
-	mux.Handle("GET /console/sessions", guarded(c.data(sessions)))
+	mux.Handle("GET /console/sessions", guarded(c.data(c.sessions)))
 	mux.Handle("GET /console/session", guarded(c.data(session)))
 }
 
@@ -66,7 +65,7 @@ func guarded(next http.Handler) http.Handler {
 
 // index has the replicas in it, for a viewer that runs no scripts.
 func (c Console) index(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	ctx, cancel := context.WithTimeout(r.Context(), c.Patience)
 	defer cancel()
 	status, err := c.status(ctx)
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
@@ -85,7 +84,7 @@ func (c Console) data(gather view) http.Handler {
 		var result any
 		caller, err := identity.Admit(r)
 		if err == nil {
-			ctx, cancel := context.WithTimeout(r.Context(), patience)
+			ctx, cancel := context.WithTimeout(r.Context(), c.Patience)
 			defer cancel()
 			viewer := &inquiry.Line{Addrs: []string{c.Cell}, Dial: c.Dial, Principal: caller}
 			defer viewer.Close()

@@ -58,7 +58,7 @@ func (s *site) as(role, name string) string {
 	id, err := trust.NewIdentity("cell", role, name)
 	s.ok(nil, err)
 	mux, pool := http.NewServeMux(), sessionpool.New(s.replica.Addr(), s.replica.Dialer())
-	console.Console{Title: "replica r0", Cell: s.replica.Addr(), Dial: s.replica.Dialer(), Sessions: pool}.Register(mux)
+	console.Console{Title: "replica r0", Cell: s.replica.Addr(), Dial: s.replica.Dialer(), Sessions: pool, Patience: testcell.Patience}.Register(mux)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = r.Clone(r.Context())
 		r.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{URIs: []*url.URL{id.URI()}}}}}

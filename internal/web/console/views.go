@@ -42,8 +42,8 @@ func (c Console) overview(ctx context.Context, viewer *inquiry.Line, _ *http.Req
 	return result, nil
 }
 
-func sessions(ctx context.Context, viewer *inquiry.Line, r *http.Request) (any, error) {
-	list, err := viewer.Sessions(ctx, patience, r.FormValue("principal"), maxSessions)
+func (c Console) sessions(ctx context.Context, viewer *inquiry.Line, r *http.Request) (any, error) {
+	list, err := viewer.Sessions(ctx, c.Patience, r.FormValue("principal"), maxSessions)
 	return inquiry.JSON(list), err
 }
 

@@ -1,4 +1,4 @@
-import {bytes, card, count, el, fileLink, lasting, link, name, pill, plural, principalLink, quiet, sessionCells, sessionHeadings, table} from "./dom.js";
+import {address, bytes, card, count, el, fileLink, lasting, link, name, pill, plural, principalLink, quiet, sessionCells, sessionHeadings, table} from "./dom.js";
 
 const claimHeadings = ["State", "Mode", "Sequencer"];
 const claimCells = c => [pill(c.state, c.state === "held" ? "good" : "warn"), c.mode, c.number !== "0" && c.number];
@@ -37,7 +37,7 @@ export function sessions({sessions, more}) {
 export function session({session: s, claims, ephemerals, interests}) {
   const paths = (title, list, total) => card(title, shownOf(list, total), table(["Name"], list.map(path => [fileLink(path)]), "None."));
   return [
-    el("section.card", table(["Principal", "Last connected from", "#Lease"], [[principalLink(s.principal), name(s.address), lease(s)]])),
+    el("section.card", table(["Principal", "Last connected from", "#Lease"], [[principalLink(s.principal), address(s.address), lease(s)]])),
     card("Locks", shownOf(claims, s.locks), table(["Path", ...claimHeadings], claims.map(c => [fileLink(c.path), ...claimCells(c)]), "None.")),
     el("div.row.two", paths("Ephemeral files", ephemerals, s.ephemerals), paths("Cached or watched", interests, s.interests)),
   ];

@@ -19,13 +19,14 @@ export const link = (view, query, ...children) => fill(el("a"), {href: `#${view}
 
 export const quiet = (...children) => el("span.quiet", children);
 export const name = text => el("span.name", text);
+export const address = text => el("span.name.address", text);
 export const pill = (text, tone = "") => el(`span.pill.${tone}`, text);
 export const card = (title, aside, ...children) => el("section.card", el("h2", title, aside && quiet(aside)), children);
 
 // A listing's name ends in a slash; its directory's does not.
 export const fileLink = path => link("files", {path: path.replace(/(.)\/$/, "$1")}, name(path));
 export const principalLink = principal => principal && link("sessions", {principal}, name(principal));
-export const sessionCells = s => [link("session", {id: s.id}, s.id), principalLink(s.principal), name(s.address)];
+export const sessionCells = s => [link("session", {id: s.id}, s.id), principalLink(s.principal), address(s.address)];
 export const sessionHeadings = ["Session", "Principal", "Address"];
 
 // A heading that begins with # is over numbers. Without rows there is only the text for none.

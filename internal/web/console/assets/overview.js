@@ -1,4 +1,4 @@
-import {bytes, card, count, el, fileLink, lasting, name, pill, plural, principalLink, quiet, sessionCells, sessionHeadings, table} from "./dom.js";
+import {address, bytes, card, count, el, fileLink, lasting, pill, plural, principalLink, quiet, sessionCells, sessionHeadings, table} from "./dom.js";
 import {graph, logarithmic, remember} from "./graph.js";
 
 // Every write to a cached file waits a moment. Only a longer wait is news.
@@ -43,7 +43,7 @@ function replicas({Replicas, Master, Epoch}) {
   const newest = Math.max(...Replicas.map(r => r.Applied));
   return card("Replicas", Master && `epoch ${Epoch}`, table(["Name", "State", "Address", "#Applied", "#Lag"], Replicas.map(r => {
     const known = r.State !== "unreachable";
-    return [r.Name, [state(r.State), r.Detail && quiet(r.Detail)], name(r.Addr), known ? count(r.Applied) : "–", known ? count(newest - r.Applied) : "–"];
+    return [r.Name, [state(r.State), r.Detail && quiet(r.Detail)], address(r.Addr), known ? count(r.Applied) : "–", known ? count(newest - r.Applied) : "–"];
   })));
 }
 
@@ -55,7 +55,7 @@ function proxies(list) {
     return el("div.bar", filled);
   };
   return card("Proxies", list.length > 0 && plural(list.reduce((sum, p) => sum + p.Clients, 0), "client"), el("div.scroll",
-    table(["Address", "State", "", "#Clients"], list.map(p => [name(p.Addr), state(p.State), bar(p.Clients), count(p.Clients)]),
+    table(["Address", "State", "", "#Clients"], list.map(p => [address(p.Addr), state(p.State), bar(p.Clients), count(p.Clients)]),
       "None. Clients connect to the replicas.")));
 }
 
