@@ -25,6 +25,7 @@ type Status struct {
 	Master string // the master of Term, if lately heard from; otherwise empty
 
 	Commit, Applied uint64
+	LogBytes        int      // in memory
 	Members         []Member // none while the disk is empty
 
 	// Detail says what the replica is waiting for, if anything.
@@ -34,13 +35,14 @@ type Status struct {
 // Status returns the replica's view of the cell.
 func (n *Node) Status(now clock.Instant) Status {
 	s := Status{
-		Role:    Follower,
-		Term:    n.term,
-		Master:  n.Master(now),
-		Commit:  n.commit,
-		Applied: n.position.Index,
-		Members: n.position.Members(),
-		Detail:  n.detail(now),
+		Role:     Follower,
+		Term:     n.term,
+		Master:   n.Master(now),
+		Commit:   n.commit,
+		Applied:  n.position.Index,
+		LogBytes: n.tail.bytes(),
+		Members:  n.position.Members(),
+		Detail:   n.detail(now),
 	}
 	switch {
 	case n.master != nil:

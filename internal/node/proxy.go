@@ -72,7 +72,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	cs := n.consensus.Status(now)
 	status := &pb.ReplicaStatus{
 		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
-		Sessions: uint64(n.state.SessionCount()),
+		Sessions: uint64(n.state.SessionCount()), LogBytes: uint64(cs.LogBytes),
 	}
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(n.consensus.Spare(now))

@@ -2069,8 +2069,9 @@ type ReplicaStatus struct {
 	Applied       uint64                 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	Sessions      uint64                 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"` // not zero while it is master
-	Spare         uint32                 `protobuf:"varint,8,opt,name=spare,proto3" json:"spare,omitempty"` // while it is master: how many more replicas can fail
+	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                       // not zero while it is master
+	Spare         uint32                 `protobuf:"varint,8,opt,name=spare,proto3" json:"spare,omitempty"`                       // while it is master: how many more replicas can fail
+	LogBytes      uint64                 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // of the log that it keeps in memory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2157,6 +2158,13 @@ func (x *ReplicaStatus) GetEpoch() uint64 {
 func (x *ReplicaStatus) GetSpare() uint32 {
 	if x != nil {
 		return x.Spare
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLogBytes() uint64 {
+	if x != nil {
+		return x.LogBytes
 	}
 	return 0
 }
@@ -2405,7 +2413,7 @@ const file_request_proto_rawDesc = "" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
-	"\aclients\x18\x03 \x01(\rR\aclients\"\xc7\x01\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\"\xe4\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -2414,7 +2422,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\x04R\bsessions\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05spare\x18\b \x01(\rR\x05spare*\xa9\x02\n" +
+	"\x05spare\x18\b \x01(\rR\x05spare\x12\x1b\n" +
+	"\tlog_bytes\x18\t \x01(\x04R\blogBytes*\xa9\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\n" +

@@ -60,6 +60,7 @@ type Result struct {
 	RSSPerSession  float64 `json:"rss_bytes_per_session"`
 	HeapMiB        float64 `json:"heap_mib"`
 	RSSMiB         float64 `json:"rss_mib"`
+	LogMiB         float64 `json:"log_mib"`
 
 	Empty      Load `json:"empty"`
 	KeepAlives Load `json:"keep_alives_alone"`
@@ -74,11 +75,12 @@ func (r *Result) Failed() bool { return r.SessionsLost > 0 || r.Writers.Err() !=
 
 type trial struct {
 	Result
-	cfg    local.Config
-	w      *workload.Workload
-	window time.Duration
-	crowd  crowd
-	cell   *cell.Cell
+	cfg      local.Config
+	w        *workload.Workload
+	window   time.Duration
+	crowd    crowd
+	cell     *cell.Cell
+	cellName string
 }
 
 // Run holds the given number of sessions on a fresh cell, watches its master
@@ -105,11 +107,11 @@ func Run(ctx context.Context, cfg local.Config, sessions int, window time.Durati
 
 // gather opens the sessions, and measures what they cost when nothing else goes on.
 func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
-	t.cell = c
 	status, err := bastion.FetchStatus(ctx, c.Replicas[0].Addr.String())
 	if err != nil {
 		return err
 	}
+	t.cell, t.cellName = c, status.Cell
 	master := status.Master
 	before, err := t.weigh(ctx, master)
 	if err != nil {
@@ -117,7 +119,8 @@ func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
 	}
 	t.Empty = t.loadOver(ctx, master, t.window/5)
 
-	t.cfg.Report("opening %d sessions on shared connections", t.Sessions)
+	t.cfg.Report("opening %d sessions on shared connections; the master's profiles are at http://%v/debug/pprof/",
+		t.Sessions, httpAddr(t.replica(master).Node))
 	t.crowd.start(life, status, t.w, t.Sessions)
 	began := time.Now()
 	if err := t.crowd.awaitWarm(ctx, t.Sessions, t.cfg.Report); err != nil {
@@ -131,9 +134,10 @@ func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
 	if err != nil {
 		return err
 	}
-	t.HeapMiB, t.HeapPerSession = after.heap/(1<<20), (after.heap-before.heap)/float64(t.Sessions)
-	t.RSSMiB, t.RSSPerSession = after.resident/(1<<20), (after.resident-before.resident)/float64(t.Sessions)
-	t.cfg.Report("timing KeepAlives alone; the master's profiles are at http://%v/debug/pprof/", httpAddr(t.replica(master).Node))
+	t.HeapMiB, t.RSSMiB, t.LogMiB = after.heap/(1<<20), after.resident/(1<<20), after.log/(1<<20)
+	t.HeapPerSession = (after.heap - after.log - (before.heap - before.log)) / float64(t.Sessions)
+	t.RSSPerSession = (after.resident - before.resident) / float64(t.Sessions)
+	t.cfg.Report("timing KeepAlives alone")
 	t.KeepAlives = t.loadOver(ctx, master, t.window)
 	return nil
 }

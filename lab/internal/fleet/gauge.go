@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
@@ -73,31 +74,52 @@ func (p profiled) Serve(self cell.Node, replicas []cell.Node) []string {
 func httpAddr(n cell.Node) netip.AddrPort { return netip.AddrPortFrom(n.Addr.Addr(), n.Addr.Port()+1) }
 
 // A weight is a replica's memory, in bytes.
-type weight struct{ heap, resident float64 }
+type weight struct {
+	heap, resident float64
+	log            float64 // the part of both that comes and goes, within a bound, whatever the fleet
+}
 
-var heapAlloc = regexp.MustCompile(`# HeapAlloc = (\d+)`)
-
-// weigh has the master collect its garbage, to see what is left.
 func (t *trial) weigh(ctx context.Context, master string) (weight, error) {
 	r := t.replica(master)
 	if r == nil {
 		return weight{}, errors.New("the cell lost its master before any was killed: try a quieter machine")
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/debug/pprof/heap?gc=1&debug=1", httpAddr(r.Node)), nil)
+	heap, heapErr := liveHeap(ctx, r.Node)
+	log, logErr := logBytes(ctx, t.cellName, r.Node)
+	_, resident := r.Usage()
+	return weight{heap, float64(resident), log}, errors.Join(heapErr, logErr)
+}
+
+var heapAlloc = regexp.MustCompile(`# HeapAlloc = (\d+)`)
+
+// liveHeap has a replica collect its garbage, to see what is left.
+func liveHeap(ctx context.Context, n cell.Node) (float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%v/debug/pprof/heap?gc=1&debug=1", httpAddr(n)), nil)
 	if err != nil {
-		return weight{}, err
+		return 0, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return weight{}, err
+		return 0, err
 	}
 	defer response.Body.Close()
 	profile, err := io.ReadAll(response.Body)
 	found := heapAlloc.FindSubmatch(profile)
 	if found == nil {
-		return weight{}, errors.Join(fmt.Errorf("%s gave no heap profile (%s)", master, response.Status), err)
+		return 0, errors.Join(fmt.Errorf("%s gave no heap profile (%s)", n.Name, response.Status), err)
 	}
-	heap, err := strconv.ParseFloat(string(found[1]), 64)
-	_, resident := r.Usage()
-	return weight{heap, float64(resident)}, err
+	return strconv.ParseFloat(string(found[1]), 64)
+}
+
+// logBytes links to a replica as a proxy would, for the report that comes first.
+func logBytes(ctx context.Context, cellName string, n cell.Node) (float64, error) {
+	nc, err := wire.Caller{Dial: wire.DialerFrom(nil), Cell: cellName}.Call(ctx, &pb.Address{Name: n.Name, Addr: n.Addr.String()}, pb.Hello_PROXY)
+	if err != nil {
+		return 0, err
+	}
+	conn := wire.NewConn(nc, wire.ServerLimits)
+	defer conn.Close()
+	var d pb.Downlink
+	err = conn.ReceiveWithin(stuckAfter, &d)
+	return float64(d.Report.GetStatus().GetLogBytes()), err
 }

@@ -39,6 +39,7 @@ var plotted = []panel{
 	{"Master's memory, MiB", []series{
 		{"live heap", func(r *Result) float64 { return r.HeapMiB }},
 		{"resident", func(r *Result) float64 { return r.RSSMiB }},
+		{"the log, of those", func(r *Result) float64 { return r.LogMiB }},
 	}},
 	{"Master to proxies, MB/s", loads(func(l Load) float64 { return l.OutBytesPerS / 1e6 })},
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	frameHeader = 4
 	openID      = 1 // of a session's first request
 )
+
+// somewhere is every session's address, which the master is told and keeps.
+var somewhere = netip.MustParseAddrPort("192.0.2.1:50000")
 
 // A standIn is a proxy with its clients inside it: the shipped relay on real
 // links, fed the frames that real clients would send. To a replica it is the same.
@@ -118,6 +122,7 @@ func (s *standIn) step(f func(now clock.Instant)) {
 	s.inbox = s.inbox[:0]
 	for ; s.started < min(len(s.sessions), s.census.warm+maxOpening); s.started++ {
 		s.relay.Connect(relay.ClientID(s.started), wire.Anonymous, 0)
+		s.relay.Locate(relay.ClientID(s.started), somewhere)
 		s.askToOpen(now, relay.ClientID(s.started))
 	}
 	s.relay.Flush()
