@@ -11,6 +11,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [watches](watches.md) | a watch is a cache entry that is read again |
 | [locks](locks.md) | a lock belongs to its name |
 | [acls](acls.md) | revocation is invalidation; who pays for a file |
+| [proxies](proxies.md) | proxies spread the clients, and a client moves only once it has arrived |
 | [audits](audits.md) | comparing replicas' states |
 | [storage](storage.md) | our own log, and Pebble |
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |
@@ -27,6 +28,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 |---|---|
 | [baseline](baseline.md) | the first figures |
 | [full-size](full-size.md) | the bottlenecks, in order |
+| [million](million.md) | a million sessions on shared connections: the bottlenecks, in order |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [separate-machines](separate-machines.md) | the main job over a network |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |

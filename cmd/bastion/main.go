@@ -30,6 +30,7 @@ type globals struct {
 	config   string
 	timeout  time.Duration
 	json     bool
+	pin      bool
 }
 
 func newRoot() *cobra.Command {
@@ -55,6 +56,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`")
+	flags.BoolVar(&g.pin, "pin", false, "dial no address but those of --cell")
 	flags.StringVar(&g.certsDir, "certs", "", "use mutual TLS, with the credentials in this `directory` (see 'bastion certs')")
 	flags.StringVar(&g.as, "as", "", "act as this `principal`, and no administrator, in a cell that runs in the clear")
 	flags.StringVar(&g.config, "config", "", "a YAML `file` of flags that are not otherwise given")

@@ -23,16 +23,20 @@ func (g *globals) addresses() (string, error) {
 // reach returns where the cell is, and how a client gets in.
 func (g *globals) reach() (string, []bastion.Option, error) {
 	cell, err := g.addresses()
+	var opts []bastion.Option
+	if g.pin {
+		opts = append(opts, bastion.WithPlacement(bastion.Pinned))
+	}
 	switch {
 	case g.as != "" && g.certsDir != "":
 		return "", nil, errors.New("with --certs the certificate says who you are: leave out --as")
 	case g.as != "":
-		return cell, []bastion.Option{bastion.WithPrincipal(g.as, false)}, err
+		return cell, append(opts, bastion.WithPrincipal(g.as, false)), err
 	case err != nil || g.certsDir == "":
-		return cell, nil, err
+		return cell, opts, err
 	}
 	creds, err := bastion.LoadCredentials(g.certsDir)
-	return cell, []bastion.Option{bastion.WithCredentials(creds)}, err
+	return cell, append(opts, bastion.WithCredentials(creds)), err
 }
 
 // credentials returns a server's or an operator's, or nil in the clear.
