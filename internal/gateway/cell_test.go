@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // A cell is a test's own cell, with a gateway on each replica.
 type cell struct {
-	*testing.T
+	testing.TB
 	*testcell.Cell
 	ctx      context.Context
 	gateways []*gateway
@@ -40,6 +40,10 @@ type gateway struct {
 
 func startCell(t *testing.T, replicas int, cfg replica.Config) *cell {
 	t.Parallel()
+	return newCell(t, replicas, cfg)
+}
+
+func newCell(t testing.TB, replicas int, cfg replica.Config) *cell {
 	tc, err := testcell.Start(replicas, cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +51,7 @@ func startCell(t *testing.T, replicas int, cfg replica.Config) *cell {
 	t.Cleanup(func() { tc.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Patience)
 	t.Cleanup(cancel)
-	c := &cell{T: t, Cell: tc, ctx: ctx}
+	c := &cell{TB: t, Cell: tc, ctx: ctx}
 	for _, r := range tc.Replicas {
 		c.gateways = append(c.gateways, c.startGateway(r, web.Config{Timeout: testcell.Patience}))
 	}
