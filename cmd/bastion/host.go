@@ -33,7 +33,7 @@ type host struct {
 
 func (g *globals) newHost(cmd *cobra.Command) *host {
 	h := &host{globals: g}
-	cmd.Flags().StringVar(&h.http, "http", "", "`HOST:PORT` for the status page, probes, metrics and /v1/files")
+	cmd.Flags().StringVar(&h.http, "http", "", "`HOST:PORT` for the status page, probes, metrics, /v1/files and gRPC")
 	cmd.Flags().BoolVar(&h.pprof, "pprof", false, "serve Go's profiles at /debug/pprof/ on the --http address even in the clear")
 	cmd.Flags().BoolVar(&h.insecure, "insecure", false, "run without --certs beyond loopback, where anybody who can connect is an administrator")
 	return h
