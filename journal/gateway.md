@@ -15,8 +15,8 @@ when a gateway dies. It breaks L2 and P6 both, so it was never built.
 | **one of the gateway's for each principal** | nothing, as it holds nothing | unknown, and said to be | for calls that name no session |
 | **the caller's, on a connection for each call** | nothing | once, by its ticket | for the rest |
 
-The last keeps no table of sessions, so there is nothing to bound, expire, or find at another gateway. We expected to have to pool
-its connections. One is a pipe within the process, and its cost is lost in the noise. Three runs of
+The last keeps no table of sessions, so there is nothing to bound, expire, or find at another gateway. Its connections are not
+pooled: one is a pipe within the process, and its cost is lost in the noise. Three runs of
 `go test ./internal/gateway -run XXX -bench . -benchtime 500ms`, one replica, on a 32-core Xeon that was busy with other work:
 
 | one call after another | by gRPC | by frames |
@@ -43,7 +43,7 @@ The HTTP address already had a `net/http` server, with the TLS and the identity 
 `http.Handler`s, and give JSON from the same code. grpc-go would have needed a port of its own or its experimental `ServeHTTP`, and
 a second library for JSON. Neither was measured against the other. Tests call it with grpc-go and with Python's gRPC as well.
 
-Connect's JSON skips unknown fields, so `if_generaton` made a guarded write an unguarded one. Ours refuses them.
+Connect's JSON skips unknown fields, so `if_generaton` would make a guarded write an unguarded one. Ours refuses them.
 
 gRPC has no code for "outcome unknown". `UNAVAILABLE` is the one on which libraries and meshes call again, so we give it only where
 that is safe, and `UNKNOWN` otherwise. A broken connection still shows as `UNAVAILABLE`; the kind in the trailer tells them apart.

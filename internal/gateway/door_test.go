@@ -22,7 +22,7 @@ func TestACrowdCannotKeepOutAKeepAlive(t *testing.T) {
 		api.BastionWatchProcedure:     http.StatusServiceUnavailable,
 		api.BastionWriteProcedure:     http.StatusServiceUnavailable,
 	} {
-		w, r := httptest.NewRecorder(), httptest.NewRequest("POST", procedure, nil)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, procedure, nil)
 		r.Header.Set("Content-Type", "application/json")
 		if handler(w, r); w.Code != want {
 			t.Errorf("%s: status %d, want %d", procedure, w.Code, want)

@@ -64,7 +64,7 @@ func TestJSON(t *testing.T) {
 		{"Write", "text/plain", "", `{"path": "/a"}`, 415, ""}, // as a form of another site could send it
 		{"Read", json, "", `{"path": "/a"}`, 200, `"b25l"`},
 	} {
-		req := must(http.NewRequestWithContext(c.ctx, "POST", "http://"+c.gateways[0].addr+"/bastion.v1.Bastion/"+call.method, strings.NewReader(call.body)))
+		req := must(http.NewRequestWithContext(c.ctx, http.MethodPost, "http://"+c.gateways[0].addr+"/bastion.v1.Bastion/"+call.method, strings.NewReader(call.body)))
 		req.Header.Set("Content-Type", call.contentType)
 		req.Header.Set("Sec-Fetch-Site", call.site)
 		resp := must(http.DefaultClient.Do(req))

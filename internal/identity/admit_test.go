@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/tls"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 )
@@ -23,7 +24,7 @@ func TestAdmitRefusesOtherSitesAndStrangers(t *testing.T) {
 		{"Origin", "null", nil, errCrossSite},
 		{"User-Agent", "curl", &tls.ConnectionState{}, ErrUnknown},
 	} {
-		r := httptest.NewRequest("GET", "http://cell:7410/v1/files/a", nil)
+		r := httptest.NewRequest(http.MethodGet, "http://cell:7410/v1/files/a", nil)
 		r.Header.Set(c.header, c.value)
 		r.TLS = c.tls
 		if _, err := Admit(r); !errors.Is(err, c.want) {
