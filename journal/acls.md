@@ -52,3 +52,10 @@ now names the list too, and only what that list guards is uncacheable.
 
 It allocates nothing. A node gained two pointers, to its ACL and to its writer's account, and still fits the 96 bytes that it
 was allocated before (`TestAccessCostsLittle`). Principals' usage and the parsed lists follow from the records, and are not saved.
+
+## Evidence
+
+`bastion-lab sim --seeds 300001-320000` found no violation, on the first run. A list emptied a cache in 2,803 of those seeds,
+a revocation ended a watch in 2,550, and turned a waiter away in 771. Scripts catch all 19 mutants of A1 to Q2. In 1,500
+seeds the simulator catches 16. It misses the pipelined case above, which is rare, and two that give no wrong answer:
+telling a revoked session of changes, and admitting an interest too many.

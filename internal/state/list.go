@@ -91,8 +91,8 @@ func (s *State) losses(path string, n *node) []string {
 	return losses
 }
 
-// lossMark is in no path.
-const lossMark = "\tloses "
+// lossMark is in no other name, for a path has no two slashes in a row. Operators see it.
+const lossMark = " // loses "
 
 // Loss returns the name under which a principal, or pb.Everyone, is dropped
 // from the list at a path.
