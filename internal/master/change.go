@@ -71,10 +71,6 @@ func (m *Master) accept(ch *change) {
 // prepare invalidates the names that a change touches, and only then lets it
 // be proposed (C2).
 func (m *Master) prepare(ch *change, touches []string) {
-	if len(touches) > 0 && m.flush.open() {
-		m.unflushed = append(m.unflushed, ch)
-		return
-	}
 	had := ch.command.Invalidated
 	for _, name := range touches {
 		if _, ok := slices.BinarySearch(had, name); ok {

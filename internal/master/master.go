@@ -32,8 +32,6 @@ type Master struct {
 	contested map[string]*contest // by name
 	rounds    []*round            // open, or closed since the last Tick
 	lastRound uint64
-	flush     *round    // of every cache, as we took over
-	unflushed []*change // wait for it
 
 	changes     map[request]*change // accepted and not yet applied
 	changeBytes int
@@ -55,7 +53,8 @@ type Master struct {
 type request struct{ session, id uint64 }
 
 // New takes over at now, which must be after the L1 wait, and will grant the
-// given leases. The bequest is nil unless this is a planned handover.
+// given leases. The bequest is nil unless this is a planned handover. It does
+// no work for each session or file (F1).
 func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequest *pb.Bequest) *Master {
 	m := &Master{
 		epoch: epoch, state: st, now: now,
@@ -66,9 +65,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		log:       newLogbook(now),
 		rates:     rates{byPrincipal: map[string]rate{}},
 	}
-	st.ClearInterest()
 	m.inheritLeases(want, bequest)
-	m.flushCaches()
 	m.inheritDelays()
 	return m
 }

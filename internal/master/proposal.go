@@ -22,12 +22,16 @@ const (
 	gapPerSession = 100 * time.Nanosecond
 	minGap        = 100 * time.Microsecond
 	maxGap        = 2 * time.Millisecond
+	// maxBacklog is the number of full batches past which Forgets are dropped.
+	// That costs no more than a needless invalidation.
+	maxBacklog = 1024
 )
 
 // A proposal is one log entry, with those who wait for it.
 type proposal struct {
 	batch   pb.Batch
 	changes []*change // one for each of batch.Commands
+	reads   []read    // one for each of batch.Gained
 	size    int
 }
 
@@ -49,9 +53,20 @@ func (m *Master) enqueue(ch *change) {
 	p.changes = append(p.changes, ch)
 }
 
+func (m *Master) enqueueInterest(r read) {
+	r.proposed = true
+	p := m.filling(len(r.Name))
+	p.batch.Gained = append(p.batch.Gained, &pb.Interest{Session: r.session, Name: r.Name, Number: r.Interest})
+	p.reads = append(p.reads, r)
+}
+
 func (m *Master) forget(interests []*pb.Interest) {
+	if len(m.unproposed) >= maxBacklog {
+		return
+	}
 	for _, in := range interests {
-		m.state.LoseInterest(in)
+		p := m.filling(len(in.Name))
+		p.batch.Lost = append(p.batch.Lost, in)
 	}
 }
 
@@ -93,4 +108,5 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	for i, ch := range p.changes {
 		m.finish(ch, outcomes[i])
 	}
+	m.resume(p.reads)
 }

@@ -9,12 +9,14 @@ import (
 // and uncacheable, and watches are told to ask again.
 const maxParked = 1 << 18
 
-// A read is a Read that may have to wait, as a watch, for a change.
+// A read is a Read that may have to wait: for its interest to be committed,
+// or, as a watch, for a change.
 type read struct {
 	*pb.Read
-	caller  caller
-	session uint64
-	kept    uint64 // the version that the proxy has
+	caller   caller
+	session  uint64
+	kept     uint64 // the version that the proxy has
+	proposed bool   // its interest has been through the log
 }
 
 // An answerKey tells apart all answers that can differ.
@@ -36,9 +38,6 @@ func (m *Master) read(r read) {
 		return
 	}
 	wanted := r.Interest != 0
-	if wanted && contest == nil {
-		m.state.GainInterest(sess, r.Name, r.Interest)
-	}
 	cacheable := wanted && sess.HasInterest(r.Name, r.Interest) && // C1
 		contest == nil // C3
 	// A watch that learns nothing new must get leave to cache, or it would
@@ -58,6 +57,10 @@ func (m *Master) read(r read) {
 			contest.watchers = append(contest.watchers, r)
 			return
 		}
+	case !r.proposed && m.state.HasInterestRoom(sess):
+		m.parked++
+		m.enqueueInterest(r)
+		return
 	case noNews && !m.state.HasInterestRoom(sess):
 		r.caller.fail(m.state.InterestLimit(sess))
 		return

@@ -148,9 +148,6 @@ func (m *Master) advance(r *round) {
 		}
 	}
 	r.cachers, r.blocks = nil, nil
-	if r == m.flush {
-		m.flushed()
-	}
 }
 
 func (m *Master) outwaitCachers() {

@@ -114,9 +114,6 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 	if n.serving(now) {
 		n.master.Flush(n.out.ToProxy)
 	}
-	if n.master == nil {
-		n.state.ClearInterest()
-	}
 	n.ticked = false
 	n.save(now)
 	return more

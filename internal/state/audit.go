@@ -27,7 +27,7 @@ const (
 // One audit after another goes round the whole state, and none takes long.
 func (s *State) Audit(a *pb.Audit) uint64 {
 	h := &auditor{state: s, sum: xxhash.New()}
-	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(s.SessionCount()))
+	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(len(s.topics)), uint64(s.SessionCount()))
 	h.numbers(uint64(len(s.lists)), uint64(len(s.accounts)), uint64(len(s.quotas)))
 	h.record(cellKey)
 	h.record(quotaKey(pb.Everyone))
@@ -94,7 +94,7 @@ func (h *auditor) node(path string) {
 
 func (h *auditor) account(a *account) {
 	h.write([]byte(a.name))
-	h.numbers(uint64(a.files), uint64(a.bytes), uint64(len(a.sessions)))
+	h.numbers(uint64(a.files), uint64(a.bytes), uint64(len(a.sessions)), uint64(a.interests))
 	h.record(quotaKey(a.name))
 }
 
@@ -116,5 +116,9 @@ func (h *auditor) session(sess *Session) {
 	h.numbers(slices.Sorted(maps.Keys(sess.claims))...)
 	for _, r := range sess.lanes {
 		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber())
+	}
+	for _, in := range sess.interests {
+		h.write([]byte(in.topic.name))
+		h.numbers(in.number, uint64(len(in.topic.sessions)), in.topic.sessions[in.at].Token)
 	}
 }

@@ -36,7 +36,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	}
 	fresh := New()
 	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty
-	s.dirty[cellKey] = struct{}{}
+	s.dirty[cellKey], s.interestLog = struct{}{}, nil
 	for principal := range s.quotas {
 		s.dirty[quotaKey(principal)] = struct{}{}
 	}

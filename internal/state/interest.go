@@ -12,8 +12,8 @@ import (
 // MaxInterests is how many names one session may cache or watch.
 const MaxInterests = 1 << 16
 
-// A topic is a name that somebody may cache. Interest is not replicated: only
-// the master notes it, and it is in no entry, record or audit.
+// A topic is a name that somebody may cache. It is kept in step with the
+// sessions' own lists, so that a new master has nothing to build (F1).
 type topic struct {
 	name     string
 	sessions []*Session // in no order; never empty
@@ -37,7 +37,7 @@ func (s *State) Interested(name string) []*Session {
 }
 
 // HasInterest reports whether the session's interest of that number, or a
-// later one, has been noted.
+// later one, is committed.
 func (sess *Session) HasInterest(name string, number uint64) bool {
 	i, ok := sess.findInterest(name)
 	return ok && sess.interests[i].number >= number
@@ -55,21 +55,9 @@ func (sess *Session) findInterest(name string) (int, bool) {
 	return i, i < len(sess.interests) && sess.interests[i].hash == hash && sess.interests[i].topic.name == name
 }
 
-// GainInterest notes that a session may cache a name, if it has room for that.
-func (s *State) GainInterest(sess *Session, name string, number uint64) {
-	s.addInterest(sess, name, number, s.HasInterestRoom(sess))
-}
-
-// ClearInterest forgets what a master has noted.
-func (s *State) ClearInterest() {
-	if len(s.topics) == 0 {
-		return
-	}
-	s.topics, s.sessions.interests = map[string]*topic{}, 0
-	for _, sess := range s.Slots() {
-		if sess != nil {
-			sess.interests, sess.account.interests = nil, 0
-		}
+func (s *State) gainInterest(in *pb.Interest) {
+	if sess := s.Session(in.Session); sess != nil && s.addInterest(sess, in.Name, in.Number, s.HasInterestRoom(sess)) {
+		s.interestLog = append(s.interestLog, interestChange{sess.Token, in.Name, in.Number})
 	}
 }
 
@@ -96,8 +84,7 @@ func (s *State) addInterest(sess *Session, name string, number uint64, room bool
 	return true
 }
 
-// LoseInterest removes an interest, unless a later one has taken its place.
-func (s *State) LoseInterest(in *pb.Interest) {
+func (s *State) loseInterest(in *pb.Interest) {
 	sess := s.Session(in.Session)
 	if sess == nil {
 		return
@@ -120,4 +107,5 @@ func (s *State) dropInterest(sess *Session, i int) {
 	sess.interests = slices.Delete(sess.interests, i, i+1)
 	s.sessions.interests--
 	sess.account.interests--
+	s.interestLog = append(s.interestLog, interestChange{sess.Token, t.name, 0})
 }

@@ -32,7 +32,8 @@ type State struct {
 	accounts map[string]*account  // by principal
 	quotas   map[string]*pb.Quota // likewise
 
-	dirty map[string]struct{} // keys of the records changed since TakeChanges
+	dirty       map[string]struct{} // keys of the records changed since TakeChanges
+	interestLog []interestChange    // likewise, for interests
 }
 
 // New returns the state before the first entry: an empty root directory, which
@@ -81,6 +82,12 @@ type Outcome struct {
 // Apply applies the entry that was committed in the given term, and returns
 // an outcome for each of its commands. The state keeps parts of the batch.
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
+	for _, in := range b.Lost {
+		s.loseInterest(in)
+	}
+	for _, in := range b.Gained {
+		s.gainInterest(in)
+	}
 	outcomes := make([]Outcome, len(b.Commands))
 	for i, c := range b.Commands {
 		if b.Epoch != s.Epoch(term) {

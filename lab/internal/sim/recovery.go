@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/consensus"
@@ -118,10 +119,22 @@ func (w *world) compare(whose string, st *state.State) {
 		if got := viewOf(&session.Answer{Answer: st.Read(&pb.Read{Name: name})}, false); !got.matches(l.model.files.view(name)) {
 			w.fail("P1", "%s has %+v for %s", whose, got, name)
 		}
+		if !slices.Equal(cachers(st, name), cachers(l.state, name)) {
+			w.fail("F1", "%s has sessions %v interested in %s", whose, cachers(st, name), name)
+		}
 	}
 	for _, path := range lockPaths {
 		if got, _ := st.Inspect(path); !lockView(got).matches(lockView(l.model.inspect(path))) {
 			w.fail("P1", "%s has %v for %s", whose, got, lockName(path))
 		}
 	}
+}
+
+func cachers(st *state.State, name string) []uint64 {
+	var ids []uint64
+	for _, s := range st.Interested(name) {
+		ids = append(ids, s.ID)
+	}
+	slices.Sort(ids)
+	return ids
 }
