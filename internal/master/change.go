@@ -131,7 +131,6 @@ func (m *Master) leave(name string) {
 	if c.changes--; c.changes == 0 {
 		delete(m.contested, name)
 	}
-	m.announce(c.round)
 	watchers := c.watchers
 	c.watchers = nil
 	m.resume(watchers)

@@ -21,10 +21,9 @@ type round struct {
 	invalidation *pb.Invalidation
 	// cachers is cut short as those at its end are done with, so the round is
 	// open exactly while any are left.
-	cachers  []cacher
-	blocks   []*change
-	watchers []*state.Session // have asked for an event
-	began    clock.Instant
+	cachers []cacher
+	blocks  []*change
+	began   clock.Instant
 }
 
 type cacher struct {
@@ -63,17 +62,18 @@ func (m *Master) invalidate(name string) *round {
 		st := m.standing(c.session)
 		st.debts = append(st.debts, debt{r, i})
 		if st.reachable() {
-			fanOut(st.route.urgentBatch(), r.invalidation, c.session)
+			st.route.invalidate(r, c.session)
 		}
 	}
 	m.broadcast(r, m.links...)
 	return r
 }
 
-// fanOut adds a session to the one message that a proxy gets for all.
-func fanOut(out *pb.Downlink, inv *pb.Invalidation, sess *state.Session) {
-	if n := len(out.Fanouts); n == 0 || out.Fanouts[n-1].Invalidation != inv {
-		out.Fanouts = append(out.Fanouts, &pb.Fanout{Invalidation: inv})
+// invalidate adds a session to the round's one message for this proxy.
+func (l *link) invalidate(r *round, sess *state.Session) {
+	out := l.urgentBatch()
+	if n := len(out.Fanouts); n == 0 || out.Fanouts[n-1].Invalidation != r.invalidation {
+		out.Fanouts = append(out.Fanouts, &pb.Fanout{Invalidation: r.invalidation})
 	}
 	f := out.Fanouts[len(out.Fanouts)-1]
 	f.Sessions = append(f.Sessions, sess.Token)
@@ -116,9 +116,6 @@ func (m *Master) acknowledge(acks *pb.Acks) {
 		if i := slices.IndexFunc(st.debts, func(d debt) bool { return d.round.invalidation.Round == acks.Ack.Round }); i >= 0 {
 			d := st.debts[i]
 			st.debts = slices.Delete(st.debts, i, i+1)
-			if acks.Ack.Watching {
-				d.round.watchers = append(d.round.watchers, sess)
-			}
 			m.settle(d)
 		}
 	}
@@ -170,19 +167,4 @@ func (m *Master) owed(st *standing) (owed []*pb.Invalidation, ok bool) {
 		size += d.round.invalidation.SizeVT()
 	}
 	return owed, size <= maxOwedBytes
-}
-
-// announce tells the watchers in a round, which may be nil, that its name has
-// changed. One message serves all of a proxy's, and may be lost.
-func (m *Master) announce(r *round) {
-	if r == nil || len(r.watchers) == 0 {
-		return
-	}
-	event := &pb.Invalidation{Name: r.invalidation.Name, Changed: true}
-	for _, sess := range r.watchers {
-		if st := m.standing(sess); st.reachable() {
-			fanOut(st.route.batch(true), event, sess) // behind the reply to the writer
-		}
-	}
-	r.watchers = nil
 }

@@ -606,8 +606,7 @@ type Invalidation struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`         // a right is being revoked: distrust the whole cache, whatever the name
-	Changed       bool                   `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"` // this is the event that follows an invalidation, and is not acknowledged
+	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"` // a right is being revoked: distrust the whole cache, whatever the name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,18 +669,10 @@ func (x *Invalidation) GetAll() bool {
 	return false
 }
 
-func (x *Invalidation) GetChanged() bool {
-	if x != nil {
-		return x.Changed
-	}
-	return false
-}
-
 type Ack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Watching      bool                   `protobuf:"varint,3,opt,name=watching,proto3" json:"watching,omitempty"` // send an event once the name has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,13 +719,6 @@ func (x *Ack) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
-}
-
-func (x *Ack) GetWatching() bool {
-	if x != nil {
-		return x.Watching
-	}
-	return false
 }
 
 // Forget removes the session's interest in a name, unless a higher-numbered
@@ -845,17 +829,15 @@ const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12,\n" +
-	"\x04owed\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\"z\n" +
+	"\x04owed\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\"`\n" +
 	"\fInvalidation\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\x12\x18\n" +
-	"\achanged\x18\x05 \x01(\bR\achanged\"M\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\"1\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
-	"\bwatching\x18\x03 \x01(\bR\bwatching\"8\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"8\n" +
 	"\x06Forget\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binterest\x18\x02 \x01(\x04R\binterestB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"

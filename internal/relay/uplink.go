@@ -17,15 +17,10 @@ type pending struct {
 	keepAlives []*client
 	arrivals   []*client
 	acks       []*pb.Acks
-	ackOf      map[ackKey]*pb.Acks
+	ackOf      map[uint64]*pb.Acks // by round
 
 	queues  [kinds]queue
 	forgets []*pb.Interest // they go with reads
-}
-
-type ackKey struct {
-	round    uint64
-	watching bool
 }
 
 // Reads wait apart from other calls. A fleet with cold caches has a million
@@ -64,14 +59,13 @@ func (r *Relay) queueAck(c *client, ack *pb.Ack) {
 		return // it counts for no other master (C7)
 	}
 	p := &r.pending
-	key := ackKey{ack.Round, ack.Watching}
-	acks := p.ackOf[key]
+	acks := p.ackOf[ack.Round]
 	if acks == nil {
 		if p.ackOf == nil {
-			p.ackOf = map[ackKey]*pb.Acks{}
+			p.ackOf = map[uint64]*pb.Acks{}
 		}
-		acks = &pb.Acks{Ack: &pb.Ack{Epoch: ack.Epoch, Round: ack.Round, Watching: ack.Watching}}
-		p.ackOf[key], p.acks = acks, append(p.acks, acks)
+		acks = &pb.Acks{Ack: &pb.Ack{Epoch: ack.Epoch, Round: ack.Round}}
+		p.ackOf[ack.Round], p.acks = acks, append(p.acks, acks)
 	}
 	acks.Sessions = append(acks.Sessions, c.token)
 }

@@ -46,16 +46,14 @@ type entry struct {
 	first   *Call   // of the application's, if any is
 	behind  []*Call // those that wait to see if its answer is kept
 	watches []*Watch
-	eventBy clock.Instant // when to stop waiting for an event; 0 if none is awaited
 }
 
 type cache struct {
-	byName    map[string]*entry
-	all       []*entry
-	sweep     int      // the next of all to look at
-	doubt     uint64   // raised to distrust every entry at once
-	room      int      // bytes
-	expecting []*entry // may be waiting for an event
+	byName map[string]*entry
+	all    []*entry
+	sweep  int    // the next of all to look at
+	doubt  uint64 // raised to distrust every entry at once
+	room   int    // bytes
 }
 
 func newCache(bytes int) cache { return cache{byName: map[string]*entry{}, doubt: 1, room: bytes} }
@@ -251,22 +249,17 @@ func (s *Session) forget(name string) {
 
 // invalidate distrusts a name, or all of them, then acknowledges.
 func (s *Session) invalidate(inv *pb.Invalidation) {
-	if inv.Changed {
-		s.changed(s.cache.byName[inv.Name])
-		return
-	}
 	s.stats.Invalidations++
-	watching := false
 	if inv.All {
 		s.distrustAll() // A2
 	} else if e := s.cache.byName[inv.Name]; e != nil {
 		e.doubt++
-		watching = s.expect(e)
+		s.rewatch(e)
 	} else {
 		s.forget(inv.Name)
 	}
 	f := s.frame()
-	f.Acks = append(f.Acks, &pb.Ack{Epoch: inv.Epoch, Round: inv.Round, Watching: watching})
+	f.Acks = append(f.Acks, &pb.Ack{Epoch: inv.Epoch, Round: inv.Round})
 }
 
 // distrustAll voids the cache, and every answer on its way to it (C6).

@@ -186,7 +186,6 @@ func (s *Session) keepAlive() {
 	s.lastKeepAlive, s.renewAt = s.now, s.now.Add(s.renewEvery)
 	s.contact.askedRenewal(s.now)
 	s.sweep()
-	s.giveUpOnEvents()
 }
 
 // Receive takes a frame from the present connection.
