@@ -40,7 +40,10 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	for principal := range s.quotas {
 		s.dirty[quotaKey(principal)] = struct{}{}
 	}
-	for path := range s.tree.nodes {
+	for path, n := range s.tree.nodes {
+		if n.apart != 0 {
+			s.dirty[ContentsKey(path)] = struct{}{}
+		}
 		s.dirty[nodeKey(path)] = struct{}{}
 	}
 	return nil
