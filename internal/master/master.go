@@ -33,9 +33,6 @@ type Master struct {
 	rounds    []*round            // open, or closed since the last Tick
 	lastRound uint64
 
-	fetching  map[string][]read // by path
-	unfetched []*state.Fetch
-
 	changes     map[request]*change // accepted and not yet applied
 	changeBytes int
 	parked      int // reads held in a contest or a proposal
@@ -62,7 +59,6 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 	m := &Master{
 		epoch: epoch, state: st, now: now,
 		listings:  map[answerKey]*pb.Answer{},
-		fetching:  map[string][]read{},
 		contested: map[string]*contest{},
 		changes:   map[request]*change{},
 		awaited:   map[request]caller{},

@@ -79,10 +79,6 @@ func (m *Master) answer(r read, cacheable bool) {
 		r.caller.confirm(version, cacheable)
 		return
 	}
-	if generation := m.state.Spilled(r.Read); generation != 0 {
-		m.fetch(r, generation)
-		return
-	}
 	key := answerKey{r.Name, r.After, version, r.StatOnly, cacheable}
 	if same := r.caller.link.answers[key]; same != nil {
 		r.caller.join(same)

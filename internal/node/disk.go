@@ -27,31 +27,7 @@ func (n *Node) save(now clock.Instant) {
 }
 
 // Saved reports that the Save is done.
-func (n *Node) Saved() {
-	n.saving = false
-	n.state.Saved()
-}
-
-// MaxFetches is how many calls of Config.Fetch may be unreported at once.
-const MaxFetches = 16
-
-func (n *Node) fetch() {
-	for n.master != nil && n.fetches < MaxFetches {
-		batch := n.master.NextFetches()
-		if len(batch) == 0 {
-			return
-		}
-		n.fetches++
-		n.cfg.Fetch(batch)
-	}
-}
-
-// Fetched reports that a Fetch is done.
-func (n *Node) Fetched(now clock.Instant, batch []*state.Fetch) {
-	if n.fetches--; n.master != nil {
-		n.master.Fetched(now, batch)
-	}
-}
+func (n *Node) Saved() { n.saving = false }
 
 // Durable reports how far the store would reach after a power cut.
 func (n *Node) Durable(index uint64) { n.consensus.Durable(index) }

@@ -25,8 +25,6 @@ type Config struct {
 	Consensus consensus.Config
 	Leases    *pb.Leases
 	Seeds     []*pb.Address // the replicas, until the log says who they are
-	// Fetch is needed with a spilling state. It must not block, and is reported to Fetched.
-	Fetch func([]*state.Fetch)
 }
 
 // Effects is what a Node asks of its caller. No method may block or call back.
@@ -72,7 +70,6 @@ type Node struct {
 	reportAt clock.Instant
 	rosterAt clock.Instant
 
-	fetches       int // under way
 	saving, flush bool
 	savedIndex    uint64
 	saveAt        clock.Instant
@@ -118,7 +115,6 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 		n.master.Flush(n.out.ToProxy)
 	}
 	n.ticked = false
-	n.fetch()
 	n.save(now)
 	return more
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/node"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 // writeLog commits in groups: one sync serves every Write that arrived during
@@ -90,17 +89,4 @@ func (r *Replica) save(s node.Save) error {
 		r.disk.store.Flush()
 	}
 	return err
-}
-
-// fetch reads contents from the store, off the loop.
-func (r *Replica) fetch(batch []*state.Fetch) {
-	r.running.Go(func() {
-		for _, f := range batch {
-			if err := r.disk.store.Get(state.ContentsKey(f.Path), f.Found.UnmarshalVT); err != nil {
-				r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
-				return
-			}
-		}
-		r.post(r.reads, func(now clock.Instant) { r.node.Fetched(now, batch) })
-	})
 }

@@ -59,8 +59,8 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 	if d.store, err = d.dir.OpenStore(log.BaseIndex); err != nil {
 		return found, nil, err
 	}
-	st = state.NewSpilling()
-	at, err := d.store.LoadBelow(state.FirstContentsKey, st.Restore)
+	st = state.New()
+	at, err := d.store.Load(st.Restore)
 	if err != nil {
 		return found, nil, err
 	}

@@ -129,7 +129,6 @@ func (r *Replica) open() (err error) {
 			Consensus: consensus.Config{Name: r.cfg.Name, Seed: rand.Uint64(), ElectionTimeout: r.cfg.ElectionTimeout, LogBytes: r.cfg.LogBytes},
 			Leases:    r.cfg.leases(),
 			Seeds:     r.cfg.seeds(),
-			Fetch:     r.fetch,
 		}, found, st, effects{r})
 	}
 	if err != nil {

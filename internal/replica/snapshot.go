@@ -81,7 +81,7 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, from string) error {
 	if err := binary.Read(in, binary.BigEndian, &term); err != nil {
 		return err
 	}
-	st := state.NewSpilling()
+	st := state.New()
 	staged, err := r.disk.store.Stage(in, st.Restore)
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ func (n *node) size() int {
 	if n == nil {
 		return 0
 	}
-	return max(len(n.contents), int(n.apart))
+	return len(n.contents)
 }
 
 // SessionByID returns the open session that has the public ID, or nil.

@@ -85,7 +85,6 @@ func (s *State) commit(d *draft) {
 	}
 	s.next()
 	for path, n := range d.nodes {
-		s.noteContents(path, n)
 		s.put(path, n)
 		s.dirty[nodeKey(path)] = struct{}{}
 		if n == nil {
@@ -158,7 +157,7 @@ func checkInstance(path string, n *node, want uint64) *pb.Error {
 func (d *draft) create(op *pb.Op) *pb.Error {
 	n := newNode(d.revision, d.session.account)
 	if n.dir = op.Kind == pb.Op_MKDIR; !n.dir {
-		n.fill(op.Path, op.Contents)
+		n.fill(op.Contents)
 	}
 	if op.Ephemeral {
 		if d.ephemerals++; d.ephemerals > maxEphemerals {
@@ -181,17 +180,12 @@ func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 	}
 	n := *old
 	n.generation, n.writer = d.revision, d.session.account
-	n.fill(op.Path, op.Contents)
+	n.fill(op.Contents)
 	d.nodes[op.Path] = &n
 	return nil
 }
 
-func (n *node) fill(path string, contents []byte) {
-	n.contents, n.checksum, n.apart = contents, xxhash.Sum64(contents), 0
-	if _, isList := listName(path); len(contents) > maxInline && !isList {
-		n.apart = uint32(len(contents))
-	}
-}
+func (n *node) fill(contents []byte) { n.contents, n.checksum = contents, xxhash.Sum64(contents) }
 
 func (d *draft) delete(path string, n *node) *pb.Error {
 	switch {

@@ -40,10 +40,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	for principal := range s.quotas {
 		s.dirty[quotaKey(principal)] = struct{}{}
 	}
-	for path, n := range s.tree.nodes {
-		if n.apart != 0 {
-			s.dirty[ContentsKey(path)] = struct{}{}
-		}
+	for path := range s.tree.nodes {
 		s.dirty[nodeKey(path)] = struct{}{}
 	}
 	return nil

@@ -21,7 +21,6 @@ const (
 	kindNode
 	kindLock
 	kindQuota
-	kindContents
 )
 
 const (
@@ -71,7 +70,6 @@ type interestChange struct {
 
 // TakeChanges returns the changes since it was last called.
 func (s *State) TakeChanges() Changes {
-	s.recent.taken++
 	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.interestLog}
 	for key := range s.dirty {
 		changes.records = append(changes.records, changedRecord{key, s.record(key)})
@@ -118,13 +116,9 @@ func (s *State) record(key string) pb.Message {
 		if n := s.tree.nodes[rest]; n != nil {
 			return &pb.NodeRecord{
 				Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
-				Listing: n.listing, Children: uint64(n.children), Checksum: n.checksum, Contents: n.inline(), Apart: n.apart,
+				Listing: n.listing, Children: uint64(n.children), Checksum: n.checksum, Contents: n.contents,
 				Acl: n.acl, Writer: n.writer.name,
 			}
-		}
-	case kindContents:
-		if n := s.tree.nodes[rest]; n != nil && n.apart != 0 {
-			return &pb.NodeRecord{Generation: n.generation, Contents: n.contents}
 		}
 	case kindLock:
 		if l := s.locks[rest]; l != nil {
@@ -193,8 +187,6 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		return s.restoreInterest(rest, value)
 	case kind == kindNode && pb.CheckPath(rest) == nil:
 		return s.restoreNode(rest, value)
-	case kind == kindContents:
-		return s.restoreContents(rest, value)
 	case kind == kindLock:
 		return s.restoreLock(rest, value)
 	case kind == kindQuota:
@@ -227,7 +219,7 @@ func (s *State) restoreNode(path string, value []byte) error {
 	}
 	s.put(path, &node{
 		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
-		listing: r.Listing, children: uint32(r.Children), checksum: r.Checksum, contents: r.Contents, apart: r.Apart,
+		listing: r.Listing, children: uint32(r.Children), checksum: r.Checksum, contents: r.Contents,
 		acl: s.sharedACL(path, r.Acl), writer: s.account(r.Writer),
 	})
 	return nil

@@ -23,7 +23,6 @@ type State struct {
 	audited  string     // the path at which the next audit begins
 
 	tree     tree
-	recent   recent
 	locks    map[string]*lock // by path
 	delayed  map[*Claim]struct{}
 	sessions sessions

@@ -15,8 +15,8 @@ const (
 	entryOverhead = 10
 )
 
-// A node is a file or a directory. Once it is in the tree it changes only as its
-// contents leave memory or return, so they can be shared with answers that are still on their way.
+// A node is a file or a directory. It never changes once it is in the tree, so
+// its contents can be shared with answers that are still on their way.
 type node struct {
 	dir      bool
 	children uint32
@@ -31,8 +31,7 @@ type node struct {
 	listing uint64 // when a child last came or went, or the ACL was set
 
 	checksum uint64
-	contents []byte // nil if they are only in the store
-	apart    uint32 // their size, if they have a record of their own
+	contents []byte
 }
 
 func newNode(revision uint64, writer *account) *node {
@@ -142,7 +141,7 @@ func (n *node) stat() *pb.Stat {
 	return &pb.Stat{
 		Dir: n.dir, Ephemeral: n.owner != 0,
 		Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
-		Checksum: n.checksum, Size: uint32(n.size()), Acl: n.acl,
+		Checksum: n.checksum, Size: uint32(len(n.contents)), Acl: n.acl,
 	}
 }
 
