@@ -5,10 +5,13 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/inquiry"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -17,7 +20,8 @@ const (
 	farewell  = 100 * time.Millisecond // the cell may be stopped, and is about to be deleted
 )
 
-// Dial opens a session that lasts, at most, until the end of the test.
+// Dial opens a session that lasts, at most, until the end of the test. It is an
+// administrator's, unless bastion.WithPrincipal says otherwise.
 func (c *Cell) Dial(opts ...bastion.Option) *bastion.Client {
 	c.t.Helper()
 	line := &tether{}
@@ -45,26 +49,22 @@ func (c *Cell) Reconnect(client *bastion.Client) {
 	c.tether(client).set(false)
 }
 
-// Expire makes a connected client lose its session, by the only means there is:
-// a lease of silence. When it returns the cell has taken away the client's locks
-// and ephemeral files, and the client knows.
+// Expire makes a client lose its session, as any does: by a lease of silence.
+// When it returns the cell has taken away the client's locks and ephemeral
+// files, and the client knows.
 func (c *Cell) Expire(client *bastion.Client) {
 	c.t.Helper()
-	ctx := c.Context()
-	// A session's end shows only in what it held, so give it something to hold.
-	token, err := client.TryAcquire(ctx, "/", bastion.Shared())
-	c.must(err)
 	c.Disconnect(client)
-
-	witness := c.Dial()
+	ctx, master := c.Context(), &inquiry.Line{Addrs: strings.Split(c.Addrs(), ","), Dial: wire.DialerFrom(nil)}
+	defer master.Close()
+	var err error
 	for err == nil {
 		wire.Sleep(ctx, pollEvery)
-		err = witness.Check(ctx, token.Sequencer())
+		_, err = master.Ask(ctx, &pb.Question{Session: client.ID()})
 	}
-	if !errors.Is(err, bastion.ErrStale) {
+	if !errors.Is(err, bastion.ErrNotFound) {
 		c.must(err)
 	}
-	c.must(witness.Close())
 	c.Reconnect(client)
 	<-client.Done() // at the latest, when its grace period ends
 }

@@ -79,8 +79,7 @@ func (t *Term) Publish(ctx context.Context, address string) error {
 }
 
 // Resign ends the term, and lets the next candidate lead. If ctx ends first the
-// resignation still goes on. If the cell refuses to take the address down, the
-// lock stays beside it until the session ends.
+// resignation still goes on.
 func (t *Term) Resign(ctx context.Context) error { return t.address.Withdraw(ctx, t.lock.Release) }
 
 // State returns where the winner stands at this moment.

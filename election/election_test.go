@@ -201,6 +201,25 @@ func leadBriefly(ctx context.Context, c *bastion.Client) error {
 	return nil
 }
 
+func TestRightsThatAnElectionNeeds(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, admin := cell.Context(), cell.Dial()
+	a, observer := cell.Dial(bastion.WithPrincipal("a", false)), cell.Dial(bastion.WithPrincipal("observer", false))
+	expect.That(admin.Write(ctx, "/acl/candidates", []byte("a\n"), bastion.Parents())).OK(t)
+	expect.That(admin.Mkdir(ctx, dir, bastion.Parents())).OK(t)
+	expect.That(admin.SetACL(ctx, dir, bastion.ACL{Read: bastion.Everyone, Write: "candidates"})).OK(t)
+	expect.That(election.Campaign(ctx, observer, dir)).Fails(t, bastion.ErrPermission)
+	term := win(ctx, t, a, "a:1")
+	expect.That(election.Current(ctx, observer, dir)).OK(t)
+
+	// A leader that has lost its rights can still go in good order.
+	expect.That(admin.Write(ctx, "/acl/candidates", nil)).OK(t)
+	expect.Is(t, term.Resign(ctx), nil)
+	expect.That(election.Current(ctx, observer, dir)).Fails(t, election.ErrNoLeader)
+	cell.Expire(a)
+}
+
 func TestWhatIsNoElection(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t)

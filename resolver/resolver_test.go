@@ -21,7 +21,7 @@ import (
 	"github.com/tallowmere/bastion/resolver"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) { goleak.VerifyTestMain(bastiontest.WithCell(m)) }
 
 func serve(t *testing.T) (address string) {
 	server := grpc.NewServer()

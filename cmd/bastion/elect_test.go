@@ -2,11 +2,11 @@ package main
 
 import (
 	"net"
-	"os"
-	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 func TestElectFromAShell(t *testing.T) {
@@ -34,9 +34,7 @@ func TestElectFromAShell(t *testing.T) {
 
 func TestDig(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("dig"); err != nil && os.Getenv("CI") != "true" {
-		t.Skip(err)
-	}
+	testcell.Tool(t, "dig")
 	c := startCell(t)
 	server := c.bastion("dns", "--listen", "127.0.0.1:0")
 	server.stdout.await(t, "\n")

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 const (
@@ -62,7 +64,7 @@ func runScript(t *testing.T, script string) (output string, err error) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "bash", "-c", prologue+movePorts(t, script))
+	cmd := exec.CommandContext(ctx, testcell.Tool(t, "bash"), "-c", prologue+movePorts(t, script))
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
@@ -73,12 +75,9 @@ func runScript(t *testing.T, script string) (output string, err error) {
 
 func needTools(t *testing.T, script string) {
 	commands, _ := commandsOf(script) // inspect has parsed it
-	for _, words := range append(commands, []string{"bash"}) {
-		if _, err := exec.LookPath(words[0]); err != nil && (words[0] == "bash" || slices.Contains(tools, words[0])) {
-			if os.Getenv("CI") == "true" {
-				t.Fatal(err)
-			}
-			t.Skip(err)
+	for _, words := range commands {
+		if slices.Contains(tools, words[0]) {
+			testcell.Tool(t, words[0])
 		}
 	}
 }
