@@ -32,7 +32,9 @@ var (
 	ErrShared    = fmt.Errorf("%w: a shared holder may only read", bastion.ErrPermission)
 )
 
-// A Checker asks the cell whether a grant stands. A *bastion.Client is one.
+// A Checker asks the cell whether a grant stands. A *bastion.Client is one. A
+// server that outlives its sessions should keep its Guard, and give that a
+// Checker which uses the latest.
 type Checker interface {
 	Check(context.Context, bastion.Sequencer) error
 }

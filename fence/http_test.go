@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/fence"
@@ -13,7 +14,9 @@ import (
 )
 
 func send(server *httptest.Server, method, sequencer string, body io.Reader) (status int, err error) {
-	r, _ := http.NewRequest(method, server.URL, body)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	r, _ := http.NewRequestWithContext(ctx, method, server.URL, body)
 	r.Header.Set(fence.Header, sequencer)
 	response, err := server.Client().Do(r)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
@@ -80,8 +81,10 @@ func TestSuccessorBreaksAFrozenHoldersStream(t *testing.T) {
 	guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
 	t.Cleanup(func() { guard.Close() })
 	conn := serve(t, guard, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	holder := func(n uint64) context.Context {
-		return grpcfence.Attach(t.Context(), bastion.Sequencer{Path: lock, Number: n})
+		return grpcfence.Attach(ctx, bastion.Sequencer{Path: lock, Number: n})
 	}
 	stream := expect.That(reflectionpb.NewServerReflectionClient(conn).ServerReflectionInfo(holder(1))).OK(t)
 	expect.Is(t, stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}), nil)

@@ -16,6 +16,9 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [audits](audits.md) | comparing replicas' states |
 | [storage](storage.md) | our own log, and Pebble |
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |
+| [recipes](recipes.md) | elections, groups and DNS, from what is cached |
+| [fencing](fencing.md) | what a guard can promise |
+| [snippets](snippets.md) | testing the docs |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
 
 | evidence | |

@@ -24,7 +24,7 @@ const (
 
 var errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
 
-// A Cell's methods try, through failovers, until they are done or ctx ends.
+// A Cell is one to operate. Its methods try, through failovers, until they are done or ctx ends.
 type Cell struct {
 	Addrs       string             // of any of its replicas or proxies, with commas
 	Credentials *trust.Credentials // an administrator's; nil in the clear
