@@ -34,6 +34,9 @@ var (
 var (
 	// ErrUnavailable means that the context ended, and the call had no effect.
 	ErrUnavailable = kind(pb.Code_UNAVAILABLE, "no answer from the cell")
+	// ErrOverloaded means that the cell is too far behind to make a change by the
+	// context's deadline, and has not made it. Without a deadline a change waits its turn.
+	ErrOverloaded error = session.ErrOverloaded
 	// ErrUnknownOutcome means that a change was sent, and the context or the
 	// session ended before its answer came. It may have taken effect, or may
 	// yet, but not twice.

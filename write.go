@@ -3,6 +3,7 @@ package bastion
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -87,6 +88,9 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (revision uint64, err er
 		}
 	}
 	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
+		if deadline, ok := ctx.Deadline(); ok {
+			return c.session.ChangeBy(now, now.Add(min(time.Until(deadline), time.Hour)), txn, done)
+		}
 		return c.session.Change(now, txn, done)
 	})
 	return reply.GetRevision(), err

@@ -20,7 +20,13 @@ const (
 	// Garbage may pile up to this share of the live heap. Go's default, as much
 	// again, is too dear for a heap of files, which costs little to scan.
 	garbagePercent = 25
-	minGarbage     = 64 << 20
+	// Or to what is made in two seconds, so that a small cell that is busy does
+	// not spend itself on collecting.
+	garbageTime = 2 * time.Second
+	minGarbage  = 64 << 20
+	maxGarbage  = 640 << 20
+
+	tuneEvery = 250 * time.Millisecond
 )
 
 // tuneRuntime fits Go's runtime to a server until ctx ends, in whatever
@@ -33,16 +39,17 @@ func tuneRuntime(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	for last := 0; ; {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var made, lately uint64 // in all, and in about the last garbageTime
+	for last, ok := 0, true; ok; ok = wire.Sleep(ctx, tuneEvery) {
 		metrics.Read(heap)
 		live := max(heap[0].Value.Uint64()+heap[1].Value.Uint64(), minGarbage/4)
-		if percent := max(garbagePercent, int(100*minGarbage/live)); percent != last {
+		lately += heap[2].Value.Uint64() - made - lately/uint64(garbageTime/tuneEvery)
+		made = heap[2].Value.Uint64()
+		garbage := min(max(lately, minGarbage), maxGarbage)
+		if percent := max(garbagePercent, int(100*garbage/live)); percent*4 > last*5 || percent*5 < last*4 { // each setting stops the world
 			debug.SetGCPercent(percent)
 			last = percent
-		}
-		if !wire.Sleep(ctx, 250*time.Millisecond) {
-			return
 		}
 	}
 }

@@ -8,21 +8,14 @@ import (
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-// Clients' changes are refused while this much is accepted and not applied.
-const (
-	maxChanges     = 1 << 16
-	maxChangeBytes = 64 << 20
-	// changeOverhead charges each change its share of the bound, however small it is.
-	changeOverhead = maxChangeBytes / maxChanges
-)
-
 // A change is a command on its way from acceptance, through invalidation and
 // the log, to its reply.
 type change struct {
 	command *pb.Command
 	caller  caller
-	charge  int // against maxChangeBytes
-	blocked int // open rounds that it waits for
+	charge  int    // against maxChangeBytes
+	share   *share // nil unless it is a session's
+	blocked int    // open rounds that it waits for
 
 	accepted, enqueued clock.Instant
 }
@@ -53,12 +46,11 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 
 // submit accepts a client's command if there is room, and refuses it if not.
 func (m *Master) submit(from caller, c *pb.Command) *change {
-	ch := &change{command: c, caller: from, charge: max(c.SizeVT(), changeOverhead)}
-	if m.changeBytes+ch.charge > maxChangeBytes {
+	ch := &change{command: c, caller: from}
+	if !m.charge(ch) {
 		from.fail(errOverloaded)
 		return nil
 	}
-	m.changeBytes += ch.charge
 	m.accept(ch)
 	return ch
 }
@@ -97,12 +89,12 @@ func (m *Master) prepare(ch *change, touches []string) {
 
 // finish acts on the outcome of a change.
 func (m *Master) finish(ch *change, out state.Outcome) {
-	if out.Redo {
+	if m.dequeue(ch); out.Redo {
 		m.prepare(ch, out.Touches)
 		return
 	}
 	c := ch.command
-	m.changeBytes -= ch.charge
+	m.refund(ch)
 	delete(m.changes, request{c.Session, c.Request})
 	m.countChange(ch)
 

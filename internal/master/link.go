@@ -12,6 +12,10 @@ const (
 	bulkBytes = 512 << 10
 	// smallReply is the most that may travel in an urgent batch.
 	smallReply = 256
+
+	// While more entries than this wait for the log, proxies may send no more reads, or other calls.
+	readsBacklog = 2
+	callsBacklog = 4
 )
 
 // A LinkID names one connection from a proxy. It is never used again.
@@ -26,6 +30,8 @@ type link struct {
 	bulk    []*pb.Downlink // answers to reads, and large replies
 	room    int            // left in the last of bulk
 	answers map[answerKey]*pb.Replies
+
+	takenReads, takenCalls uint32 // batches for which the proxy has yet to be given credit
 }
 
 // A caller is where a reply goes. The zero caller is the master itself.
@@ -63,6 +69,7 @@ func (m *Master) link(id LinkID) *link {
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) {
 	clear(m.listings)
 	for _, l := range m.links {
+		l.credit(len(m.unproposed))
 		if l.urgent != nil {
 			l.urgent.Epoch = m.epoch
 			send(l.id, l.urgent)
@@ -75,6 +82,15 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) {
 		if len(l.answers) > 0 {
 			l.answers = map[answerKey]*pb.Replies{}
 		}
+	}
+}
+
+func (l *link) credit(backlog int) {
+	if l.takenReads > 0 && backlog <= readsBacklog {
+		l.batch(true).Taken, l.takenReads = l.takenReads, 0
+	}
+	if l.takenCalls > 0 && backlog <= callsBacklog {
+		l.batch(false).Taken, l.takenCalls = l.takenCalls, 0
 	}
 }
 

@@ -35,7 +35,8 @@ type Master struct {
 
 	changes     map[request]*change // accepted and not yet applied
 	changeBytes int
-	parked      int // reads held in a contest or a proposal
+	shares      map[uint64]*share // by session
+	parked      int               // reads held in a contest or a proposal
 	awaited     map[request]caller
 	delays      []lockDelay
 	rates       rates
@@ -61,6 +62,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		listings:  map[answerKey]*pb.Answer{},
 		contested: map[string]*contest{},
 		changes:   map[request]*change{},
+		shares:    map[uint64]*share{},
 		awaited:   map[request]caller{},
 		log:       newLogbook(now),
 		rates:     rates{byPrincipal: map[string]rate{}},
@@ -93,8 +95,10 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	}
 	m.arrive(up.Arrivals)
 	m.forget(up.Forgets)
-	if up.IsBulk() {
-		l.batch(up.Reads).Taken++
+	if up.Reads {
+		l.takenReads++
+	} else if up.IsBulk() {
+		l.takenCalls++
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	// maxProposed is how many entries may be in flight. While that many are,
 	// the next one grows: batches follow the load, with no timer.
 	maxProposed = 2
+	// maxFull is the same for entries that can grow no more.
+	maxFull = 6
 	// In a large cell entries also keep this far apart, unless they are full.
 	// Each costs every replica a sync and several wakings, whatever it carries.
 	gapPerSession = 100 * time.Nanosecond
@@ -45,9 +47,7 @@ func (m *Master) filling(size int) *proposal {
 	return p
 }
 
-func (m *Master) enqueue(ch *change) {
-	ch.enqueued = m.now
-	m.log.blocked--
+func (m *Master) include(ch *change) {
 	p := m.filling(ch.command.SizeVT() + itemOverhead*m.state.Removals(ch.command))
 	p.batch.Commands = append(p.batch.Commands, ch.command)
 	p.changes = append(p.changes, ch)
@@ -75,9 +75,11 @@ func (m *Master) forget(interests []*pb.Interest) {
 func (m *Master) ProposeAt() clock.Instant {
 	gap := min(time.Duration(m.state.SessionCount())*gapPerSession, maxGap)
 	switch {
+	case len(m.unproposed) > 1 && len(m.proposed) < maxFull:
+		return 0
 	case len(m.unproposed) == 0 || len(m.proposed) >= maxProposed:
 		return clock.Never
-	case len(m.unproposed) > 1 || gap < minGap:
+	case gap < minGap:
 		return 0
 	}
 	return m.proposedAt.Add(gap)

@@ -2,8 +2,11 @@ package master_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // An expiry is a few bytes in the log, and much work to apply. Thousands in one
@@ -31,5 +34,30 @@ func TestExpiriesAreSpreadOverEntries(t *testing.T) {
 	c.settle()
 	if left := c.state.SessionCount(); left > 0 || c.largestEntry*interests > 1024 {
 		t.Fatalf("%d sessions are left; one entry ended %d, with %d interests each", left, c.largestEntry, interests)
+	}
+}
+
+func TestOneSessionCannotFillTheLogAheadOfOthers(t *testing.T) {
+	c := newCell(t)
+	c.open("flooder", administrator)
+	c.open("other", administrator)
+	c.settle()
+	const flood = 1000
+	var order []string
+	write := func(cl *client) {
+		txn := &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/" + cl.name}}}
+		cl.session.Change(c.now, txn, func(*pb.Reply, error) { order = append(order, cl.name) })
+	}
+	c.logHeld = true
+	for range flood {
+		write(c.clients[0])
+	}
+	c.settle()
+	write(c.clients[1])
+	c.settle()
+	c.logHeld = false
+	c.advance(time.Second)
+	if ahead := slices.Index(order, "other"); len(order) != flood+1 || ahead > flood/4 {
+		t.Fatalf("of %d writes, %d came before the other session's", len(order), ahead)
 	}
 }

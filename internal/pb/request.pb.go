@@ -238,19 +238,21 @@ func (Op_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
-// field other than id is set.
+// field other than id and patience is set.
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // rises within a session
-	Open          *Open                  `protobuf:"bytes,2,opt,name=open,proto3" json:"open,omitempty"`
-	Read          *Read                  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
-	Change        *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
-	Await         *Await                 `protobuf:"bytes,5,opt,name=await,proto3" json:"await,omitempty"`
-	Check         *Sequencer             `protobuf:"bytes,6,opt,name=check,proto3" json:"check,omitempty"`
-	Inspect       *Inspect               `protobuf:"bytes,7,opt,name=inspect,proto3" json:"inspect,omitempty"`
-	Status        bool                   `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`    // needs no session
-	Question      *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
-	Usage         *UsageQuery            `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // rises within a session
+	Open     *Open                  `protobuf:"bytes,2,opt,name=open,proto3" json:"open,omitempty"`
+	Read     *Read                  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	Change   *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Await    *Await                 `protobuf:"bytes,5,opt,name=await,proto3" json:"await,omitempty"`
+	Check    *Sequencer             `protobuf:"bytes,6,opt,name=check,proto3" json:"check,omitempty"`
+	Inspect  *Inspect               `protobuf:"bytes,7,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	Status   bool                   `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`    // needs no session
+	Question *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
+	Usage    *UsageQuery            `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Nanoseconds for which the caller will wait, if not for ever. A proxy sheds a call that it could not pass on in time.
+	Patience      int64 `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *Request) GetUsage() *UsageQuery {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Request) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
 }
 
 // A Reply answers the request of the same id.
@@ -476,6 +485,7 @@ type Error struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=bastion.v1.Code" json:"code,omitempty"`
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Shed          bool                   `protobuf:"varint,3,opt,name=shed,proto3" json:"shed,omitempty"` // with OVERLOADED: this sending went no further than the proxy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +532,13 @@ func (x *Error) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *Error) GetShed() bool {
+	if x != nil {
+		return x.Shed
+	}
+	return false
 }
 
 // A Principal is who a caller is.
@@ -2242,7 +2259,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\x8e\x03\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\xaa\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -2254,7 +2271,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\bR\x06status\x120\n" +
 	"\bquestion\x18\t \x01(\v2\x14.bastion.v1.QuestionR\bquestion\x12,\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x16.bastion.v1.UsageQueryR\x05usage\"\x96\x03\n" +
+	" \x01(\v2\x16.bastion.v1.UsageQueryR\x05usage\x12\x1a\n" +
+	"\bpatience\x18\v \x01(\x03R\bpatience\"\x96\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2266,10 +2284,11 @@ const file_request_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\x120\n" +
 	"\bfindings\x18\t \x01(\v2\x14.bastion.v1.FindingsR\bfindings\x12'\n" +
 	"\x05usage\x18\n" +
-	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\"G\n" +
+	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\"[\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\x86\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
+	"\x04shed\x18\x03 \x01(\bR\x04shed\"\x86\x01\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1a.bastion.v1.Principal.RoleR\x04role\"5\n" +

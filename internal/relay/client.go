@@ -17,7 +17,7 @@ const (
 	callOverhead   = 256
 )
 
-var errOverloaded = &pb.Reply{Error: pb.Errorf(pb.Code_OVERLOADED, "the proxy has too many requests waiting; try again")}
+var errOverloaded = &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED, Shed: true, Message: "the cell is overloaded; try again"}}
 
 var errNotAdmin = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
 
@@ -43,6 +43,8 @@ type client struct {
 type call struct {
 	*pb.Request
 	size int
+	came clock.Instant
+	sent bool       // to any master
 	kept *pb.Answer // what the master has been told that we have
 }
 
@@ -65,6 +67,7 @@ func (r *Relay) Disconnect(id ClientID) {
 
 // FromClient takes a frame from a client.
 func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
+	r.now = now
 	c := r.clients[id]
 	if f.Ping {
 		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Adrift: r.master == ""}, true)
@@ -104,11 +107,11 @@ func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 		r.send(c, request.Id, errNotAdmin)
 		return
 	}
-	if len(c.calls) >= maxClientCalls || c.bytes+size > maxClientBytes || r.bytes+size > maxRelayBytes {
+	if len(c.calls) >= maxClientCalls || c.bytes+size > maxClientBytes || r.bytes+size > maxRelayBytes || c.hopeless(now, request) {
 		r.send(c, request.Id, errOverloaded)
 		return
 	}
-	k := &call{Request: request, size: size}
+	k := &call{Request: request, size: size, came: now}
 	c.calls[request.Id] = k
 	c.bytes += size
 	r.bytes += size
@@ -127,6 +130,7 @@ func (r *Relay) requeue(c *client) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.calls)) {
 		if k := c.calls[id]; !k.Status {
+			k.came = r.now // a failover says nothing of how long the queue is
 			r.queueCall(c, k)
 		}
 	}

@@ -27,6 +27,7 @@ type Outbox interface {
 // Relay is the state of one proxy. It is not safe for concurrent use.
 type Relay struct {
 	out       Outbox
+	now       clock.Instant // as last told
 	clients   map[ClientID]*client
 	bySession map[uint64]*client
 	bytes     int // of all unanswered requests
@@ -131,6 +132,7 @@ func (r *Relay) follow() {
 
 // Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
 func (r *Relay) Tick(now clock.Instant) {
+	r.now = now
 	r.flushKeepAlives()
 	r.flushArrivals()
 	r.answerStatus(now)

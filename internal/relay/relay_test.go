@@ -1,9 +1,12 @@
 package relay
 
 import (
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -85,6 +88,40 @@ func TestFloodIsBoundedAndDelaysNobody(t *testing.T) {
 	if sent := w.callers(); len(sent) != batchCalls {
 		t.Fatalf("sent %d calls for one batch taken", len(sent))
 	}
+}
+
+func TestCallsAreShedOnlyIfHopelessAndNeverSent(t *testing.T) {
+	const flooder, quiet, patient = 0, 1, 2
+	w := newWires(3)
+	w.announce("r1", 1)
+	last := uint64(0)
+	change := func(at time.Duration, from ClientID, n int, patience time.Duration) {
+		for range n {
+			last++
+			w.FromClient(clock.Instant(at), from, &pb.ClientFrame{Requests: []*pb.Request{{Id: last, Patience: int64(patience), Change: &pb.Change{Txn: &pb.Txn{}}}}})
+		}
+	}
+	expect := func(when string, want map[ClientID]int) {
+		t.Helper()
+		if w.callers(); !maps.Equal(w.refused, want) {
+			t.Fatalf("%s refused %v, not %v", when, w.refused, want)
+		}
+	}
+	change(1, flooder, window*batchCalls+standingCalls, time.Second)
+	expect("at first", map[ClientID]int{})
+	change(1, patient, standingCalls, 0)
+	change(200*time.Millisecond, flooder, 1, time.Second)
+	change(200*time.Millisecond, quiet, 1, time.Second)
+	change(200*time.Millisecond, patient, 1, 0)
+	expect("with a standing queue", map[ClientID]int{flooder: 1})
+
+	w.Tick(clock.Instant(600 * time.Millisecond))
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1})
+	expect("when their turn came", map[ClientID]int{flooder: 1 + standingCalls})
+
+	w.announce("r2", 2) // the first may have committed what it was sent
+	w.Tick(clock.Instant(time.Minute))
+	expect("after a failover", map[ClientID]int{flooder: 1 + standingCalls})
 }
 
 func TestNewMasterGetsWhatIsUnansweredChangesFirst(t *testing.T) {

@@ -6,7 +6,7 @@ const (
 	// window is how many batches of one kind the master may have from us at once.
 	// It keeps the master's queue short, so that it always reads on and finds
 	// the urgent batches (L5). The rest waits here, in each client's own queue.
-	window     = 8
+	window     = 4
 	batchCalls = 256
 	batchBytes = 512 << 10
 	maxForgets = 4096 // past it they are dropped, and clients send them again
@@ -123,7 +123,11 @@ func (r *Relay) nextCalls(kind int) []*pb.Call {
 		if line[0], c.lines[kind] = nil, line[1:]; len(line) > 1 {
 			q.turns = append(q.turns, c)
 		}
-		k.kept = r.shelf.get(k.Read)
+		if k.tooLate(r.now) {
+			r.reply(c, k.Id, errOverloaded)
+			continue
+		}
+		k.kept, k.sent = r.shelf.get(k.Read), true
 		calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, Kept: k.kept.GetVersion()})
 		size += k.size
 	}

@@ -22,19 +22,23 @@ const (
 // ErrUnknownOutcome is wrapped by the error of a Txn that was sent and never answered (P8).
 var ErrUnknownOutcome = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change may or may not take effect")
 
+// ErrOverloaded says that a Txn could not have been done by its deadline, and has had no effect.
+var ErrOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; send less, or try again later")
+
 // A Call is a request that is sent, on one connection after another, until it
 // is answered or cancelled.
 type Call struct {
-	request *pb.Request
-	done    func(*pb.Reply, error) // called once
-	window  *window                // nil if it need not wait its turn
-	patient bool                   // it may rightly go unanswered for long
+	request  *pb.Request
+	done     func(*pb.Reply, error) // called once
+	window   *window                // nil if it need not wait its turn
+	deadline clock.Instant          // zero if it has none
+	patient  bool                   // it may rightly go unanswered for long
 
 	phase   phase
 	place   *list.Element // while waiting
 	size    int
 	lane    uint32
-	sent    bool
+	sent    int // times
 	backoff time.Duration
 }
 
@@ -55,6 +59,8 @@ type window struct {
 	bytes   int
 	waiting list.List // of *Call; any may be cancelled
 }
+
+func (w *window) full() bool { return int(w.lanes)-len(w.free) >= w.limit || w.bytes >= windowBytes }
 
 type calls struct {
 	lastID         uint64
@@ -78,8 +84,13 @@ func newCalls() calls {
 
 // Change sends a Txn, which takes effect at most once. In jeopardy it waits.
 func (s *Session) Change(now clock.Instant, txn *pb.Txn, done func(*pb.Reply, error)) *Call {
+	return s.ChangeBy(now, 0, txn, done)
+}
+
+// ChangeBy is Change for a caller who will cancel it at a deadline, unless that is zero.
+func (s *Session) ChangeBy(now, deadline clock.Instant, txn *pb.Txn, done func(*pb.Reply, error)) *Call {
 	s.advance(now)
-	return s.begin(&Call{request: &pb.Request{Change: &pb.Change{Txn: txn}}, window: &s.calls.changes, done: done})
+	return s.begin(&Call{request: &pb.Request{Change: &pb.Change{Txn: txn}}, window: &s.calls.changes, deadline: deadline, done: done})
 }
 
 // SetQuota is Change for a quota.
@@ -121,7 +132,7 @@ func (s *Session) start(c *Call) {
 
 // admit launches the calls for which a window has room.
 func (s *Session) admit(w *window) {
-	for w.waiting.Len() > 0 && int(w.lanes)-len(w.free) < w.limit && w.bytes < windowBytes {
+	for w.waiting.Len() > 0 && !w.full() {
 		c := w.waiting.Remove(w.waiting.Front()).(*Call)
 		if n := len(w.free); n > 0 {
 			c.lane, w.free = w.free[n-1], w.free[:n-1]
@@ -137,6 +148,9 @@ func (s *Session) admit(w *window) {
 func (s *Session) launch(c *Call) {
 	s.calls.lastID++
 	c.request.Id, c.phase = s.calls.lastID, launched
+	if c.deadline != 0 {
+		c.request.Patience = max(int64(c.deadline.Sub(s.now)), 1)
+	}
 	if c.request.Change != nil {
 		c.request.Change.Lane = c.lane
 	}
@@ -187,6 +201,8 @@ func (s *Session) answered(r *pb.Reply) {
 	case c == nil: // cancelled, or answered already
 	case code == pb.Code_EXPIRED:
 		s.expire()
+	case r.Error.GetShed() && c.request.Patience > 0 && c.sent == 1: // or an earlier sending may yet take effect (P8)
+		s.finish(c, nil, ErrOverloaded)
 	case code == pb.Code_OVERLOADED:
 		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
 		s.calls.refused = append(s.calls.refused, c)
@@ -198,7 +214,7 @@ func (s *Session) answered(r *pb.Reply) {
 
 // Cancel gives up on a call, which then fails for the given cause.
 func (s *Session) Cancel(c *Call, cause error) {
-	if change := c.request.Change; c.sent && (change.GetTxn() != nil || change.GetQuota() != nil) {
+	if change := c.request.Change; c.sent > 0 && (change.GetTxn() != nil || change.GetQuota() != nil) {
 		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
 	}
 	s.finish(c, nil, cause)

@@ -82,7 +82,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		}
 		f.Requests = append(f.Requests, c.request)
 		size += c.size
-		c.sent = true
+		c.sent++
 		if !c.patient {
 			s.contact.expect(s.now)
 		}

@@ -54,7 +54,7 @@ func (s *Session) Release(now clock.Instant, c *Claim, done func(error)) {
 	if c.await != nil {
 		s.Cancel(c.await, ErrReleased)
 	}
-	if !c.acquire.sent {
+	if c.acquire.sent == 0 {
 		s.Cancel(c.acquire, ErrReleased)
 		done(nil)
 		return

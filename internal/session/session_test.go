@@ -136,3 +136,22 @@ func TestReadsOfOneNameShareAnAnswerOnlyIfItIsKept(t *testing.T) {
 		}
 	}
 }
+
+// P8: a refusal says that nothing happened only if it is of the one sending.
+func TestChangeFailsAsOverloadedOnlyIfItCannotHaveBeenTaken(t *testing.T) {
+	for name, c := range map[string]struct{ shed, resent, fails bool }{
+		"shed": {shed: true, fails: true}, "refused by the master": {}, "shed after a move": {shed: true, resent: true},
+	} {
+		s := open(0)
+		var got error
+		s.ChangeBy(s.now, s.now.Add(time.Second), &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(_ *pb.Reply, err error) { got = err })
+		if c.resent {
+			s.sent()
+			s.Connected(s.now)
+		}
+		s.answer(&pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED, Shed: c.shed}})
+		if (got != nil) != c.fails {
+			t.Errorf("%s: the caller was told %v", name, got)
+		}
+	}
+}
