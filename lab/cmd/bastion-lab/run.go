@@ -41,12 +41,13 @@ func (f *runFlags) registerProcesses(cmd *cobra.Command) {
 
 func runCommand() *cobra.Command {
 	var f runFlags
+	var amendments []string
 	cmd := &cobra.Command{
 		Use:   "run FILE",
 		Short: "Start a cell on this machine, run a workload, and check every answer",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if f.Workload, err = readWorkload(args[0], f.Scale); err != nil {
+			if f.Workload, err = readWorkload(args[0], f.Scale, amendments...); err != nil {
 				return err
 			}
 			return f.run(cmd.Context())
@@ -54,6 +55,7 @@ func runCommand() *cobra.Command {
 	}
 	f.register(cmd)
 	cmd.Flags().Float64Var(&f.Scale, "scale", 1, "multiply sessions, rates and counts by this")
+	cmd.Flags().StringArrayVar(&amendments, "set", nil, "replace a top-level key of the file, as in 'duration: 30m' or 'events: []'")
 	return cmd
 }
 
@@ -76,8 +78,11 @@ func demoCommand() *cobra.Command {
 	return cmd
 }
 
-func readWorkload(file string, scale float64) ([]byte, error) {
+func readWorkload(file string, scale float64, amendments ...string) ([]byte, error) {
 	text, err := os.ReadFile(file)
+	if err == nil {
+		text, err = workload.Amend(text, amendments...)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
+// stopPatience is how long a server has, after SIGTERM, before it is killed.
+const stopPatience = 10 * time.Second
+
 // A fault is something that can be done to a server, and undone.
 type fault struct{ do, undo func(*cell.Server) error }
 
@@ -28,6 +31,8 @@ func (r *run) fault(e *workload.Event) fault {
 	switch e.Do {
 	case workload.KillMaster, workload.KillReplica, workload.KillCell, workload.KillProxy:
 		return fault{infallible((*cell.Server).Kill), (*cell.Server).Restart}
+	case workload.StopMaster:
+		return fault{func(s *cell.Server) error { return s.Terminate(stopPatience) }, (*cell.Server).Restart}
 	case workload.PauseMaster, workload.PauseReplica, workload.PauseProxy:
 		return pause
 	case workload.IsolateMaster, workload.IsolateReplica:

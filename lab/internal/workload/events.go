@@ -12,6 +12,7 @@ type Action string
 // The actions.
 const (
 	KillMaster     Action = "kill_master"
+	StopMaster     Action = "stop_master"
 	PauseMaster    Action = "pause_master"
 	IsolateMaster  Action = "isolate_master"
 	KillReplica    Action = "kill_replica"
@@ -29,7 +30,7 @@ const (
 
 // StrikesMaster reports whether the action may be expected to depose the master.
 func (a Action) StrikesMaster() bool {
-	return a == KillMaster || a == PauseMaster || a == IsolateMaster || a == SlowDisk || a == KillCell
+	return a == KillMaster || a == StopMaster || a == PauseMaster || a == IsolateMaster || a == SlowDisk || a == KillCell
 }
 
 // StrikesServers reports whether the action is done to the cell, not by its clients.

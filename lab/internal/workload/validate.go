@@ -22,7 +22,7 @@ var (
 	actionFields = map[Action][]string{
 		KillMaster: {"for"}, PauseMaster: {"for"}, IsolateMaster: {"for"},
 		KillReplica: {"count", "for"}, PauseReplica: {"count", "for"}, IsolateReplica: {"count", "for"},
-		SlowDisk: {"delay", "for"}, WipeReplica: {"for"}, KillCell: {"for"},
+		SlowDisk: {"delay", "for"}, WipeReplica: {"for"}, KillCell: {"for"}, StopMaster: {"for"},
 		KillProxy: {"count", "for"}, PauseProxy: {"count", "for"},
 		FreezeClients: {"group", "count", "for"}, CrashClients: {"group", "count", "for"},
 		Publish: {"on", "item"},

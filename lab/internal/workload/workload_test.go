@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/lab/workloads"
 )
 
 const small = `
@@ -141,5 +143,16 @@ func TestGroupsAreDealtApartIfThereAreShardsEnough(t *testing.T) {
 		if hands, _ := w.Deal(shards); hands["few"] != want["few"] || hands["many"] != want["many"] {
 			t.Errorf("%d shards are dealt as %v, not %v", shards, hands, want)
 		}
+	}
+}
+
+func TestAmendReplacesWholeKeys(t *testing.T) {
+	text, err := Amend(workloads.Tallowmere, "duration: 30m", "events: [{at: 1s, do: stop_master, for: 1s}]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := Parse(text, 1)
+	if err != nil || w.Duration.Minutes() != 30 || len(w.Events) != 1 || !w.Has(StopMaster) || w.Sessions() != 90_000 {
+		t.Fatalf("%v, from\n%s", err, text)
 	}
 }
