@@ -8,7 +8,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/hugepage"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -26,13 +25,16 @@ const (
 	minGarbage  = 64 << 20
 	maxGarbage  = 640 << 20
 
+	// So much of each kind of heap gets huge pages.
+	replicaHeap = 16 << 30
+	proxyHeap   = 1 << 30
+
 	tuneEvery = 250 * time.Millisecond
 )
 
 // tuneRuntime fits Go's runtime to a server until ctx ends, in whatever
 // GOMAXPROCS and GOGC have left unsaid.
 func tuneRuntime(ctx context.Context) {
-	go hugepage.Keep(ctx)
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}

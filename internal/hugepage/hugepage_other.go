@@ -1,8 +1,5 @@
-//go:build !linux
+//go:build !linux || race
 
 package hugepage
 
-import "context"
-
-// Keep does nothing: only Linux is asked.
-func Keep(context.Context) {}
+func reserve(uint64) {}

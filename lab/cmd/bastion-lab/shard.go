@@ -22,6 +22,9 @@ import (
 )
 
 // driverFlags are those that setup and shard share.
+// driverHeap is how much of a driver's heap gets huge pages, whichever system it drives.
+const driverHeap = 8 << 30
+
 type driverFlags struct {
 	driver.Config
 	system    systemFlags
@@ -109,6 +112,7 @@ func shardCommand() *cobra.Command {
 }
 
 func (f *driverFlags) runShard(ctx context.Context, startText string) error {
+	hugepage.Reserve(driverHeap)
 	supervised := startText == "-"
 	start, err := parseTime(startText)
 	if err != nil && !supervised {
@@ -119,7 +123,6 @@ func (f *driverFlags) runShard(ctx context.Context, startText string) error {
 		return err
 	}
 	defer shard.Close()
-	go hugepage.Keep(ctx)
 	go showProgress(shard, supervised)
 	if err := shard.Open(ctx); err != nil {
 		return err
