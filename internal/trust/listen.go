@@ -133,9 +133,6 @@ func (l *listener) refuse(nc net.Conn, err error) {
 		_, _ = nc.Write(l.port.InClear)
 	}
 	// To close with bytes unread would reset the connection, and lose the reason.
-	if tcp, ok := nc.(interface{ CloseWrite() error }); ok {
-		_ = tcp.CloseWrite()
-	}
 	_, _ = io.CopyN(io.Discard, nc, 64<<10)
 }
 

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -12,14 +13,14 @@ import (
 	"github.com/tallowmere/bastion/internal/trust"
 )
 
-const onlyHTTPS = "HTTP/1.0 400 Bad Request\r\nContent-Type: text/plain\r\n\r\nthis address speaks only TLS; use https://\n"
-
 // probes are all that a caller with no certificate may ask.
 var probes = []string{"/livez", "/readyz", "/grpc.health.v1.Health/Check"}
 
 // secure puts the address in TLS, unless the process runs in the clear.
 func secure(ln net.Listener, cfg Config) net.Listener {
-	return cfg.Credentials.Listener(ln, trust.Port{Web: true, InClear: []byte(onlyHTTPS), Log: cfg.Logger})
+	const advice = "this address speaks only TLS; use https://\n"
+	refusal := fmt.Appendf(nil, "HTTP/1.0 400 Bad Request\r\nContent-Length: %d\r\n\r\n%s", len(advice), advice)
+	return cfg.Credentials.Listener(ln, trust.Port{Web: true, InClear: refusal, Log: cfg.Logger})
 }
 
 // guard stands before every handler. A stranger may only probe, and profiles,

@@ -2,8 +2,12 @@ package security
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
@@ -35,7 +39,7 @@ func BenchmarkCrowd(b *testing.B) {
 				}
 			}
 			before := residentKiB(proxy.PID)
-			pings := keepPinging(b, proxy.Addr)
+			pings := keepPinging(proxy.Addr)
 			b.ResetTimer()
 			attempts := arrive(b, crowd, proxy.Addr)
 			b.StopTimer()
@@ -69,26 +73,40 @@ func arrive(b *testing.B, crowd []wire.Dialer, addr string) int64 {
 	return attempts.Load()
 }
 
-// keepPinging returns a function that stops it, and gives the waits in order.
-func keepPinging(b *testing.B, addr string) func() []time.Duration {
-	nc := must(holder("admin").greet(b, addr, &pb.Hello{}))
-	ctx, stop := context.WithCancel(b.Context())
-	result := make(chan []time.Duration)
-	go func() {
-		var waits []time.Duration
-		for wire.Sleep(ctx, 2*time.Millisecond) {
-			began := time.Now()
-			check(wire.WriteMessage(nc, &pb.ClientFrame{Ping: true}))
-			check(wire.ReadMessage(nc, &pb.ServerFrame{}))
-			waits = append(waits, time.Since(began))
-		}
+// keepPinging does so from another process, which the crowd does not slow. The
+// function that it returns stops it, and gives the waits in order.
+func keepPinging(addr string) func() []time.Duration {
+	cmd := exec.Command(os.Args[0], addr, cell.Certs)
+	cmd.Env = []string{"PING=1"}
+	stop, out := must(cmd.StdinPipe()), json.NewDecoder(must(cmd.StdoutPipe()))
+	check(errors.Join(cmd.Start(), out.Decode(new(any))))
+	return func() (waits []time.Duration) {
+		check(errors.Join(stop.Close(), out.Decode(&waits), cmd.Wait()))
 		slices.Sort(waits)
-		result <- waits
-	}()
-	return func() []time.Duration {
-		stop()
-		return <-result
+		return waits
 	}
+}
+
+func init() {
+	if os.Getenv("PING") == "" {
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		io.ReadAll(os.Stdin)
+		stop()
+	}()
+	nc, _, err := wire.Dial(ctx, showing("", pairIn(os.Args[2])).dial, os.Args[1], &pb.Hello{})
+	out := json.NewEncoder(os.Stdout)
+	check(errors.Join(err, out.Encode("ready")))
+	var waits []time.Duration
+	for wire.Sleep(ctx, 2*time.Millisecond) {
+		began := time.Now()
+		check(errors.Join(wire.WriteMessage(nc, &pb.ClientFrame{Ping: true}), wire.ReadMessage(nc, &pb.ServerFrame{})))
+		waits = append(waits, time.Since(began))
+	}
+	check(out.Encode(waits))
+	os.Exit(0)
 }
 
 func residentKiB(pid int) float64 {
