@@ -34,7 +34,7 @@ trap 'set +ex; for job in $(jobs -p | sort -rn); do kill $job; wait $job; done' 
 )
 
 // tools are what a script may need that a machine may lack.
-var tools = []string{"curl", "dig", "jq", "openssl", "python3"}
+var tools = []string{"curl", "dig", "jq", "openssl", "python3", "systemd-analyze"}
 
 var bin string // has both programs
 
@@ -52,12 +52,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// runScript runs a script in a directory that has nothing but bin/.
+// runScript is runAlone with a dev cell, unless the script starts one.
 func runScript(t *testing.T, script string) (output string, err error) {
-	needTools(t, script)
 	if !strings.Contains(script, "bastion dev") {
 		script = devCell + script
 	}
+	return runAlone(t, script)
+}
+
+// runAlone runs a script in a directory that has nothing but bin/.
+func runAlone(t *testing.T, script string) (output string, err error) {
+	needTools(t, script)
 	dir := t.TempDir()
 	if err := os.Symlink(bin, filepath.Join(dir, "bin")); err != nil {
 		t.Fatal(err)

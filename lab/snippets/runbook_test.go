@@ -1,0 +1,97 @@
+package snippets
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// holderIsWell is true while a client has kept one lock, and its connection works.
+const holderIsWell = `bastion check "$(<sequencer)"; kill -0 $holder; bastion --certs certs/scheduler put /scheduler/greeting hello`
+
+// scenes say what is the case before a section of the runbook, and what must be after it.
+var scenes = map[string]struct{ before, after string }{
+	"Install": {after: `bastion status | grep "2 more failures"`},
+	"Let a service in": {after: `
+		bastion --certs certs/scheduler lock /scheduler/leader -- sh -c 'echo $BASTION_SEQUENCER >new; mv new sequencer; exec sleep 600' >&- 2>&- &
+		holder=$!
+		until [[ -e sequencer ]]; do kill -0 $holder; sleep 0.1; done`},
+	"Add a proxy":    {after: `bastion get /scheduler/greeting --pin --cell ${IP[p1]}:7400`},
+	"Upgrade":        {`cat machines/*/*.pid >pids`, `[[ -z $(cat machines/*/*.pid | grep -xFf pids) ]];` + holderIsWell},
+	"Replace a disk": {after: `bastion handover r2;` + holderIsWell},
+	"Replace a replica": {after: `
+		bastion handover r6; [[ $(bastion status) != *r5* ]]
+		refused --certs certs/r5;` + holderIsWell},
+	"Renew certificates": {after: `
+		until (( $(cat machines/*/log | grep -c reloaded) >= 12 )); do sleep 0.1; done;` + holderIsWell},
+	"Revoke a certificate": {`bastion certs issue intern; bastion status --certs certs/intern`, `refused --certs certs/intern`},
+	"Replace the authority": {after: `
+		cat certs/admin/ca.crt >>certs.old/admin/ca.crt
+		refused --certs certs.old/admin;` + holderIsWell},
+	"Lost quorum": {`
+		bastion put /after-the-backup x; kill $holder; wait $holder || true
+		for r in $REPLICAS; do on $r 'kill -9 $(<bastion-replica.pid); systemctl stop bastion-replica'; done
+		for r in r1 r2 r3 r4; do on $r 'systemctl start bastion-replica'; done
+		if bastion get /after-the-backup --timeout 3s; then false; fi`,
+		`bastion get /after-the-backup`},
+	"Restore": {after: `
+		[[ $(bastion ls /) != *after-the-backup* ]]
+		bastion get /scheduler/greeting --certs certs/scheduler --pin --cell ${IP[p1]}:7400`},
+}
+
+// refused waits until the cell turns credentials away. They are kept from seeing their own revocation.
+const refused = `refused() { rm -f $2/revoked; until [[ $(bastion status "$@" 2>&1) == *"refused our certificate"* ]]; do sleep 0.1; done; }`
+
+func TestRunbook(t *testing.T) {
+	t.Parallel()
+	root, _ := filepath.Abs(repository)
+	page, err := os.ReadFile(filepath.Join(root, "docs", "runbook.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := []string{fmt.Sprintf("ln -s %q .; source %q", root+"/deploy", root+"/lab/snippets/testdata/machines.sh"), refused}
+	played := 0
+	for section := range strings.SplitSeq(string(page), "\n## ") {
+		title, _, _ := strings.Cut(section, "\n")
+		scene, ok := scenes[title]
+		if ok {
+			played++
+		}
+		for _, b := range blocksOf(section) {
+			script = append(script, scene.before, b.text, scene.after)
+		}
+	}
+	if played != len(scenes) {
+		t.Fatal("a section has been renamed; rename its scene too")
+	}
+	loopback := fmt.Sprintf("127.%d.", 128+rand.N(64))
+	if output, err := runAlone(t, strings.ReplaceAll(strings.Join(script, "\n"), "10.0.", loopback)); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+}
+
+func TestUnitsAreSound(t *testing.T) {
+	needTools(t, "systemd-analyze")
+	units, _ := filepath.Glob(filepath.Join(repository, "deploy", "*.service"))
+	if len(units) == 0 {
+		t.Fatal("there are no units")
+	}
+	for _, unit := range units {
+		text, err := os.ReadFile(unit)
+		moved := filepath.Join(t.TempDir(), filepath.Base(unit))
+		if err == nil {
+			err = os.WriteFile(moved, []byte(strings.ReplaceAll(string(text), "/usr/local/bin", bin)), 0o644)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		// An unknown key is only a warning, which names the file.
+		if out, err := exec.Command("systemd-analyze", "verify", moved).CombinedOutput(); err != nil || strings.Contains(string(out), filepath.Base(unit)) {
+			t.Errorf("%s: %v\n%s", unit, err, out)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# Stand-ins for the runbook's machines. Each is a directory and an address on
+# loopback, and its absolute paths are moved into that directory.
+
+moved() { sed -E "s#(^|[ =>])/(etc|var|usr/local)/#\1$ROOT/\2/#g"; }
+
+ssh() (
+	export ROOT=$MACHINES/${1#root@}
+	unset "${!BASTION_@}"
+	mkdir -p "$ROOT"/{etc/systemd/system,usr/local/bin}
+	cd "$ROOT"
+	bash -c "$(moved <<<"$2")" || return
+	for file in etc/bastion/*.yaml; do
+		[[ ! -e $file ]] || { moved <"$file" >moved && mv moved "$file"; }
+	done
+)
+
+running() { [[ -e $1 ]] && grep -qs "^State:.[^Z]" "/proc/$(<"$1")/status"; }
+
+systemctl() {
+	local unit=${*: -1}
+	local pid=$ROOT/$unit.pid
+	case $1 in
+	stop | disable | restart)
+		! running "$pid" || kill "$(<"$pid")"
+		while running "$pid"; do sleep 0.05; done
+		rm -f "$pid"
+		;;&
+	start | enable | restart)
+		$(sed -n 's/^ExecStart=//p' "$ROOT/etc/systemd/system/$unit.service" | moved) >>"$ROOT/log" 2>&1 </dev/null &
+		echo $! >"$pid"
+		;;
+	esac
+}
+
+runuser() { "${@:4}"; }
+useradd() { :; }
+chown() { :; }
+
+export MACHINES=$PWD/machines
+export -f moved running systemctl runuser useradd chown
+trap 'set +ex; tail -n 30 $MACHINES/*/log; kill -9 $(jobs -p) $(cat $MACHINES/*/*.pid)' EXIT
