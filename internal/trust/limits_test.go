@@ -3,7 +3,7 @@ package trust
 import (
 	"errors"
 	"log/slog"
-	"runtime"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -11,26 +11,30 @@ import (
 	"time"
 )
 
-func TestACrowdIsSpacedOutAndItsTailTurnedAway(t *testing.T) {
-	var p pacer
-	now, gap := time.Now(), handshakeShare/time.Duration(runtime.GOMAXPROCS(0))
-	last, err := p.turn(now)
-	if err != nil || last > 0 {
-		t.Fatalf("the first waits %v: %v", last, err)
-	}
-	for {
-		wait, err := p.turn(now)
-		if errors.Is(err, errBusy) {
-			break
+func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, then := make(lane, 1), make(lane, 1)
+		want := func(when string, inFirst, inThen int) {
+			t.Helper()
+			if synctest.Wait(); len(first) != inFirst || len(then) != inThen {
+				t.Fatalf("%s, the lanes have %d and %d", when, len(first), len(then))
+			}
 		}
-		if wait != last+gap || wait > maxWait {
-			t.Fatalf("one waits %v, and the next %v", last, wait)
+		near, far := net.Pipe()
+		conn := &pacedConn{Conn: near}
+		conn.begin(first, then)
+		if err := new(pacedConn).begin(first, then); !errors.Is(err, errBusy) {
+			t.Fatalf("a second in a lane for one: %v", err)
 		}
-		last = wait
-	}
-	if wait, err := p.turn(now.Add(time.Second)); err != nil || wait > 0 || last < maxWait-gap {
-		t.Fatalf("the last waited %v; a second later the wait is %v: %v", last, wait, err)
-	}
+		go conn.Read(make([]byte, 1))
+		want("while it waits for its caller", 0, 0)
+		far.Write([]byte{1})
+		want("once that has spoken", 0, 1)
+		conn.end()
+		go far.Write([]byte{1})
+		conn.Read(make([]byte, 1))
+		want("after the handshake", 0, 0)
+	})
 }
 
 func TestTicketKeysRotate(t *testing.T) {

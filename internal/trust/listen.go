@@ -34,10 +34,11 @@ type Port struct {
 // connections for days do not keep the deep stacks that a handshake needs.
 type listener struct {
 	net.Listener
-	creds            *Credentials
-	port             Port
-	refusals         *Refusals
-	clients, servers pacer
+	creds    *Credentials
+	port     Port
+	refusals *Refusals
+
+	newcomers, begun, servers lane
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -57,6 +58,7 @@ func (c *Credentials) Listener(l net.Listener, port Port) net.Listener {
 		return l
 	}
 	s := &listener{Listener: l, creds: c, port: port, refusals: NewRefusals(port.Log), ready: make(chan net.Conn)}
+	s.newcomers, s.begun, s.servers = newLane(), newLane(), newLane()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.running.Go(s.accept)
 	return s
@@ -93,7 +95,7 @@ func (l *listener) accept() {
 		places <- struct{}{}
 		l.running.Go(func() {
 			defer func() { <-places }()
-			if !l.shake(tls.Server(nc, outer)) {
+			if !l.shake(nc, outer) {
 				_ = nc.Close()
 			}
 		})
@@ -101,12 +103,15 @@ func (l *listener) accept() {
 }
 
 // shake reports whether the connection was handed to Accept.
-func (l *listener) shake(conn *tls.Conn) bool {
-	stop := context.AfterFunc(l.ctx, func() { _ = conn.NetConn().Close() })
+func (l *listener) shake(nc net.Conn, cfg *tls.Config) bool {
+	paced := &pacedConn{Conn: nc}
+	conn := tls.Server(paced, cfg)
+	stop := context.AfterFunc(l.ctx, func() { _ = nc.Close() })
 	defer stop()
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // if that fails, so does what follows
-	if err := conn.Handshake(); err != nil {
-		l.refuse(conn.NetConn(), err)
+	err := conn.Handshake()
+	if paced.end(); err != nil {
+		l.refuse(nc, err)
 		return false
 	}
 	if !stop() || conn.SetDeadline(time.Time{}) != nil {
@@ -138,15 +143,13 @@ func (l *listener) refuse(nc net.Conn, err error) {
 
 // awaitTurn runs once the caller's first message has come, before any arithmetic.
 func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	queue := &l.clients
+	first := l.newcomers
 	if slices.Contains(hello.SupportedProtos, serverProtocol) {
-		queue = &l.servers
+		first = l.servers
 	}
-	wait, err := queue.turn(time.Now())
-	if err != nil {
+	if err := hello.Conn.(*pacedConn).begin(first, l.begun); err != nil {
 		return nil, err
 	}
-	time.Sleep(wait)
 	return l.currentConfig(), nil
 }
 
