@@ -4,33 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"os"
 	"testing"
 
 	"go.uber.org/goleak"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 // TestMain gives the tests and examples one cell to share, and afterwards
 // checks that neither it nor any client has left a goroutine behind.
-func TestMain(m *testing.M) {
-	cell, err := testcell.Start(3, replica.Config{})
-	if err != nil {
-		log.Fatal(err)
-	}
-	if err := os.Setenv("BASTION_CELL", cell.Addrs()); err != nil {
-		log.Fatal(err)
-	}
-	status := m.Run()
-	if err := errors.Join(cell.Close(), goleak.Find()); err != nil {
-		log.Fatal(err)
-	}
-	os.Exit(status)
-}
+func TestMain(m *testing.M) { goleak.VerifyTestMain(bastiontest.WithCell(m)) }
 
 // dial returns a client, and a directory that is the test's own.
 func dial(t testing.TB, opts ...bastion.Option) (context.Context, *bastion.Client, string) {
