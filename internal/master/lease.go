@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// stall is a gap between Ticks in which KeepAlives may have piled up unread.
+	// stall is a gap between Ticks, or a wait in a queue, in which KeepAlives may have piled up unread.
 	stall = 250 * time.Millisecond
 	// sweepTicks is how many Ticks it takes to look at every session.
 	sweepTicks = 50
@@ -29,7 +29,7 @@ type leases struct {
 	inheritedGrace clock.Instant // and none expires before then (F2)
 	shortened      bool
 
-	bySlot   []standing
+	bySlot   paged[standing]
 	sweep    int // the next slot to look at
 	expiring int
 
@@ -50,14 +50,7 @@ type standing struct {
 
 func (st *standing) reachable() bool { return st.route != nil && !st.route.closed }
 
-// standing returns a pointer that is good until the next call.
-func (m *Master) standing(sess *state.Session) *standing {
-	if short := sess.Slot + 1 - len(m.leases.bySlot); short > 0 {
-		short = max(short, len(m.state.Slots())-len(m.leases.bySlot))
-		m.leases.bySlot = append(m.leases.bySlot, make([]standing, short)...)
-	}
-	return &m.leases.bySlot[sess.Slot]
-}
+func (m *Master) standing(sess *state.Session) *standing { return m.leases.bySlot.at(sess.Slot) }
 
 func (m *Master) inheritLeases(want *pb.Leases, bequest *pb.Bequest) {
 	old := m.state.Leases()
@@ -192,12 +185,17 @@ func (m *Master) ended(sess *state.Session) {
 	}
 }
 
+// Lagged notes that KeepAlives may have gone unread for so long. Silence counts
+// against a client only if we were listening (L5).
+func (m *Master) Lagged(now clock.Instant, gap time.Duration) {
+	if ls := &m.leases; gap > stall {
+		ls.amnesty = max(ls.amnesty, now.Add(min(8*gap, time.Duration(ls.granted.Session))))
+	}
+}
+
 func (m *Master) expireSessions() {
 	ls := &m.leases
-	// Silence counts against a client only if we were listening (L5).
-	if gap := m.now.Sub(ls.lastTick); gap > stall {
-		ls.amnesty = max(ls.amnesty, m.now.Add(min(8*gap, time.Duration(ls.granted.Session))))
-	}
+	m.Lagged(m.now, m.now.Sub(ls.lastTick))
 	ls.lastTick = m.now
 
 	slots, work := m.state.Slots(), 0

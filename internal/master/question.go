@@ -60,7 +60,7 @@ func (m *Master) sessionDetail(id uint64) (*pb.SessionDetail, *pb.Error) {
 	if sess == nil {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "there is no session %d: it has ended, or never was", id)
 	}
-	detail := sess.Detail(maxListed)
+	detail := m.state.Detail(sess, maxListed)
 	detail.Session = m.summary(sess)
 	return detail, nil
 }

@@ -38,7 +38,7 @@ func (m *Master) read(r read) {
 		return
 	}
 	wanted := r.Interest != 0
-	cacheable := wanted && sess.HasInterest(r.Name, r.Interest) && // C1
+	cacheable := wanted && m.state.HasInterest(sess, r.Name, r.Interest) && // C1
 		contest == nil // C3
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4).

@@ -11,6 +11,9 @@ import (
 // maxOwedBytes keeps a renewal within a frame.
 const maxOwedBytes = pb.MaxClientFrame / 4
 
+// maxBroadcast bounds the tokens that one round sends on the off chance, to all proxies together.
+const maxBroadcast = 1 << 18
+
 // A round is the invalidation of one name in every cache that may hold it.
 //
 // It ends when each cacher has acknowledged, or the cache lease that it held
@@ -80,12 +83,17 @@ func (l *link) invalidate(r *round, sess *state.Session) {
 }
 
 // broadcast offers proxies the cachers whose whereabouts we do not know. That
-// is all of them just after a failover, and spares us a roll call.
+// is all of them just after a failover, and spares us a roll call. If they are
+// too many it leaves them to their next renewals, which carry the round (C5):
+// this one name then waits, rather than every link.
 func (m *Master) broadcast(r *round, to ...*link) {
 	var lost []uint64
 	for _, c := range r.cachers {
 		if m.now < c.until && !m.standing(c.session).reachable() {
 			lost = append(lost, c.session.Token)
+		}
+		if len(lost)*len(m.links) > maxBroadcast {
+			return
 		}
 	}
 	if len(lost) == 0 {

@@ -36,8 +36,8 @@ type logbook struct {
 
 	blocked     int // changes that wait for cachers
 	busiest     busiest
-	holdups     []pastHoldup  // oldest first
-	whereabouts []whereabouts // by slot
+	holdups     []pastHoldup       // oldest first
+	whereabouts paged[whereabouts] // by slot
 }
 
 func newLogbook(now clock.Instant) logbook {

@@ -26,19 +26,16 @@ func (m *Master) arrive(arrivals []*pb.Arrival) {
 		if sess == nil || from.UnmarshalBinary(a.Address) != nil {
 			continue
 		}
-		if short := len(m.state.Slots()) - len(m.log.whereabouts); short > 0 {
-			m.log.whereabouts = append(m.log.whereabouts, make([]whereabouts, short)...)
-		}
-		if w := &m.log.whereabouts[sess.Slot]; w.session != sess.ID || a.Stamp >= w.stamp {
+		if w := m.log.whereabouts.at(sess.Slot); w.session != sess.ID || a.Stamp >= w.stamp {
 			*w = whereabouts{sess.ID, a.Stamp, from.Addr().As16(), from.Port()}
 		}
 	}
 }
 
 func (m *Master) address(sess *state.Session) string {
-	if sess.Slot >= len(m.log.whereabouts) || m.log.whereabouts[sess.Slot].session != sess.ID {
+	w := m.log.whereabouts.at(sess.Slot)
+	if w.session != sess.ID {
 		return ""
 	}
-	w := &m.log.whereabouts[sess.Slot]
 	return netip.AddrPortFrom(netip.AddrFrom16(w.ip).Unmap(), w.port).String()
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/master"
@@ -51,6 +52,13 @@ func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 		default:
 			p.probe, n.reportAt, n.rosterAt = up.Probe, now, now
 		}
+	}
+}
+
+// Lagged says how long a batch of KeepAlives waited for its turn.
+func (n *Node) Lagged(now clock.Instant, wait time.Duration) {
+	if n.master != nil {
+		n.master.Lagged(now, wait)
 	}
 }
 

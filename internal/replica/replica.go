@@ -1,9 +1,10 @@
 // Package replica runs a node against a real disk, real sockets and a real clock.
 //
 // One goroutine, the loop, owns the node. All others do I/O, and post what they
-// learn to one of its three queues:
+// learn to one of its four queues:
 //
-//	peers, disk, snapshots, KeepAlives and acknowledgements ─ urgent ─┐
+//	peers, disk and snapshots ─────────────────────────────── urgent ─┐
+//	KeepAlives and acknowledgements ───────────────────────── leases ─┤
 //	clients' changes and checks ────────────────────────────── calls ─┼─ loop
 //	clients' reads ─────────────────────────────────────────── reads ─┘
 //
@@ -40,6 +41,9 @@ const (
 	// turn is how long the loop takes calls, and then reads, before it settles
 	// them and looks for something urgent again.
 	turn = 500 * time.Microsecond
+	// leaseTurn gives leases most of the time if they need it (L5). But not all: a new
+	// master is owed a whole fleet's at once, and must keep up its own heartbeats.
+	leaseTurn = 8 * turn
 )
 
 var errStopped = errors.New("the replica has been stopped")
@@ -63,15 +67,16 @@ type Replica struct {
 	done    chan struct{}
 	err     error // why it stopped, once done is closed
 
-	urgent, calls, reads chan input
-	writes               chan consensus.Write
-	saves                chan node.Save
-	saving               sync.WaitGroup // the Save that is queued or under way
-	staged               chan *storage.Staged
-	receiving            sync.Mutex // held while a snapshot comes in
-	lastLink             atomic.Uint64
-	status               atomic.Pointer[pb.ReplicaStatus]
-	vitals               atomic.Pointer[Vitals]
+	urgent, leases chan input
+	calls, reads   chan input
+	writes         chan consensus.Write
+	saves          chan node.Save
+	saving         sync.WaitGroup // the Save that is queued or under way
+	staged         chan *storage.Staged
+	receiving      sync.Mutex // held while a snapshot comes in
+	lastLink       atomic.Uint64
+	status         atomic.Pointer[pb.ReplicaStatus]
+	vitals         atomic.Pointer[Vitals]
 
 	// Only the loop uses these.
 	node      *node.Node
@@ -90,7 +95,8 @@ func Start(cfg Config) (r *Replica, err error) {
 	}
 	r = &Replica{
 		cfg: cfg, refusals: trust.NewRefusals(cfg.Logger), looped: make(chan struct{}), done: make(chan struct{}),
-		urgent: make(chan input, queueLen), calls: make(chan input, queueLen), reads: make(chan input, queueLen),
+		urgent: make(chan input, queueLen), leases: make(chan input, queueLen),
+		calls: make(chan input, queueLen), reads: make(chan input, queueLen),
 		writes: make(chan consensus.Write, consensus.MaxPendingWrites),
 		saves:  make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
 		links: map[master.LinkID]*wire.Conn{}, callers: map[string]*wire.Conn{},
@@ -156,6 +162,8 @@ func (r *Replica) loop() {
 			select {
 			case in := <-r.urgent:
 				in(clock.Now())
+			case in := <-r.leases:
+				in(clock.Now())
 			case in := <-r.calls:
 				in(clock.Now())
 			case in := <-r.reads:
@@ -166,12 +174,13 @@ func (r *Replica) loop() {
 			case <-r.ctx.Done():
 			}
 		}
-		for n := len(r.urgent); n > 0; n-- { // L5
+		for n := len(r.urgent); n > 0; n-- {
 			in := <-r.urgent
 			in(clock.Now())
 		}
-		takeTurn(r.calls)
-		takeTurn(r.reads)
+		takeTurn(r.leases, leaseTurn)
+		takeTurn(r.calls, turn)
+		takeTurn(r.reads, turn)
 		select {
 		case <-ticker.C:
 			r.tick()
@@ -180,7 +189,7 @@ func (r *Replica) loop() {
 	}
 }
 
-func takeTurn(queue chan input) {
+func takeTurn(queue chan input, turn time.Duration) {
 	for end := clock.Now().Add(turn); len(queue) > 0 && clock.Now() < end; {
 		in := <-queue
 		in(clock.Now())

@@ -57,19 +57,28 @@ func (r *Replica) serveProxy(conn *wire.Conn) {
 		delete(r.links, link)
 	})
 	for {
-		up, queue := &pb.Uplink{}, r.urgent
-		if conn.Receive(up) != nil {
-			return
-		}
-		if up.Reads {
-			queue = r.reads
-		} else if up.IsBulk() {
-			queue = r.calls
-		}
-		if !r.post(queue, func(now clock.Instant) { r.node.FromProxy(now, link, up) }) {
+		up := &pb.Uplink{}
+		if conn.Receive(up) != nil || !r.postUplink(link, up) {
 			return
 		}
 	}
+}
+
+func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink) bool {
+	take := func(now clock.Instant) { r.node.FromProxy(now, link, up) }
+	switch {
+	case up.Reads:
+		return r.post(r.reads, take)
+	case up.IsBulk():
+		return r.post(r.calls, take)
+	case up.Probe != 0 || up.Proxy != nil:
+		return r.post(r.urgent, take)
+	}
+	came := clock.Now()
+	return r.post(r.leases, func(now clock.Instant) {
+		r.node.Lagged(now, now.Sub(came))
+		take(now)
+	})
 }
 
 // toPeer sends by our own connection, or failing that by the peer's. We have none

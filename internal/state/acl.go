@@ -88,7 +88,7 @@ func (s *State) Cachers(of string) iter.Seq[*Session] {
 		readers = n.acl.GetRead()
 	}
 	return func(yield func(*Session) bool) {
-		for _, sess := range s.Interested(of) {
+		for sess := range s.Interested(of) {
 			if s.allows(sess, readers) && !yield(sess) {
 				return
 			}

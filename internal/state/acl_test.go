@@ -60,9 +60,9 @@ func TestNoRightToReadIsLostUntold(t *testing.T) {
 		b, told := p.batch(), map[reading]bool{}
 		for _, sess := range p.sessions.byToken {
 			for _, in := range sess.interests {
-				if _, err := p.PermitRead(sess, in.topic.name); err == nil && len(b.Commands) > 0 {
-					told[reading{sess, in.topic.name}] = slices.ContainsFunc(b.Commands[0].Invalidated, func(touched string) bool {
-						return (touched == in.topic.name || IsLoss(touched)) && slices.Contains(slices.Collect(p.Cachers(touched)), sess)
+				if _, err := p.PermitRead(sess, p.topic(in).name); err == nil && len(b.Commands) > 0 {
+					told[reading{sess, p.topic(in).name}] = slices.ContainsFunc(b.Commands[0].Invalidated, func(touched string) bool {
+						return (touched == p.topic(in).name || IsLoss(touched)) && slices.Contains(slices.Collect(p.Cachers(touched)), sess)
 					})
 				}
 			}

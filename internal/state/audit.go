@@ -27,7 +27,7 @@ const (
 // One audit after another goes round the whole state, and none takes long.
 func (s *State) Audit(a *pb.Audit) uint64 {
 	h := &auditor{state: s, sum: xxhash.New()}
-	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(len(s.topics)), uint64(s.SessionCount()))
+	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(len(s.topics.byName)), uint64(s.SessionCount()))
 	h.numbers(uint64(len(s.lists)), uint64(len(s.accounts)), uint64(len(s.quotas)))
 	h.record(cellKey)
 	h.record(quotaKey(pb.Everyone))
@@ -117,8 +117,15 @@ func (h *auditor) session(sess *Session) {
 	for _, r := range sess.lanes {
 		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber())
 	}
+	var sum uint64 // the same in any order
+	one := auditor{sum: xxhash.New()}
 	for _, in := range sess.interests {
-		h.write([]byte(in.topic.name))
-		h.numbers(in.number, uint64(len(in.topic.sessions)), in.topic.sessions[in.at].Token)
+		t := h.state.topic(in)
+		one.sum.Reset()
+		one.write([]byte(t.name))
+		one.numbers(in.number, uint64(len(t.sessions)), h.state.Slots()[t.sessions[in.at]].Token)
+		sum += one.sum.Sum64()
 	}
+	h.numbers(sum)
+	h.room += one.room
 }

@@ -34,7 +34,7 @@ func (sess *Session) Summary() *pb.SessionSummary {
 }
 
 // Detail lists, in order, up to limit of each kind of thing that a session has.
-func (sess *Session) Detail(limit int) *pb.SessionDetail {
+func (s *State) Detail(sess *Session, limit int) *pb.SessionDetail {
 	d := &pb.SessionDetail{}
 	claims := make([]*Claim, 0, len(sess.claims))
 	for _, c := range sess.claims {
@@ -48,7 +48,7 @@ func (sess *Session) Detail(limit int) *pb.SessionDetail {
 	slices.Sort(d.Ephemerals)
 	d.Ephemerals = d.Ephemerals[:min(len(d.Ephemerals), limit)]
 	for _, in := range sess.interests[:min(len(sess.interests), limit)] {
-		d.Interests = append(d.Interests, in.topic.name)
+		d.Interests = append(d.Interests, s.topic(in).name)
 	}
 	slices.Sort(d.Interests)
 	return d

@@ -1,10 +1,9 @@
 package state
 
 import (
+	"cmp"
+	"iter"
 	"slices"
-	"sort"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -12,47 +11,63 @@ import (
 // MaxInterests is how many names one session may cache or watch.
 const MaxInterests = 1 << 16
 
+// Interests come by the ten million, so they and their topics refer to one
+// another by small numbers: pointers would be most of the garbage collector's
+// work. Like a session's slot, a topic's differs from replica to replica.
+type topics struct {
+	byName map[string]int32
+	bySlot []topic // zero where free
+	free   []int32
+}
+
 // A topic is a name that somebody may cache. It is kept in step with the
 // sessions' own lists, so that a new master has nothing to build (F1).
 type topic struct {
 	name     string
-	sessions []*Session // in no order; never empty
+	sessions []int32 // their slots, in no order; never empty
 }
 
 // An interest is one session's leave to cache one name.
 type interest struct {
-	topic  *topic
 	number uint64 // the client's; a removal must name it or a higher one (C1)
-	at     int32  // topic.sessions[at] is this session
-	hash   uint32 // of the name, so that a search need not fetch others' names from memory
+	topic  int32
+	at     int32 // the topic's sessions[at] is this session
 }
 
-// Interested returns the sessions that may cache a name. The slice is good
-// until the next Apply.
-func (s *State) Interested(name string) []*Session {
-	if t := s.topics[name]; t != nil {
-		return t.sessions
+func (s *State) topic(in interest) *topic { return &s.topics.bySlot[in.topic] }
+
+// Interested yields the sessions that may cache a name.
+func (s *State) Interested(name string) iter.Seq[*Session] {
+	return func(yield func(*Session) bool) {
+		t, ok := s.topics.byName[name]
+		if !ok {
+			return
+		}
+		for _, slot := range s.topics.bySlot[t].sessions {
+			if !yield(s.sessions.bySlot[slot]) {
+				return
+			}
+		}
 	}
-	return nil
 }
 
 // HasInterest reports whether the session's interest of that number, or a
 // later one, is committed.
-func (sess *Session) HasInterest(name string, number uint64) bool {
-	i, ok := sess.findInterest(name)
+func (s *State) HasInterest(sess *Session, name string, number uint64) bool {
+	i, ok := s.findInterest(sess, name)
 	return ok && sess.interests[i].number >= number
 }
 
-func hashOf(name string) uint32 { return uint32(xxhash.Sum64String(name)) }
+func (s *State) findInterest(sess *Session, name string) (int, bool) {
+	if t, ok := s.topics.byName[name]; ok {
+		return sess.findTopic(t)
+	}
+	return 0, false
+}
 
-// findInterest returns where the interest in a name is, or would be.
-func (sess *Session) findInterest(name string) (int, bool) {
-	hash := hashOf(name)
-	i := sort.Search(len(sess.interests), func(i int) bool {
-		in := &sess.interests[i]
-		return in.hash > hash || in.hash == hash && in.topic.name >= name
-	})
-	return i, i < len(sess.interests) && sess.interests[i].hash == hash && sess.interests[i].topic.name == name
+// findTopic returns where the interest in a topic is, or would be.
+func (sess *Session) findTopic(t int32) (int, bool) {
+	return slices.BinarySearchFunc(sess.interests, t, func(in interest, t int32) int { return cmp.Compare(in.topic, t) })
 }
 
 func (s *State) gainInterest(in *pb.Interest) {
@@ -63,8 +78,7 @@ func (s *State) gainInterest(in *pb.Interest) {
 
 // addInterest reports whether it changed anything. Without room it only renumbers.
 func (s *State) addInterest(sess *Session, name string, number uint64, room bool) bool {
-	i, ok := sess.findInterest(name)
-	if ok {
+	if i, ok := s.findInterest(sess, name); ok {
 		old := sess.interests[i].number
 		sess.interests[i].number = max(old, number)
 		return number > old
@@ -72,16 +86,30 @@ func (s *State) addInterest(sess *Session, name string, number uint64, room bool
 	if !room || number == 0 {
 		return false
 	}
-	t := s.topics[name]
-	if t == nil {
-		t = &topic{name: name}
-		s.topics[name] = t
-	}
-	sess.interests = slices.Insert(sess.interests, i, interest{t, number, int32(len(t.sessions)), hashOf(name)})
-	t.sessions = append(t.sessions, sess)
+	in := interest{number: number, topic: s.topics.ensure(name)}
+	t := s.topic(in)
+	in.at, t.sessions = int32(len(t.sessions)), append(t.sessions, int32(sess.Slot))
+	i, _ := sess.findTopic(in.topic)
+	sess.interests = slices.Insert(sess.interests, i, in)
 	s.sessions.interests++
 	sess.account.interests++
 	return true
+}
+
+// ensure returns the slot of a name's topic. New ones rise, so that loading a
+// session mostly appends to its interests.
+func (ts *topics) ensure(name string) int32 {
+	t, ok := ts.byName[name]
+	if ok {
+		return t
+	}
+	if n := len(ts.free); n > 0 {
+		t, ts.free = ts.free[n-1], ts.free[:n-1]
+	} else {
+		t, ts.bySlot = int32(len(ts.bySlot)), append(ts.bySlot, topic{})
+	}
+	ts.byName[name], ts.bySlot[t].name = t, name
+	return t
 }
 
 func (s *State) loseInterest(in *pb.Interest) {
@@ -89,23 +117,25 @@ func (s *State) loseInterest(in *pb.Interest) {
 	if sess == nil {
 		return
 	}
-	if i, ok := sess.findInterest(in.Name); ok && sess.interests[i].number <= in.Number {
+	if i, ok := s.findInterest(sess, in.Name); ok && sess.interests[i].number <= in.Number {
 		s.dropInterest(sess, i)
 	}
 }
 
 func (s *State) dropInterest(sess *Session, i int) {
-	t, at := sess.interests[i].topic, sess.interests[i].at
+	in := sess.interests[i]
+	t := s.topic(in)
+	s.interestLog = append(s.interestLog, interestChange{sess.Token, t.name, 0})
+
 	last := len(t.sessions) - 1
-	moved := t.sessions[last]
-	j, _ := moved.findInterest(t.name)
-	moved.interests[j].at = at
-	t.sessions[at] = moved
-	if t.sessions = slices.Delete(t.sessions, last, last+1); last == 0 {
-		delete(s.topics, t.name)
+	moved := s.sessions.bySlot[t.sessions[last]]
+	j, _ := moved.findTopic(in.topic)
+	moved.interests[j].at, t.sessions[in.at] = in.at, t.sessions[last]
+	if t.sessions = t.sessions[:last]; last == 0 {
+		delete(s.topics.byName, t.name)
+		*t, s.topics.free = topic{}, append(s.topics.free, in.topic)
 	}
 	sess.interests = slices.Delete(sess.interests, i, i+1)
 	s.sessions.interests--
 	sess.account.interests--
-	s.interestLog = append(s.interestLog, interestChange{sess.Token, t.name, 0})
 }

@@ -30,7 +30,7 @@ type Session struct {
 	role      pb.Principal_Role
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
-	interests  []interest  // in order of hash, then name
+	interests  []interest  // in order of topic
 	ephemerals map[string]struct{}
 	claims     map[uint64]*Claim // by ID
 }

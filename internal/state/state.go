@@ -26,7 +26,7 @@ type State struct {
 	locks    map[string]*lock // by path
 	delayed  map[*Claim]struct{}
 	sessions sessions
-	topics   map[string]*topic // by name
+	topics   topics
 
 	lists    map[string]*list     // by ACL name
 	accounts map[string]*account  // by principal
@@ -47,7 +47,7 @@ func New() *State {
 		locks:    map[string]*lock{},
 		delayed:  map[*Claim]struct{}{},
 		sessions: sessions{byToken: map[uint64]*Session{}, byID: map[uint64]*Session{}},
-		topics:   map[string]*topic{},
+		topics:   topics{byName: map[string]int32{}},
 		accounts: map[string]*account{},
 		dirty:    map[string]struct{}{},
 	}

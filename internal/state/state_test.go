@@ -180,7 +180,7 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 		same := func(a, b *node) bool {
 			return a.version() == b.version() && a.checksum == b.checksum && sameACL(a.acl, b.acl) && a.writer.name == b.writer.name
 		}
-		if !maps.EqualFunc(files, p.tree.nodes, same) || p.SessionCount()+len(p.locks)+len(p.topics) > 0 {
+		if !maps.EqualFunc(files, p.tree.nodes, same) || p.SessionCount()+len(p.locks)+len(p.topics.byName) > 0 {
 			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.SessionCount(), len(p.locks))
 		}
 
@@ -201,10 +201,10 @@ func TestRemovalSparesALaterInterest(t *testing.T) {
 	token := s.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened.Token
 	numbered := func(n uint64) []*pb.Interest { return []*pb.Interest{{Session: token, Name: "/f", Number: n}} }
 	s.Apply(0, &pb.Batch{Gained: numbered(2)})
-	if s.Apply(0, &pb.Batch{Lost: numbered(1)}); len(s.Interested("/f")) != 1 {
+	if s.Apply(0, &pb.Batch{Lost: numbered(1)}); len(slices.Collect(s.Interested("/f"))) != 1 {
 		t.Error("the removal of an earlier interest took this one")
 	}
-	if s.Apply(0, &pb.Batch{Lost: numbered(2)}); len(s.Interested("/f")) != 0 {
+	if s.Apply(0, &pb.Batch{Lost: numbered(2)}); len(slices.Collect(s.Interested("/f"))) != 0 {
 		t.Error("the interest outlived its own removal")
 	}
 }

@@ -132,7 +132,7 @@ func (w *world) compare(whose string, st *state.State) {
 
 func cachers(st *state.State, name string) []uint64 {
 	var ids []uint64
-	for _, s := range st.Interested(name) {
+	for s := range st.Interested(name) {
 		ids = append(ids, s.ID)
 	}
 	slices.Sort(ids)
