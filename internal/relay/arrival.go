@@ -9,8 +9,8 @@ import (
 // A Tick reports minArrivals, or one in arrivalShare of those waiting if that is
 // more. A new master must hear of every client, but has better things to do first.
 const (
-	minArrivals  = 32
-	arrivalShare = 256
+	minArrivals  = 8
+	arrivalShare = 1024
 )
 
 // Locate says where a client has connected from, for the master to tell operators.

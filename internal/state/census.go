@@ -23,7 +23,12 @@ func (n *node) size() int {
 }
 
 // SessionByID returns the open session that has the public ID, or nil.
-func (s *State) SessionByID(id uint64) *Session { return s.sessions.byID[id] }
+func (s *State) SessionByID(id uint64) *Session {
+	if slot, ok := s.sessions.byID[id]; ok {
+		return s.sessions.bySlot[slot]
+	}
+	return nil
+}
 
 // Summary describes a session, but for what only the master knows.
 func (sess *Session) Summary() *pb.SessionSummary {

@@ -40,8 +40,8 @@ type sessions struct {
 	bySlot  []*Session // nil where free
 	free    []int
 
-	byID      map[uint64]*Session
-	interests int // of them all
+	byID      map[uint64]int // slots, which the garbage collector need not follow
+	interests int            // of them all
 }
 
 // Session returns the open session that has the token, or nil.
@@ -78,7 +78,7 @@ func (t *sessions) add(sess *Session) {
 		sess.Slot, t.bySlot = len(t.bySlot), append(t.bySlot, nil)
 	}
 	t.bySlot[sess.Slot] = sess
-	t.byToken[sess.Token], t.byID[sess.ID] = sess, sess
+	t.byToken[sess.Token], t.byID[sess.ID] = sess, sess.Slot
 }
 
 // end removes a session whose ephemeral files have already gone.

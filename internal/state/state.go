@@ -46,7 +46,7 @@ func New() *State {
 		quotas:   map[string]*pb.Quota{},
 		locks:    map[string]*lock{},
 		delayed:  map[*Claim]struct{}{},
-		sessions: sessions{byToken: map[uint64]*Session{}, byID: map[uint64]*Session{}},
+		sessions: sessions{byToken: map[uint64]*Session{}, byID: map[uint64]int{}},
 		topics:   topics{byName: map[string]int32{}},
 		accounts: map[string]*account{},
 		dirty:    map[string]struct{}{},
