@@ -124,3 +124,15 @@ func connect() *bastion.Client {
 	}
 	return c
 }
+
+func ExampleLoadCredentials() {
+	creds, err := bastion.LoadCredentials("/etc/scheduler/certs") // from 'bastion certs issue scheduler'
+	if err != nil {
+		log.Fatal(err)
+	}
+	c, err := bastion.Dial(context.Background(), "10.0.0.1:7400,10.0.0.2:7400", bastion.WithCredentials(creds))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+}

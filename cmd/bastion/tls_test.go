@@ -1,0 +1,40 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion"
+)
+
+func TestACellInTLS(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--tls", "--replicas=3", "--proxies=1")
+	admin := func(args ...string) *process { return c.bastion(append([]string{"--certs", c.Certs}, args...)...) }
+
+	// A frame of many TLS records, both ways, and by a command that inherits the credentials.
+	value := strings.Repeat("0123456789abcdef", bastion.MaxFileSize/16)
+	put := admin("lock", "/lock", "--", "bastion", "put", "/big")
+	put.stdin.Write([]byte(value))
+	put.stdin.Close()
+	put.wantExit(0)
+	admin("handover").wantExit(0)
+	admin("sessions").wantExit(0)
+	for _, p := range c.Processes {
+		if admin("get", "/big", "--pin", "--cell", p.Addr).wantExit(0) != value {
+			t.Errorf("%s gave other bytes", p.Name)
+		}
+	}
+
+	for _, p := range c.Processes {
+		log, err := os.ReadFile(filepath.Join(c.dir, "logs", p.Name+".log"))
+		if err != nil || regexp.MustCompile("level=(WARN|ERROR)").Match(log) {
+			t.Errorf("all is well, but %s says: %s%v", p.Name, log, err)
+		}
+	}
+	c.bastion("get", "/big").wantFailure(exitForbidden, "speaks only TLS")
+	c.bastion("sessions").wantFailure(exitForbidden, "speaks only TLS")
+}
