@@ -21,10 +21,10 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
-// driverFlags are those that setup and shard share.
 // driverHeap is how much of a driver's heap gets huge pages, whichever system it drives.
 const driverHeap = 8 << 30
 
+// driverFlags are those that setup and shard share.
 type driverFlags struct {
 	driver.Config
 	system    systemFlags
