@@ -53,6 +53,7 @@ type cache struct {
 	all    []*entry
 	sweep  int    // the next of all to look at
 	doubt  uint64 // raised to distrust every entry at once
+	voided int    // of all, so many may still need revalidating since then
 	room   int    // bytes
 }
 
@@ -87,43 +88,6 @@ func (s *Session) current(now clock.Instant, e *entry, statOnly bool) *Answer {
 		return nil
 	}
 	return e.covering(statOnly)
-}
-
-// Read asks the master for a name that Cached did not have, and keeps the
-// answer if it may. If the name is on its way already it waits for that, or a
-// slow cell would be asked for ever more copies, and grow slower.
-func (s *Session) Read(now clock.Instant, name string, statOnly bool, done func(*Answer, error)) *Call {
-	s.advance(now)
-	s.stats.Misses++
-	e := s.entry(name)
-	if e.first != nil {
-		c := s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, done)
-		c.phase, e.behind = joined, append(e.behind, c)
-		return c
-	}
-	e.first = s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, func(a *Answer, err error) {
-		e.first = nil
-		done(a, err)
-		s.follow(e)
-	})
-	return s.begin(e.first)
-}
-
-// follow takes up the reads that waited for another. Its answer may be from
-// before they began, so they can have it only as a cache hit, or ask for themselves.
-func (s *Session) follow(e *entry) {
-	behind := e.behind
-	e.behind = nil
-	for _, c := range behind {
-		if c.phase != joined {
-			continue // cancelled
-		}
-		if a := s.current(s.now, s.cache.byName[e.name], c.request.Read.StatOnly); a != nil {
-			s.finish(c, &pb.Reply{Answer: a.Answer}, nil)
-		} else {
-			s.begin(c)
-		}
-	}
 }
 
 // Fetch asks the master, and leaves the cache out of it.
@@ -265,6 +229,7 @@ func (s *Session) invalidate(inv *pb.Invalidation) {
 // distrustAll voids the cache, and every answer on its way to it (C6).
 func (s *Session) distrustAll() {
 	s.cache.doubt++
+	s.cache.voided = len(s.cache.all)
 	for _, e := range s.cache.all {
 		s.rewatch(e)
 	}
