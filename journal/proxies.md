@@ -25,6 +25,13 @@ It compared a proxy's own count, which is fresh, with the roster's counts of the
 is arriving every proxy then thinks itself the fullest, and passes its clients on. This was seen on paper, before any run. A proxy
 now uses the lesser of its present count and the one in the roster; `TestNobodyMovesWhileAFleetArrivesEvenly` holds it to that.
 
+## On real processes
+
+9,000 clients on three proxies, with 500 writes a second to files that they cache; one run, on a shared 32-core virtual machine.
+One proxy was killed, and started again 3 s later. The worst second's p99 of writes was 42 ms. `bastion status` then showed, 2 s apart,
+619, 1,545, 2,111, 2,462, 2,667, 2,821 and 2,861 clients on it, and there it stayed: 4.6% under the mean, with no overshoot.
+Later it was paused. No call failed, and the slowest read took 1,260 ms, but the slowest write took 3,179 ms: see below.
+
 ## What was not done: 2 s for an idle client
 
 The aim is to leave a hung proxy within 2 s. A client that sends anything does so in 1.2 s. An idle one sends a KeepAlive every 2 s,

@@ -122,9 +122,9 @@ func (c *cell) configure(r *process) {
 	}
 }
 
-func (c *cell) addProxy() *process {
+func (c *cell) addProxy(flags ...string) *process {
 	p := c.newProcess("p")
-	p.args = []string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}
+	p.args = append([]string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}, flags...)
 	p.start()
 	eventually(c.t, p.name+" answers", func() bool { return status(p).Cell != "" })
 	c.proxies = append(c.proxies, p)

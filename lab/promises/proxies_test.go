@@ -170,3 +170,24 @@ func TestClientsStayIfTheyCannotOrMayNotMove(t *testing.T) {
 	}
 	equal(t, "whether the pinned client dialed another address", strayed.Load(), false)
 }
+
+func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
+	ctx, c := parallel(t), startCell(t, small)
+	leaving, staying := c.addProxy("--advertise", "none"), c.addProxy("--advertise", "none")
+	const balancer = "balancer:1"
+	var behind atomic.Pointer[process]
+	behind.Store(leaving)
+	w := c.crowd(ctx, 10, balancer, roaming, bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != balancer {
+			t.Errorf("a client went round the balancer, to %s", addr)
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", behind.Load().addr)
+	}))
+	eventually(t, "the cell knows how uneven they are", func() bool {
+		return slices.ContainsFunc(status(c.replicas...).Proxies, func(p bastion.ProxyStatus) bool { return p.Clients == 10 && p.State == "hidden" })
+	})
+	behind.Store(staying)
+	leaving.terminate()
+	c.shares(10, staying)
+	w.goesOn(t)
+}

@@ -115,7 +115,7 @@ func (s *standIn) step(f func(now clock.Instant)) {
 	s.mu.Lock()
 	now := clock.Now()
 	f(now)
-	for i := 0; i < len(s.inbox); i++ {
+	for i := 0; i < len(s.inbox); i++ { //nolint:intrange // it may grow meanwhile
 		s.receive(now, s.inbox[i].to, s.inbox[i].frame)
 	}
 	clear(s.inbox)
