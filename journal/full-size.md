@@ -54,7 +54,9 @@ hash, and their changes are logged as they happen. The fleet caught up with its 
 
 See [failure-detection.md](failure-detection.md).
 
-## What is left
+## What was left
+
+The story goes on in [wakings](wakings.md), [cold-start](cold-start.md) and [overload](overload.md).
 
 - **Steady p99** is 10 to 15 ms in most seconds, with spikes of 50 to 180 ms. Their period is that of the drivers' garbage
   collections, and reads that never leave the driver spike with them. We guessed that collecting less often (`GOGC=400` in

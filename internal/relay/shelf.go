@@ -3,7 +3,7 @@ package relay
 import "github.com/tallowmere/bastion/internal/pb"
 
 const (
-	shelfBytes    = 96 << 20
+	shelfBytes    = 64 << 20
 	shelfOverhead = 384 // for each answer, and a quarter of that for each entry of a listing
 )
 
