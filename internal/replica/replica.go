@@ -73,7 +73,7 @@ type Replica struct {
 	saves          chan node.Save
 	saving         sync.WaitGroup // the Save that is queued or under way
 	staged         chan *storage.Staged
-	receiving      sync.Mutex // held while a snapshot comes in
+	intake         intake
 	lastLink       atomic.Uint64
 	status         atomic.Pointer[pb.ReplicaStatus]
 	vitals         atomic.Pointer[Vitals]

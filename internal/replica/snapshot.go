@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
@@ -65,24 +66,47 @@ func (r *Replica) streamSnapshot(to *pb.Address, term uint64) error {
 	return err
 }
 
-func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
-	if !r.receiving.TryLock() {
-		return // the master tries again
+// An intake lets in one snapshot at a time.
+type intake struct {
+	mu   sync.Mutex
+	conn net.Conn // nil while none is coming
+	term uint64
+}
+
+// admit refuses a second sender, who tries again. If that is a later master it
+// also hangs up on the first, which may be cut off and would keep us waiting.
+func (in *intake) admit(conn net.Conn, term uint64) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.conn == nil {
+		in.conn, in.term = conn, term
+	} else if term > in.term {
+		_ = in.conn.Close() // its reader reports that
 	}
-	defer r.receiving.Unlock()
-	if err := r.stageSnapshot(wire.Impatient(nc), from); err != nil {
+	return in.conn == conn
+}
+
+func (in *intake) end() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.conn = nil
+}
+
+func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
+	conn := wire.Impatient(nc)
+	var term uint64
+	if binary.Read(conn, binary.BigEndian, &term) != nil || !r.intake.admit(nc, term) {
+		return
+	}
+	defer r.intake.end()
+	if err := r.stageSnapshot(conn, from, term); err != nil {
 		r.snapshotFailed("could not receive a snapshot", from, err)
 	}
 }
 
-func (r *Replica) stageSnapshot(conn io.ReadWriter, from string) error {
-	in := bufio.NewReader(conn)
-	var term uint64
-	if err := binary.Read(in, binary.BigEndian, &term); err != nil {
-		return err
-	}
+func (r *Replica) stageSnapshot(conn io.ReadWriter, from string, term uint64) error {
 	st := state.New()
-	staged, err := r.disk.store.Stage(in, st.Restore)
+	staged, err := r.disk.store.Stage(bufio.NewReader(conn), st.Restore)
 	if err != nil {
 		return err
 	}
