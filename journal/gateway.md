@@ -61,3 +61,17 @@ invalidation, `cacheable`, C4 and C6. `TestPythonCacheIsNeverOutOfDate` saw a st
 
 The gateway was made, in turn, to acknowledge for its caller, to renew while a call waits, to ignore tickets, to believe a hello's
 principal, and to keep a watch open in jeopardy. The first, third and fourth failed a test, and the other two hung one.
+
+## An outside reader
+
+Someone who knew the promises, but had read neither client, then wrote a third from the document and the schema: 135 lines of Python
+over TCP. It worked at the first try. Against `bastion put`, through `kill -9` of the master and two SIGSTOPs past its cache lease,
+none of 6,938 reads was stale and 6,848 were hits; 3,131 increments counted 3,131; its watch ended on the last write, and its lock
+held. Without its look at the clock, a like run saw a stale read.
+
+The rules sufficed, but could be misread. A `Forget` was to carry "the counter's present value": taken as the next number, and
+overtaken by a read, it cancels the new interest, and that gave a stale hit when tried. The second page of a listing comes back
+`cacheable`, and nothing said not to keep it as the whole. Nothing said that dropping an entry spoils the answer on its way, that
+`patience` is no deadline (a write with a patience of 0.2 s took effect after 2 s), or that a version is not a generation. The operations,
+most requests and the form of a path had to be found by trying. All are in the document now. `shed` was never provoked, so what is
+said of it comes from the schema alone.
