@@ -125,5 +125,5 @@ func (m *Master) leave(name string) {
 	}
 	watchers := c.watchers
 	c.watchers = nil
-	m.resume(watchers)
+	m.wake(watchers)
 }

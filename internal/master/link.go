@@ -65,8 +65,9 @@ func (m *Master) link(id LinkID) *link {
 	return nil
 }
 
-// Flush hands over all that is to be sent.
-func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) {
+// Flush hands over what is to be sent, and reports whether another would have more.
+func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
+	m.wakeSome()
 	clear(m.listings)
 	for _, l := range m.links {
 		l.credit(len(m.unproposed))
@@ -83,6 +84,7 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) {
 			l.answers = map[answerKey]*pb.Replies{}
 		}
 	}
+	return len(m.waking) > 0
 }
 
 func (l *link) credit(backlog int) {

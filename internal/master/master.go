@@ -37,6 +37,7 @@ type Master struct {
 	changeBytes int
 	shares      map[uint64]*share // by session
 	parked      int               // reads held in a contest or a proposal
+	waking      []read            // those whose contest is over
 	awaited     map[request]caller
 	delays      []lockDelay
 	rates       rates

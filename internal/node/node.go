@@ -112,7 +112,7 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 	}
 	n.report(now)
 	if n.serving(now) {
-		n.master.Flush(n.out.ToProxy)
+		more = n.master.Flush(n.out.ToProxy) || more
 	}
 	n.ticked = false
 	n.save(now)

@@ -46,6 +46,7 @@ type entry struct {
 	first   *Call   // of the application's, if any is
 	behind  []*Call // those that wait to see if its answer is kept
 	watches []*Watch
+	newsBy  clock.Instant // until then a watch's read is likely to be answered at any moment
 }
 
 type cache struct {
@@ -55,9 +56,14 @@ type cache struct {
 	doubt  uint64 // raised to distrust every entry at once
 	voided int    // of all, so many may still need revalidating since then
 	room   int    // bytes
+
+	awaited      []*entry // those with reads behind a watch's
+	awaitedUntil clock.Instant
 }
 
-func newCache(bytes int) cache { return cache{byName: map[string]*entry{}, doubt: 1, room: bytes} }
+func newCache(bytes int) cache {
+	return cache{byName: map[string]*entry{}, doubt: 1, room: bytes, awaitedUntil: clock.Never}
+}
 
 func (c *cache) doubtOf(e *entry) uint64 { return c.doubt + e.doubt }
 func (c *cache) good(e *entry) bool      { return e.readAt == c.doubtOf(e) }

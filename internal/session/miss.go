@@ -7,6 +7,11 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// watchWait is how long after a watch has asked for news a read of its name will
+// wait for that, and not ask too. A change seldom takes longer, and one that
+// 30,000 watch would otherwise be slowed by their reads of the old value.
+const watchWait = 250 * time.Millisecond
+
 // Each miss after a lapse also revalidates this many entries, if they were used this lately.
 const (
 	revalidateEntries = 16
@@ -20,13 +25,39 @@ func (s *Session) Read(now clock.Instant, name string, statOnly bool, done func(
 	s.advance(now)
 	s.stats.Misses++
 	e := s.entry(name)
-	if e.first != nil {
+	if e.first != nil || s.awaitWatch(e) {
 		c := s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, done)
 		c.phase, e.behind = joined, append(e.behind, c)
 		return c
 	}
 	defer s.revalidate()
 	return s.lead(e, statOnly, done)
+}
+
+// awaitWatch reports whether a read should wait for the entry's watch, and if
+// so sees that it does not wait long.
+func (s *Session) awaitWatch(e *entry) bool {
+	if s.now >= e.newsBy {
+		return false
+	}
+	if len(e.behind) == 0 {
+		s.cache.awaited = append(s.cache.awaited, e)
+		s.cache.awaitedUntil = min(s.cache.awaitedUntil, e.newsBy)
+	}
+	return true
+}
+
+// stopAwaiting sends the reads that have waited long enough for watches.
+func (s *Session) stopAwaiting() {
+	if s.now < s.cache.awaitedUntil {
+		return
+	}
+	awaited := s.cache.awaited
+	s.cache.awaited, s.cache.awaitedUntil = nil, clock.Never
+	for _, e := range awaited {
+		e.newsBy = 0
+		s.follow(e)
+	}
 }
 
 func (s *Session) lead(e *entry, statOnly bool, done func(*Answer, error)) *Call {

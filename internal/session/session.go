@@ -216,6 +216,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 		return false
 	}
 	s.retry()
+	s.stopAwaiting()
 	if !s.contact.up {
 		return false
 	}
@@ -236,7 +237,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 
 // Deadline returns when Tick is next needed.
 func (s *Session) Deadline() clock.Instant {
-	next := s.calls.retryAt
+	next := min(s.calls.retryAt, s.cache.awaitedUntil)
 	switch {
 	case s.Finished():
 		return clock.Never

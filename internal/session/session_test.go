@@ -173,3 +173,28 @@ func TestOneMissAfterALapseRevalidatesOthers(t *testing.T) {
 		t.Error("the entry that was found unchanged does not answer")
 	}
 }
+
+func TestReadWaitsForItsWatchButNotForLong(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		c := open(1 << 20)
+		c.Watch(c.now, "/f", func(*session.Answer, error) {})
+		c.answer(&pb.Reply{Answer: &pb.Answer{Version: 1, Cacheable: true}})
+		c.Receive(c.now, &pb.ServerFrame{Invalidations: []*pb.Invalidation{{Name: "/f"}}})
+		var version uint64
+		c.Read(c.now, "/f", false, func(a *session.Answer, _ error) { version = a.Version })
+		asked, _ := c.sent()
+		if len(asked) != 1 || !asked[0].Read.Wait {
+			t.Fatalf("it asked %v, not only for news", asked)
+		}
+		if answered {
+			c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: asked[0].Id, Answer: &pb.Answer{Version: 2, Cacheable: true}}}})
+		} else { // the change is held up, and the old value is still the answer
+			c.now = c.now.Add(300 * time.Millisecond)
+			c.Tick(c.now)
+			c.answer(&pb.Reply{Answer: &pb.Answer{Version: 1, Unchanged: true}})
+		}
+		if want := map[bool]uint64{true: 2, false: 1}[answered]; version != want {
+			t.Errorf("the read saw version %d, not %d", version, want)
+		}
+	}
+}

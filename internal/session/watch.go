@@ -59,7 +59,8 @@ func (w *Watch) see(a *Answer) {
 func (s *Session) poll(w *Watch) {
 	e := w.entry
 	w.call = s.read(e, &pb.Read{Wait: w.last != nil}, w.last, nil, func(a *Answer, err error) {
-		if w.call = nil; err != nil {
+		defer s.follow(e)
+		if w.call, e.newsBy = nil, 0; err != nil {
 			s.EndWatch(w, err)
 			return
 		}
@@ -74,6 +75,7 @@ func (s *Session) poll(w *Watch) {
 func (s *Session) rewatch(e *entry) {
 	for _, w := range e.watches {
 		if w.call == nil {
+			e.newsBy = s.now.Add(watchWait)
 			s.poll(w)
 		}
 	}
