@@ -29,7 +29,7 @@ func (r *run) sumChanges(result *Result) {
 	}
 	isHeld := r.heldChanges()
 	seconds := make([][]float64, (r.Duration.Duration+time.Second-1)/time.Second)
-	var steady, held []float64
+	var calm, steady, held []float64
 	for _, p := range r.shards {
 		for _, c := range p.Changes {
 			took, second := wait(c.Due, c.End), c.Due.Sub(r.begin)/time.Second
@@ -41,6 +41,9 @@ func (r *run) sumChanges(result *Result) {
 			if !overlapsAny(faults, c.Due, c.Due) {
 				steady = append(steady, took)
 			}
+			if !overlapsAny(faults, r.begin, c.Due) {
+				calm = append(calm, took)
+			}
 		}
 	}
 	for _, waits := range seconds {
@@ -49,6 +52,7 @@ func (r *run) sumChanges(result *Result) {
 	result.Percentiles = percentiles(slices.Concat(seconds...))
 	result.WorstSecondP99Ms = slices.Max(result.SecondP99Ms)
 	result.SteadyP99Ms = quantile(steady, 0.99)
+	result.CalmP99Ms = quantile(calm, 0.99)
 	result.Held = Held{len(held), quantile(held, 0.99), quantile(held, 1)}
 	result.LongestGapMs = ms(r.longestGap())
 }

@@ -50,6 +50,9 @@ func TestChangesAreGroupedByWhenTheyWereDue(t *testing.T) {
 	if r.WorstSecondP99Ms != 2500 || r.SecondP99Ms[50] != 2500 || r.SteadyP99Ms != 500 || r.LongestGapMs != 3750 {
 		t.Errorf("worst %v, steady %v, gap %v; want 2500, 500, 3750", r.WorstSecondP99Ms, r.SteadyP99Ms, r.LongestGapMs)
 	}
+	if r.CalmP99Ms != 250 {
+		t.Errorf("before the fault the p99 is %v, want 250", r.CalmP99Ms)
+	}
 }
 
 func TestFailuresAreInfinitelySlow(t *testing.T) {

@@ -17,6 +17,7 @@ type Result struct {
 
 	WorstSecondP99Ms float64              `json:"worst_second_p99_ms"`
 	SteadyP99Ms      float64              `json:"steady_p99_ms"`
+	CalmP99Ms        float64              `json:"calm_p99_ms"`
 	SecondP99Ms      []float64            `json:"second_p99_ms"`
 	Percentiles      []Percentile         `json:"change_percentiles"`
 	Held             Held                 `json:"held"`
@@ -150,7 +151,8 @@ func (r *Result) Print(w io.Writer) error {
 	}
 	line("%d failed operations, %d of %d writes by woken holders accepted stale", r.Failed(), r.StaleWrites.Accepted, r.StaleWrites.Attempted)
 	line("\nchecked_ops          %d\nviolations           %d\nsessions_lost        %d", r.CheckedOps, r.Violations, r.SessionsLost)
-	line("longest_gap_ms       %.1f\nsteady_p99_ms        %.1f\nworst_second_p99_ms  %.1f", r.LongestGapMs, r.SteadyP99Ms, r.WorstSecondP99Ms)
+	line("longest_gap_ms       %.1f\ncalm_p99_ms          %.1f", r.LongestGapMs, r.CalmP99Ms)
+	line("steady_p99_ms        %.1f\nworst_second_p99_ms  %.1f", r.SteadyP99Ms, r.WorstSecondP99Ms)
 	_, err := io.WriteString(w, b.String())
 	return err
 }
