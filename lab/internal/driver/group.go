@@ -43,8 +43,13 @@ func (d *driver) newGroups() (groups []*group) {
 	dealt := 0
 	for _, name := range workload.Names(d.w.Groups) {
 		g := &group{Group: d.w.Groups[name], name: name, bySeat: map[int]*session{}}
+		hand := hands[name]
+		if d.System.Traits().Peer {
+			// A peer's writers, all in one process, do not recover from a cold start.
+			hand = workload.Hand{Count: d.Shards}
+		}
 		for seat := range g.Sessions {
-			if hand := hands[name]; hand.First+(dealt+seat)%hand.Count == d.Shard {
+			if hand.First+(dealt+seat)%hand.Count == d.Shard {
 				g.seats = append(g.seats, seat)
 			}
 		}

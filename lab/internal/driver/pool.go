@@ -44,6 +44,13 @@ func newPool(limit int, patience time.Duration, run func(arrival)) *pool {
 	return p
 }
 
+// widen raises the limit of workers.
+func (p *pool) widen(limit int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.limit = limit
+}
+
 // submit queues arrivals, or returns false if there is no room.
 func (p *pool) submit(arrivals []arrival) bool {
 	p.mu.Lock()

@@ -144,6 +144,10 @@ func (sh *Shard) play(ctx context.Context) error {
 		players.Go(func() { sh.churn(running, g) })
 	}
 	readers, workers := newPool(maxReaders, readPatience, sh.perform), newPool(maxWorkers, 0, sh.perform)
+	if sh.System.Traits().Peer {
+		// A peer's stall is long enough for misses to take every reader, and hits would wait behind them.
+		defer time.AfterFunc(sh.begin.Sub(history.Now()), func() { readers.widen(maxWorkers) }).Stop()
+	}
 	if err := sh.dispatch(ctx, readers, workers); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func TestPeerScaleAllowsForEachLoss(t *testing.T) {
 		"[{at: 1s, do: kill_master, for: 1s, every: 5s}]": 5.0 / 16,
 	} {
 		scale, err := PeerScale([]byte(fleet + events))
-		if most := connectionsPerProcess() / imbalance / share / 100_000; err != nil || scale > most || scale <= most-0.01 {
+		if most := connectionsPerProcess() * peerShare / imbalance / share / 100_000; err != nil || scale > most || scale <= most-0.01 {
 			t.Errorf("with events %s: scale %v and %v, want just under %v", events, scale, err, most)
 		}
 	}

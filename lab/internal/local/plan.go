@@ -21,7 +21,15 @@ const (
 	maxDescriptors = 20_000
 	// imbalance is how much more than its share of the clients a proxy may draw.
 	imbalance = 1.05
-	maxShards = 200
+	// peerShare is the part of a peer's descriptors that its clients may have.
+	// etcd's leader needs thousands for the renewals that are forwarded to it.
+	peerShare = 0.6
+	// changesPerProxy, in a second, keeps a proxy from being what is measured.
+	changesPerProxy = 40_000
+	// peerSessionsPerShard is low because the peers' clients are heavy, and all
+	// those of a process wait for its garbage to be collected.
+	peerSessionsPerShard = 4_000
+	maxShards            = 200
 )
 
 // connectionsPerProcess leaves a process some descriptors for other things.
@@ -45,6 +53,9 @@ func (r *run) plan() error {
 	}
 	if r.Shards == Enough {
 		r.Shards = shardsFor(r.w, room)
+		if r.System.Traits().Peer {
+			r.Shards = max(r.Shards, int(math.Ceil(connections(r.w)/min(room, peerSessionsPerShard))))
+		}
 	}
 	if r.Proxies < 0 || r.Shards < 1 || r.Shards > maxShards {
 		return fmt.Errorf("cannot run %d proxies and %d drivers on one machine: lower the scale, or run shards on several", r.Proxies, r.Shards)
@@ -84,7 +95,11 @@ func shardsFor(w *workload.Workload, room float64) (n int) {
 // proxiesFor adds spares for the clients of those that fail. A proxy that
 // comes back is empty, so it does not make up for the next to fail.
 func proxiesFor(w *workload.Workload, room float64) int {
-	needed := int(math.Ceil(connections(w) * imbalance / room))
+	changes := 0.0
+	for _, g := range w.Groups {
+		changes += g.Rate(workload.Write, workload.CAS, workload.Delete)
+	}
+	needed := int(math.Ceil(max(connections(w)*imbalance/room, changes/changesPerProxy)))
 	var earlier []workload.Occurrence
 	inAll, atOnce := 0, 1
 	for _, o := range w.Schedule() {
@@ -120,7 +135,7 @@ func PeerScale(text []byte) (float64, error) {
 			}
 		}
 		share := min(math.Pow(replicas/(replicas-1.0), float64(max(losses, 1)))/replicas, 1)
-		if connections(w)*share*imbalance <= connectionsPerProcess() {
+		if connections(w)*share*imbalance <= connectionsPerProcess()*peerShare {
 			return w.Scale, nil
 		}
 	}

@@ -13,10 +13,13 @@ import (
 )
 
 // The pause after a server has turned a client away is random, up to a bound
-// that doubles each time.
+// that doubles each time. A client for which no call waits pauses longer:
+// ZooKeeper turns all away during an election, and their knocking would take the
+// machine's every core.
 const (
 	firstBackoff = 50 * time.Millisecond
 	lastBackoff  = 400 * time.Millisecond
+	idleBackoff  = 3 * time.Second
 )
 
 // A Line is a session's one connection, to whichever server answers. It also
@@ -25,6 +28,8 @@ type Line struct {
 	life    *Life
 	dial    system.Dialer
 	timeout time.Duration
+	waiting atomic.Int64  // calls
+	needed  chan struct{} // has a value if one has begun
 
 	mu       sync.Mutex
 	addrs    []string             // the next to try is first
@@ -39,7 +44,7 @@ type Line struct {
 // NewLine returns a line that waits at least timeout for anything, and is
 // closed when life ends.
 func NewLine(life *Life, addrs []string, dial system.Dialer, timeout time.Duration) *Line {
-	l := &Line{life: life, dial: dial, timeout: timeout, addrs: slices.Clone(addrs), shunned: map[string]time.Time{}}
+	l := &Line{life: life, dial: dial, timeout: timeout, addrs: slices.Clone(addrs), shunned: map[string]time.Time{}, needed: make(chan struct{}, 1)}
 	rand.Shuffle(len(addrs), func(i, j int) { l.addrs[i], l.addrs[j] = l.addrs[j], l.addrs[i] })
 	context.AfterFunc(life.Context(), l.Hangup)
 	return l
@@ -77,6 +82,7 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 	for l.life.Over(ctx) == nil {
 		addr, backoff := l.next()
 		time.Sleep(rand.N(backoff + 1))
+		l.dawdle()
 		patience := l.Patience()
 		attempt, cancel := context.WithTimeout(ctx, patience)
 		conn, err := l.dial(attempt, addr)
@@ -90,6 +96,29 @@ func (l *Line) Dial(ctx context.Context) (net.Conn, error) {
 		cancel()
 	}
 	return nil, l.life.Over(ctx)
+}
+
+// Need says that a call waits for the line, until done is called.
+func (l *Line) Need() (done func()) {
+	l.waiting.Add(1)
+	select {
+	case l.needed <- struct{}{}:
+	default:
+	}
+	return func() { l.waiting.Add(-1) }
+}
+
+// dawdle lets the clients that need a server go first.
+func (l *Line) dawdle() {
+	for enough := time.After(rand.N(idleBackoff)); l.waiting.Load() == 0; {
+		select {
+		case <-l.needed:
+		case <-enough:
+			return
+		case <-l.life.Context().Done():
+			return
+		}
+	}
 }
 
 func (l *Line) next() (addr string, backoff time.Duration) {
@@ -115,15 +144,25 @@ func (l *Line) adopt(c *lineConn, patience time.Duration) net.Conn {
 	l.mu.Lock()
 	l.conn = c
 	l.mu.Unlock()
-	time.AfterFunc(patience, func() {
-		if c.reads.Load() == 0 {
-			c.leave()
-		}
-	})
+	c.awaitGreeting(patience, time.Now().Add(Renewal))
 	if l.life.Err() != nil {
 		l.Hangup()
 	}
 	return c
+}
+
+// awaitGreeting is patient for longer while no call waits. After an election
+// every client is greeted at once, and one that left would only queue again.
+func (c *lineConn) awaitGreeting(patience time.Duration, limit time.Time) {
+	time.AfterFunc(patience, func() {
+		switch {
+		case c.reads.Load() > 0:
+		case c.line.waiting.Load() > 0 || time.Now().After(limit):
+			c.leave()
+		default:
+			c.awaitGreeting(patience, limit)
+		}
+	})
 }
 
 func (l *Line) greeted() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,7 @@ func TestASilentServerCostsOneTimeoutInAnElection(t *testing.T) {
 			}
 			return ours, nil
 		}, time.Second/4)
+		defer line.Need()()
 		for greeting := 0; greeting == 0; {
 			conn, err := line.Dial(t.Context())
 			if err != nil {
@@ -38,5 +40,27 @@ func TestASilentServerCostsOneTimeoutInAnElection(t *testing.T) {
 		if late := time.Since(elected); silences != 1 || late > lastBackoff || line.Patience() != time.Second/4 {
 			t.Errorf("met the silent server %d times, was served %v late, and now waits %v", silences, late, line.Patience())
 		}
+	})
+}
+
+func TestAnIdleClientKnocksSeldomUntilACallWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		life := NewLife()
+		var knocks atomic.Int64
+		line := NewLine(life, []string{"electing"}, func(context.Context, string) (net.Conn, error) {
+			knocks.Add(1)
+			return nil, io.EOF
+		}, time.Second)
+		go line.Dial(t.Context())
+		const phase = 10 * time.Minute
+		time.Sleep(phase)
+		idle := knocks.Swap(0)
+		defer line.Need()()
+		time.Sleep(phase)
+		if needy := knocks.Load(); idle == 0 || needy < 4*idle {
+			t.Errorf("it knocked %d times when idle, and %d with a call waiting", idle, needy)
+		}
+		life.End(bastion.ErrClosed)
+		time.Sleep(lastBackoff)
 	})
 }

@@ -1,9 +1,12 @@
 package workload
 
+import "slices"
+
 // What one driver process can hold, and deal out in a second with time to spare.
 const (
 	sessionsPerShard = 18_000
 	arrivalsPerShard = 100_000
+	changesPerShard  = 20_000
 )
 
 // A Hand is the run of shards that play one group.
@@ -44,5 +47,15 @@ func (g *Group) weight() float64 {
 	for _, s := range g.Ops {
 		rate += s.Rate
 	}
-	return max(float64(g.Sessions)/sessionsPerShard, rate/arrivalsPerShard)
+	return max(float64(g.Sessions)/sessionsPerShard, rate/arrivalsPerShard, g.Rate(Write, CAS, Delete)/changesPerShard)
+}
+
+// Rate returns how many operations of some kinds are due in a second.
+func (g *Group) Rate(kinds ...Op) (rate float64) {
+	for _, s := range g.Ops {
+		if slices.Contains(kinds, s.Op) {
+			rate += s.Rate
+		}
+	}
+	return rate
 }

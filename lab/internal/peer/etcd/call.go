@@ -14,8 +14,8 @@ func (s *session) attempt(ctx context.Context, call func(context.Context) error)
 	patience, start := s.line.Patience(), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	s.addWaiting(1)
-	defer s.addWaiting(-1)
+	defer s.line.Need()()
+	defer s.hurry()()
 	err := call(ctx)
 	if err == nil {
 		s.line.Answered(time.Since(start))
@@ -32,36 +32,45 @@ func (s *session) retry(ctx context.Context, call func(context.Context) error) e
 // locally is retry for what the member answers by itself. That is not lost
 // while the member lives, so to send it again would only add to the load.
 func (s *session) locally(ctx context.Context, call func(context.Context) error) error {
-	s.addWaiting(1)
-	defer s.addWaiting(-1)
+	defer s.line.Need()()
 	return s.Retry(ctx, func() error { return call(ctx) })
 }
 
-func (s *session) addWaiting(n int) {
+// hurry has the member probed until done is called. It is not for renewals or
+// the filling of the cache. To leave a member is to lose the cache, so if those
+// were in a hurry, a moment's overload would move every client and feed itself.
+func (s *session) hurry() (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting += n; s.waiting > 0 && !s.probing {
+	if s.hurried++; !s.probing {
 		s.probing = true
+		time.AfterFunc(s.line.Patience()/2, s.probe)
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.hurried--
+	}
+}
+
+func (s *session) probe() {
+	s.mu.Lock()
+	s.probing = s.hurried > 0
+	needed := s.probing
+	s.mu.Unlock()
+	if needed {
+		s.leaveIfSilent(s.silence)
 		time.AfterFunc(s.line.Patience()/2, s.probe)
 	}
 }
 
-// probe leaves the member if calls are waiting, and it cannot answer even from
-// its own memory.
-func (s *session) probe() {
-	s.mu.Lock()
-	s.probing = s.waiting > 0
-	needed := s.probing
-	s.mu.Unlock()
-	if !needed {
-		return
-	}
-	patience := max(s.line.Patience(), s.silence)
+// leaveIfSilent leaves a member that cannot answer even from its own memory.
+func (s *session) leaveIfSilent(patience time.Duration) {
+	patience = max(patience, s.line.Patience())
 	leave := s.line.Suspect(patience)
 	ctx, cancel := context.WithTimeout(s.Context(), patience)
 	defer cancel()
 	if _, err := s.kv.Get(ctx, "/", clientv3.WithSerializable()); err != nil {
 		leave()
 	}
-	time.AfterFunc(s.line.Patience()/2, s.probe)
 }

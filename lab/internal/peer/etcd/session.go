@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -38,7 +37,7 @@ type session struct {
 
 	mu      sync.Mutex
 	watches *watchStream // nil until needed
-	waiting int          // calls
+	hurried int          // calls
 	probing bool         // whether probe is running, or about to
 }
 
@@ -69,54 +68,6 @@ func (s *session) grant(ctx context.Context) error {
 	if err == nil {
 		s.lease = granted.ID
 		s.Vouch(sent.Add(peer.Lease))
-	}
-	return err
-}
-
-// keepAlive renews the lease on one long stream, as clientv3 does. Unlike
-// clientv3 it gives the lease up only when etcd says that it is gone.
-func (s *session) keepAlive() {
-	var stream pb.Lease_LeaseKeepAliveClient
-	var streaming context.Context
-	cancel := func() {}
-	renew := func(ctx context.Context) (err error) {
-		if stream == nil {
-			streaming, cancel = context.WithCancel(s.Context())
-		}
-		defer context.AfterFunc(ctx, cancel)()
-		if stream == nil {
-			stream, err = s.leases.LeaseKeepAlive(streaming)
-		}
-		if err == nil {
-			err = s.renew(stream)
-		}
-		if err != nil {
-			cancel()
-			stream = nil
-		}
-		return err
-	}
-	for wait := rand.N(peer.Renewal); s.Err() == nil; wait = peer.Renewal {
-		select {
-		case <-time.After(wait):
-			_ = s.retry(s.Context(), renew) // it fails only if the session is over
-		case <-s.Context().Done():
-		}
-	}
-}
-
-func (s *session) renew(stream pb.Lease_LeaseKeepAliveClient) error {
-	sent := history.Now()
-	if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: s.lease}); err != nil {
-		return err
-	}
-	renewed, err := stream.Recv()
-	switch {
-	case err != nil:
-	case renewed.TTL > 0:
-		s.Vouch(sent.Add(peer.Lease))
-	default:
-		s.expire()
 	}
 	return err
 }

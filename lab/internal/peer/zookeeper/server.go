@@ -72,12 +72,21 @@ func (System) Found(self cell.Node, _ []cell.Node) []string { return []string{"m
 // as the disk may have been wiped.
 func (sys System) Serve(self cell.Node, replicas []cell.Node) []string {
 	const script = `mkdir -p "$0" && echo "$1" >"$0/myid" && echo "$2" >"$0/zoo.cfg" && shift 2 && exec "$@" "$0/zoo.cfg"`
-	return []string{
+	return slices.Concat([]string{
 		"sh", "-c", script, self.Data, fmt.Sprint(slices.Index(replicas, self) + 1), sys.config(self, replicas),
 		"java", "-Xms1g", "-Xmx8g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:-UsePerfData",
-		"-Djava.net.preferIPv4Stack=true", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
-		"-cp", jar + ":/usr/share/java/slf4j-simple.jar", "org.apache.zookeeper.server.quorum.QuorumPeerMain",
+		"-Djava.net.preferIPv4Stack=true", "-cp", jar + ":/usr/share/java/slf4j-simple.jar",
+	}, logging(), []string{"org.apache.zookeeper.server.quorum.QuorumPeerMain"})
+}
+
+// logging tells the story of each election, and nothing for each client.
+func logging() []string {
+	const logger = "-Dorg.slf4j.simpleLogger."
+	flags := []string{logger + "defaultLogLevel=error", logger + "showDateTime=true", logger + "dateTimeFormat=HH:mm:ss.SSS"}
+	for _, class := range []string{"quorum.QuorumPeer", "quorum.Leader", "quorum.LearnerHandler", "persistence.FileTxnSnapLog"} {
+		flags = append(flags, logger+"log.org.apache.zookeeper.server."+class+"=info")
 	}
+	return flags
 }
 
 func (sys System) config(self cell.Node, replicas []cell.Node) string {

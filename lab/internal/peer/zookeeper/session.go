@@ -100,6 +100,7 @@ func isAnswer(err error) bool {
 // attempt makes one call, and fails if it is not answered. The library waits
 // two thirds of the lease for a silent server; a tuned session leaves sooner.
 func attempt[T any](ctx context.Context, s *session, call func() (T, error)) (answer[T], error) {
+	defer s.line.Need()()
 	sent, answers := history.Now(), make(chan answer[T], 1)
 	go func() {
 		value, err := call()
