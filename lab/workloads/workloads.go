@@ -7,3 +7,8 @@ import _ "embed"
 //
 //go:embed tallowmere.yaml
 var Tallowmere []byte
+
+// Fanout changes a file that many cache.
+//
+//go:embed fanout.yaml
+var Fanout []byte

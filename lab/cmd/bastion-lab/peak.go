@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,9 +31,9 @@ func peakCommand() *cobra.Command {
 func (f *peakFlags) register(cmd *cobra.Command) {
 	f.runFlags.register(cmd)
 	flags := cmd.Flags()
-	flags.Float64Var(&f.search.From, "from", 10_000, "the first `rate` to try")
-	flags.Float64Var(&f.search.To, "to", 1_000_000, "the highest `rate` to try")
-	flags.DurationVar(&f.search.Trial, "trial", 8*time.Second, "how long each rate is timed")
+	flags.Float64Var(&f.search.From, "from", peak.Usual.From, "the first `rate` to try")
+	flags.Float64Var(&f.search.To, "to", peak.Usual.To, "the highest `rate` to try")
+	flags.DurationVar(&f.search.Trial, "trial", peak.Usual.Trial, "how long each rate is timed")
 }
 
 func (f *peakFlags) peak(ctx context.Context) error {
@@ -42,7 +41,7 @@ func (f *peakFlags) peak(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	result, err := f.find(ctx, cfg)
+	result, err := findPeak(ctx, f.search, cfg)
 	if err != nil {
 		return err
 	}
@@ -50,13 +49,12 @@ func (f *peakFlags) peak(ctx context.Context) error {
 	return verdict(f.json, result, result.Violations > 0)
 }
 
-func (f *peakFlags) find(ctx context.Context, cfg local.Config) (*peak.Result, error) {
+func findPeak(ctx context.Context, search peak.Search, cfg local.Config) (*peak.Result, error) {
 	cfg.Scale, cfg.Report = 1, func(string, ...any) {}
-	if cfg.Shards == local.Enough {
-		cfg.Shards = peak.Shards
-	}
-	return f.search.Run(ctx, report, func(workload []byte) (*figures.Result, error) {
+	return search.Run(ctx, report, func(workload []byte) (*figures.Result, error) {
+		trial, cancel := context.WithTimeoutCause(ctx, search.Limit(), peak.ErrBacklog)
+		defer cancel()
 		cfg.Workload = workload
-		return local.Run(ctx, cfg)
+		return local.Run(trial, cfg)
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/bastion/lab/internal/compare"
+	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/peak"
 	"github.com/tallowmere/bastion/lab/internal/peer/zookeeper"
 )
@@ -15,9 +17,20 @@ import (
 func TestCompareWithEtcd(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
-	log, status := lab(t, "compare", "testdata/peers.yaml", "--systems", "etcd", "--out", out)
-	checkPeer(t, log, status, filepath.Join(out, "etcd-1.json"))
-	for file, want := range map[string]string{"comparison.md": "| `violations` | 0 |", "over-time.svg": "kill master", "percentiles.svg": "<polyline"} {
+	log, status := lab(t, "compare", "testdata/peers.yaml", "--systems", "etcd", "--jobs", "main", "--scale", "1", "--out", out)
+	var run compare.Run
+	text, _ := os.ReadFile(filepath.Join(out, "runs", "main-etcd-1.json")) // if it is missing, it will not parse
+	if err := json.Unmarshal(text, &run); status != 0 || err != nil {
+		t.Fatalf("exit status %d, %v\n%s", status, err, log)
+	}
+	checkPeer(t, *run.Result)
+
+	// A system that fails joins the table, at the scale of the runs before it.
+	log, status = lab(t, "compare", "testdata/peers.yaml", "--systems", "bastion", "--bastion", "false", "--jobs", "main", "--out", out)
+	if status != trouble {
+		t.Errorf("exit status %d\n%s", status, log)
+	}
+	for file, want := range map[string]string{"comparison.md": "| `violations` | – | 0 |", "over-time.svg": "kill master", "percentiles.svg": "<polyline"} {
 		if text, err := os.ReadFile(filepath.Join(out, file)); !strings.Contains(string(text), want) {
 			t.Errorf("no %q in %s: %v\n%s", want, file, err, text)
 		}
@@ -36,16 +49,14 @@ func TestZooKeeper(t *testing.T) {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	run := exec.CommandContext(t.Context(), program, "run", "testdata/peers.yaml", "--system", "zookeeper", "--json", result)
-	log, _ := run.CombinedOutput() // the status says it all
-	checkPeer(t, string(log), run.ProcessState.ExitCode(), result)
+	if log, err := run.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, log)
+	}
+	checkPeer(t, readResult(t, result))
 }
 
-func checkPeer(t *testing.T, log string, status int, result string) {
+func checkPeer(t *testing.T, r figures.Result) {
 	t.Helper()
-	if t.Log(log); status != 0 {
-		t.Fatalf("exit status %d", status)
-	}
-	r := readResult(t, result)
 	for _, op := range []string{"read", "write", "cas", "delete", "list", "lock", "check", "leader"} {
 		if o := r.Ops[op]; o.Completed == 0 || o.Failed != 0 {
 			t.Errorf("%s: %+v", op, o)

@@ -134,7 +134,7 @@ var errNeedsRoot = errors.New("only root can cut a peer's server off: run as roo
 // arrangeIsolation returns nil if the run can go on in this process, and the
 // exitStatus of the rerun if it needed a network of its own.
 func (f *runFlags) arrangeIsolation(ctx context.Context, ofPeers bool) error {
-	w, err := workload.Parse(f.Workload, f.Scale)
+	w, err := workload.Parse(f.Workload, 1)
 	if err != nil || cell.InOwnNetwork() || !w.Has(workload.IsolateMaster, workload.IsolateReplica) {
 		return err
 	}

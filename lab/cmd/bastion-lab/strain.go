@@ -41,7 +41,7 @@ func (f *peakFlags) overload(ctx context.Context, o strain.Overload) error {
 		return err
 	}
 	if o.PeakPerS == 0 {
-		found, err := f.find(ctx, cfg)
+		found, err := findPeak(ctx, f.search, cfg)
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 )
 
 // The picture's size, and the edges of the plot in it.
@@ -39,7 +38,7 @@ type mark struct {
 
 type curve struct {
 	name, colour string
-	dashed       bool
+	stroke       string // SVG attributes
 	points       []point
 }
 
@@ -106,11 +105,11 @@ func (c *canvas) drawMarks() {
 func (c *canvas) drawAxes() {
 	for power := c.low; power <= c.high; power++ {
 		ms := math.Pow(10, power)
-		label := time.Duration(math.Round(ms * float64(time.Millisecond))).String()
+		label := fmt.Sprintf("%.3g ms", ms)
 		if c.endless && power == c.high {
 			label = "never"
 		} else if ms >= 1000 {
-			label = fmt.Sprint(ms/1000, "s")
+			label = fmt.Sprint(ms/1000, " s")
 		}
 		c.draw(`<path d="M%d %.1f H%d" stroke="#ddd"/>`, left, c.y(ms), right)
 		c.text(left-8, c.y(ms)+4, "end", label)
@@ -126,10 +125,7 @@ func (c *canvas) drawAxes() {
 func (c *canvas) drawCurves() {
 	const keyY, keyWidth = 48, 165
 	for i, curve := range slices.Backward(c.curves) {
-		pen := fmt.Sprintf(`fill="none" stroke="%s" stroke-width="2"`, curve.colour)
-		if curve.dashed {
-			pen = fmt.Sprintf(`fill="none" stroke="%s" stroke-width="1.4" stroke-dasharray="4 2"`, curve.colour)
-		}
+		pen := fmt.Sprintf(`fill="none" stroke="%s" stroke-linejoin="round" %s`, curve.colour, curve.stroke)
 		var points []string
 		for _, p := range curve.points {
 			points = append(points, fmt.Sprintf("%.1f,%.1f", c.x(p.x), c.y(p.ms)))

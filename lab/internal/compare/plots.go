@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion/lab/internal/figures"
+	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
 // colours can be told apart by the colour-blind (Okabe and Ito).
@@ -13,25 +14,31 @@ var colours = map[string]string{"bastion": "#0072b2", "etcd": "#d55e00", "zookee
 
 // curves draws each system's typical run. The first system goes on top.
 func (c *Comparison) curves(points func(*figures.Result) []point) (all []curve) {
-	for _, k := range c.contenders {
-		if r := k.typical(); r != nil {
-			family, tuned := strings.CutSuffix(k.name, "-tuned")
-			all = append(all, curve{name: k.name, colour: colours[family], dashed: tuned, points: points(r)})
+	for _, system := range c.systems() {
+		if r := c.typical(system); r != nil {
+			family, tuned := strings.CutSuffix(system, "-tuned")
+			stroke := `stroke-width="1.6"`
+			if tuned {
+				stroke = `stroke-width="1.3" stroke-dasharray="4 2"`
+			} else if system == "bastion" {
+				stroke = `stroke-width="2.8"`
+			}
+			all = append(all, curve{name: system, colour: colours[family], stroke: stroke, points: points(r)})
 		}
 	}
 	return all
 }
 
-func (c *Comparison) title(what string) string {
-	return fmt.Sprintf("%s: %s, %d sessions", what, c.w.Name, c.w.Sessions())
+func title(what string, w *workload.Workload) string {
+	return fmt.Sprintf("%s: %s at scale %g, %d sessions", what, w.Name, w.Scale, w.Sessions())
 }
 
-func (c *Comparison) overTime() chart {
-	ch := chart{title: c.title("Each second's p99 of changes"), xLabel: "seconds after the warm-up", xMax: c.w.Duration.Seconds()}
+func (c *Comparison) overTime(w *workload.Workload) chart {
+	ch := chart{title: title("Each second's p99 of changes", w), xLabel: "seconds after the warm-up", xMax: w.Duration.Seconds()}
 	for x, step := 0.0, 5*math.Ceil(ch.xMax/80); x <= ch.xMax; x += step {
 		ch.ticks = append(ch.ticks, tick{x, fmt.Sprint(x)})
 	}
-	for _, o := range c.w.Schedule() {
+	for _, o := range w.Schedule() {
 		m := mark{from: o.Begin.Seconds(), until: o.Begin.Seconds(), label: strings.ReplaceAll(string(o.Do), "_", " ")}
 		if o.Do.StrikesServers() {
 			m.until = min(o.End.Seconds(), ch.xMax)
@@ -41,7 +48,7 @@ func (c *Comparison) overTime() chart {
 	ch.curves = c.curves(func(r *figures.Result) (points []point) {
 		for second, p99 := range r.SecondP99Ms {
 			if p99 > 0 { // or nothing was due
-				points = append(points, point{float64(second), p99}, point{min(float64(second+1), ch.xMax), p99})
+				points = append(points, point{min(float64(second)+0.5, ch.xMax), p99})
 			}
 		}
 		return points
@@ -50,9 +57,9 @@ func (c *Comparison) overTime() chart {
 }
 
 // byPercentile gives each nine the same width.
-func (c *Comparison) byPercentile() chart {
+func (c *Comparison) byPercentile(w *workload.Workload) chart {
 	nines := func(percent float64) float64 { return -math.Log10(1 - percent/100) }
-	ch := chart{title: c.title("Latency of changes, faults included"), xLabel: "percentile", xMax: nines(99.99)}
+	ch := chart{title: title("Latency of changes, faults included", w), xLabel: "percentile", xMax: nines(99.99)}
 	for _, percent := range []float64{0, 50, 90, 99, 99.9, 99.99} {
 		ch.ticks = append(ch.ticks, tick{nines(percent), fmt.Sprint(percent, "%")})
 	}

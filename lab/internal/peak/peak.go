@@ -15,12 +15,9 @@ import (
 )
 
 const (
-	// Shards is enough driver processes that they are not what is measured.
-	Shards = 4
-
 	limitMs   = 100
-	growth    = 1.5  // small, as an overload takes long to drain
-	precision = 1.06 // the ratio of a rate that failed to one that passed
+	growth    = 2
+	precision = 1.05 // the ratio of a rate that failed to one that passed
 	lowest    = 100
 )
 
@@ -42,6 +39,9 @@ type Search struct {
 	Trial    time.Duration
 }
 
+// Usual is the search by which systems are compared.
+var Usual = Search{From: 20_000, To: 1_000_000, Trial: 6 * time.Second}
+
 // A Result is the best trial that passed, and the sum of the checks of all.
 type Result struct {
 	WritesPerS        float64  `json:"writes_per_s"`
@@ -61,6 +61,13 @@ type Trial struct {
 	Failure        string  `json:"failure,omitempty"` // why it does not count
 }
 
+// ErrBacklog is the failure of a trial that was stopped at its Limit.
+var ErrBacklog = errors.New("its backlog did not drain")
+
+// Limit returns how long a trial should be given in all. Retries can keep an
+// overloaded system down for minutes after the arrivals have stopped.
+func (s Search) Limit() time.Duration { return 2*s.Trial + 18*time.Second }
+
 // Run raises the rate until a trial fails, and then bisects.
 func (s Search) Run(ctx context.Context, report func(string, ...any), run func(workload []byte) (*figures.Result, error)) (*Result, error) {
 	if s.From < lowest || s.To < s.From || s.Trial <= 0 {
@@ -70,8 +77,8 @@ func (s Search) Run(ctx context.Context, report func(string, ...any), run func(w
 	passed, failed := 0.0, math.Inf(1)
 	for rate := s.From; rate >= lowest && passed < s.To && failed > passed*precision; rate = min(next(passed, failed), s.To) {
 		// The warm-up is long enough for a JVM to compile itself.
-		figs, err := run(fmt.Appendf(nil, workload, s.Trial/2, s.Trial, rate))
-		if err != nil && (ctx.Err() != nil || passed == 0) {
+		figs, err := run(fmt.Appendf(nil, workload, s.Trial*2/3, s.Trial, rate))
+		if err != nil && (ctx.Err() != nil || passed == 0 && !errors.Is(err, ErrBacklog)) {
 			return nil, err
 		}
 		t := result.add(rate, s.Trial, figs, err)

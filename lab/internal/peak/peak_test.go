@@ -14,6 +14,7 @@ func TestSearchEndsJustBelowTheLimit(t *testing.T) {
 		"slow":     func(r *figures.Result) { r.Ops["write"] = figures.OpFigures{P99Ms: 100} },
 		"failing":  func(r *figures.Result) { r.Ops["write"] = figures.OpFigures{Failed: 1} },
 		"electing": func(r *figures.Result) { r.UnprovokedElections++ },
+		"stuck":    nil,
 		"wrong":    func(r *figures.Result) { r.Violations++ },
 	} {
 		for _, limit := range []float64{700, 47_000} {
@@ -25,7 +26,9 @@ func TestSearchEndsJustBelowTheLimit(t *testing.T) {
 				}
 				rate := w.Groups["writers"].Ops[0].Rate
 				r := &figures.Result{Servers: new(figures.Servers), Ops: map[string]figures.OpFigures{"write": {Completed: int64(rate), P99Ms: 99}}}
-				if rate > limit {
+				if rate > limit && overload == nil {
+					return nil, peak.ErrBacklog
+				} else if rate > limit {
 					overload(r)
 				}
 				return r, nil
