@@ -54,7 +54,7 @@ func New(out Outbox) *Relay {
 func (r *Relay) Master() string { return r.master }
 
 // FromReplica takes a batch from a replica. A master that has since been
-// replaced checked its lease before it sent, so its word is passed on too.
+// replaced checked its lease before it sent, so its word on leases is passed on too.
 func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	if d.Report != nil {
 		r.cell.reports[name] = d.Report
@@ -74,10 +74,14 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	for _, sr := range d.Renewals {
 		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal})
 	}
-	for _, replies := range d.Replies {
-		r.deal(replies)
+	// A call must have one reply, so the old master's are dropped once a new one is asked. Or a
+	// client could use its id again between the two, and have one read's answer shelved as another's.
+	if r.master == "" || d.Epoch == r.epoch {
+		for _, replies := range d.Replies {
+			r.deal(replies)
+		}
+		r.dealVersions(d.Versions)
 	}
-	r.dealVersions(d.Versions)
 	for _, token := range d.Ended {
 		r.toSession(token, &pb.ServerFrame{Ended: true})
 	}

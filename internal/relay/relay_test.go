@@ -131,7 +131,7 @@ func TestNewMasterGetsWhatIsUnansweredChangesFirst(t *testing.T) {
 	w.ask(1, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
 	w.ask(2, &pb.Request{Id: 1, Change: &pb.Change{Close: true}})
 	w.callers()
-	w.FromReplica("r1", &pb.Downlink{Replies: []*pb.Replies{{Reply: &pb.Reply{}, Clients: []uint64{1}, Ids: []uint64{1}}}})
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{}, Clients: []uint64{1}, Ids: []uint64{1}}}})
 
 	w.announce("r2", 2)
 	w.announce("r1", 1) // the old master has yet to find out
@@ -149,11 +149,11 @@ func TestBytesCrossOnceAndOnlyTheMasterSaysWhatIsCurrent(t *testing.T) {
 		return w.up[0].Calls[0].Kept
 	}
 	confirm := func(id, version uint64) {
-		w.FromReplica("r1", &pb.Downlink{Versions: &pb.Versions{Clients: []uint64{id}, Ids: []uint64{1}, Versions: []uint64{version}, Cacheable: []bool{false}}})
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Versions: &pb.Versions{Clients: []uint64{id}, Ids: []uint64{1}, Versions: []uint64{version}, Cacheable: []bool{false}}})
 	}
 	read(0)
 	first := &pb.Reply{Answer: &pb.Answer{Version: 7, Cacheable: true, Contents: []byte("seven")}}
-	w.FromReplica("r1", &pb.Downlink{Replies: []*pb.Replies{{Reply: first, Clients: []uint64{0}, Ids: []uint64{1}}}})
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: first, Clients: []uint64{0}, Ids: []uint64{1}}}})
 	if kept := read(1); kept != 7 || len(w.answers) != 1 {
 		t.Fatalf("the second read offered version %d, and there have been %d answers", kept, len(w.answers))
 	}
@@ -177,5 +177,30 @@ func TestMembersAreLearnedWithoutAMaster(t *testing.T) {
 	report("r2", 5, r1, r2)
 	if !slices.Contains(w.Replicas(), joined) {
 		t.Fatalf("the members are %v, without the one that may be master", w.Replicas())
+	}
+}
+
+// Two masters may both answer one call. A client that used its id again in
+// between could have the second answer taken for that of another read.
+func TestClientCannotPoisonTheShelfAcrossAFailover(t *testing.T) {
+	const hostile, victim = 0, 1
+	w := newWires(2)
+	answer := func(from string, epoch uint64) {
+		statOnly := &pb.Reply{Answer: &pb.Answer{Version: 7, Stat: &pb.Stat{Size: 5}}}
+		w.FromReplica(from, &pb.Downlink{Epoch: epoch, Replies: []*pb.Replies{{Reply: statOnly, Clients: []uint64{hostile}, Ids: []uint64{1}}}})
+	}
+	w.announce("r1", 1)
+	w.ask(hostile, &pb.Request{Id: 1, Read: &pb.Read{Name: "/f", StatOnly: true}})
+	w.callers()
+	w.announce("r2", 2)
+	w.callers()
+	answer("r1", 1)
+	w.ask(hostile, &pb.Request{Id: 1, Read: &pb.Read{Name: "/f", Interest: 1}})
+	w.callers()
+	answer("r2", 2)
+
+	w.ask(victim, &pb.Request{Id: 1, Read: &pb.Read{Name: "/f", Interest: 1}})
+	if w.callers(); w.up[0].Calls[0].Kept != 0 {
+		t.Fatal("the proxy takes an answer without contents for the whole file")
 	}
 }
