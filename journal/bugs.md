@@ -107,3 +107,28 @@
   the master from its heartbeats.
 - Found by: `lab/workloads/bad-day.yaml` at scale 1.
 - Fix: an entry, and a tick, are bounded by the work in them. Test: `TestExpiriesAreSpreadOverEntries`.
+
+## A client could put the wrong bytes on a proxy's shelf
+
+- Symptom: none was seen. Other clients of that proxy would have read a file as empty, or as another written at the same revision (P4).
+- Cause: in a failover both masters may answer one read. A client that used the id again after the first answer had the second
+  taken for that of its new read: a `Stat` for the whole file, say.
+- Found by: review.
+- Fix: the old master's replies are dropped once a new one is asked. Test: `TestClientCannotPoisonTheShelfAcrossAFailover`.
+
+## A flood of changes starved all reads
+
+- Symptom: twenty sessions writing 256 KiB files left every read, and so every watch, waiting at the proxies.
+- Cause: reads got credit only below a backlog of three entries, and changes kept theirs up to four.
+- Found by: review.
+- Fix: only a backlog that holds interests keeps reads back. Test: `TestFloodOfChangesCannotStarveReads`.
+
+## A few small requests deposed one master after another
+
+- Symptom: twelve clients that kept 128 `LockInfo` each in flight, on a lock with 10,000 holders, caused nine elections, and no write
+  got through in the five seconds.
+- Cause: a batch was bounded by bytes and calls, not work. One of 256 inspections took 505 ms, of 256 listings 685 ms, and of 48 changes
+  that make deep parents 590 ms. An election takes 200 ms, and the proxy sends the successor the same batch.
+- Found by: review.
+- Fix: `master/effort.go`. Those batches take 10, 6 and 30 ms; the same flood caused no election, and the slowest write took 112 ms.
+  Test: `TestSmallButDearRequestsAreSpreadOverTurns`.

@@ -37,7 +37,7 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 		ch.caller = ch.caller.yield(from)
 	} else if m.standing(sess).expiring {
 		from.fail(errOverloaded) // when it asks again it will have expired
-	} else if !m.ration(sess, c) {
+	} else if !m.afford(c) || !m.ration(sess, c) {
 		from.fail(errOverloaded)
 	} else if ch := m.submit(from, c); ch != nil {
 		m.changes[key] = ch

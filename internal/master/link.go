@@ -69,8 +69,10 @@ func (m *Master) link(id LinkID) *link {
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	m.wakeSome()
 	clear(m.listings)
+	m.effort = 0
+	reads, calls := m.welcome()
 	for _, l := range m.links {
-		l.credit(len(m.unproposed))
+		l.credit(reads, calls)
 		if l.urgent != nil {
 			l.urgent.Epoch = m.epoch
 			send(l.id, l.urgent)
@@ -87,11 +89,19 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	return len(m.waking) > 0
 }
 
-func (l *link) credit(backlog int) {
-	if l.takenReads > 0 && backlog <= readsBacklog {
+// welcome says what proxies may send more of. Reads are held back only by a
+// backlog that they have a part in, or a flood of changes would starve them.
+func (m *Master) welcome() (reads, calls bool) {
+	ofReads := func(p *proposal) bool { return len(p.batch.Gained)+len(p.batch.Lost) > 0 }
+	backlog := len(m.unproposed)
+	return backlog <= readsBacklog || !slices.ContainsFunc(m.unproposed, ofReads), backlog <= callsBacklog
+}
+
+func (l *link) credit(reads, calls bool) {
+	if l.takenReads > 0 && reads {
 		l.batch(true).Taken, l.takenReads = l.takenReads, 0
 	}
-	if l.takenCalls > 0 && backlog <= callsBacklog {
+	if l.takenCalls > 0 && calls {
 		l.batch(false).Taken, l.takenCalls = l.takenCalls, 0
 	}
 }

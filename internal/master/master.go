@@ -28,6 +28,7 @@ type Master struct {
 
 	links     []*link
 	listings  map[answerKey]*pb.Answer // made since the last Flush; they are dear to make
+	effort    int                      // likewise; see effort.go
 	leases    leases
 	contested map[string]*contest // by name
 	rounds    []*round            // open, or closed since the last Tick

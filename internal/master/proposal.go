@@ -48,7 +48,7 @@ func (m *Master) filling(size int) *proposal {
 }
 
 func (m *Master) include(ch *change) {
-	p := m.filling(ch.command.SizeVT() + itemOverhead*m.state.Removals(ch.command))
+	p := m.filling(ch.command.SizeVT() + itemOverhead*(m.state.Removals(ch.command)+m.state.Additions(ch.command)))
 	p.batch.Commands = append(p.batch.Commands, ch.command)
 	p.changes = append(p.changes, ch)
 }

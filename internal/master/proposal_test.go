@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
 )
 
 // An expiry is a few bytes in the log, and much work to apply. Thousands in one
@@ -59,5 +60,30 @@ func TestOneSessionCannotFillTheLogAheadOfOthers(t *testing.T) {
 	c.advance(time.Second)
 	if ahead := slices.Index(order, "other"); len(order) != flood+1 || ahead > flood/4 {
 		t.Fatalf("of %d writes, %d came before the other session's", len(order), ahead)
+	}
+}
+
+func TestFloodOfChangesCannotStarveReads(t *testing.T) {
+	const writers, writes, reads = 20, 10, 8
+	c := newCell(t)
+	for i := range writers + 1 {
+		c.open(fmt.Sprint(i), administrator)
+	}
+	c.settle()
+	c.logHeld = true
+	contents, answered := make([]byte, pb.MaxFile), 0
+	for _, cl := range c.clients[1:] {
+		for range writes {
+			cl.session.Change(c.now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/" + cl.name, Contents: contents}}}, func(*pb.Reply, error) {})
+		}
+	}
+	for range reads { // each in a batch of its own, while the log takes one entry
+		c.clients[0].session.Fetch(c.now, &pb.Read{Name: "/"}, func(*session.Answer, error) { answered++ })
+		c.settle()
+		c.master.Applied(c.now, c.apply(c.log[0]))
+		c.log = c.log[1:]
+	}
+	if c.settle(); answered != reads {
+		t.Fatalf("%d of %d reads were answered, though none needs the log", answered, reads)
 	}
 }

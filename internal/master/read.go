@@ -90,7 +90,12 @@ func (m *Master) answer(r read, cacheable bool) {
 	}
 	a := m.listings[key]
 	if a == nil {
+		if m.spent() && state.IsListing(r.Name) {
+			r.caller.fail(errOverloaded)
+			return
+		}
 		a = m.state.Read(r.Read)
+		m.effort += len(a.Entries)
 		if a.Cacheable = key.cacheable; len(a.Entries) > 0 {
 			m.listings[key] = a
 		}

@@ -12,6 +12,7 @@ package state
 import (
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -172,6 +173,16 @@ func (s *State) Removals(c *pb.Command) int {
 		return 0
 	}
 	return len(sess.interests) + len(sess.ephemerals) + len(sess.claims)
+}
+
+// Additions returns at most how many directories the command would make without naming them.
+func (s *State) Additions(c *pb.Command) (n int) {
+	for _, op := range c.Change.GetTxn().GetOps() {
+		for dir, _ := name.Split(op.Path); op.Parents && s.tree.nodes[dir] == nil; dir, _ = name.Split(dir) {
+			n++
+		}
+	}
+	return n
 }
 
 // ends reports whether the command ends its session.

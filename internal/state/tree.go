@@ -109,6 +109,12 @@ func (s *State) put(path string, n *node) {
 	}
 }
 
+// IsListing reports whether a name is that of a directory's listing.
+func IsListing(of string) bool {
+	_, listing := name.Parse(of)
+	return listing
+}
+
 // Version returns the version of a name's answer, or 0 if it is absent.
 func (s *State) Version(of string) uint64 {
 	path, listing := name.Parse(of)

@@ -1,0 +1,29 @@
+package master
+
+// A batch is bounded by its bytes, but three requests are small and dear: a
+// listing, an Inspect, and a change that makes its parents. A batch of them
+// would keep the master from its heartbeats until it was deposed, and then the
+// proxy would send the same batch to its successor (F3). So the master does only
+// so much of such work between Flushes, and tells the rest to ask again.
+
+import "github.com/tallowmere/bastion/internal/pb"
+
+const (
+	// maxEffort is some ten milliseconds' worth, at most one request over. The
+	// unit is one entry of a listing, or one claim on a lock.
+	maxEffort = 1 << 16
+	// directoryEffort is that of a directory that a change makes without naming it.
+	directoryEffort = 16
+)
+
+func (m *Master) spent() bool { return m.effort >= maxEffort }
+
+// afford counts the effort of a change, unless it is dear and must wait.
+func (m *Master) afford(c *pb.Command) bool {
+	effort := directoryEffort * m.state.Additions(c)
+	if effort > 0 && m.spent() {
+		return false
+	}
+	m.effort += effort
+	return true
+}

@@ -1,0 +1,57 @@
+package master_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// One batch of each of these once took longer than an election.
+func TestSmallButDearRequestsAreSpreadOverTurns(t *testing.T) {
+	const requests, things = 64, 4096
+	mkdirs := func(format string, i, n int) *pb.Txn {
+		txn := &pb.Txn{}
+		for j := range n {
+			txn.Ops = append(txn.Ops, &pb.Op{Kind: pb.Op_MKDIR, Path: fmt.Sprintf(format, i, j), Parents: true})
+		}
+		return txn
+	}
+	c := newCell(t)
+	c.open("a", administrator)
+	c.settle()
+	s := c.clients[0].session
+	for i := range things {
+		s.Change(c.now, mkdirs("/d/%d-%d", i, 1), func(*pb.Reply, error) {})
+		s.Acquire(c.now, &pb.Acquire{Path: "/d", Shared: true}, func(*pb.Sequencer, error) {})
+	}
+	c.settle()
+
+	for kind, ask := range map[string]func(int, func(*pb.Reply, error)){
+		"listings": func(i int, done func(*pb.Reply, error)) {
+			s.Query(c.now, &pb.Request{Read: &pb.Read{Name: "/d/", After: fmt.Sprint("+", i)}}, done)
+		},
+		"inspections": func(_ int, done func(*pb.Reply, error)) {
+			s.Query(c.now, &pb.Request{Inspect: &pb.Inspect{Path: "/d"}}, done)
+		},
+		"deep changes": func(i int, done func(*pb.Reply, error)) {
+			s.Change(c.now, mkdirs("/%d-%d"+strings.Repeat("/a", 31), i, 16), done)
+		},
+	} {
+		done := 0
+		for i := range requests {
+			ask(i, func(_ *pb.Reply, err error) {
+				if err == nil {
+					done++
+				}
+			})
+		}
+		c.settle()
+		atOnce := done
+		if c.advance(5 * time.Second); atOnce > requests/2 || done != requests {
+			t.Errorf("of %d %s, %d were done in one turn and %d in the end", requests, kind, atOnce, done)
+		}
+	}
+}
