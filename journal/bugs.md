@@ -132,3 +132,11 @@
 - Found by: review.
 - Fix: `master/effort.go`. Those batches take 10, 6 and 30 ms; the same flood caused no election, and the slowest write took 112 ms.
   Test: `TestSmallButDearRequestsAreSpreadOverTurns`.
+
+## One client's acknowledgements stalled the master
+
+- Symptom: a watcher of 49,920 names that woke from a pause in which all were written held the master's loop for 0.9 s, which is an election.
+  Acknowledging in reverse order held it for 7.6 s.
+- Cause: each acknowledgement scanned the session's debts, and closed the gap that it left.
+- Found by: review.
+- Fix: a binary search, and renewals sweep. It takes 12 ms: `go test ./internal/master -run none -bench AcknowledgeABacklog`.

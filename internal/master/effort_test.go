@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
 )
 
 // One batch of each of these once took longer than an election.
@@ -53,5 +54,37 @@ func TestSmallButDearRequestsAreSpreadOverTurns(t *testing.T) {
 		if c.advance(5 * time.Second); atOnce > requests/2 || done != requests {
 			t.Errorf("of %d %s, %d were done in one turn and %d in the end", requests, kind, atOnce, done)
 		}
+	}
+}
+
+// A watcher of many names wakes from a pause in which all were written.
+func BenchmarkAcknowledgeABacklog(b *testing.B) {
+	const txns = 390
+	for range b.N {
+		b.StopTimer()
+		c := newCell(b)
+		c.open("watcher", administrator)
+		c.open("writer", administrator)
+		c.settle()
+		watcher, writer := c.clients[0], c.clients[1]
+		for i := range txns {
+			txn := &pb.Txn{}
+			for j := range pb.MaxOps {
+				path := fmt.Sprintf("/%d-%d", i, j)
+				watcher.session.Watch(c.now, path, func(*session.Answer, error) {})
+				txn.Ops = append(txn.Ops, &pb.Op{Kind: pb.Op_WRITE, Path: path})
+			}
+			writer.frozen = true
+			c.settle()
+			writer.session.Change(c.now, txn, func(*pb.Reply, error) {})
+		}
+		watcher.frozen, writer.frozen = true, false
+		c.settle()
+		up, token := &pb.Uplink{Epoch: c.master.Epoch()}, pb.Token(watcher.session.Secret(), administrator)
+		for round := range uint64(txns * pb.MaxOps) {
+			up.Acks = append(up.Acks, &pb.Acks{Ack: &pb.Ack{Epoch: up.Epoch, Round: round + 1}, Sessions: []uint64{token}})
+		}
+		b.StartTimer()
+		c.master.Receive(c.now, link, up)
 	}
 }

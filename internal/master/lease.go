@@ -43,9 +43,9 @@ type standing struct {
 	sessionUntil, cacheUntil clock.Instant
 	expiring                 bool // it will be renewed no more (L4)
 
-	route *link // where it was last heard
-	stamp int64 // of its newest KeepAlive
-	debts []debt
+	route *link  // where it was last heard
+	stamp int64  // of its newest KeepAlive
+	debts []debt // in order of round; some may no longer be due
 }
 
 func (st *standing) reachable() bool { return st.route != nil && !st.route.closed }

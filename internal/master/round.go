@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -41,6 +42,8 @@ type debt struct {
 }
 
 func (r *round) open() bool { return r != nil && len(r.cachers) > 0 }
+
+func (d debt) compare(round uint64) int { return cmp.Compare(d.round.invalidation.Round, round) }
 
 func (d debt) due(now clock.Instant) bool {
 	return d.at < len(d.round.cachers) && now < d.round.cachers[d.at].until
@@ -120,11 +123,10 @@ func (m *Master) acknowledge(acks *pb.Acks) {
 		if sess == nil {
 			continue
 		}
-		st := m.standing(sess)
-		if i := slices.IndexFunc(st.debts, func(d debt) bool { return d.round.invalidation.Round == acks.Ack.Round }); i >= 0 {
-			d := st.debts[i]
-			st.debts = slices.Delete(st.debts, i, i+1)
-			m.settle(d)
+		// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
+		debts := m.standing(sess).debts
+		if i, ok := slices.BinarySearchFunc(debts, acks.Ack.Round, debt.compare); ok {
+			m.settle(debts[i])
 		}
 	}
 }
