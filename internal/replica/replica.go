@@ -43,7 +43,7 @@ const (
 	turn = 500 * time.Microsecond
 	// leaseTurn gives leases most of the time if they need it (L5). But not all: a new
 	// master is owed a whole fleet's at once, and must keep up its own heartbeats.
-	leaseTurn = 8 * turn
+	leaseTurn = 25 * time.Millisecond
 )
 
 var errStopped = errors.New("the replica has been stopped")

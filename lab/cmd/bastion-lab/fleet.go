@@ -59,7 +59,7 @@ func (f *fleetFlags) measure(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("with %d sessions: %w", n, err)
 		}
-		rep.Results = append(rep.Results, r)
+		rep.Add(r)
 	}
 	fmt.Print(rep.Table())
 	if f.svg != "" {

@@ -57,7 +57,7 @@ type Result struct {
 	CachesLapsed int     `json:"caches_lapsed"`
 
 	HeapPerSession float64 `json:"heap_bytes_per_session"`
-	RSSPerSession  float64 `json:"rss_bytes_per_session"`
+	RSSPerSession  float64 `json:"rss_bytes_per_session,omitempty"` // see Report.Add
 	HeapMiB        float64 `json:"heap_mib"`
 	RSSMiB         float64 `json:"rss_mib"`
 	LogMiB         float64 `json:"log_mib"`
@@ -136,7 +136,6 @@ func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
 	}
 	t.HeapMiB, t.RSSMiB, t.LogMiB = after.heap/(1<<20), after.resident/(1<<20), after.log/(1<<20)
 	t.HeapPerSession = (after.heap - after.log - (before.heap - before.log)) / float64(t.Sessions)
-	t.RSSPerSession = (after.resident - before.resident) / float64(t.Sessions)
 	t.cfg.Report("timing KeepAlives alone")
 	t.KeepAlives = t.loadOver(ctx, master, t.window)
 	return nil

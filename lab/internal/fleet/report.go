@@ -17,6 +17,15 @@ type Report struct {
 	Results []*Result `json:"results"`
 }
 
+// Add takes the next size. Resident memory is compared with the smallest fleet's,
+// for a cell with no sessions yet is swollen by the garbage of creating its files.
+func (rep *Report) Add(r *Result) {
+	rep.Results = append(rep.Results, r)
+	if least := rep.Results[0]; r.Sessions > least.Sessions {
+		r.RSSPerSession = (r.RSSMiB - least.RSSMiB) * (1 << 20) / float64(r.Sessions-least.Sessions)
+	}
+}
+
 // A series is one figure, for any size.
 type series struct {
 	name string
@@ -47,7 +56,7 @@ var plotted = []panel{
 var tabled = []panel{
 	{"Bytes a session", []series{
 		{"live heap", func(r *Result) float64 { return r.HeapPerSession }},
-		{"resident", func(r *Result) float64 { return r.RSSPerSession }},
+		{"resident, over the smallest", func(r *Result) float64 { return r.RSSPerSession }},
 	}},
 	{"A second", []series{
 		{"sessions opened", func(r *Result) float64 { return r.OpenedPerS }},
