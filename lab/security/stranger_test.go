@@ -77,7 +77,7 @@ func TestStrangersMayOnlyProbe(t *testing.T) {
 			for _, c := range strangers(t, "admin", "root") {
 				status, answer := c.request(t, server, call[0], call[1], call[2])
 				if status != 0 && status != http.StatusUnauthorized && !strings.Contains(answer, "use https") {
-					t.Errorf("%v, %s: %d %s", call, c.name, status, answer)
+					t.Errorf("%v, %s: %d %.80q", call, c.name, status, answer)
 				}
 			}
 		}
