@@ -93,7 +93,7 @@ func (c caller) client(t testing.TB, server devcell.Process) *bastion.Client {
 	return client
 }
 
-func (c caller) web(t *testing.T, server devcell.Process) (client *http.Client, base string) {
+func (c caller) web(t testing.TB, server devcell.Process) (client *http.Client, base string) {
 	client = &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: c.tls.Clone(), ForceAttemptHTTP2: true}}
 	t.Cleanup(client.CloseIdleConnections)
 	if c.tls == nil {
@@ -103,7 +103,7 @@ func (c caller) web(t *testing.T, server devcell.Process) (client *http.Client, 
 }
 
 // request returns status 0 if the connection was refused. A body is JSON.
-func (c caller) request(t *testing.T, server devcell.Process, method, path, body string, header ...string) (status int, answer string) {
+func (c caller) request(t testing.TB, server devcell.Process, method, path, body string, header ...string) (status int, answer string) {
 	client, base := c.web(t, server)
 	r := must(http.NewRequestWithContext(t.Context(), method, base+path, strings.NewReader(body)))
 	r.Header.Set("Content-Type", "application/json")

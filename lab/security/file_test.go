@@ -94,6 +94,7 @@ func TestAForbiddenFileByAnyCall(t *testing.T) {
 			{"GET", "/v1/files" + v.file, ""}, {"HEAD", "/v1/files" + v.file, ""}, {"GET", "/v1/files" + v.dir, ""},
 			{"GET", "/v1/files" + v.file, "", "If-None-Match", etag}, {"GET", "/v1/files" + v.file, "", "If-Match", stale},
 			{"PUT", "/v1/files" + v.file, "x", "If-Match", stale}, {"DELETE", "/v1/files" + v.file, "", "If-Match", stale},
+			{"GET", "/console/node?path=" + v.file, ""}, {"GET", "/console/node?path=" + v.dir, ""},
 			{"POST", rpc + "Read", path(v.file)}, {"POST", rpc + "Stat", path(v.file)}, {"POST", rpc + "List", path(v.dir)},
 			{"POST", rpc + "Inspect", path(v.file)}, {"POST", rpc + "Poll", path(v.file)},
 		} {
@@ -111,7 +112,7 @@ func TestAForbiddenFileByAnyCall(t *testing.T) {
 		if status, _ := v.owner.request(t, server, "GET", "/v1/files"+v.file, "", "Sec-Fetch-Site", "cross-site"); status != http.StatusForbidden {
 			t.Errorf("another site's page, in the owner's browser: %d", status)
 		}
-		for _, page := range []string{"/", "/metrics"} {
+		for _, page := range []string{"/", "/metrics", "/console/overview", "/console/sessions", fmt.Sprint("/console/session?id=", v.cacher.ID())} {
 			_, answer := v.thief.request(t, server, "GET", page, "")
 			for _, secret := range []string{password, base64.StdEncoding.EncodeToString([]byte(password)), v.owner.name} {
 				if strings.Contains(answer, secret) {

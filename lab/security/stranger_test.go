@@ -68,7 +68,7 @@ func TestStrangersGetNoWelcome(t *testing.T) {
 func TestStrangersMayOnlyProbe(t *testing.T) {
 	atEveryServer(t, func(t *testing.T, server devcell.Process) {
 		for _, call := range [][3]string{
-			{"GET", "/"}, {"GET", "/metrics"}, {"GET", "/debug/pprof/heap"}, {"GET", "/v1/files/"}, {"PUT", "/v1/files/probed", "x"},
+			{"GET", "/"}, {"GET", "/console/overview"}, {"GET", "/metrics"}, {"GET", "/debug/pprof/heap"}, {"GET", "/v1/files/"}, {"PUT", "/v1/files/probed", "x"},
 			{"POST", "/bastion.v1.Bastion/List", `{"path": "/"}`}, {"POST", "/bastion.v1.Bastion/Open", "{}"},
 		} {
 			if status, answer := showing("", sound("admin", "root")).request(t, server, call[0], call[1], call[2]); status/100 != 2 {

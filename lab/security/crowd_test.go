@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
@@ -38,7 +39,7 @@ func BenchmarkCrowd(b *testing.B) {
 					must(nc, err).Close()
 				}
 			}
-			before := residentKiB(proxy.PID)
+			heapBefore, stacksBefore := memory(b, proxy)
 			pings := keepPinging(proxy.Addr)
 			b.ResetTimer()
 			attempts := arrive(b, crowd, proxy.Addr)
@@ -47,7 +48,10 @@ func BenchmarkCrowd(b *testing.B) {
 			b.ReportMetric(float64(attempts)/crowdSize, "attempts/client")
 			b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "ping-p99-ms")
 			b.ReportMetric(waits[len(waits)-1].Seconds()*1000, "ping-max-ms")
-			b.ReportMetric((residentKiB(proxy.PID)-before)/crowdSize, "KiB/client")
+			memory(b, proxy) // the first collection only ages what is pooled
+			heap, stacks := memory(b, proxy)
+			b.ReportMetric((heap-heapBefore)/crowdSize, "heap-KiB/client")
+			b.ReportMetric((stacks-stacksBefore)/crowdSize, "stack-KiB/client")
 		})
 	}
 }
@@ -109,7 +113,11 @@ func init() {
 	os.Exit(0)
 }
 
-func residentKiB(pid int) float64 {
-	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)))
-	return must(strconv.ParseFloat(string(regexp.MustCompile(`VmRSS:\s+(\d+)`).FindSubmatch(status)[1]), 64))
+// memory returns a server's live heap and its stacks, in KiB, after a collection.
+func memory(b *testing.B, server devcell.Process) (heap, stacks float64) {
+	_, profile := holder("admin").request(b, server, "GET", "/debug/pprof/heap?gc=1&debug=1", "")
+	figure := func(name string) float64 {
+		return must(strconv.ParseFloat(regexp.MustCompile("# " + name + ` = (\d+)`).FindStringSubmatch(profile)[1], 64)) / 1024
+	}
+	return figure("HeapAlloc"), figure("Stack")
 }

@@ -1,0 +1,73 @@
+# TLS: what it costs, and a crowd of handshakes
+
+All figures are from 16 cores of a virtual Xeon that other work was keeping busy (load average 17 to 60). Compare rows, and
+trust no absolute number. Nothing here was measured at full size.
+
+## Keys and key exchange
+
+`go test ./internal/trust -run - -bench Handshake -benchtime 1000x -count 3 -cpu 2`: the median of the server's time, in µs.
+
+| key | exchange | full | resumed | bytes, full / resumed |
+|---|---|---|---|---|
+| **P-256** | **X25519** | 511 | 261 | 1,518 / 2,107 |
+| P-256 | X25519 + ML-KEM | 647 | 383 | 3,790 / 4,377 |
+| Ed25519 | X25519 | 459 | 245 | 1,374 / 1,845 |
+| Ed25519 | X25519 + ML-KEM | 586 | 413 | 3,646 / 4,117 |
+
+Ed25519 saves a tenth, and browsers, which must show a certificate to the status page, do not take it. ML-KEM, Go's default,
+adds 47% to a resumed handshake, so the client library does not offer it; servers accept it, and use it among themselves.
+Resumption halves the work and no more, since Go always makes a fresh key exchange.
+
+An idle client of a proxy, among 6,000, takes 11 to 12 KiB of heap and 4.6 KiB of stack in TLS, against 2.3 and 4.0 in the clear
+(`/debug/pprof/heap?gc=1&debug=1`, before and after). That is about 140 MiB more for 15,000.
+
+## Pacing
+
+A lost proxy's clients all arrive at once. In `lab/security`, `go test -run - -bench Crowd/resumed=true -benchtime 1x -cpu 16`
+sends 6,000 at one proxy while another process pings it. `GOMAXPROCS=2` made the proxy small. Four runs of each, in turn:
+
+| | slowest ping, ms: full | resumed | all in after, s: full | resumed |
+|---|---|---|---|---|
+| no pacing | 487 to 700 | 231 to 476 | 3.3 to 7.1 | 1.0 to 2.8 |
+| a rate: 1,000 a second for each thread | 290 to 892 | 294 to 332 | 6.6 to 16.2 | 4.4 to 9.8 |
+| **a bound on those that compute at once** | 149 to 258 | 104 to 190 | 2.7 to 8.6 | 2.0 to 3.1 |
+
+**The rate was our first design, and it failed.** We chose it because a plain semaphore lets a caller who stalls hold a place.
+But a rate assumes that the threads have the cores. When they do not, more is admitted than gets done; and most of the crowd was
+turned away at once, and came back at once: 7 to 19 attempts each. A bound needs no guess at the machine's speed, and the stalling
+caller is answered by giving up the place at each read. It does let a resumed crowd in more slowly than no pacing. With the
+default 8 threads and full handshakes, the slowest ping was 13 and 20 ms in two runs, and all were in after 1.4 and 1.6 s.
+
+## Tickets
+
+Keys could come from the master, or be derived from a secret that the servers are given. Deriving needs no protocol, and works
+while there is no master. Its price is that whoever has the secret can forge a ticket in any name, so a proxy could have become
+a replica. Hence a resumed connection is only a client's, and revoking a server makes a new secret.
+
+## Certificates
+
+- **No host names.** Clients learn addresses from the cell, so a name would prove nothing that the cell and role do not. They
+  are in servers' certificates only for curl and browsers.
+- **A restored cell must have a new name**, which would have voided 40,000 machines' certificates in the middle of a disaster.
+  So those of `prod` are good for `prod.1`.
+- **Connections last for weeks**, so a check at the handshake would make expiry and revocation mean little. A server reviews
+  its connections twice a second. Those of one batch of certificates therefore end together, as one more crowd.
+- **Revocation is a plain list**, not a signed CRL. It travels with `ca.crt`, and whoever can change the one can change the other.
+- **`/metrics` needs a certificate**, of any role. Prometheus can show one; a load balancer's prober often cannot.
+
+## Can the attacks' tests fail?
+
+We broke eleven checks, one at a time: a replica's name in the hello, in a message and in an answer; the administrator's role on
+each port; the certificate overruling the hello; resumption; the cell; a server's role; the session's token; and the ACL when a
+proxy has the bytes. `lab/security` caught each; that of the server's role only by running out of time.
+
+## The main job
+
+`bastion-lab run lab/workloads/tallowmere.yaml --scale 0.05`, once each way. Neither lost a session or broke a promise.
+
+| | worst second, ms | steady p99, ms | median write, ms |
+|---|---|---|---|
+| in the clear | 224 | 12.9 | 2.3 |
+| `--tls` | 230 | 40.5 | 3.0 |
+
+The machine's other load was not the same in the two, so this does not say whether the steady p99 is within the 1.25 times that we want.
