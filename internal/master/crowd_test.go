@@ -5,63 +5,85 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/session"
 )
 
-func TestKeepAlivesThatWaitInAQueueCostNoSession(t *testing.T) {
-	c := newCell(t)
-	c.open("a", administrator)
-	c.settle()
-	c.clients[0].cut = true
-	for range 20 {
-		c.master.Lagged(c.now, time.Second)
-		c.advance(time.Second)
+// A crowded cell has one writer, and many watchers of /f.
+type crowded struct {
+	*cell
+	seen []uint64 // by each watcher
+}
+
+func newCrowded(t *testing.T, watchers int) *crowded {
+	c := &crowded{newCell(t), make([]uint64, watchers)}
+	for i := range watchers + 1 {
+		c.open(fmt.Sprint(i), administrator)
 	}
-	behind := c.state.SessionCount()
-	if c.advance(10 * time.Second); behind != 1 || c.state.SessionCount() != 0 {
-		t.Fatalf("%d sessions while the master was behind, and %d once it had caught up", behind, c.state.SessionCount())
+	c.advance(2 * tick)
+	for i, cl := range c.clients[1:] {
+		cl.session.Watch(c.now, "/f", func(a *session.Answer, _ error) { c.seen[i] = a.Version })
+	}
+	c.advance(2 * tick)
+	return c
+}
+
+// write returns where the change's revision will be put.
+func (c *crowded) write(path string) *uint64 {
+	revision := new(uint64)
+	txn := &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: path}}}
+	c.clients[0].session.Change(c.now, txn, func(r *pb.Reply, _ error) { *revision = r.GetRevision() })
+	c.advance(2 * tick)
+	return revision
+}
+
+func (c *crowded) current(revision uint64) (n int) {
+	for _, seen := range c.seen {
+		if seen == revision && revision != 0 {
+			n++
+		}
+	}
+	return n
+}
+
+func TestCrowdIsToldNoFasterThanItAcknowledges(t *testing.T) {
+	c := newCrowded(t, 1500)
+	for _, cl := range c.clients[1:] {
+		cl.frozen = true
+	}
+	told := func() (n int) {
+		for _, cl := range c.clients[1:] {
+			n += min(len(cl.inbox), 1)
+		}
+		return n
+	}
+	revision := c.write("/f")
+	if told() == 0 || told() == len(c.seen) {
+		t.Fatalf("%d of %d were told before any had acknowledged", told(), len(c.seen))
+	}
+	if c.advance(500 * time.Millisecond); told() != len(c.seen) {
+		t.Fatalf("the silent ones kept all but %d from being told", told())
+	}
+	for _, cl := range c.clients {
+		cl.frozen = false
+	}
+	if c.advance(2 * tick); c.current(*revision) != len(c.seen) {
+		t.Fatalf("%d watchers have the change", c.current(*revision))
 	}
 }
 
-// A new master knows where nobody is. To offer every proxy every cacher of a
-// hot file would be to send the square of the fleet.
-func TestNewMasterLeavesACrowdOfCachersToTheirRenewals(t *testing.T) {
-	const sessions, proxies = 300, 1000
-	c := newCell(t)
-	for i := range sessions {
-		c.open(fmt.Sprint(i), administrator)
-	}
-	c.settle()
-	for _, cl := range c.clients {
-		c.read(cl, "/hot")
-	}
-	c.read(c.clients[0], "/cold")
-	c.settle()
-	c.depose()
-	c.elect(nil)
-	for i := range master.LinkID(proxies) {
-		c.master.LinkUp(c.now, link+1+i)
-	}
-
-	up := &pb.Uplink{Epoch: c.master.Epoch()}
-	for lane, path := range []string{"/hot", "/cold"} {
-		change := &pb.Change{Lane: uint32(lane), Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: path}}}}
-		up.Calls = append(up.Calls, &pb.Call{Session: pb.Token(c.clients[1].session.Secret(), administrator), Request: &pb.Request{Id: uint64(100 + lane), Change: change}})
-	}
-	c.master.Receive(c.now, link, up)
-	told := map[string]int{}
-	c.master.Flush(func(to master.LinkID, d *pb.Downlink) {
-		for _, f := range d.Fanouts {
-			if to != link {
-				told[f.Invalidation.Name] += len(f.Sessions)
-			}
+func TestWriterWhoKeepsRousingACrowdSlowsOnlyItself(t *testing.T) {
+	c := newCrowded(t, 1500)
+	revision, writes := c.write("/f"), 1
+	for ; c.current(*revision) == len(c.seen); writes++ {
+		if revision = c.write("/f"); writes > 100 {
+			t.Fatal("it was never slowed")
 		}
-	})
-	if told["/hot"] != 0 || told["/cold"] != proxies {
-		t.Fatalf("the other proxies were offered %v", told)
 	}
-	if c.advance(pb.DefaultCacheLease/2 + time.Second); c.state.Version("/hot") == 0 {
-		t.Fatal("the write still waits, though every cacher has renewed")
+	if other := c.write("/g"); writes < 3 || *other == 0 {
+		t.Fatalf("it was slowed after %d writes, and a write to another name got revision %d", writes, *other)
+	}
+	if c.advance(time.Second); c.current(*revision) != len(c.seen) {
+		t.Fatalf("only %d watchers came to have its last change", c.current(*revision))
 	}
 }

@@ -126,6 +126,7 @@ func (m *Master) extend(st *standing) {
 }
 
 func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
+	from.renews = true
 	out := from.urgentBatch()
 	sess := m.state.Session(token)
 	if sess == nil {

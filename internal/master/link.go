@@ -25,6 +25,7 @@ type LinkID uint64
 type link struct {
 	id     LinkID
 	closed bool
+	renews bool // a KeepAlive has come by it
 
 	urgent  *pb.Downlink   // renewals, invalidations and small replies
 	bulk    []*pb.Downlink // answers to reads, and large replies
@@ -67,7 +68,7 @@ func (m *Master) link(id LinkID) *link {
 
 // Flush hands over what is to be sent, and reports whether another would have more.
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
-	m.wakeSome()
+	more = m.serveCrowds()
 	clear(m.listings)
 	m.effort = 0
 	reads, calls := m.welcome()
@@ -86,7 +87,7 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 			l.answers = map[answerKey]*pb.Replies{}
 		}
 	}
-	return len(m.waking) > 0
+	return more
 }
 
 // welcome says what proxies may send more of. Reads are held back only by a

@@ -33,12 +33,12 @@ type Master struct {
 	contested map[string]*contest // by name
 	rounds    []*round            // open, or closed since the last Tick
 	lastRound uint64
+	crowds    crowds
 
 	changes     map[request]*change // accepted and not yet applied
 	changeBytes int
 	shares      map[uint64]*share // by session
 	parked      int               // reads held in a contest or a proposal
-	waking      []read            // those whose contest is over
 	awaited     map[request]caller
 	delays      []lockDelay
 	rates       rates
@@ -150,6 +150,7 @@ func (m *Master) call(l *link, call *pb.Call) {
 func (m *Master) Tick(now clock.Instant) {
 	m.now = now
 	m.outwaitCachers()
+	m.tickCrowds()
 	m.endDelays()
 	m.expireSessions()
 	m.shortenLeases()

@@ -9,10 +9,6 @@ import (
 // and uncacheable, and watches are told to ask again.
 const maxParked = 1 << 18
 
-// wakeAtOnce is how many watchers are answered in one step, so that a crowd of
-// them keeps others' calls waiting for only a millisecond or so.
-const wakeAtOnce = 2048
-
 // A read is a Read that may have to wait: for its interest to be committed,
 // or, as a watch, for a change.
 type read struct {
@@ -109,21 +105,4 @@ func (m *Master) resume(reads []read) {
 	for _, r := range reads {
 		m.read(r)
 	}
-}
-
-// wake resumes watchers, or leaves them for the next few Flushes if they are a crowd.
-func (m *Master) wake(watchers []read) {
-	if len(watchers) <= wakeAtOnce {
-		m.resume(watchers)
-	} else {
-		m.waking = append(m.waking, watchers...)
-	}
-}
-
-func (m *Master) wakeSome() {
-	some := m.waking[:min(len(m.waking), wakeAtOnce)]
-	if m.waking = m.waking[len(some):]; len(m.waking) == 0 {
-		m.waking = nil
-	}
-	m.resume(some)
 }

@@ -27,6 +27,8 @@ type round struct {
 	// open exactly while any are left.
 	cachers []cacher
 	blocks  []*change
+	told    int  // cachers, from the first
+	paced   bool // they are a crowd
 	began   clock.Instant
 }
 
@@ -67,12 +69,22 @@ func (m *Master) invalidate(name string) *round {
 	for i, c := range cachers {
 		st := m.standing(c.session)
 		st.debts = append(st.debts, debt{r, i})
-		if st.reachable() {
-			st.route.invalidate(r, c.session)
-		}
 	}
+	m.tell(r)
 	m.broadcast(r, m.links...)
 	return r
+}
+
+// tellSome sends up to so many more of a round's invalidations, and returns how many.
+func (m *Master) tellSome(r *round, most int) (sent int) {
+	for ; r.told < len(r.cachers) && sent < most; r.told++ {
+		c := r.cachers[r.told]
+		if st := m.standing(c.session); m.now < c.until && st.reachable() {
+			st.route.invalidate(r, c.session)
+			sent++
+		}
+	}
+	return sent
 }
 
 // invalidate adds a session to the round's one message for this proxy.
@@ -133,6 +145,9 @@ func (m *Master) acknowledge(acks *pb.Acks) {
 
 func (m *Master) settle(d debt) {
 	if d.due(m.now) {
+		if d.round.paced && d.at < d.round.told {
+			m.crowds.unacknowledged = max(m.crowds.unacknowledged-1, 0)
+		}
 		d.round.cachers[d.at].until = 0
 		m.advance(d.round)
 	}
