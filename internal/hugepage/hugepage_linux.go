@@ -6,6 +6,9 @@ import (
 	"bytes"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,8 +23,40 @@ func reserve(size uint64) {
 	// The advice is lost on memory that Go maps later. So have it map all of it
 	// now, untouched, and then let go of it for the heap to grow into.
 	size = min(size, uint64(machine.Totalram)*uint64(machine.Unit)/2, uint64(^uint(0)/4)) //nolint:unconvert // the types vary by platform
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)                              // it is only advice
-	debug.FreeOSMemory()
+	room := make([]byte, size)
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(room)))
+	advised := unix.Madvise(room, unix.MADV_HUGEPAGE) == nil
+	if debug.FreeOSMemory(); advised {
+		go pave(start, size)
+	}
+}
+
+// pave has the pages just ahead of the heap made ready, for as long as the
+// process lives. To make one takes up to milliseconds in a virtual machine, and
+// would stop every thread that came to it.
+func pave(start uintptr, size uint64) {
+	const (
+		every = 50 * time.Millisecond
+		small = 64 << 20 // heaps are left alone
+		most  = 128 << 20
+		page  = 2 << 20
+	)
+	var heap []metrics.Sample
+	for _, class := range []string{"objects", "unused", "free", "stacks"} {
+		heap = append(heap, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
+	}
+	var last uint64
+	for range time.Tick(every) {
+		metrics.Read(heap)
+		var used uint64 // Go takes the lowest addresses first, so this is about where it has got to
+		for _, class := range heap {
+			used += class.Value.Uint64()
+		}
+		for at := used &^ (page - 1); used > max(last, small) && at+page <= min(used+min(used/8, most), size); at += page {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(at), page, unix.MADV_POPULATE_WRITE) // it changes no contents
+		}
+		last = used
+	}
 }
 
 func says(file, text string) bool {
