@@ -140,3 +140,12 @@
 - Cause: each acknowledgement scanned the session's debts, and closed the gap that it left.
 - Found by: review.
 - Fix: a binary search, and renewals sweep. It takes 12 ms: `go test ./internal/master -run none -bench AcknowledgeABacklog`.
+
+## A flood of empty frames stopped a proxy's other clients
+
+- Symptom: with five connections to each of three proxies sending zeros, another client got 22 writes done in five seconds; with a hundred, none.
+  A goroutine for each connection had allowed 5,414 and 1,613 (one process, 8 cores).
+- Cause: the poller read up to 512 KiB of each connection in turn, which can be 131,072 frames.
+- Found by: review.
+- Fix: it takes 16 frames or 8 KiB of a client, and leaves more to that client's own goroutine: 4,043 and 2,131 writes.
+  To bound the bytes alone left 1 at a hundred connections. Test: `TestPollerDoesNotKeepOthersWaitingForAFlood`.

@@ -12,7 +12,8 @@ import (
 // A goroutine for each costs a thread's waking for every frame, which is
 // several times the cost of the frame. The Poller instead visits all that are
 // ready, settles once for all of them, and naps, so that its cost follows its
-// turns and what it sends on comes in batches. It shares out a burst.
+// turns and what it sends on comes in batches. It shares out a burst,
+// and leaves a client that has much to say to its own goroutine.
 //
 // That is on Linux, for TCP. Any other connection is read by its own goroutine.
 type Poller struct {
@@ -60,7 +61,8 @@ var scratches = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
 type splitter struct {
 	limit   int
 	take    func([]byte) error
-	partial []byte // the start of a frame; an idle connection has no buffer
+	quota   int    // frames that it may still take
+	partial []byte // what it has yet to take; an idle connection has no buffer
 }
 
 func (s *splitter) feed(data []byte) error {
@@ -68,7 +70,7 @@ func (s *splitter) feed(data []byte) error {
 	if resumed {
 		data = append(s.partial, data...)
 	}
-	for len(data) >= headerLen {
+	for ; len(data) >= headerLen && s.quota > 0; s.quota-- {
 		size, err := frameSize(data, s.limit)
 		if err != nil {
 			return err

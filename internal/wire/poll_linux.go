@@ -96,7 +96,7 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.
 		if e.Events&unix.EPOLLOUT != 0 {
 			p.hasRoom()
 		}
-		if e.Events&^unix.EPOLLOUT != 0 {
+		if e.Events&^unix.EPOLLOUT != 0 && p.events&unix.EPOLLIN != 0 { // errors come unasked
 			ready = append(ready, p)
 		}
 	}
@@ -115,7 +115,7 @@ func visit(ready []*polled) {
 	scratch := scratches.Get().(*[scratchBytes]byte)
 	defer scratches.Put(scratch)
 	for _, p := range ready {
-		p.pump(scratch[:])
+		p.glance(scratch[:])
 	}
 }
 
@@ -156,13 +156,24 @@ func nap(d time.Duration) {
 func (l *loop) add(p *polled) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.byFD[p.key] = p; p.conn.limits == ServerLimits {
+	if l.byFD[p.key] = p; p.isLink() {
 		l.links = append(l.links, p)
 	}
 	return l.watch(unix.EPOLL_CTL_ADD, p, unix.EPOLLIN)
 }
 
+// rewatch adds and drops events of a socket, unless it has been removed.
+func (l *loop) rewatch(p *polled, add, drop uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byFD[p.key] == p {
+		_ = l.watch(unix.EPOLL_CTL_MOD, p, p.events&^drop|add) // it is in the set
+	}
+}
+
+// watch is used under l.mu.
 func (l *loop) watch(op int, p *polled, events uint32) error {
+	p.events = events
 	return unix.EpollCtl(l.set, op, int(p.key), &unix.EpollEvent{Events: events, Fd: p.key})
 }
 

@@ -146,3 +146,40 @@ func TestPollerSharesOutABurst(t *testing.T) {
 	}
 	clients.Wait()
 }
+
+// A flooder's frames take long to deal with: here, for ever.
+func TestPollerDoesNotKeepOthersWaitingForAFlood(t *testing.T) {
+	for name, flood := range map[string][]byte{
+		"many small frames": make([]byte, 256<<10),
+		"one large frame":   append([]byte{0, 4, 0, 0}, make([]byte, 256<<10)...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, stuck, release := newTestPoller(t), make(chan struct{}), make(chan struct{})
+			near, far := tcpPair(t)
+			ended, conn := echo(p, far, time.Minute), NewConn(near, ClientLimits)
+			flooder, far := tcpPair(t)
+			var running sync.WaitGroup
+			defer func() { close(release); conn.Close(); _ = flooder.Close(); <-ended; running.Wait() }()
+			running.Go(func() {
+				flooded, taken := NewConn(far, ClientLimits), 0
+				defer flooded.Close()
+				_ = p.Receive(flooded, time.Minute, func(frame []byte) error {
+					if taken += headerLen + len(frame); taken == headerLen { // the first is alone, so the loop has the rest
+						running.Go(func() { _, _ = flooder.Write(flood) })
+					} else if taken > 1<<10 {
+						close(stuck)
+						<-release
+						return ErrBacklog
+					}
+					return nil
+				})
+			})
+			_, _ = flooder.Write(make([]byte, headerLen))
+			<-stuck
+			conn.Send(&pb.Answer{}, false)
+			if err := conn.ReceiveWithin(5*time.Second, &pb.Answer{}); err != nil {
+				t.Errorf("the other client had no answer: %v", err)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -13,8 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// visitBytes is the most that one connection is read for in one turn.
-const visitBytes = 512 << 10
+const (
+	// visitBytes is the most that one connection is read for before settling.
+	visitBytes = 512 << 10
+	// These are the most that the loop takes from a client. One that has more is
+	// set aside for its own goroutine, so that nobody waits behind a flood (L5).
+	glanceBytes  = 8 << 10
+	glanceFrames = 16
+)
 
 // polled is a socket that a loop has taken over from Go's own poller.
 type polled struct {
@@ -23,7 +30,10 @@ type polled struct {
 	key  int32 // the descriptor's number, for ever
 	fd   int   // the same until it is closed, then -1; guarded by the socket's mu
 
+	events uint32 // that the loop watches for; guarded by its mu
+
 	heard atomic.Bool
+	aside chan struct{} // the loop has stopped reading
 	room  chan struct{} // the kernel may take more
 	ended chan struct{}
 	once  sync.Once
@@ -32,11 +42,15 @@ type polled struct {
 	reading   sync.Mutex
 	frames    splitter // its take is nil once receive has returned
 	allowance int      // bytes that this visit may still read
+	more      bool     // the last read may have left some
 }
 
 // receive is Poller.Receive.
 func (l *loop) receive(c *Conn, silence time.Duration, take func([]byte) error) error {
-	p := &polled{loop: l, conn: c, room: make(chan struct{}, 1), ended: make(chan struct{}), frames: splitter{limit: c.limits.Frame, take: take}}
+	p := &polled{
+		loop: l, conn: c, frames: splitter{limit: c.limits.Frame, take: take},
+		aside: make(chan struct{}, 1), room: make(chan struct{}, 1), ended: make(chan struct{}),
+	}
 	if err := p.takeOver(); err != nil {
 		return err
 	}
@@ -76,6 +90,8 @@ func (p *polled) awaitEnd(silence time.Duration) {
 		select {
 		case <-p.ended:
 			return
+		case <-p.aside:
+			p.catchUp()
 		case <-ticker.C:
 			if quiet++; p.heard.Swap(false) {
 				quiet = 0
@@ -106,24 +122,53 @@ func (p *polled) close() error {
 	return unix.Close(fd)
 }
 
-// pump takes the frames that have arrived, through whatever wraps the socket.
-func (p *polled) pump(scratch []byte) {
+func (p *polled) isLink() bool { return p.conn.limits == ServerLimits }
+
+// glance is the loop's visit.
+func (p *polled) glance(scratch []byte) {
 	p.reading.Lock()
 	defer p.reading.Unlock()
-	for p.allowance = visitBytes; p.frames.take != nil; {
+	if p.isLink() {
+		p.pump(scratch, visitBytes, math.MaxInt)
+	} else if len(p.frames.partial) > glanceBytes || p.pump(scratch, glanceBytes, glanceFrames) {
+		p.loop.rewatch(p, 0, unix.EPOLLIN)
+		signal(p.aside)
+	}
+}
+
+// catchUp reads a socket that was set aside until it is dry, and gives it back.
+func (p *polled) catchUp() {
+	scratch := scratches.Get().(*[scratchBytes]byte)
+	defer scratches.Put(scratch)
+	for more := true; more; p.loop.settle() {
+		p.reading.Lock()
+		more = p.pump(scratch[:], visitBytes, math.MaxInt)
+		p.reading.Unlock()
+	}
+	p.loop.rewatch(p, unix.EPOLLIN, 0)
+}
+
+// pump takes the frames that have arrived, through whatever wraps the socket,
+// and reports whether it stopped at either limit. It is used under p.reading.
+func (p *polled) pump(scratch []byte, bytes, frames int) (more bool) {
+	for p.allowance, p.frames.quota = bytes, frames; p.frames.take != nil; {
+		if p.frames.quota == 0 {
+			return true
+		}
 		n, err := p.conn.nc.Read(scratch)
 		if n > 0 {
 			p.heard.Store(true)
-			err = cmp.Or(p.frames.feed(scratch[:n]), err)
 		}
+		err = cmp.Or(p.frames.feed(scratch[:n]), err) // even with nothing new, for what a glance left
 		if errors.Is(err, errDry) {
-			return
+			return p.more || p.frames.quota == 0
 		}
 		if err != nil {
 			p.frames.take = nil
 			p.end(err)
 		}
 	}
+	return false
 }
 
 // errDry says that there is nothing more to read for now. Since it calls
@@ -134,11 +179,12 @@ func (p *polled) read(buf []byte) (int, error) {
 	if p.allowance <= 0 {
 		return 0, errDry
 	}
+	buf = buf[:min(len(buf), p.allowance)]
 	s := p.conn.socket
 	s.mu.Lock()
 	n, err := quickly(unix.SYS_READ, p.fd, buf)
 	s.mu.Unlock()
-	if p.allowance -= n; n < len(buf) {
+	if p.allowance, p.more = p.allowance-n, n == len(buf); !p.more {
 		p.allowance = 0 // that was all: spare the call that would say so
 	}
 	if n == 0 && err == nil {
@@ -153,13 +199,11 @@ func (p *polled) awaitRoom() error {
 	s.mu.Lock()
 	err := s.push(p.fd)
 	full := err == nil && len(s.unsent) > 0
-	if full {
-		err = p.loop.watch(unix.EPOLL_CTL_MOD, p, unix.EPOLLIN|unix.EPOLLOUT)
-	}
 	s.mu.Unlock()
-	if !full || err != nil {
+	if !full {
 		return err
 	}
+	p.loop.rewatch(p, unix.EPOLLOUT, 0)
 	select {
 	case <-p.room:
 		return nil
@@ -170,9 +214,13 @@ func (p *polled) awaitRoom() error {
 
 // hasRoom is used under the loop's mu, which keeps the descriptor open.
 func (p *polled) hasRoom() {
-	_ = p.loop.watch(unix.EPOLL_CTL_MOD, p, unix.EPOLLIN) // it is in the set
+	_ = p.loop.watch(unix.EPOLL_CTL_MOD, p, p.events&^unix.EPOLLOUT) // it is in the set
+	signal(p.room)
+}
+
+func signal(c chan<- struct{}) {
 	select {
-	case p.room <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
