@@ -149,3 +149,10 @@
 - Found by: review.
 - Fix: it takes 16 frames or 8 KiB of a client, and leaves more to that client's own goroutine: 4,043 and 2,131 writes.
   To bound the bytes alone left 1 at a hundred connections. Test: `TestPollerDoesNotKeepOthersWaitingForAFlood`.
+
+## A proxy held the calls of clients that had left
+
+- Symptom: none was seen. While the master gave no credit, a client could leave 32 MiB behind with each connection, past the proxy's bound.
+- Cause: the bytes were written off at once, but the client stayed in the queue of turns, and its calls with it.
+- Found by: review.
+- Fix: they are dropped with the connection. Test: `TestCallsOfAClientThatHasLeftAreFreed`.

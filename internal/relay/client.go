@@ -62,7 +62,7 @@ func (r *Relay) Disconnect(id ClientID) {
 		delete(r.bySession, c.token)
 	}
 	r.bytes -= c.bytes
-	c.lines = [kinds]line{}
+	c.calls, c.lines = nil, [kinds]line{} // it may stay in a queue for a while
 }
 
 // FromClient takes a frame from a client.

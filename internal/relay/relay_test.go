@@ -2,9 +2,11 @@ package relay
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -203,4 +205,18 @@ func TestClientCannotPoisonTheShelfAcrossAFailover(t *testing.T) {
 	if w.callers(); w.up[0].Calls[0].Kept != 0 {
 		t.Fatal("the proxy takes an answer without contents for the whole file")
 	}
+}
+
+// They no longer count against maxRelayBytes, so they must not be held.
+func TestCallsOfAClientThatHasLeftAreFreed(t *testing.T) {
+	w := newWires(1)
+	w.announce("r1", 1)
+	request := &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}}
+	held := weak.Make(request)
+	w.ask(0, request)
+	w.Disconnect(0)
+	if runtime.GC(); held.Value() != nil {
+		t.Error("the request is held until the client's turn comes")
+	}
+	runtime.KeepAlive(w)
 }
