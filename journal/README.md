@@ -36,5 +36,6 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md) | the next three: CPU, empty caches, and too much work |
 | [million](million.md) | a million sessions on shared connections: the bottlenecks, in order |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
+| [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
 | [separate-machines](separate-machines.md) | the main job over a network |
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
