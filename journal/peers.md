@@ -14,7 +14,7 @@ Numbers below are single runs on 6 cores of a busy 32-core VM. They guided the h
 | Sessions of 12 s, renewed every 4 s | Bastion's lease, so that a dead holder's lock passes on as soon. A third is both libraries' interval. Untuned ZooKeeper gets 30 s: see below. |
 | A cache in each session, fed by watches | Nobody would send 400,000 reads a second to the servers. Writes do not wait for it, which favours the peers. |
 | A change with no answer is sent again | Or it would count as infinitely slow. Each attempt is a change of its own in the history, so the checker needs no allowance for one applied twice. |
-| After a refusal, a random pause of up to 50 ms, doubling to 400 ms. A silent node is passed over for 4 s. | In place of gRPC's 1 s backoff and the 1 s sleep of ZooKeeper's Go client, which would be charged to the servers. |
+| After a refusal, a random pause of up to 50 ms, doubling to 400 ms, and up to 3 s more if no call waits. A silent node is passed over for 4 s. | In place of gRPC's 1 s backoff and the 1 s sleep of ZooKeeper's Go client, which would be charged to the servers. |
 | Timeouts grow while answers are slow or missing, up to 4 s | Or retries would finish off a server that is only busy. |
 | The read before a swap is from the node's own memory | The swap finds out if it was behind. Bastion's goes to the master. |
 | No proxies | etcd's gRPC proxy and ZooKeeper's observers would let them hold more. We lower the scale for all instead. Bastion's CPU and memory include its proxies. |
@@ -61,7 +61,7 @@ scale 0.03, with the defaults, ephemeral files began to go in the second in whic
 | `initLimit` of 60 s | The shipped 20 s may not be enough to copy 2 GB. |
 | `maxClientCnxns=0`, `clientPortListenBacklog=4096` | The defaults are 60 an address and 50, and every election reconnects every client. |
 | `-Xms1g -Xmx8g`, G1 with a goal of 50 ms | Room for the data several times over. Its resident memory therefore shows the heap's size, not its need. |
-| Logs at `error`, no admin server | No trace to write for each dropped connection. |
+| Logs at `error`, but for elections; no admin server | No trace to write for each dropped connection. |
 | tuned: `tickTime=40` | Five ticks make our election timeout of 200 ms. `maxSessionTimeout` is set, so that sessions can last 12 s. |
 | tuned: `fastleader.minNotificationInterval=40`, `max…=200` | Missed votes are otherwise sent again after 200 ms, doubling up to a minute. |
 
@@ -95,3 +95,41 @@ scale 0.03, with the defaults, ephemeral files began to go in the second in whic
   had made. Each node runs in a group of its own, and the firewall drops that group's packets too.
 - The loss of one node does not bound the scale. It comes back empty, so after three losses a node that was never struck
   holds 39% of the clients, not 25%.
+
+## At size
+
+Single runs of the main job. *Large* is scale 0.3 on a 32-core EPYC virtual machine; *small* is 0.15 on 16 busy cores.
+
+**etcd's crash was the lab's limit of 20,000 descriptors.** Large, the new leader panicked seconds after the kill, with
+`failed to release wal` or `failed to save snapshot`; a tuned member's log gave the reason, `too many open files`. By the
+source, a follower forwards each renewal in flight on its own connection, and we retried them every 200 to 500 ms. Now a renewal
+waits 1 s and a driver has 256 in flight. No member has crashed since; the most descriptors seen were 11,155 with the defaults and 17,858 tuned.
+Renewals and cache fills also no longer leave a member in haste, since a move costs the cache.
+
+**The drivers' lag was ours.** Misses took all 2,000 readers during a stall, and hits queued behind them. Peers now get more
+readers after the warm-up, and a driver for each 4,000 sessions; idle clients knock less during an election. ZooKeeper's lag was
+12,575 ms (large) before; small, it has since been 2.7 and 106 ms. Tuned and large, it went from 3,045 to 81 ms.
+
+**ZooKeeper's long stall is its own.** With `syncLimit=5` it waits out a silent leader for 10 s: small, no change completed for
+10.0 and 10.6 s, and the worst seconds were 13.8 and 20.2 s. So `steady_p99_ms` is in seconds (6.8 and 13.2) while `calm_p99_ms` is 11.5 and 8.6 ms.
+Tuned, the worst second was 2.3 s small and 8.9 s large. Every new leader writes a snapshot before it serves (about 0.4 s small,
+1.1 to 1.4 s large), but that does not explain all of the 8.9 s, and the rest may be our clients' reconnections.
+
+| on the EPYC machine | Bastion | etcd | ZooKeeper |
+|---|---|---|---|
+| `peak`: `writes_per_s` | 73,605 | 28,270 | 47,674 |
+| the search took, s | 114 | 154 | 148 |
+
+Past its peak etcd does not drain under our retries, so a trial is now stopped after 30 s.
+
+Wrong guesses, and what is still open:
+
+- We first blamed the crash on snapshots, and raised `--snapshot-catchup-entries` to 100,000. It did not help. Both runs with it and the
+  default timeouts that kept up until then stalled for over 10 s, from 5 s after the isolated leader came back; the one run without it (small; worst
+  second 1,575 ms) did not. It is taken out again, but we have not shown that it was the cause.
+- With each group in drivers of its own, as Bastion's are, four large runs of four never cleared the writers' backlog from the cold
+  start. We do not know why. Peers' groups are spread over all drivers, as they were before.
+- Tuned etcd had a worst second of 819 ms small, but on the EPYC machine did not hold even scale 0.2 (`calm_p99_ms` 6,073, with the
+  setting above). **Do not quote the tuned peers above scale 0.15.**
+- In overloaded large runs ZooKeeper's longest pause for garbage was 427 ms with G1 and 19 ms with Shenandoah. Neither run was
+  healthy, so G1 stays.

@@ -27,9 +27,6 @@ import (
 
 const (
 	defaultElectionTimeout = time.Second
-	// catchUpEntries lets a member that was away for seconds catch up from the
-	// log. With the default 5,000 it is sent the whole database.
-	catchUpEntries = 100_000
 	// founderMark tells a founder's empty disk from one that has been wiped.
 	founderMark = "founder"
 	// Ports above the clients'.
@@ -80,7 +77,6 @@ func (sys System) Serve(self cell.Node, replicas []cell.Node) []string {
 		"--election-timeout", fmt.Sprint(sys.electionTimeout().Milliseconds()),
 		"--heartbeat-interval", fmt.Sprint(sys.electionTimeout().Milliseconds() / 10),
 		"--quota-backend-bytes", fmt.Sprint(int64(8 << 30)), "--auto-compaction-retention", "5m", "--log-level", "error",
-		"--snapshot-catchup-entries", fmt.Sprint(catchUpEntries),
 	})
 }
 
