@@ -156,3 +156,11 @@
 - Cause: the bytes were written off at once, but the client stayed in the queue of turns, and its calls with it.
 - Found by: review.
 - Fix: they are dropped with the connection. Test: `TestCallsOfAClientThatHasLeftAreFreed`.
+
+## A restarted cell waited for a compaction, and lost sessions
+
+- Symptom: in 14 restarts of a whole cell with 2 GB, three took 36 to 56 s instead of 11. The longest outlasted the grace period, and lost 9,955 sessions.
+- Cause: Pebble may begin a compaction while it opens, and then waits for it; we pace compactions to 35 MB a second; and a restarted cell waits
+  for all five replicas. We have this from Pebble's source and the disk's rate in that run, not from a stack.
+- Found by: the runs for [contents](contents.md).
+- Fix: no compaction begins until the store is open and has been flushed once. Test: `TestOpeningBeginsNoCompaction`.

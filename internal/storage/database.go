@@ -60,9 +60,12 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	if err != nil {
 		return nil, db.fail(err)
 	}
+	door := newDoorman()
+	o.Experimental.CompactionScheduler = door
 	if db.pebble, err = pebble.Open(dir.path, o); err != nil {
 		return nil, db.fail(err)
 	}
+	door.open.Store(true)
 	db.users.Store(2) // the caller, and the view below
 	db.flusher.Go(db.flushOnRequest)
 

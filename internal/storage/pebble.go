@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,6 +52,27 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.ValueSeparationPolicy = blobPolicy
 	return o
+}
+
+// A doorman lets no compaction begin until the database is open, and then until
+// its first flush. Pebble's Open waits for one that has begun, which at our pace
+// can take longer than a session's grace period.
+type doorman struct {
+	pebble.CompactionScheduler
+	open atomic.Bool
+}
+
+func newDoorman() *doorman {
+	// This is Pebble's usual scheduler, less a timer that starts compactions unasked.
+	// The timer is for limits that vary, and ours is always one.
+	return &doorman{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+}
+
+func (d *doorman) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !d.open.Load() {
+		return false, nil
+	}
+	return d.CompactionScheduler.TrySchedule()
 }
 
 // blame classifies an error from Pebble, which does not mark every kind of

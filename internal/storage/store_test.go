@@ -295,3 +295,26 @@ func TestDamageFoundByCompactionStopsTheStore(t *testing.T) {
 		})
 	}
 }
+
+// A start once waited most of a minute for a compaction, and so did its cell.
+func TestOpeningBeginsNoCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newTestDisk(vfs.NewCrashableMem())
+		s := openTestStore(disk)
+		var survivors []*vfs.MemFS // some are cut off with a compaction due
+		disk.cutPowerAtEverySync(func(fs *vfs.MemFS) { survivors = append(survivors, fs) })
+		for i := range uint64(8) {
+			check(errors.Join(saveRange(s, 10*i+1, 10*i+10), s.Sync()))
+			synctest.Wait()
+		}
+		check(s.Close())
+		for _, fs := range survivors {
+			s := openTestStore(fs)
+			synctest.Wait()
+			compactions := s.live.pebble.Metrics().Compact
+			if check(s.Close()); compactions.Count+compactions.NumInProgress > 0 {
+				t.Fatal("a compaction began before anything had been saved")
+			}
+		}
+	})
+}
