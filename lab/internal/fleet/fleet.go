@@ -128,7 +128,7 @@ func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
 	}
 	t.SharedConnections, t.OpenedPerS = len(t.crowd.standIns), float64(t.Sessions)/time.Since(began).Seconds()
 
-	wire.Sleep(ctx, t.window/2) // for the store to catch up
+	t.awaitRest(ctx)
 	master = t.crowd.count().master
 	after, err := t.weigh(ctx, master)
 	if err != nil {

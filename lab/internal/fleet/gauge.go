@@ -56,6 +56,22 @@ func (t *trial) loadOver(ctx context.Context, master string, d time.Duration) Lo
 	return t.sample().since(before, master)
 }
 
+// awaitRest gives the stores some windows to compact the interests that have just
+// arrived. The followers show when that is over, as they have nothing else to do.
+func (t *trial) awaitRest(ctx context.Context) {
+	const resting, tries = 0.25, 20 // cores; fifths of a window
+	for range tries {
+		before := t.sample()
+		wire.Sleep(ctx, t.window/5)
+		after := t.sample()
+		if !slices.ContainsFunc(t.cell.Replicas, func(r *cell.Server) bool {
+			return r.Name != after.master && after.since(before, r.Name).Cores > resting
+		}) {
+			return
+		}
+	}
+}
+
 // replica returns nil if there is none of that name.
 func (t *trial) replica(name string) *cell.Server {
 	if i := slices.IndexFunc(t.cell.Replicas, func(r *cell.Server) bool { return r.Name == name }); i >= 0 {
