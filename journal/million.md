@@ -7,7 +7,7 @@ between runs. So sizes in bytes can be compared from run to run, and times only 
 
 | run | gap, ms | worst second, ms | steady p99, ms | needless elections: opening, timed | sessions lost | heap, bytes a session | KeepAlives alone, cores |
 |---|---|---|---|---|---|---|---|
-| 1. as it was | 1,977 | 3,580 | 2,058 | 31, 2 | 0 | 906 | 0.85 |
+| 1. as it was | 1,977 | 3,580 | 2,058 | 32, 2 | 0 | 906 | 0.85 |
 | 2. after 1 to 3 below | 1,090 | 6,478 | 5,124 | 0, 2 | 244,981 | 667 | 1.02 |
 | 3. after 4 | 253 | 302 | 48 | 0, 0 | 0 | 667 | 0.92 |
 | 4. the same, busier | 287 | 5,649 | 4,200 | 0, 0 | 58,339 | 671 | 0.81 |
@@ -39,8 +39,8 @@ a different order.
 
 ## 3. A new master offers every cacher to every proxy
 
-It does not know where anybody is until their next KeepAlive. In the second after a failover it sends 40 MB, against 15 MB otherwise. That
-is the square of the fleet: 0.2, 2.2 and 7.3 MB at 10,000, 90,000 and 270,000. By arithmetic, one write to a file that half a million
+It does not know where anybody is until their next KeepAlive. In the second after a failover it sends 40 MB, against 15 MB otherwise. The
+excess goes with cachers times proxies: it was 0.9 MB at 90,000 sessions, and 3.5 at 270,000. By arithmetic, one write to a file that half a million
 cache would add 270 MB. Such a round is no longer broadcast: its cachers hear with their next renewals, so that name waits up to 2 s.
 
 **The square is still there** for the many small rounds, and at ten million it would be 2.5 GB. The mend is for proxies to tell the
