@@ -175,6 +175,7 @@ type Welcome struct {
 	Addr          string   `protobuf:"bytes,5,opt,name=addr,proto3" json:"addr,omitempty"`       // where this proxy says that it is, if it stands alone and is not hidden
 	Proxies       []string `protobuf:"bytes,6,rep,name=proxies,proto3" json:"proxies,omitempty"` // a few others that have room, drawn at random
 	Move          *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
+	Adrift        bool     `protobuf:"varint,8,opt,name=adrift,proto3" json:"adrift,omitempty"` // it is in touch with no master
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +257,13 @@ func (x *Welcome) GetMove() *Move {
 		return x.Move
 	}
 	return nil
+}
+
+func (x *Welcome) GetAdrift() bool {
+	if x != nil {
+		return x.Adrift
+	}
+	return false
 }
 
 // A Move asks a client to go to another proxy. It should keep its connection
@@ -451,6 +459,7 @@ type ServerFrame struct {
 	Adrift        bool                   `protobuf:"varint,7,opt,name=adrift,proto3" json:"adrift,omitempty"`    // with pong: the proxy is in touch with no master
 	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // all of them, when they have changed since the Welcome
 	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
+	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"` // with adrift: nor are the other proxies that it has asked, so moving will not help
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +548,13 @@ func (x *ServerFrame) GetMove() *Move {
 		return x.Move
 	}
 	return nil
+}
+
+func (x *ServerFrame) GetOutage() bool {
+	if x != nil {
+		return x.Outage
+	}
+	return false
 }
 
 type Renewal struct {
@@ -794,7 +810,7 @@ const file_frame_proto_rawDesc = "" +
 	"\x05PROXY\x10\x01\x12\b\n" +
 	"\x04PEER\x10\x02\x12\f\n" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
-	"\x05ADMIN\x10\x04\"\xe5\x01\n" +
+	"\x05ADMIN\x10\x04\"\xfd\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -802,7 +818,8 @@ const file_frame_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x12\n" +
 	"\x04addr\x18\x05 \x01(\tR\x04addr\x12\x18\n" +
 	"\aproxies\x18\x06 \x03(\tR\aproxies\x12$\n" +
-	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\"2\n" +
+	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
+	"\x06adrift\x18\b \x01(\bR\x06adrift\"2\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
@@ -815,7 +832,7 @@ const file_frame_proto_rawDesc = "" +
 	"keep_alive\x18\x02 \x01(\x03R\tkeepAlive\x12#\n" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
-	"\x04ping\x18\x05 \x01(\bR\x04ping\"\xc2\x02\n" +
+	"\x04ping\x18\x05 \x01(\bR\x04ping\"\xda\x02\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -824,7 +841,8 @@ const file_frame_proto_rawDesc = "" +
 	"\x04pong\x18\x05 \x01(\bR\x04pong\x12\x16\n" +
 	"\x06adrift\x18\a \x01(\bR\x06adrift\x12/\n" +
 	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12$\n" +
-	"\x04move\x18\b \x01(\v2\x10.bastion.v1.MoveR\x04move\"\x82\x01\n" +
+	"\x04move\x18\b \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
+	"\x06outage\x18\t \x01(\bR\x06outage\"\x82\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

@@ -80,6 +80,7 @@ func Start(cfg Config) (*Proxy, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	p.running.Go(func() { p.discover(cfg.Cell, cfg.Advertise) })
+	p.running.Go(p.watchForOutage)
 	p.running.Go(func() { wire.Serve(p.ctx, wire.Secure(l, cfg.Credentials, cfg.Logger), p) })
 	return p, nil
 }
@@ -153,7 +154,7 @@ func (p *Proxy) Close() error {
 func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := &pb.Welcome{Cell: p.cell, Replicas: p.replicas, Error: wire.CheckCell(p.cell, hello)}
+	w := &pb.Welcome{Cell: p.cell, Replicas: p.replicas, Adrift: p.relay.Master() == "", Error: wire.CheckCell(p.cell, hello)}
 	switch {
 	case w.Error != nil:
 	case hello.Role != pb.Hello_CLIENT:

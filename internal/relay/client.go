@@ -70,7 +70,7 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	r.now = now
 	c := r.clients[id]
 	if f.Ping {
-		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Adrift: r.master == ""}, true)
+		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Adrift: r.master == "", Outage: r.master == "" && r.outage}, true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
 		if c.stamp == 0 {

@@ -35,6 +35,7 @@ type Relay struct {
 	cell    cell
 	master  string // the linked replica that claims the highest epoch, if any
 	epoch   uint64
+	outage  bool // other proxies have no master either
 	pending pending
 	shelf   shelf
 	vitals  Vitals
@@ -52,6 +53,9 @@ func New(out Outbox) *Relay {
 
 // Master returns the name of the replica that is being sent to, or "".
 func (r *Relay) Master() string { return r.master }
+
+// SetOutage says whether the other proxies that were last asked had no master.
+func (r *Relay) SetOutage(outage bool) { r.outage = outage }
 
 // FromReplica takes a batch from a replica. A master that has since been
 // replaced checked its lease before it sent, so its word on leases is passed on too.
@@ -119,7 +123,7 @@ func (r *Relay) follow() {
 	if master == r.master && epoch == r.epoch {
 		return
 	}
-	r.master, r.epoch = master, epoch
+	r.master, r.epoch, r.outage = master, epoch, false
 	r.pending, r.shelf = pending{}, shelf{}
 	if master == "" {
 		return

@@ -13,7 +13,7 @@ import (
 //   - The proxy is dead or hung: it does not answer a ping. Leave at once.
 //   - The master is slow, or being replaced. The proxy answers. Stay, unless it
 //     says for much longer than a failover takes that it has no master, for then
-//     it may be cut off.
+//     it may be cut off; and even then stay longer if others have none either.
 //   - This machine is overloaded, and the answer is here unread. Our own timers
 //     are then late too, and we allow the proxy several times as much.
 const (
@@ -127,7 +127,7 @@ func (c *contact) heard(now clock.Instant, f *pb.ServerFrame, owed bool) {
 	switch {
 	case !owed && c.askedSince == 0:
 	case f.Pong:
-		c.adrift = f.Adrift
+		c.adrift = f.Adrift && !f.Outage
 		c.quietUntil = now.Add(pingAgain)
 	default:
 		c.quietUntil = now.Add(pingAfter)

@@ -48,6 +48,7 @@ func TestWhenAClientLeavesItsProxy(t *testing.T) {
 	}{
 		{"a hung proxy, well within the cache lease", stay(0, 0, nil), s, 1500 * ms},
 		{"one without a master, but not during a failover", stay(0, ms, adrift), 1500 * ms, 3 * s},
+		{"one of a cell without a master, not so soon", stay(0, ms, &pb.ServerFrame{Pong: true, Adrift: true, Outage: true}), 4500 * ms, 9 * s},
 		{"one with a slow master, only just within the session lease", stay(0, ms, pong), 4500 * ms, 9 * s},
 		{"not for a pong that its own overload kept it from reading", stay(300*ms, 1500*ms, pong), 4500 * ms, 11 * s},
 		{"a hung proxy even so", stay(300*ms, 0, nil), 2 * s, 4 * s},

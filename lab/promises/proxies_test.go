@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 var (
@@ -190,4 +192,26 @@ func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 	leaving.terminate()
 	c.shares(10, staying)
 	w.goesOn(t)
+}
+
+func TestProxyKnowsAnOutageFromBeingCutOff(t *testing.T) {
+	ctx, c := parallel(t), startCell(t, small)
+	asked, other, last := c.addProxy(), c.addProxy(), c.addProxy()
+	c.shares(0, asked, other, last)
+	nc, _, err := wire.Dial(ctx, wire.DialerFrom(nil), asked.addr, &pb.Hello{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer nc.Close()
+	says := func(outage bool) func() bool {
+		return func() bool {
+			var pong pb.ServerFrame
+			return wire.WriteMessage(nc, &pb.ClientFrame{Ping: true}) == nil && wire.ReadMessage(nc, &pong) == nil && pong.Adrift && pong.Outage == outage
+		}
+	}
+	eventually(t, "the proxy has heard of the others", func() bool { return len(status(asked).Proxies) == 3 })
+	kill(c.replicas...)
+	eventually(t, "it says that the cell is down", says(true))
+	kill(other)
+	eventually(t, "with a witness out of reach, it may be cut off", says(false))
 }

@@ -1,0 +1,41 @@
+package proxy
+
+// A proxy with no master may be cut off, and then its clients should leave. Or
+// the cell may be down, and then a whole fleet would go from proxy to proxy for
+// nothing. It tells which by asking others.
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+const (
+	askEvery = 200 * time.Millisecond
+	// witnesses must all answer, and have no master. They are drawn afresh each time.
+	witnesses = 2
+)
+
+func (p *Proxy) watchForOutage() {
+	for wire.Sleep(p.ctx, askEvery) {
+		if self := p.Welcome(&pb.Hello{}); self.Adrift {
+			outage := len(self.Proxies) >= witnesses
+			for i := 0; outage && i < witnesses; i++ {
+				outage = p.isAdrift(self.Proxies[i], self.Cell)
+			}
+			p.step(func() { p.relay.SetOutage(outage) })
+		}
+	}
+}
+
+func (p *Proxy) isAdrift(addr, cell string) bool {
+	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
+	defer cancel()
+	nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addr, &pb.Hello{Cell: cell})
+	if err == nil {
+		_ = nc.Close() // we have had all that we came for
+	}
+	return welcome.GetAdrift()
+}
