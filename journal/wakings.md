@@ -33,12 +33,23 @@ millisecond. The nap is 100 ns for each connection, so a small cell has none. Th
 
 The goroutine for each connection is still there, parked. It costs its stack, and kept the code as it was.
 
-**Entries keep 2 ms apart** in a cell of 20,000 sessions or more. Each costs five syncs and some twenty wakings whatever it carries.
+**Entries keep 2 ms apart** in a large cell. Each costs five syncs and some twenty wakings whatever it carries.
 We thought of pacing only when entries are crowded, but unpaced entries carry one or two changes, so that rule would never fire.
 
 **Huge pages.** Go does not ask for them, and Debian gives them only when asked. Our first way followed the heap as it grew and
 collapsed its small pages (`a32757c`). In a restart that was a fifth of a replica's CPU, since every page was faulted in and then
 copied. Now one untouched allocation is advised and freed at the start, and the heap grows into it (`8c754d3`).
+
+**Go's monitor thread.** At scale 0.15 a quarter of a follower's CPU was `runtime.sysmon`. It stops while the process is idle, and each
+sync starts it again at its fastest beat. One goroutine now sleeps without telling Go, so that the monitor never stops, and backs off
+to its slowest. This is a trick that rests on Go's scheduler; if a release changes that, it costs only CPU. With the machine nearly idle,
+at `--scale 0.15` for 12 s:
+
+| | servers' CPU, s | write p50, p99, ms |
+|---|---|---|
+| before, twice | 34.5, 35.2 | 3.1, 7.5; 3.1, 6.0 |
+| the monitor lulled | 27.4 | 3.0, 5.9 |
+| and entries 2 ms apart from 10,000 sessions, not 20,000 | 24.7 | 3.5, 6.3 |
 
 ## The lab's share
 

@@ -38,6 +38,7 @@ func tuneRuntime(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
+	go lullMonitor(ctx)
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -21,7 +21,7 @@ const (
 	maxFull = 6
 	// In a large cell entries also keep this far apart, unless they are full.
 	// Each costs every replica a sync and several wakings, whatever it carries.
-	gapPerSession = 100 * time.Nanosecond
+	gapPerSession = 200 * time.Nanosecond
 	minGap        = 100 * time.Microsecond
 	maxGap        = 2 * time.Millisecond
 	// maxBacklog is the number of full batches past which Forgets are dropped.
