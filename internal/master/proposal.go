@@ -22,7 +22,7 @@ const (
 	// In a large cell entries also keep this far apart, unless they are full.
 	// Each costs every replica a sync and several wakings, whatever it carries.
 	gapPerSession = 200 * time.Nanosecond
-	minGap        = 100 * time.Microsecond
+	minGap        = 200 * time.Microsecond
 	maxGap        = 2 * time.Millisecond
 	// maxBacklog is the number of full batches past which Forgets are dropped.
 	// That costs no more than a needless invalidation.
