@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/identity"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -15,6 +16,7 @@ import (
 // How many calls of each kind may be under way. Each holds at most one
 // connection to the proxy. The kinds are counted apart so that neither a crowd
 // of watchers nor a flood of writes can keep out a KeepAlive (L5).
+// Each kind is shared among principals, or among the addresses of strangers.
 const (
 	maxKeepAlives = 4096
 	maxWaiting    = 4096
@@ -22,18 +24,15 @@ const (
 	maxStrangers  = 256
 )
 
-var errFull = pb.Errorf(pb.Code_OVERLOADED, "this gateway has too many calls under way; try again, or try another")
+var errFull = pb.Errorf(pb.Code_OVERLOADED, "this gateway has too many calls under way, or too many of yours; try again, or try another")
 
 // A door decides which calls come in, before their messages are read.
 type door struct {
-	keepAlives, waiting, prompt, strangers room
+	keepAlives, waiting, prompt, strangers *fair.Room
 }
 
-// A room holds a token for each call that is under way.
-type room chan struct{}
-
 func newDoor() *door {
-	return &door{make(room, maxKeepAlives), make(room, maxWaiting), make(room, maxPrompt), make(room, maxStrangers)}
+	return &door{fair.NewRoom(maxKeepAlives), fair.NewRoom(maxWaiting), fair.NewRoom(maxPrompt), fair.NewRoom(maxStrangers)}
 }
 
 type callerKey struct{}
@@ -54,33 +53,34 @@ func (*door) admit(next http.Handler) http.HandlerFunc {
 
 func (d *door) limit(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
+		switch caller := callerOf(r.Context()).Name; r.URL.Path {
 		case api.BastionKeepAliveProcedure:
-			d.keepAlives.serve(next, w, r)
+			serveIn(d.keepAlives, caller, next, w, r)
 		case api.BastionFramesProcedure:
 			// The request goes on for as long as the stream. The proxy ends a silent one.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // if it fails, the client connects again
-			d.waiting.serve(next, w, r)
+			serveIn(d.waiting, caller, next, w, r)
 		case api.BastionAcquireProcedure, api.BastionWatchProcedure, api.BastionPollProcedure:
-			d.waiting.serve(next, w, r)
+			serveIn(d.waiting, caller, next, w, r)
 		default:
-			d.prompt.serve(next, w, r)
+			serveIn(d.prompt, caller, next, w, r)
 		}
 	}
 }
 
 func (d *door) limitStrangers(next http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) { d.strangers.serve(next, w, r) }
+	return func(w http.ResponseWriter, r *http.Request) {
+		serveIn(d.strangers, fair.Source(r.RemoteAddr), next, w, r)
+	}
 }
 
-func (calls room) serve(next http.Handler, w http.ResponseWriter, r *http.Request) {
-	select {
-	case calls <- struct{}{}:
-		defer func() { <-calls }()
-		next.ServeHTTP(w, r)
-	default:
+func serveIn(room *fair.Room, caller string, next http.Handler, w http.ResponseWriter, r *http.Request) {
+	if !room.Enter(caller) {
 		refuse(w, r, errFull)
+		return
 	}
+	defer room.Leave(caller)
+	next.ServeHTTP(w, r)
 }
 
 // refuse answers in whichever protocol the call came in.

@@ -5,18 +5,15 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func TestACrowdCannotKeepOutAKeepAlive(t *testing.T) {
 	d := newDoor()
-	for _, calls := range []room{d.waiting, d.prompt} {
-		for range cap(calls) {
-			calls <- struct{}{}
-		}
-	}
-	handler := d.limit(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	d.keepAlives, d.waiting, d.prompt = fair.NewRoom(1), fair.NewRoom(0), fair.NewRoom(0)
+	handler := d.admit(d.limit(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
 	for procedure, want := range map[string]int{
 		api.BastionKeepAliveProcedure: http.StatusOK,
 		api.BastionWatchProcedure:     http.StatusServiceUnavailable,
@@ -28,7 +25,7 @@ func TestACrowdCannotKeepOutAKeepAlive(t *testing.T) {
 			t.Errorf("%s: status %d, want %d", procedure, w.Code, want)
 		}
 	}
-	if len(d.keepAlives) != 0 {
+	if !d.keepAlives.Enter("another") {
 		t.Error("a call that has ended still takes up room")
 	}
 }

@@ -10,11 +10,13 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/fair"
 )
 
 const (
 	handshakeTimeout = 5 * time.Second
-	// maxHandshakes bounds the descriptors that strangers hold. More wait in the kernel.
+	// maxHandshakes bounds the descriptors that strangers hold.
 	maxHandshakes = 4096
 	// serverProtocol is offered by callers that are not clients. Anybody may say
 	// it: it only keeps a replica's links out of the queue of a crowd of clients.
@@ -82,7 +84,7 @@ func (l *listener) Close() error {
 func (l *listener) accept() {
 	defer l.stop()
 	outer := &tls.Config{GetConfigForClient: l.awaitTurn}
-	places := make(chan struct{}, maxHandshakes)
+	places := fair.NewRoom(maxHandshakes)
 	for {
 		nc, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -92,9 +94,14 @@ func (l *listener) accept() {
 			time.Sleep(20 * time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
-		places <- struct{}{}
+		source := fair.Source(nc.RemoteAddr().String())
+		if !places.Enter(source) {
+			l.refusals.Log("from", nc.RemoteAddr().String(), "error", errBusy)
+			_ = nc.Close()
+			continue
+		}
 		l.running.Go(func() {
-			defer func() { <-places }()
+			defer places.Leave(source)
 			if !l.shake(nc, outer) {
 				_ = nc.Close()
 			}
