@@ -20,7 +20,7 @@ var (
 func Admit(r *http.Request) (*pb.Principal, error) {
 	caller := OfRequest(r)
 	switch {
-	case crossSite(r):
+	case CrossSite(r):
 		return nil, errCrossSite
 	case caller == nil:
 		return nil, ErrUnknown
@@ -30,11 +30,11 @@ func Admit(r *http.Request) (*pb.Principal, error) {
 	return caller, nil
 }
 
-// crossSite reports whether a browser made the request for a page from
+// CrossSite reports whether a browser made the request for a page from
 // elsewhere. It shows its user's certificate all the same. Unlike
 // http.CrossOriginProtection this refuses reads too, since whether a read
 // succeeds tells the page that the file exists.
-func crossSite(r *http.Request) bool {
+func CrossSite(r *http.Request) bool {
 	if site := r.Header.Get("Sec-Fetch-Site"); site != "" {
 		return site != "same-origin" && site != "none"
 	}

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -90,7 +89,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	if log == nil {
 		log = slog.Default()
 	}
-	p = &Proxy{addr: addr, maxClients: maxClients(), clients: map[relay.ClientID]*wire.Conn{}}
+	p = &Proxy{addr: addr, maxClients: wire.MaxClients(), clients: map[relay.ClientID]*wire.Conn{}}
 	if p.poller, err = wire.NewPoller(p.settle); err != nil {
 		return nil, err
 	}
@@ -101,16 +100,6 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	p.step(func() { p.join(cell, replicas) })
 	p.running.Go(p.tick)
 	return p, nil
-}
-
-// maxClients leaves descriptors for links, and for a replica's files.
-func maxClients() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		limit.Cur = 1024
-	}
-	n := int(min(limit.Cur, 1<<20))
-	return n - min(n/4, 1000)
 }
 
 // Addr returns the address that clients connect to.

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"net"
@@ -23,6 +24,14 @@ func secure(ln net.Listener, cfg Config) net.Listener {
 	return cfg.Credentials.Listener(ln, trust.Port{Web: true, InClear: refusal, Log: cfg.Logger})
 }
 
+// complaints takes what package http has to say of callers, which a stranger can provoke at will.
+type complaints struct{ refusals *trust.Refusals }
+
+func (c complaints) Write(line []byte) (int, error) {
+	c.refusals.Log("error", fmt.Sprintf("%.4096s", bytes.TrimSpace(line)))
+	return len(line), nil
+}
+
 // guard stands before every handler. A stranger may only probe, and profiles,
 // which show the process's memory and can slow it, are for administrators.
 func guard(next http.Handler, log *slog.Logger) http.Handler {
@@ -38,6 +47,8 @@ func guard(next http.Handler, log *slog.Logger) http.Handler {
 		case caller.Role != pb.Principal_ADMIN:
 			refusals.Log("who", caller.Name, "from", r.RemoteAddr, "error", "profiles are for administrators")
 			http.Error(w, "profiles are for administrators", http.StatusForbidden)
+		case identity.CrossSite(r):
+			http.Error(w, "a page of another site may not ask for a profile", http.StatusForbidden)
 		default:
 			log.Info("done for an operator", "who", caller.Name, "request", path, "from", r.RemoteAddr)
 			next.ServeHTTP(w, r)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -14,8 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/gateway"
 	"github.com/tallowmere/bastion/internal/metrics"
 	"github.com/tallowmere/bastion/internal/sessionpool"
@@ -40,7 +40,7 @@ type Config struct {
 const (
 	// drainTime is how long requests in flight may delay a stop.
 	drainTime = time.Second
-	// maxConns leaves descriptors for the process's real work. More wait in the kernel.
+	// maxConns leaves descriptors for the process's real work.
 	maxConns = 4096
 )
 
@@ -55,10 +55,10 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		IdleTimeout:       2 * time.Minute,
 		Protocols:         protocols(),
 		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: time.Minute}, // to end the streams of the vanished
-		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(complaints{trust.NewRefusals(cfg.Logger)}, "", 0),
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(secure(netutil.LimitListener(ln, maxConns), cfg)) }()
+	go func() { failed <- srv.Serve(secure(fair.Listener(wire.Frugal(ln), maxConns), cfg)) }()
 	var err error
 	select {
 	case err = <-failed:

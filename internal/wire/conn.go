@@ -73,11 +73,15 @@ func NewConn(nc net.Conn, limits Limits) *Conn {
 }
 
 func socketUnder(nc net.Conn) *socket {
+	s, _ := innermost(nc).(*socket)
+	return s
+}
+
+func innermost(nc net.Conn) net.Conn {
 	for {
 		wrapper, ok := nc.(interface{ NetConn() net.Conn })
 		if !ok {
-			s, _ := nc.(*socket)
-			return s
+			return nc
 		}
 		nc = wrapper.NetConn()
 	}

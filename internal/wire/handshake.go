@@ -85,6 +85,9 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 		if welcome.Error = identify(nc, hello); welcome.Error == nil {
 			welcome = decide(hello)
 		}
+		if welcome.Error == nil && hello.Role == pb.Hello_CLIENT && !leaves(nc, leftByUsers) {
+			welcome.Error = errNoDescriptors
+		}
 	}
 	return hello, errors.Join(WriteMessage(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
 }

@@ -17,7 +17,7 @@ func Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; stop what holds that address, or choose another", err)
 	}
-	return bareListener{l}, nil
+	return bareListener{frugalListener{l, leftByAnyone}}, nil
 }
 
 // A bareListener marks its connections before TLS can wrap them.
