@@ -19,6 +19,9 @@ const (
 )
 
 func (a *ACL) validate() *Error {
+	if a != nil && len(a.unknownFields) > 0 { // every node that inherits it would store them, and no quota count them
+		return Errorf(Code_INVALID, "an ACL has a field that is unknown to this cell")
+	}
 	for _, list := range []string{a.GetRead(), a.GetWrite(), a.GetChange()} {
 		if list != "" && (len(list) > maxACLName || name.Check(ListDir+"/"+list) != nil) {
 			return Errorf(Code_INVALID, "%.40q is not an ACL name: give that of a file in %s, without the directory", list, ListDir)

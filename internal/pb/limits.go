@@ -53,10 +53,22 @@ func (r *Request) Validate() *Error {
 	case r.Question != nil:
 		err = r.Question.validate()
 	}
-	if size := r.SizeVT(); err == nil && size > MaxRequest {
-		return Errorf(Code_TOO_LARGE, "a request of %d bytes is over the limit of %d; split it", size, MaxRequest)
+	if size := r.SizeVT(); err == nil && size > r.maxSize() {
+		return Errorf(Code_TOO_LARGE, "a request of %d bytes is over the limit of %d; split it", size, r.maxSize())
 	}
 	return err
+}
+
+// maxSize leaves little room for padding, such as unknown fields. A proxy keeps
+// a request until it is answered, which for an Await may be never.
+func (r *Request) maxSize() int {
+	switch {
+	case r.Change.GetTxn() != nil:
+		return MaxRequest
+	case r.Await != nil:
+		return 128
+	}
+	return 2 * MaxName
 }
 
 func (c *Change) validate() *Error {

@@ -15,6 +15,7 @@ const (
 	maxClientBytes = 32 << 20
 	maxRelayBytes  = 512 << 20
 	callOverhead   = 256
+	opOverhead     = 192 // in memory, though it may be two bytes on the wire
 )
 
 var errOverloaded = &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED, Shed: true, Message: "the cell is overloaded; try again"}}
@@ -100,9 +101,10 @@ func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 	if request.Open != nil {
 		request.Open.Principal = c.who
 	}
-	size := request.SizeVT() + callOverhead
+	size := request.SizeVT()
 	r.vitals.Requests++
-	r.vitals.RequestBytes += uint64(size - callOverhead)
+	r.vitals.RequestBytes += uint64(size)
+	size += callOverhead + opOverhead*len(request.Change.GetTxn().GetOps())
 	if q := request.Question; q != nil && !q.Pulse && c.who.GetRole() != pb.Principal_ADMIN {
 		r.send(c, request.Id, errNotAdmin)
 		return

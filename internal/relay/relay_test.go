@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unsafe"
 	"weak"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -89,6 +90,17 @@ func TestFloodIsBoundedAndDelaysNobody(t *testing.T) {
 	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Bulk: true})
 	if sent := w.callers(); len(sent) != batchCalls {
 		t.Fatalf("sent %d calls for one batch taken", len(sent))
+	}
+}
+
+// An empty operation is two bytes on the wire, and over a hundred in memory.
+func TestAClientIsChargedForTheMemoryOfItsOperations(t *testing.T) {
+	w := newWires(1)
+	w.announce("r1", 1)
+	ops := slices.Repeat([]*pb.Op{{}}, maxClientBytes/int(unsafe.Sizeof(pb.Op{}))+1)
+	w.ask(0, &pb.Request{Id: 1, Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}})
+	if sent := w.callers(); len(sent) != 0 || w.refused[0] != 1 {
+		t.Fatalf("a request that takes more memory than its client may was kept, and sent %d times", len(sent))
 	}
 }
 
