@@ -1,7 +1,9 @@
 package state
 
 import (
+	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -137,6 +139,29 @@ func (d *draft) setACL(op *pb.Op, old *node) *pb.Error {
 	}
 	d.nodes[op.Path] = &n
 	return nil
+}
+
+// administration describes, for the log, what an administrator's change has done
+// to anybody's rights. Others' are left out, for they could fill a disk.
+func administration(sess *Session, txn *pb.Txn) string {
+	if !sess.Admin() {
+		return ""
+	}
+	var deeds []string
+	for _, op := range txn.GetOps() {
+		switch _, isList := listName(op.Path); {
+		case op.Kind == pb.Op_SET_ACL:
+			deeds = append(deeds, fmt.Sprintf("set the ACL of %s to read '%s', write '%s', change '%s'", op.Path, op.Acl.GetRead(), op.Acl.GetWrite(), op.Acl.GetChange()))
+		case isList && op.Kind == pb.Op_DELETE:
+			deeds = append(deeds, "deleted the list "+op.Path)
+		case isList && (op.Kind == pb.Op_WRITE || op.Kind == pb.Op_CREATE):
+			deeds = append(deeds, "wrote the list "+op.Path)
+		}
+	}
+	if len(deeds) == 0 {
+		return ""
+	}
+	return sess.Principal() + " " + strings.Join(deeds, "; ")
 }
 
 func sameACL(a, b *pb.ACL) bool {

@@ -147,7 +147,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	case c.Change.Quota != nil:
 		out.Reply.Error = s.setQuota(sess, c.Change.Quota, out)
 	case err == nil:
-		out.Reply.Revision = s.revision
+		out.Reply.Revision, out.Notice = s.revision, administration(sess, c.Change.Txn)
 	}
 	s.remember(sess, c.Change.Lane, out.Reply)
 }
