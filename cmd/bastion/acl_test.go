@@ -11,6 +11,9 @@ func TestOpeningTheWholeTreeLeavesTheListsShut(t *testing.T) {
 	c.bastion("--as", "bob", "put", "/d/f", "two").wantExit(exitDone)
 	c.bastion("--as", "bob", "put", "/acl/team", "bob").wantFailure(exitForbidden, "bob may not write /acl/team")
 
+	c.bastion("--as", "bob", "handover").wantFailure(exitForbidden, "for administrators")
+	c.bastion("--as", "bob", "lock", "/d/f", "--", "sh", "-c", `test "$BASTION_AS" = bob`).wantExit(exitDone)
+
 	watch := c.bastion("--as", "alice", "watch", "/d/f")
 	watch.stdout.await(t, `"two"`)
 	c.bastion("rm", "/acl/team").wantExit(exitDone)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/admin"
 )
 
@@ -14,6 +15,9 @@ func (g *globals) operate(task func(context.Context, admin.Cell) error) error {
 	cell, err := g.addresses()
 	if err != nil {
 		return err
+	}
+	if g.as != "" {
+		return fmt.Errorf("%w: this is for administrators, and --as %s is not one; leave it out", bastion.ErrPermission, g.as)
 	}
 	creds, err := g.credentials()
 	if err != nil {

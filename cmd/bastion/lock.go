@@ -96,7 +96,7 @@ func (g *globals) runHolding(path string, argv []string, acquire func(context.Co
 	cell, _ := g.addresses() // dial has checked them
 	status, err := guard.Run(c, guard.Command{
 		Argv:     argv,
-		Env:      append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+g.certsDir),
+		Env:      append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+g.certsDir, "BASTION_AS="+g.as),
 		Guardian: []string{self, guardianName},
 		Signals:  signals,
 		OnState:  announce,

@@ -44,7 +44,7 @@ The flags below, and those of a server, can also be set in the environment (--ce
 BASTION_CELL) or in a --config file ("cell: ADDR,ADDR").
 
 Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usage or input;
-3 cell unreachable or outcome unknown; 4 not permitted; 5 lock lost.`,
+3 cell unreachable or outcome unknown; 4 not permitted, or over a limit; 5 lock lost.`,
 		Example: `  bastion dev &
   export BASTION_CELL=127.0.0.1:7400
   bastion put /demo/greeting hello

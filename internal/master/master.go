@@ -18,7 +18,10 @@ import (
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try again")
+var (
+	errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try again")
+	errUnopened   = pb.Errorf(pb.Code_EXPIRED, "this connection has no session; open one, or give its secret in the hello")
+)
 
 // Master is the master's part of a replica.
 type Master struct {
@@ -116,6 +119,10 @@ func (m *Master) call(l *link, call *pb.Call) {
 	}
 	if r.Open != nil {
 		m.open(from, r.Open)
+		return
+	}
+	if token == 0 {
+		from.fail(errUnopened)
 		return
 	}
 	sess := m.state.Session(token)

@@ -22,21 +22,27 @@ const (
 	MaxDepth     = 32
 )
 
+// maxQuoted is how much of a bad path an error repeats.
+const maxQuoted = 60
+
 // Check says what is wrong with a path, if anything.
 func Check(path string) error {
-	if len(path) > MaxPath {
-		return fmt.Errorf("path %.40q... is longer than %d bytes", path, MaxPath)
+	err := check(path)
+	switch {
+	case err == nil:
+		return nil
+	case utf8.RuneCountInString(path) > maxQuoted:
+		return fmt.Errorf("path %.*q... %w", maxQuoted, path, err)
 	}
-	if err := check(path); err != nil {
-		return fmt.Errorf("path %q %w", path, err)
-	}
-	return nil
+	return fmt.Errorf("path %q %w", path, err)
 }
 
 func check(path string) error {
 	switch {
 	case path == Root:
 		return nil
+	case len(path) > MaxPath:
+		return fmt.Errorf("is longer than %d bytes", MaxPath)
 	case !strings.HasPrefix(path, "/"):
 		return errors.New("must begin with a slash")
 	case !utf8.ValidString(path):

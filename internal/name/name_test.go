@@ -14,8 +14,10 @@ func TestCheck(t *testing.T) {
 		}
 	}
 	for _, p := range []string{"", "a", "//", "/a/", "/a//b", "/.", "/a/..", "/a\n", "/\xff", long + "x", strings.Repeat(long, 5), strings.Repeat("/a", MaxDepth+1)} {
-		if Check(p) == nil {
+		if err := Check(p); err == nil {
 			t.Errorf("accepted %q", p)
+		} else if len(err.Error()) > 2*maxQuoted {
+			t.Errorf("a long error: %v", err)
 		}
 	}
 }
