@@ -164,3 +164,38 @@
   for all five replicas. We have this from Pebble's source and the disk's rate in that run, not from a stack.
 - Found by: the runs for [contents](contents.md).
 - Fix: no compaction begins until the store is open and has been flushed once. Test: `TestOpeningBeginsNoCompaction`.
+
+## One caller could take every place
+
+- Symptom: 4,097 silent connections from one address kept everybody out of either port until they timed out, 5 s later. One
+  principal's 4,096 polls had every other's refused.
+- Cause: each bound was first come, first served.
+- Found by: review.
+- Fix: `fair.Room`. A fixed share would have been filled by as few callers as there are shares; half of what is left takes thirteen.
+  Tests: `TestOneAddressCannotTakeEveryPlace`, `TestOnePrincipalCannotFillAGateway`.
+
+## Strangers could take a replica's last descriptor, or fill its log
+
+- Symptom: callers with no certificate took all of a limit of 400 through the HTTP port. Fifty bad HTTP/2 prefaces made fifty lines.
+- Cause: only clients were counted against the limit, and package http's complaints went round `trust.Refusals`.
+- Found by: review.
+- Fix: `wire/descriptors.go`, `web.complaints`. Tests: `TestCallersLeaveAReplicaDescriptorsOfItsOwn`, `TestAStrangerCannotFillTheLog`.
+
+## A request could hold far more memory than was counted
+
+- Symptom: none was seen but that such requests were taken. An ACL could carry a megabyte into every node that inherited it, past
+  the quota of bytes, and 512 padded `Await`s were all the room that a proxy has for anybody's requests.
+- Cause: protobuf keeps unknown fields, and every request was allowed the size of the largest. Also the relay counted an empty
+  operation as its two bytes on the wire.
+- Found by: review.
+- Fix: `Request.maxSize`, `ACL.validate`, `relay.opOverhead`. Tests: `TestPaddingIsNotKept`, `TestAClientIsChargedForTheMemoryOfItsOperations`.
+
+## Administration that went unlogged, or unasked
+
+- Symptom: an administrator's changes to ACLs and lists left no line. Another site's page could have an administrator's browser
+  take a profile. The command that `bastion --as bob lock` ran was an administrator, and so was `bastion --as bob handover`.
+- Cause: each went by another way than the one that had the check.
+- Found by: review. A wrong guess on the way: Go's HTTP/2 server leaves `Request.TLS` nil if a request says `:scheme: http`, which would
+  have made any stranger an administrator. But package http fills it in again, and the attack failed.
+- Fix: `state.administration`, `web.guard`, `BASTION_AS`. Tests: `TestAnAdministratorsChangesToRightsAreLogged`,
+  `TestAdministrationIsForAdministratorsAndIsLogged`, `TestOpeningTheWholeTreeLeavesTheListsShut`.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/admin"
 	"github.com/tallowmere/bastion/internal/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -115,9 +116,23 @@ func TestAdministrationIsForAdministratorsAndIsLogged(t *testing.T) {
 				}
 			}
 		}
+		if status, _ := root.request(t, server, "GET", "/debug/pprof/heap", "", "Sec-Fetch-Site", "cross-site"); status != http.StatusForbidden {
+			t.Errorf("another site's page has an administrator's browser ask for a profile: %d", status)
+		}
 	})
 	if !logged("pprof", "who="+root.name) {
 		t.Error("the profile was not logged")
+	}
+}
+
+func TestAnAdministratorsChangesToRightsAreLogged(t *testing.T) {
+	root, ctx := newHolder("admin", "root"), within(t)
+	c, dir, list := root.client(t, servers[1]), "/"+root.name, bastion.ListDir+"/"+root.name
+	must(c.Commit(ctx, bastion.OpMkdir(dir), bastion.OpSetACL(dir, bastion.ACL{Read: "readers"})))
+	must(c.Write(ctx, list, []byte("alice"), bastion.Parents()))
+	must(c.Delete(ctx, list))
+	for _, deed := range [][]string{{root.name + " set the ACL of " + dir, "readers"}, {root.name + " wrote the list " + list}, {root.name + " deleted the list " + list}} {
+		eventually(t, deed[0], func() bool { return logged(deed...) })
 	}
 }
 
