@@ -23,6 +23,9 @@ import (
 const (
 	// writeThreshold is how much Append buffers before it writes without waiting for Sync.
 	writeThreshold = 1 << 20
+	// Zeros written ahead halve the time of a small sync, but double the bytes.
+	// When syncs average this much it is bytes that the disk is short of.
+	largeSync = 48 << 10
 	// maxAppend keeps a frame's length well within its four bytes.
 	maxAppend = 1 << 30
 )
@@ -42,6 +45,7 @@ type Log struct {
 	file    vfs.File // the current segment
 	synced  int64    // synced <= written
 	written int64
+	syncs   int64  // of this segment
 	buf     []byte // frames that belong at written
 	dirty   bool   // a caller's change awaits Sync
 }
@@ -132,7 +136,7 @@ func (l *Log) Sync() error {
 		return l.fail(err)
 	}
 	// Asking only at half full spares a small cell from ever preparing a segment.
-	l.upkeep.request(l.outline.takeUnneeded(), l.size() >= l.segmentSize/2)
+	l.upkeep.request(l.outline.takeUnneeded(), l.size() >= l.segmentSize/2, l.size() < l.syncs*largeSync)
 	return nil
 }
 
@@ -186,12 +190,12 @@ func (l *Log) commit(next vfs.File) error {
 		l.buffer(&change{flags: endsSegment})
 	}
 	err := inOrder(l.write, l.file.SyncData)
-	l.synced, l.dirty = l.written, false
+	l.synced, l.dirty, l.syncs = l.written, false, l.syncs+1
 	if next == nil {
 		return err
 	}
 	err = errors.Join(err, l.file.Close())
-	l.file, l.synced, l.written = next, 0, 0
+	l.file, l.synced, l.written, l.syncs = next, 0, 0, 0
 	l.outline.segments = append(l.outline.segments, segmentSpan{id: l.outline.current().id + 1})
 	l.buffer(l.outline.restatement())
 	return err

@@ -36,6 +36,7 @@ type upkeep struct {
 	running  bool
 	unneeded []segmentID
 	wantNext bool
+	zeroNext bool // if it has to be made
 	next     vfs.File
 	err      error
 }
@@ -45,11 +46,11 @@ func newUpkeep(dir folder, opts Options, current, newest segmentID) *upkeep {
 }
 
 // request hands over segments that recovery no longer needs, and says whether
-// the next will be wanted soon.
-func (u *upkeep) request(unneeded []segmentID, wantNext bool) {
+// the next will be wanted soon, and whether it is worth filling with zeros.
+func (u *upkeep) request(unneeded []segmentID, wantNext, zeroNext bool) {
 	u.mu.Lock()
 	u.unneeded = append(u.unneeded, unneeded...)
-	u.wantNext = wantNext
+	u.wantNext, u.zeroNext = wantNext, zeroNext
 	start := !u.running && u.hasWork()
 	u.running = u.running || start
 	u.mu.Unlock()
@@ -96,8 +97,9 @@ func (u *upkeep) work() {
 	for u.hasWork() {
 		// The next segment comes first, unless waiting for a spare would save making a blank.
 		if u.needsNext() && (u.newest > u.opened || len(u.unneeded) == 0) {
+			zeroed := u.zeroNext
 			u.mu.Unlock()
-			next, err := u.openNext(true)
+			next, err := u.openNext(zeroed)
 			u.mu.Lock()
 			u.next, u.err = next, err
 			continue
