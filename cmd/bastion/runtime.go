@@ -23,18 +23,22 @@ const (
 	// not spend itself on collecting.
 	garbageTime = 2 * time.Second
 	minGarbage  = 64 << 20
-	maxGarbage  = 640 << 20
-
-	// So much of each kind of heap gets huge pages.
-	replicaHeap = 16 << 30
-	proxyHeap   = 1 << 30
 
 	tuneEvery = 250 * time.Millisecond
 )
 
+// A heapKind says how much of a server's heap gets huge pages, and the most
+// garbage that it may keep for being busy.
+type heapKind struct{ huge, maxGarbage uint64 }
+
+var (
+	replicaHeap = heapKind{16 << 30, 640 << 20}
+	proxyHeap   = heapKind{1 << 30, minGarbage}
+)
+
 // tuneRuntime fits Go's runtime to a server until ctx ends, in whatever
 // GOMAXPROCS and GOGC have left unsaid.
-func tuneRuntime(ctx context.Context) {
+func tuneRuntime(ctx context.Context, kind heapKind) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
@@ -49,7 +53,7 @@ func tuneRuntime(ctx context.Context) {
 		live := max(heap[0].Value.Uint64()+heap[1].Value.Uint64(), minGarbage/4)
 		lately += heap[2].Value.Uint64() - made - lately/uint64(garbageTime/tuneEvery)
 		made = heap[2].Value.Uint64()
-		garbage := min(max(lately, minGarbage), maxGarbage)
+		garbage := min(max(lately, minGarbage), kind.maxGarbage)
 		if percent := max(garbagePercent, int(100*garbage/live)); percent*4 > last*5 || percent*5 < last*4 { // each setting stops the world
 			debug.SetGCPercent(percent)
 			last = percent

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/consensus"
-	"github.com/tallowmere/bastion/internal/hugepage"
 	"github.com/tallowmere/bastion/internal/proxy"
 	"github.com/tallowmere/bastion/internal/replica"
 )
@@ -112,8 +111,7 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		cfg.Logger = g.logger()
-		hugepage.Reserve(replicaHeap)
-		return host.run("replica "+cfg.Name, cfg.ListenAddr(), func(fail func(error)) (server, error) {
+		return host.run("replica "+cfg.Name, cfg.ListenAddr(), replicaHeap, func(fail func(error)) (server, error) {
 			cfg.Credentials = host.creds
 			r, err := replica.Start(cfg)
 			if err != nil {
@@ -146,8 +144,7 @@ func (g *globals) proxy() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		hugepage.Reserve(proxyHeap)
-		return host.run("proxy "+listen, listen, func(func(error)) (server, error) {
+		return host.run("proxy "+listen, listen, proxyHeap, func(func(error)) (server, error) {
 			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Credentials: host.creds, Logger: g.logger()})
 		})
 	}

@@ -24,6 +24,8 @@ const (
 	gapPerSession = 200 * time.Nanosecond
 	minGap        = 200 * time.Microsecond
 	maxGap        = 2 * time.Millisecond
+	// With this many changes waiting, half the gap will do.
+	worthAnEntry = 5
 	// maxBacklog is the number of full batches past which Forgets are dropped.
 	// That costs no more than a needless invalidation.
 	maxBacklog = 1024
@@ -81,6 +83,9 @@ func (m *Master) ProposeAt() clock.Instant {
 		return clock.Never
 	case gap < minGap:
 		return 0
+	}
+	if len(m.unproposed[0].changes) >= worthAnEntry {
+		gap /= 2
 	}
 	return m.proposedAt.Add(gap)
 }

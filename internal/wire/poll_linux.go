@@ -14,10 +14,10 @@ import (
 
 const (
 	// A turn lasts at least this long for each connection, up to maxTurn. So
-	// a small cell pays nothing in latency, and a large one a millisecond.
+	// a small cell pays nothing in latency, and a large one little.
 	turnPerConn = 100 * time.Nanosecond
 	minNap      = 50 * time.Microsecond
-	maxTurn     = time.Millisecond
+	maxTurn     = 500 * time.Microsecond
 
 	maxReady = 1024 // connections visited in one turn
 	perShare = 128  // of those, by one goroutine

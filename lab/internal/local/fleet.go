@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -61,21 +62,34 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 	// No server has the address before the first.
 	first := r.cell.Replicas[0].Addr
 	board := fmt.Sprintf("%v:%d", first.Addr().Prev(), first.Port())
+	settings := r.driverRuntime()
 	for i := 0; i < r.Shards && ctx.Err() == nil; i++ {
 		s := &shard{out: filepath.Join(r.dir, fmt.Sprintf("shard%d.part", i))}
 		s.cmd = cell.Command(slices.Concat(r.Shard, []string{
 			file, "--scale", fmt.Sprint(r.Scale), "--cell", strings.Join(r.cell.ClientAddrs(), ","), "--root", Root,
 			"--shard", fmt.Sprint(i), "--shards", fmt.Sprint(r.Shards), "--board", board, "--start", "-", "--out", s.out,
 		}))
-		// Idle threads spin, and would take the cores from the servers. And each
-		// collection of a driver's garbage delays thousands of clients at once.
-		cores := runtime.GOMAXPROCS(0)
-		s.cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards))), "GOGC=400"}, os.Environ()...)
+		s.cmd.Env = append(slices.Clone(settings), os.Environ()...)
 		if err := f.launch(s, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
 			return f, err
 		}
 	}
 	return f, ctx.Err()
+}
+
+// driverRuntime returns the settings of Go's runtime for each driver.
+//
+// Idle threads spin, and would take the cores from the servers. And each
+// collection of a driver's garbage delays thousands of clients at once, as no
+// real fleet's would. So where memory is plenty it is put off until that is used.
+func (r *run) driverRuntime() []string {
+	const least, most = 4 << 30, 7 << 30
+	cores := runtime.GOMAXPROCS(0)
+	threads := fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards)))
+	if room := freeMemory() / 2 / float64(r.Shards); room >= least && !math.IsInf(room, 1) {
+		return []string{threads, "GOGC=off", fmt.Sprint("GOMEMLIMIT=", int64(min(room, most)))}
+	}
+	return []string{threads, "GOGC=400"}
 }
 
 func (f *fleet) launch(s *shard, fail func(error)) (err error) {
