@@ -18,6 +18,9 @@ The same offer was then completed, at 74,000 to 76,000 a second while it caught 
 
 - **A session has 64 KiB in the log at a time**, or one larger change. The rest waits at the master, after its invalidations, so that a
   write held by a silent cacher takes none of the share. That is why the rule is not the proxy's.
+- **A session that fills its share then rests**, four times as long as the log took, if others are writing. The share alone let one
+  client use all of the disk: `bastion-lab neighbours --trial 8s` had the p99 of the rest 2.2 times as high beside a flood (35,000 writes a second), and 3.4
+  beside 256 KiB files (377). With rests it was 1.2 (8,400) and 0.9 (104), in one run each. A session that is alone still has it all.
 - **A proxy gets no more credit while entries wait for the log.** So the queue forms at the proxies, where clients take turns.
 - **A call says how long its caller will wait**: the context's deadline. A proxy sheds it at once if that client's queue is an eighth as old, and
   in its turn if half the time has gone. The caller gets `ErrOverloaded`, which means for certain that nothing happened. A call with no

@@ -40,8 +40,8 @@ type Master struct {
 
 	changes     map[request]*change // accepted and not yet applied
 	changeBytes int
-	shares      map[uint64]*share // by session
-	parked      int               // reads held in a contest or a proposal
+	shares      shares
+	parked      int // reads held in a contest or a proposal
 	awaited     map[request]caller
 	delays      []lockDelay
 	rates       rates
@@ -67,7 +67,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		listings:  map[answerKey]*pb.Answer{},
 		contested: map[string]*contest{},
 		changes:   map[request]*change{},
-		shares:    map[uint64]*share{},
+		shares:    shares{bySession: map[uint64]*share{}},
 		awaited:   map[request]caller{},
 		log:       newLogbook(now),
 		rates:     rates{byPrincipal: map[string]rate{}},

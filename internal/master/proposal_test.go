@@ -87,3 +87,33 @@ func TestFloodOfChangesCannotStarveReads(t *testing.T) {
 		t.Fatalf("%d of %d reads were answered, though none needs the log", answered, reads)
 	}
 }
+
+func TestSessionThatFillsItsShareRestsOnlyIfOthersWrite(t *testing.T) {
+	for _, others := range []bool{false, true} {
+		c := newCell(t)
+		c.open("bulk", administrator)
+		c.open("other", administrator)
+		c.settle()
+		done := 0
+		write := func(cl *client, size int) {
+			txn := &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/" + cl.name, Contents: make([]byte, size)}}}
+			cl.session.Change(c.now, txn, func(*pb.Reply, error) { done += size / pb.MaxFile })
+		}
+		if others {
+			write(c.clients[1], 1)
+			c.settle()
+		}
+		write(c.clients[0], pb.MaxFile)
+		write(c.clients[0], pb.MaxFile)
+		c.logHeld = true
+		c.settle()
+		c.advance(tick)
+		c.logHeld = false
+		if c.settle(); (done == 1) != others {
+			t.Errorf("with other writers %v, %d of 2 large writes went at once", others, done)
+		}
+		if c.advance(time.Second); done != 2 {
+			t.Errorf("with other writers %v, %d of 2 large writes were ever done", others, done)
+		}
+	}
+}
