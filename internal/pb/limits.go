@@ -16,7 +16,8 @@ const (
 	MaxLanes     = 1024             // a session's changes in flight
 	MaxLockDelay = time.Minute      // as in Chubby
 
-	MaxClientFrame = 2 * MaxRequest // bytes in a frame to or from a client
+	MaxFrameRequests = 4096           // requests in a frame from a client
+	MaxClientFrame   = 2 * MaxRequest // bytes in a frame to or from a client
 )
 
 // The leases that a cell grants by default.

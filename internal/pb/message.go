@@ -1,5 +1,11 @@
 package pb
 
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
 // Message is any message of the schema.
 type Message interface {
 	SizeVT() int
@@ -19,6 +25,26 @@ func EncodeInto(b []byte, m Message) {
 	if n, err := m.MarshalToSizedBufferVT(b); err != nil || n != len(b) {
 		panic("pb: a message changed while it was being encoded")
 	}
+}
+
+// DecodeClientFrame counts a frame's requests before it decodes any, since two
+// bytes on the wire can be a hundred in memory, and a reply.
+func DecodeClientFrame(b []byte) (*ClientFrame, error) {
+	const requestsField = 1
+	for rest, requests := b, 0; len(rest) > 0; {
+		field, _, n := protowire.ConsumeField(rest)
+		if n < 0 {
+			return nil, protowire.ParseError(n)
+		}
+		if rest = rest[n:]; field == requestsField {
+			requests++
+		}
+		if requests > MaxFrameRequests {
+			return nil, fmt.Errorf("more than %d requests in one frame", MaxFrameRequests)
+		}
+	}
+	f := &ClientFrame{}
+	return f, f.UnmarshalVT(b)
 }
 
 // IsBulk reports whether the batch may be overtaken by those that are not (L5).

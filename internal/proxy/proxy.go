@@ -175,8 +175,8 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
 		delete(p.clients, id)
 	})
 	err := p.poller.Receive(conn, silence, func(frame []byte) error {
-		f := &pb.ClientFrame{}
-		if err := f.UnmarshalVT(frame); err != nil {
+		f, err := pb.DecodeClientFrame(frame)
+		if err != nil {
 			return err
 		}
 		now := clock.Now()

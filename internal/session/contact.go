@@ -73,7 +73,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		if c.phase != launched {
 			continue
 		}
-		if size > 0 && size+c.size > frameBytes {
+		if size > 0 && size+c.size > frameBytes || len(f.GetRequests()) == pb.MaxFrameRequests {
 			send(f, urgent)
 			f, urgent, size = nil, false, 0
 		}

@@ -198,3 +198,20 @@ func TestReadWaitsForItsWatchButNotForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFrameHasMoreRequestsThanAProxyTakes(t *testing.T) {
+	c := open(0)
+	for range 2 * pb.MaxFrameRequests {
+		c.Watch(c.now, "/f", func(*session.Answer, error) {})
+	}
+	all := &pb.ClientFrame{}
+	c.Flush(func(f *pb.ClientFrame, _ bool) {
+		if _, err := pb.DecodeClientFrame(pb.Encode(f)); err != nil {
+			t.Error(err)
+		}
+		all.Requests = append(all.Requests, f.Requests...)
+	})
+	if _, err := pb.DecodeClientFrame(pb.Encode(all)); err == nil {
+		t.Errorf("a proxy would take all %d in one", len(all.Requests))
+	}
+}

@@ -27,8 +27,8 @@ func (s *Session) Watch(now clock.Instant, name string, tell func(*Answer, error
 	s.advance(now)
 	w := &Watch{entry: s.entry(name), tell: tell}
 	w.entry.watches = append(w.entry.watches, w)
-	if e := w.entry; s.now < s.cacheUntil && s.cache.good(e) && e.covering(false) != nil {
-		w.see(e.answer)
+	if a := s.current(s.now, w.entry, false); a != nil {
+		w.see(a)
 	} else {
 		s.poll(w)
 	}
