@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/proxy"
 	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/state"
 )
 
 const exampleIdentity = "--cell-name prod --name r1 --members r1=10.0.0.1:7400,r2=10.0.0.2:7400,r3=10.0.0.3:7400 --data /var/lib/bastion"
@@ -108,9 +109,10 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	identityFlags(cmd, &cfg)
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
 	cmd.Flags().AddFlagSet(timingFlags(&cfg))
+	contentsMiB := cmd.Flags().Uint32("contents-cache", uint32(state.DefaultRoom.Recent>>20), "`MiB` of files' contents to keep in memory; the rest is read from disk")
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
-		cfg.Logger = g.logger()
+		cfg.Logger, cfg.ContentsBytes = g.logger(), max(int(*contentsMiB)<<20, 1) // 0 would be the default
 		return host.run("replica "+cfg.Name, cfg.ListenAddr(), replicaHeap, func(fail func(error)) (server, error) {
 			cfg.Credentials = host.creds
 			r, err := replica.Start(cfg)

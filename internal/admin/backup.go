@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -119,33 +120,58 @@ func Restore(file string, incarnation uint64, cfg replica.Config, progress Progr
 		return summary, err
 	}
 	progress.say("writing %d nodes to %s", summary.Nodes, cfg.Dir)
-	return summary, replica.FoundWith(cfg, st)
+	return summary, replica.FoundWith(cfg, func(add func(state.Record) error) error {
+		for r := range st.TakeChanges().Records() {
+			if err := add(r); err != nil {
+				return err
+			}
+		}
+		// Contents were only checked the first time, and need never all be in memory.
+		_, err := read(file, "writing", progress, func(key, value []byte) error {
+			if !st.NeedsContents(key) {
+				return nil
+			}
+			return add(state.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		})
+		return err
+	})
 }
 
 func load(file string, progress Progress) (Summary, *state.State, error) {
-	f, err := os.Open(file)
+	st := state.New()
+	cell, err := read(file, "verifying", progress, st.Restore)
 	if err != nil {
 		return Summary{}, nil, err
+	}
+	if err := st.Restored(); err != nil {
+		return Summary{}, nil, fmt.Errorf("%s: %w: %w", file, storage.ErrBadSnapshot, err)
+	}
+	summary := Summary{Cell: cell, Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision())}
+	summary.Nodes, summary.Bytes = st.FileCount()
+	return summary, st, nil
+}
+
+// read visits the records of a backup, and returns the name of its cell.
+func read(file, doing string, progress Progress, visit func(key, value []byte) error) (cell string, err error) {
+	f, err := os.Open(file)
+	if err != nil {
+		return "", err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return Summary{}, nil, err
+		return "", err
 	}
-	in := bufio.NewReaderSize(progress.count("verifying", f, info.Size()), 1<<20)
+	in := bufio.NewReaderSize(progress.count(doing, f, info.Size()), 1<<20)
 	line, _ := in.ReadSlice('\n')
-	var summary Summary
-	if _, err := fmt.Sscanf(string(line), headerFormat, &summary.Cell, new(uint32)); err != nil || string(line) != header(summary.Cell) {
-		return Summary{}, nil, fmt.Errorf("%s: %w: it does not begin as a Bastion backup does", file, storage.ErrBadSnapshot)
+	if _, err := fmt.Sscanf(string(line), headerFormat, &cell, new(uint32)); err != nil || string(line) != header(cell) {
+		return "", fmt.Errorf("%s: %w: it does not begin as a Bastion backup does", file, storage.ErrBadSnapshot)
 	}
-	st := state.New()
-	if _, err := storage.ReadSnapshot(in, st.Restore); err != nil {
-		return Summary{}, nil, fmt.Errorf("%s: %w", file, err)
+	if _, err := storage.ReadSnapshot(in, visit); err != nil {
+		return "", fmt.Errorf("%s: %w", file, err)
 	}
 	if _, err := in.ReadByte(); !errors.Is(err, io.EOF) {
-		return Summary{}, nil, fmt.Errorf("%s: %w: it goes on after its end", file, storage.ErrBadSnapshot)
+		return "", fmt.Errorf("%s: %w: it goes on after its end", file, storage.ErrBadSnapshot)
 	}
-	summary.Revision, summary.Incarnation = st.Revision(), state.Incarnation(st.Revision())
-	summary.Nodes, summary.Bytes = st.FileCount()
-	return summary, st, nil
+	return cell, nil
 }

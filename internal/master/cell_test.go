@@ -3,6 +3,7 @@ package master_test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -42,7 +43,9 @@ type cell struct {
 	relay        *relay.Relay
 
 	logHeld, stalled bool
-	uplinks, sent    []*pb.Uplink // on their way; ever
+	storeHeld        bool
+	fetches          []*state.Fetch // read, and not yet reported
+	uplinks, sent    []*pb.Uplink   // on their way; ever
 	clients          []*client
 	lastConn         relay.ClientID
 	findings         *pb.Reply // the last that the operator was sent
@@ -69,7 +72,7 @@ type client struct {
 }
 
 func newCell(t testing.TB) *cell {
-	c := &cell{t: t, now: 1, state: state.New(), disk: map[string][]byte{}}
+	c := &cell{t: t, now: 1, state: state.NewWith(state.Room{}), disk: map[string][]byte{}}
 	c.leases = &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	c.relay = relay.New(c)
 	c.elect(nil)
@@ -108,15 +111,35 @@ func (c *cell) depose() {
 	c.relay.LinkDown("master")
 }
 
-// elect starts a master on a state read back from its records, so that every
-// failover also shows that nothing was left unsaved.
-func (c *cell) elect(bequest *pb.Bequest) {
+// save leaves all contents in the store alone, since the state has no room for them.
+func (c *cell) save() {
 	for r := range c.state.TakeChanges().Records() {
 		if c.disk[string(r.Key)] = r.Value; r.Delete {
 			delete(c.disk, string(r.Key))
 		}
 	}
-	c.state = state.New()
+	c.state.Saved()
+}
+
+// runStore reads contents as soon as they are asked for, and reports them unless it is held.
+func (c *cell) runStore() (busy bool) {
+	for _, f := range c.master.NextFetches(math.MaxInt) {
+		f.Found, c.fetches = c.disk[f.Key()], append(c.fetches, f)
+	}
+	for ; len(c.fetches) > 0 && !c.storeHeld; c.fetches, busy = c.fetches[1:], true {
+		if err := c.state.Verify(c.fetches[0]); err != nil {
+			c.t.Fatal(err)
+		}
+		c.master.Fetched(c.now, c.fetches[0])
+	}
+	return busy
+}
+
+// elect starts a master on a state read back from its records, so that every
+// failover also shows that nothing was left unsaved.
+func (c *cell) elect(bequest *pb.Bequest) {
+	c.save()
+	c.state = state.NewWith(state.Room{})
 	for _, key := range slices.Sorted(maps.Keys(c.disk)) {
 		if err := c.state.Restore([]byte(key), c.disk[key]); err != nil {
 			c.t.Fatal(err)
@@ -238,6 +261,7 @@ func (c *cell) runMaster() (busy bool) {
 	for ; len(c.log) > 0 && !c.logHeld; c.log, busy = c.log[1:], true {
 		c.master.Applied(c.now, c.apply(c.log[0]))
 	}
+	busy = c.runStore() || busy
 	c.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
 		busy = true
 		c.relay.FromReplica("master", d)

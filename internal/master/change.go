@@ -114,6 +114,7 @@ func (m *Master) finish(ch *change, out state.Outcome) {
 	}
 	for _, name := range c.Invalidated {
 		m.leave(name)
+		m.resumeIfResident(name)
 	}
 }
 

@@ -37,11 +37,12 @@ type Master struct {
 	rounds    []*round            // open, or closed since the last Tick
 	lastRound uint64
 	crowds    crowds
+	fetches   fetches
 
 	changes     map[request]*change // accepted and not yet applied
 	changeBytes int
 	shares      shares
-	parked      int // reads held in a contest or a proposal
+	parked      int // reads held in a contest, a proposal or a fetch
 	awaited     map[request]caller
 	delays      []lockDelay
 	rates       rates
@@ -66,6 +67,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		epoch: epoch, state: st, now: now,
 		listings:  map[answerKey]*pb.Answer{},
 		contested: map[string]*contest{},
+		fetches:   fetches{waiting: map[string][]read{}},
 		changes:   map[request]*change{},
 		shares:    shares{bySession: map[uint64]*share{}},
 		awaited:   map[request]caller{},

@@ -10,7 +10,7 @@ import (
 const maxParked = 1 << 18
 
 // A read is a Read that may have to wait: for its interest to be committed,
-// or, as a watch, for a change.
+// for contents, or, as a watch, for a change.
 type read struct {
 	*pb.Read
 	caller   caller
@@ -82,6 +82,10 @@ func (m *Master) answer(r read, cacheable bool) {
 	key := answerKey{r.Name, r.After, version, r.StatOnly, cacheable}
 	if same := r.caller.link.answers[key]; same != nil {
 		r.caller.join(same)
+		return
+	}
+	if !r.StatOnly && m.state.Spilled(r.Name) {
+		m.awaitContents(r)
 		return
 	}
 	a := m.listings[key]

@@ -73,6 +73,10 @@ func (c *cell) run(words []string) {
 		c.leases = &pb.Leases{Session: c.leases.Session, Cache: int64(c.duration(args[0])), Grace: c.leases.Grace}
 	case "hold-log", "resume-log":
 		c.logHeld = words[0] == "hold-log"
+	case "spill":
+		c.save()
+	case "hold-store", "resume-store":
+		c.storeHeld = words[0] == "hold-store"
 	case "commit-one":
 		c.master.Applied(c.now, c.apply(c.log[0]))
 		c.log = c.log[1:]

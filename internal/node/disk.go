@@ -27,7 +27,10 @@ func (n *Node) save(now clock.Instant) {
 }
 
 // Saved reports that the Save is done.
-func (n *Node) Saved() { n.saving = false }
+func (n *Node) Saved() {
+	n.saving = false
+	n.state.Saved()
+}
 
 // Durable reports how far the store would reach after a power cut.
 func (n *Node) Durable(index uint64) { n.consensus.Durable(index) }

@@ -35,11 +35,13 @@ type Effects interface {
 	Write(consensus.Write)
 	// Save is to be done, and reported to Saved. There is one at a time.
 	Save(Save)
+	// Fetch is to be done, and reported to Fetched. There may be several, in any order.
+	Fetch(*Fetch)
 	// SendSnapshot is to be done, and reported to SnapshotSent.
 	SendSnapshot(consensus.SnapshotRequest)
 	// Notice is for the operator's log.
 	Notice(string)
-	// Diverged says that the state is wrong. The replica must stop, and its disk must not be used again.
+	// Diverged says that the state or the store is wrong. The replica must stop, and its disk must not be used again.
 	Diverged(error)
 }
 
@@ -61,6 +63,7 @@ type Node struct {
 
 	pulse    pulse
 	audits   audits
+	fetches  fetches
 	diverged bool
 
 	tally   master.Tally
@@ -104,6 +107,7 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 // read now after the last of them arrived. It reports whether there is more to
 // do without waiting for another.
 func (n *Node) Settle(now clock.Instant) (more bool) {
+	n.yieldIfStuck(now)
 	n.propose(now)
 	more = n.advance(now)
 	n.takeOffice(now)
@@ -115,6 +119,8 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 		more = n.master.Flush(n.out.ToProxy) || more
 	}
 	n.ticked = false
+	n.fetch(now)
+	n.scrub(now)
 	n.save(now)
 	return more
 }

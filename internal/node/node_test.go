@@ -30,6 +30,12 @@ type replica struct {
 	inbox   []func()
 	paused  bool
 	answers int // batches that it has sent as master
+
+	state     *state.State // with no room for contents
+	store     map[string][]byte
+	readsHang bool
+	served    []string // the contents in its answers
+	damage    error    // which fails a test that leaves it here
 }
 
 func newCell(t *testing.T) *cell {
@@ -41,9 +47,14 @@ func newCell(t *testing.T) *cell {
 	}
 	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	for i, m := range members {
-		r := &replica{cell: c, name: m.Name}
+		r := &replica{cell: c, name: m.Name, state: state.NewWith(state.Room{}), store: map[string][]byte{}}
+		t.Cleanup(func() {
+			if r.damage != nil {
+				t.Error(r.damage)
+			}
+		})
 		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i)}, Leases: leases}
-		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, state.New(), r); err != nil {
+		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, r.state, r); err != nil {
 			t.Fatal(err)
 		}
 		r.node.LinkUp(c.now, link)
@@ -52,9 +63,10 @@ func newCell(t *testing.T) *cell {
 	return c
 }
 
-// awaitMaster runs the replicas that are not paused until one of them is master.
-func (c *cell) awaitMaster() *replica {
-	for end := c.now.Add(10 * time.Second); c.now < end; c.now = c.now.Add(time.Millisecond) {
+// run runs the replicas that are not paused.
+func (c *cell) run(d time.Duration) {
+	for end := c.now.Add(d); c.now < end; {
+		c.now = c.now.Add(time.Millisecond)
 		for _, r := range c.replicas {
 			if r.paused {
 				continue
@@ -65,7 +77,16 @@ func (c *cell) awaitMaster() *replica {
 				input()
 			}
 			r.node.Tick(c.now)
-			if r.node.Settle(c.now); r.epoch() != 0 {
+			r.node.Settle(c.now)
+		}
+	}
+}
+
+// awaitMaster runs them until one of them is master.
+func (c *cell) awaitMaster() *replica {
+	for end := c.now.Add(10 * time.Second); c.now < end; c.run(time.Millisecond) {
+		for _, r := range c.replicas {
+			if !r.paused && r.epoch() != 0 {
 				return r
 			}
 		}
@@ -93,16 +114,36 @@ func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
 	if d.Epoch != 0 {
 		r.answers++
 	}
+	for _, replies := range d.Replies {
+		if a := replies.Reply.Answer; a != nil {
+			r.served = append(r.served, string(a.Contents))
+		}
+	}
 }
 
 func (r *replica) Write(w consensus.Write) {
 	r.inbox = append(r.inbox, func() { r.node.Written(r.now, w) })
 }
 
-func (r *replica) Save(node.Save)                         { r.inbox = append(r.inbox, r.node.Saved) }
+func (r *replica) Save(s node.Save) {
+	for record := range s.Changes.Records() {
+		r.store[string(record.Key)] = record.Value
+	}
+	r.inbox = append(r.inbox, r.node.Saved)
+}
+
+func (r *replica) Fetch(f *node.Fetch) {
+	for _, file := range f.Files {
+		file.Found = r.store[file.Key()]
+	}
+	if !r.readsHang {
+		r.inbox = append(r.inbox, func() { r.node.Fetched(r.now, f) })
+	}
+}
+
 func (r *replica) SendSnapshot(consensus.SnapshotRequest) { r.t.Errorf("%s sends a snapshot", r.name) }
 func (r *replica) Notice(text string)                     { r.t.Log(r.name, text) }
-func (r *replica) Diverged(err error)                     { r.t.Error(err) }
+func (r *replica) Diverged(err error)                     { r.damage = err }
 
 // L1: a master that wakes has heard of no successor, and no timer has yet put it
 // out of office. Only its lease stands between it and a stale answer. With real

@@ -464,6 +464,7 @@ type NodeRecord struct {
 	Contents      []byte                 `protobuf:"bytes,9,opt,name=contents,proto3" json:"contents,omitempty"`
 	Acl           *ACL                   `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"`
 	Writer        string                 `protobuf:"bytes,11,opt,name=writer,proto3" json:"writer,omitempty"`
+	Apart         uint32                 `protobuf:"varint,12,opt,name=apart,proto3" json:"apart,omitempty"` // the size of contents that have a record of their own, whose value they are
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +574,13 @@ func (x *NodeRecord) GetWriter() string {
 		return x.Writer
 	}
 	return ""
+}
+
+func (x *NodeRecord) GetApart() uint32 {
+	if x != nil {
+		return x.Apart
+	}
+	return 0
 }
 
 type LockRecord struct {
@@ -775,7 +783,7 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
-	"\aevicted\x18\x04 \x01(\bR\aevicted\"\xc0\x02\n" +
+	"\aevicted\x18\x04 \x01(\bR\aevicted\"\xd6\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -791,7 +799,8 @@ const file_log_proto_rawDesc = "" +
 	"\bcontents\x18\t \x01(\fR\bcontents\x12!\n" +
 	"\x03acl\x18\n" +
 	" \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12\x16\n" +
-	"\x06writer\x18\v \x01(\tR\x06writer\"\x92\x01\n" +
+	"\x06writer\x18\v \x01(\tR\x06writer\x12\x14\n" +
+	"\x05apart\x18\f \x01(\rR\x05apart\"\x92\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1e\n" +
 	"\n" +

@@ -476,6 +476,11 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Apart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Apart))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Writer) > 0 {
 		i -= len(m.Writer)
 		copy(dAtA[i:], m.Writer)
@@ -900,6 +905,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	l = len(m.Writer)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Apart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Apart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2280,6 +2288,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Writer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Apart", wireType)
+			}
+			m.Apart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Apart |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -185,7 +185,9 @@ type PeerMessage struct {
 	// On PRE_VOTE and its reply: the term of the entry at commit.
 	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
-	Digest        *PeerDigest `protobuf:"bytes,100,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The number changes with what an audit hashes, so that during an upgrade
+	// two releases do not take each other for damaged.
+	Digest        *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,7 +707,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\"\xaa\x06\n" +
+	"bastion.v1\"\xb0\x06\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -727,7 +729,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06urgent\x18\x10 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vcommit_term\x18\x11 \x01(\x04R\n" +
 	"commitTerm\x12.\n" +
-	"\x06digest\x18d \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\xc2\x01\n" +
+	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\xc2\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -748,7 +750,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02\"6\n" +
+	"\x04LOST\x10\x02J\x04\bd\x10e\"6\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
 	"github.com/tallowmere/bastion/internal/trust"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 
 	// LogBytes is how much of the log is kept for a replica that falls behind.
 	LogBytes int
+	// ContentsBytes is how much of the files' contents is kept in memory once it is in the store.
+	ContentsBytes int
 
 	Logger *slog.Logger
 }
@@ -51,6 +54,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("replica %q is not among the members; add it to the list", c.Name)
 	case c.CacheLease < minCacheLease || c.CacheLease > c.SessionLease:
 		return fmt.Errorf("the cache lease (%v) must be between %v and the session lease (%v)", c.CacheLease, minCacheLease, c.SessionLease)
+	case c.ContentsBytes < 0:
+		return errors.New("the cache of contents must not have a negative size")
 	case c.Grace < 0:
 		return fmt.Errorf("the grace period (%v) must not be negative", c.Grace)
 	}
@@ -74,6 +79,10 @@ func (c *Config) self() Member {
 
 // ListenAddr returns where the replica will listen.
 func (c *Config) ListenAddr() string { return cmp.Or(c.Listen, c.self().Addr) }
+
+func (c *Config) room() state.Room {
+	return state.Room{Inline: state.DefaultRoom.Inline, Recent: cmp.Or(c.ContentsBytes, state.DefaultRoom.Recent)}
+}
 
 func (c *Config) leases() *pb.Leases {
 	return &pb.Leases{Session: int64(c.SessionLease), Cache: int64(c.CacheLease), Grace: int64(c.Grace)}

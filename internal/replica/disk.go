@@ -90,3 +90,15 @@ func (r *Replica) save(s node.Save) error {
 	}
 	return err
 }
+
+// fetch reports through the urgent queue: the reads that wait have had their turn once.
+func (r *Replica) fetch(f *node.Fetch) {
+	for _, file := range f.Files {
+		var err error
+		if file.Found, err = r.disk.store.Get(file.Key()); err != nil {
+			r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
+			return
+		}
+	}
+	r.post(r.urgent, func(now clock.Instant) { r.node.Fetched(now, f) })
+}

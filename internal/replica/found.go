@@ -14,11 +14,13 @@ const foundChunk = 128
 // Found prepares the data directory of one of a new cell's first replicas.
 // It is a step of its own so that a replica that has lost its disk, and is
 // started as before, can never begin a second cell.
-func Found(cfg Config) error { return FoundWith(cfg, state.New()) }
+func Found(cfg Config) error {
+	return FoundWith(cfg, func(func(state.Record) error) error { return nil })
+}
 
-// FoundWith is Found for a cell that begins with the changes in st, which must
-// be the same on every founder.
-func FoundWith(cfg Config, st *state.State) (err error) {
+// FoundWith is Found for a cell that begins with the records that are passed to
+// add, which keeps them. They must be the same on every founder.
+func FoundWith(cfg Config, records func(add func(state.Record) error) error) (err error) {
 	if err := cfg.complete(); err != nil {
 		return err
 	}
@@ -43,13 +45,14 @@ func FoundWith(cfg Config, st *state.State) (err error) {
 	}
 	// The position comes with the last chunk: without one the disk counts as empty.
 	var chunk []state.Record
-	for r := range st.TakeChanges().Records() {
+	err = records(func(r state.Record) (err error) {
 		if chunk = append(chunk, r); len(chunk) == foundChunk {
-			if err := d.store.Save(nil, 0, chunk); err != nil {
-				return err
-			}
-			chunk = chunk[:0]
+			err, chunk = d.store.Save(nil, 0, chunk), chunk[:0]
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return d.store.Save(at.Marshal(), at.Index, chunk)
 }

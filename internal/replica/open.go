@@ -2,7 +2,9 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/state"
@@ -14,12 +16,13 @@ type disk struct {
 	dir    *storage.Dir
 	log    *storage.Log
 	store  *storage.Store
+	room   state.Room
 	logger *slog.Logger
 }
 
 func lockDisk(cfg Config) (*disk, error) {
 	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{Logger: cfg.Logger})
-	return &disk{dir: dir, logger: cfg.Logger}, err
+	return &disk{dir: dir, room: cfg.room(), logger: cfg.Logger}, err
 }
 
 // recover loads the disk. If it is damaged, recover sets it aside and starts
@@ -59,14 +62,32 @@ func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
 	if d.store, err = d.dir.OpenStore(log.BaseIndex); err != nil {
 		return found, nil, err
 	}
-	st = state.New()
-	at, err := d.store.Load(st.Restore)
+	at, st, err := d.loadState()
 	if err != nil {
 		return found, nil, err
 	}
 	found = consensus.Disk{HardState: log.HardState, Meta: log.Meta, BaseIndex: log.BaseIndex, BaseTerm: log.BaseTerm, Entries: log.Entries}
 	found.Position, err = consensus.ParsePosition(at.Data)
 	return found, st, err
+}
+
+// loadState keeps no contents, but checks them all (P7), beside the loading of the rest.
+func (d *disk) loadState() (storage.Position, *state.State, error) {
+	st := state.NewWith(d.room)
+	var marks atomic.Uint64
+	at, err := d.store.LoadSpread(state.FirstContentsKey, st.Restore, func(key, value []byte) error {
+		mark, err := state.Mark(key, value)
+		marks.Add(mark)
+		return err
+	})
+	if err != nil {
+		return at, nil, err
+	}
+	st.RestoreMarks(marks.Load())
+	if err := st.Restored(); err != nil {
+		return at, nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
+	}
+	return at, st, nil
 }
 
 func (d *disk) unload() (err error) {

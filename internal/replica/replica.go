@@ -254,6 +254,8 @@ func (e effects) Save(s node.Save) {
 	e.r.saves <- s
 }
 
+func (e effects) Fetch(f *node.Fetch) { e.r.running.Go(func() { e.r.fetch(f) }) }
+
 func (e effects) SendSnapshot(req consensus.SnapshotRequest) {
 	replicas := e.r.node.Replicas()
 	e.r.running.Go(func() { e.r.sendSnapshot(req, replicas) })

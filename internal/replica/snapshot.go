@@ -105,13 +105,13 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 }
 
 func (r *Replica) stageSnapshot(conn io.ReadWriter, from string, term uint64) error {
-	st := state.New()
+	st := state.NewWith(r.disk.room)
 	staged, err := r.disk.store.Stage(bufio.NewReader(conn), st.Restore)
 	if err != nil {
 		return err
 	}
 	at, err := consensus.ParsePosition(staged.Data)
-	if err != nil {
+	if err := errors.Join(err, st.Restored()); err != nil {
 		staged.Discard()
 		return err
 	}

@@ -16,7 +16,7 @@ type holdings struct{ files, bytes int }
 
 func (h *holdings) count(n *node, sign int) {
 	h.files += sign
-	h.bytes += sign * len(n.contents)
+	h.bytes += sign * n.size()
 }
 
 // Principal returns the name of whoever opened the session.

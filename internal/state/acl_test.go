@@ -161,7 +161,10 @@ func TestAuditCoversAccess(t *testing.T) {
 func TestStoreFromBeforePrincipalsLoads(t *testing.T) {
 	s := New()
 	token := digest(0, 2)
-	for _, r := range []changedRecord{
+	for _, r := range []struct {
+		key   string
+		value pb.Message
+	}{
 		{cellKey, &pb.CellRecord{Revision: 3}},
 		{sessionKey(token), &pb.SessionRecord{Id: 2}},
 		{nodeKey("/f"), &pb.NodeRecord{Instance: 3, Generation: 3, Contents: []byte("old")}},

@@ -3,7 +3,6 @@ package state
 import (
 	"encoding/binary"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,18 +33,10 @@ func (s *State) Audit(a *pb.Audit) uint64 {
 	h.node(name.Root)
 
 	h.room = auditBytes
-	var from child
-	if s.audited != "" {
-		from.parent, from.base = name.Split(s.audited)
-	}
-	s.audited, s.dirty[cellKey] = "", struct{}{}
-	s.tree.index.AscendGreaterOrEqual(from, func(c child) bool {
-		if at := path.Join(c.parent, c.base); h.room > 0 {
-			h.node(at)
-		} else {
-			s.audited = at
-		}
-		return s.audited == ""
+	s.dirty[cellKey] = struct{}{}
+	s.audited = s.tree.tour(s.audited, func(path string) bool {
+		h.node(path)
+		return h.room > 0
 	})
 
 	h.room = auditBytes
@@ -77,14 +68,32 @@ func (h *auditor) numbers(ns ...uint64) {
 
 func (h *auditor) record(key string) {
 	if m := h.state.record(key); m != nil {
-		h.write([]byte(key))
-		h.write(pb.Encode(m))
-		h.room -= auditOverhead
+		h.message(key, m)
 	}
 }
 
+func (h *auditor) message(key string, m pb.Message) {
+	h.write([]byte(key))
+	h.write(pb.Encode(m))
+	h.room -= auditOverhead
+}
+
+// file hashes a node alike wherever its contents are. If they are in memory they
+// add their true checksum, and otherwise the one that they should have.
+func (h *auditor) file(path string, n *node) {
+	r, held := n.record(), n.checksum
+	if !n.spilled() {
+		held = xxhash.Sum64(n.contents)
+	}
+	r.Contents, r.Apart = nil, uint32(n.size())
+	h.message(nodeKey(path), r)
+	_, _ = h.sum.Write(binary.BigEndian.AppendUint64(nil, held))
+	// Room moves the cursor, which is replicated: every release must count it alike.
+	h.room -= n.size()
+}
+
 func (h *auditor) node(path string) {
-	h.record(nodeKey(path))
+	h.file(path, h.state.tree.nodes[path])
 	h.record(lockKey(path))
 	h.account(h.state.tree.nodes[path].writer)
 	if aclName, ok := listName(path); ok && h.state.lists[aclName] != nil {

@@ -19,6 +19,9 @@ func (n *node) size() int {
 	if n == nil {
 		return 0
 	}
+	if n.apart {
+		return int(n.count)
+	}
 	return len(n.contents)
 }
 

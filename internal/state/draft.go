@@ -3,8 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -85,6 +83,7 @@ func (s *State) commit(d *draft) {
 	}
 	s.next()
 	for path, n := range d.nodes {
+		s.noteContents(path, n)
 		s.put(path, n)
 		s.dirty[nodeKey(path)] = struct{}{}
 		if n == nil {
@@ -157,7 +156,7 @@ func checkInstance(path string, n *node, want uint64) *pb.Error {
 func (d *draft) create(op *pb.Op) *pb.Error {
 	n := newNode(d.revision, d.session.account)
 	if n.dir = op.Kind == pb.Op_MKDIR; !n.dir {
-		n.fill(op.Contents)
+		d.state.fill(n, op.Path, op.Contents)
 	}
 	if op.Ephemeral {
 		if d.ephemerals++; d.ephemerals > maxEphemerals {
@@ -180,18 +179,16 @@ func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 	}
 	n := *old
 	n.generation, n.writer = d.revision, d.session.account
-	n.fill(op.Contents)
+	d.state.fill(&n, op.Path, op.Contents)
 	d.nodes[op.Path] = &n
 	return nil
 }
-
-func (n *node) fill(contents []byte) { n.contents, n.checksum = contents, xxhash.Sum64(contents) }
 
 func (d *draft) delete(path string, n *node) *pb.Error {
 	switch {
 	case n == nil:
 		return notFound(path)
-	case n.children > 0:
+	case n.dir && n.count > 0:
 		return pb.Errorf(pb.Code_NOT_EMPTY, "%s is not empty", path)
 	}
 	if err := d.checkOwner(path, n); err != nil {
@@ -230,14 +227,14 @@ func (d *draft) link(path string, n *node, parents bool) *pb.Error {
 		return pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", dir)
 	}
 	d.nodes[path] = n
-	d.relist(dir).children++
+	d.relist(dir).count++
 	return nil
 }
 
 func (d *draft) unlink(path string) {
 	dir, _ := name.Split(path)
 	d.nodes[path] = nil
-	d.relist(dir).children--
+	d.relist(dir).count--
 }
 
 // relist returns the draft's own copy of a directory, with a new listing version.

@@ -21,7 +21,8 @@ func Incarnation(number uint64) uint64 { return number >> incarnationShift }
 func (s *State) Epoch(term uint64) uint64 { return Incarnation(s.revision)<<incarnationShift | term }
 
 // Reincarnate turns the state that a backup held into the first state of a new
-// cell, all of which the next TakeChanges returns. No session, lock or
+// cell, all of which the next TakeChanges returns, but for the records that
+// NeedsContents: the caller copies those. No session, lock or
 // ephemeral file survives. Holders in the old cell may not know that yet, so
 // the new one is barred from granting locks until its master lifts the bar.
 func (s *State) Reincarnate(incarnation uint64) error {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -21,6 +23,7 @@ const (
 	kindNode
 	kindLock
 	kindQuota
+	kindContents
 )
 
 const (
@@ -56,8 +59,9 @@ type Changes struct {
 }
 
 type changedRecord struct {
-	key   string
-	value pb.Message // nil if it has gone
+	key      string
+	value    pb.Message // nil if it has gone, or is contents
+	contents []byte     // which are their record's value as they are
 }
 
 // Interests come by the million when a fleet starts, and seldom change twice.
@@ -72,8 +76,13 @@ type interestChange struct {
 func (s *State) TakeChanges() Changes {
 	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.interestLog}
 	for key := range s.dirty {
-		changes.records = append(changes.records, changedRecord{key, s.record(key)})
+		r := changedRecord{key: key, value: s.record(key)}
+		if key[0] == kindContents && s.tree.nodes[key[1:]].isApart() {
+			r.contents = s.tree.nodes[key[1:]].contents
+		}
+		changes.records = append(changes.records, r)
 	}
+	s.contents.taken = s.revision
 	s.dirty, s.interestLog = map[string]struct{}{}, nil
 	return changes
 }
@@ -91,8 +100,8 @@ func (c Changes) Records() iter.Seq[Record] {
 	slices.SortStableFunc(all, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
 	return func(yield func(Record) bool) {
 		for _, changed := range all {
-			r := Record{Key: []byte(changed.key), Delete: changed.value == nil}
-			if !r.Delete {
+			r := Record{Key: []byte(changed.key), Value: changed.contents, Delete: changed.value == nil && changed.contents == nil}
+			if changed.value != nil {
 				r.Value = pb.Encode(changed.value)
 			}
 			if !yield(r) {
@@ -102,7 +111,7 @@ func (c Changes) Records() iter.Seq[Record] {
 	}
 }
 
-// record returns the present value for a key other than an interest's, or nil.
+// record returns the present value for a key other than that of an interest or of contents, or nil.
 func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
@@ -114,11 +123,7 @@ func (s *State) record(key string) pb.Message {
 		}
 	case kindNode:
 		if n := s.tree.nodes[rest]; n != nil {
-			return &pb.NodeRecord{
-				Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
-				Listing: n.listing, Children: uint64(n.children), Checksum: n.checksum, Contents: n.contents,
-				Acl: n.acl, Writer: n.writer.name,
-			}
+			return n.record()
 		}
 	case kindLock:
 		if l := s.locks[rest]; l != nil {
@@ -130,6 +135,19 @@ func (s *State) record(key string) pb.Message {
 		}
 	}
 	return nil
+}
+
+func (n *node) record() *pb.NodeRecord {
+	r := &pb.NodeRecord{
+		Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
+		Listing: n.listing, Checksum: n.checksum, Acl: n.acl, Writer: n.writer.name,
+	}
+	if n.apart {
+		r.Apart = n.count
+	} else {
+		r.Children, r.Contents = uint64(n.count), n.contents
+	}
+	return r
 }
 
 func claimRecords(claims []*Claim) []*pb.ClaimRecord {
@@ -156,8 +174,8 @@ var (
 	errKey    = errors.New("its key is unknown to this version")
 )
 
-// Restore adds a saved record to a new state. Records must come in key order.
-// It keeps neither slice.
+// Restore adds a saved record to a new state. Records must come in key order, and
+// be followed by Restored. It keeps neither slice, and of contents only a mark.
 func (s *State) Restore(key, value []byte) error {
 	err := errKey
 	if len(key) > 0 {
@@ -175,6 +193,7 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		var r pb.CellRecord
 		err := r.UnmarshalVT(value)
 		s.revision, s.leases, s.barred, s.audited = r.Revision, r.Leases, r.Barred, r.Audited
+		s.contents.taken, s.contents.saved = r.Revision, r.Revision
 		return err
 	case kind == kindSession && len(rest) == tokenLen:
 		var r pb.SessionRecord
@@ -187,6 +206,9 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		return s.restoreInterest(rest, value)
 	case kind == kindNode && pb.CheckPath(rest) == nil:
 		return s.restoreNode(rest, value)
+	case kind == kindContents:
+		s.RestoreMarks(mark(rest, xxhash.Sum64(value)))
+		return nil
 	case kind == kindLock:
 		return s.restoreLock(rest, value)
 	case kind == kindQuota:
@@ -217,9 +239,12 @@ func (s *State) restoreNode(path string, value []byte) error {
 	if r.Owner != 0 && s.Session(r.Owner) == nil {
 		return errOrphan
 	}
+	if r.Apart != 0 {
+		s.contents.unmatched += mark(path, r.Checksum)
+	}
 	s.put(path, &node{
 		dir: r.Dir, owner: r.Owner, instance: r.Instance, generation: r.Generation, aclGeneration: r.AclGeneration,
-		listing: r.Listing, children: uint32(r.Children), checksum: r.Checksum, contents: r.Contents,
+		listing: r.Listing, apart: r.Apart != 0, count: max(uint32(r.Children), r.Apart), checksum: r.Checksum, contents: r.Contents,
 		acl: s.sharedACL(path, r.Acl), writer: s.account(r.Writer),
 	})
 	return nil

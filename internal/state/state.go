@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// State is the replicated state. Only Apply and Restore change it.
+// State is the replicated state. Only Apply and Restore change what it says.
 type State struct {
 	revision uint64
 	leases   *pb.Leases // the longest that any master may have granted
@@ -24,6 +24,7 @@ type State struct {
 	audited  string     // the path at which the next audit begins
 
 	tree     tree
+	contents contents
 	locks    map[string]*lock // by path
 	delayed  map[*Claim]struct{}
 	sessions sessions
@@ -39,9 +40,13 @@ type State struct {
 
 // New returns the state before the first entry: an empty root directory, which
 // only administrators may use.
-func New() *State {
+func New() *State { return NewWith(DefaultRoom) }
+
+// NewWith is New with other room for contents.
+func NewWith(room Room) *State {
 	s := &State{
 		revision: rootRevision,
+		contents: contents{room: room},
 		leases:   &pb.Leases{},
 		lists:    map[string]*list{},
 		quotas:   map[string]*pb.Quota{},

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"path"
+
 	"github.com/google/btree"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -15,14 +17,16 @@ const (
 	entryOverhead = 10
 )
 
-// A node is a file or a directory. It never changes once it is in the tree, so
-// its contents can be shared with answers that are still on their way.
+// A node is a file or a directory. Once it is in the tree it changes only as its
+// contents leave memory or return. Their bytes never do, so they can be shared
+// with answers that are still on their way.
 type node struct {
-	dir      bool
-	children uint32
-	owner    uint64   // the token of an ephemeral file's session
-	acl      *pb.ACL  // shared with the nodes that inherited it; nil if all its names are empty
-	writer   *account // which it is charged to
+	dir    bool
+	apart  bool     // its contents have a record of their own
+	count  uint32   // of a directory's children, or of the bytes that are apart
+	owner  uint64   // the token of an ephemeral file's session
+	acl    *pb.ACL  // shared with the nodes that inherited it; nil if all its names are empty
+	writer *account // which it is charged to
 
 	instance      uint64
 	generation    uint64
@@ -31,7 +35,7 @@ type node struct {
 	listing uint64 // when a child last came or went, or the ACL was set
 
 	checksum uint64
-	contents []byte
+	contents []byte // nil if they have spilled
 }
 
 func newNode(revision uint64, writer *account) *node {
@@ -125,6 +129,7 @@ func (s *State) Version(of string) uint64 {
 }
 
 // Read answers a read. Whether the answer may be given, or cached, is the master's to say.
+// Contents that have spilled must be fetched first.
 func (s *State) Read(r *pb.Read) *pb.Answer {
 	a := &pb.Answer{Version: s.Version(r.Name)}
 	path, listing := name.Parse(r.Name)
@@ -134,6 +139,8 @@ func (s *State) Read(r *pb.Read) *pb.Answer {
 		a.NotDir = true
 	case listing:
 		a.Entries, a.More = s.tree.page(path, r.After)
+	case n.spilled() && !r.StatOnly:
+		panic("state: read of contents that are not in memory")
 	default:
 		a.Stat = n.stat()
 		if !r.StatOnly {
@@ -147,8 +154,27 @@ func (n *node) stat() *pb.Stat {
 	return &pb.Stat{
 		Dir: n.dir, Ephemeral: n.owner != 0,
 		Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
-		Checksum: n.checksum, Size: uint32(len(n.contents)), Acl: n.acl,
+		Checksum: n.checksum, Size: uint32(n.size()), Acl: n.acl,
 	}
+}
+
+// tour visits the nodes below the root from a path on, or from the first if that is
+// empty, for as long as visit asks for more. It returns where the next tour begins.
+func (t tree) tour(from string, visit func(path string) (more bool)) (next string) {
+	var first child
+	if from != "" {
+		first.parent, first.base = name.Split(from)
+	}
+	more := true
+	t.index.AscendGreaterOrEqual(first, func(c child) bool {
+		if at := path.Join(c.parent, c.base); more {
+			more = visit(at)
+		} else {
+			next = at
+		}
+		return next == ""
+	})
+	return next
 }
 
 func (t tree) page(dir, after string) (entries []*pb.DirEntry, more bool) {

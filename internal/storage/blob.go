@@ -46,7 +46,7 @@ func checkBlobsExist(dir folder, tables []pebble.SSTableInfo) error {
 // blobCheckingFS checks each blob file as Pebble opens it.
 type blobCheckingFS struct{ vfs.FS }
 
-// Open also drops Pebble's hint that reads will be random: ours never are.
+// Open also drops Pebble's hint that reads will be random: a start reads all in order.
 func (fs blobCheckingFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	if strings.HasSuffix(name, blobSuffix) {
 		if err := fs.checkFooter(name); errors.Is(blame(err), ErrDamaged) {

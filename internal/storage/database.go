@@ -30,6 +30,7 @@ type database struct {
 	waiters   atomic.Int32 // in awaitDurable
 	flushWish chan struct{}
 	flusher   sync.WaitGroup
+	gets      sync.WaitGroup // so that no file is removed under one
 
 	mu             sync.Mutex
 	saved, durable progress
@@ -227,6 +228,7 @@ func (db *database) flush() {
 func (db *database) close() error {
 	db.fuse.blow(ErrClosed)
 	db.flusher.Wait()
+	db.gets.Wait()
 	return db.release()
 }
 

@@ -3,7 +3,7 @@
 // A [Dir] is the locked data directory. It holds a [Log], raft's entries and
 // hard state, and a [Store], the replicated state as ordered records. The Log
 // alone makes a change durable; the Store trails it, and exists so that the Log
-// can be cut short. A [View] of the Store streams as a snapshot, which another
+// can be cut short and memory need not hold every record. A [View] of the Store streams as a snapshot, which another
 // replica stages beside its own Store and installs, or which is kept as a backup.
 //
 //	BASTION      whose directory this is, and in what format

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
 // Flushes and compactions pause after each step, unless somebody is waiting for
@@ -20,7 +21,7 @@ const (
 )
 
 // pebbleOptions tunes Pebble for a database that is written all the time and
-// read only from end to end. journal/storage.md has the measurements.
+// read from end to end or by key. journal/storage.md has the measurements.
 func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 	// Room for a flush's worth of records and their index, so that we choose when to flush.
 	memTable := max(opts.FlushSize*3/2, 256<<10)
@@ -46,6 +47,7 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fuse.blow(damaged("%s: %w", info.Path, info.Details)) },
 		},
 	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
 	o.TargetFileSizes[0] = 16 << 20
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1

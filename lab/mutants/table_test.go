@@ -150,6 +150,15 @@ var table = []mutant{
 	{"Q2", "a refusal for rate is not remembered", script("quota_rate"),
 		in("state/state.go", "out.Reply.Error = c.Refusal", "out.Reply.Error = c.Refusal; return")},
 
+	{"S1", "a start does not hold contents to their nodes", catcher{"replica", "TestBadContentsAreSetAsideAtTheStart"},
+		in("replica/open.go", "st.Restored(); err != nil {", "st.Restored(); err != nil && false {")},
+	{"S1", "fetched contents are served unchecked", catcher{"node", "TestMasterStopsRatherThanServeBadContents"},
+		in("state/fetch.go", " || xxhash.Sum64(f.Found) != n.checksum", " || xxhash.Sum64(f.Found) == 0")},
+	{"S1", "a fetch that a write overtook is believed", script("fetch"),
+		in("state/fetch.go", "n.isApart() && n.generation == f.generation", "n.isApart()")},
+	{"S1", "contents leave memory before they are saved", catcher{"state", "TestContentsSpillOnlyOnceSaved"},
+		in("state/contents.go", " && c.unsaved[0].generation <= c.saved", "")},
+
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
 		in("consensus/restart.go", "if disk.lost() {", "if n.standing = proven; disk.lost() {")},
 	{"rejoin", "a replica with a damaged disk does not count as lost", catcher{"consensus", "TestDamageIsRememberedUntilMended"},

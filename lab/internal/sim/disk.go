@@ -35,6 +35,7 @@ type cache struct {
 	unsynced        []consensus.Write
 	written         int // how many of them have been reported done
 	writing, saving bool
+	fetches         []*fetch // under way
 	saved, staged   store
 }
 
@@ -76,11 +77,12 @@ func (s *store) update(changes []state.Record) {
 	}
 }
 
-func (s store) load() *state.State {
-	st := state.New()
+func (s store) load(room state.Room) *state.State {
+	st := state.NewWith(room)
 	for _, key := range slices.Sorted(maps.Keys(s.records)) {
 		must(st.Restore([]byte(key), s.records[key]))
 	}
+	must(st.Restored())
 	return st
 }
 
@@ -159,6 +161,9 @@ func (r *replica) persist(n int) {
 // loseCache leaves the disk as a crash might: with some of what was unsynced.
 func (r *replica) loseCache() {
 	d := &r.disk
+	if len(d.fetches) > 0 {
+		r.reach(CrashInFetch)
+	}
 	if r.chance(0.3) {
 		d.store = d.saved
 	}
@@ -198,6 +203,9 @@ func (r *replica) writeLog() {
 		if slices.ContainsFunc(group, func(w consensus.Write) bool { return w.Sync }) {
 			r.persist(d.written)
 			d.written = 0
+		}
+		if slices.ContainsFunc(group, installs) {
+			r.hurryFetches()
 		}
 		r.writeLog()
 		r.post(func(now clock.Instant) {

@@ -62,7 +62,7 @@ func newLedger(w *world) *ledger {
 	l := &ledger{
 		world: w, model: newModel(), names: namesOf(allPaths[:w.settings.paths]),
 		history: map[string][]period{}, results: map[request]result{},
-		state: state.New(), records: store{records: map[string][]byte{}},
+		state: state.NewWith(w.settings.room), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{},
 	}
 	l.publish(0)

@@ -20,6 +20,11 @@ const (
 	CrashInInstall    Path = "crash between a snapshot and its log"
 	BadDiskRepaired   Path = "bad disk repaired"
 
+	ReadFetched    Path = "read waited for contents from the store"
+	FetchOvertaken Path = "fetch found a later generation"
+	FetchInInstall Path = "fetch ended while a snapshot was installed"
+	CrashInFetch   Path = "crash during a fetch"
+
 	CacheHit                Path = "cache hit"
 	CacheLeaseLapsed        Path = "renewal after the cache lease lapsed"
 	RenewalWithInvalidation Path = "renewal carried an invalidation"

@@ -46,8 +46,8 @@ func (w *world) awaitRecovery() {
 		}
 	}
 	for _, r := range w.members() {
-		w.compare(r.name+" in memory", r.state)
-		w.compare(r.name+" on disk", r.disk.saved.load())
+		w.compare(r.name+" in memory", r.state, r.disk.saved)
+		w.compare(r.name+" on disk", r.disk.saved.load(w.settings.room), r.disk.saved)
 	}
 }
 
@@ -110,12 +110,17 @@ func (c *client) amiss() string {
 }
 
 // compare holds a state to the model, and to the ledger's own for what the model lacks.
-func (w *world) compare(whose string, st *state.State) {
+func (w *world) compare(whose string, st *state.State, saved store) {
 	l := w.ledger
 	if st.Revision() != l.model.revision || st.SessionCount() != len(l.model.sessions) {
 		w.fail("P1", "%s is at revision %d, with %d sessions", whose, st.Revision(), st.SessionCount())
 	}
 	for _, name := range l.names {
+		if st.Spilled(name) {
+			f := st.Fetch(name)
+			f.Found = saved.records[f.Key()]
+			st.Fetched(f)
+		}
 		if got := viewOf(&session.Answer{Answer: st.Read(&pb.Read{Name: name})}, false); !got.matches(l.model.files.view(name)) {
 			w.fail("P1", "%s has %+v for %s", whose, got, name)
 		}

@@ -84,7 +84,7 @@ func (r *replica) start() {
 		r.note("%s has %+v", r.name, t)
 	}
 	found := r.disk.open()
-	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(), log: r.disk.log, owed: r.ledger.revealed}
+	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings.room), log: r.disk.log, owed: r.ledger.revealed}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
@@ -230,6 +230,8 @@ func (r *replica) Write(w consensus.Write) {
 
 func (r *replica) Save(s node.Save) { r.emit(func() { r.writeStore(s) }) }
 
+func (r *replica) Fetch(f *node.Fetch) { r.emit(func() { r.fetch(f) }) }
+
 func (r *replica) Notice(text string) { r.note("%s: %s", r.name, text) }
 
 func (r *replica) Diverged(err error) { r.fail("P1", "%s: %v", r.name, err) }
@@ -249,7 +251,7 @@ func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 			return
 		}
 		to.post(func(now clock.Instant) {
-			if st := view.load(); to.node.OfferSnapshot(now, r.name, req.Term, view.at, st) {
+			if st := view.load(r.settings.room); to.node.OfferSnapshot(now, r.name, req.Term, view.at, st) {
 				to.disk.staged, to.incoming = view, st
 			}
 			to.later(r.net.delay(), func() { end(true) })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
 )
 
 const (
@@ -22,6 +23,8 @@ type settings struct {
 	latency, sync time.Duration // of a healthy network and disk
 	turn          time.Duration // the longest that inputs gather while a process is busy
 	tick          time.Duration
+
+	room state.Room // so little that most reads of contents must fetch
 
 	paths int           // how many of allPaths are used
 	think time.Duration // between a client's operations
@@ -69,6 +72,7 @@ func drawSettings(d dice) settings {
 		s.outage = 4 * time.Second // longer than a lease, shorter than the grace period
 	}
 	s.timing = s.drawTiming(d)
+	s.room = state.Room{Inline: pick(d, 0, 0, 0, 1, 2), Recent: pick(d, 0, 0, 0, 3, 8)}
 	return s
 }
 

@@ -12,6 +12,7 @@ var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds runs")
 var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,
 	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
+	ReadFetched, FetchOvertaken, FetchInInstall, CrashInFetch,
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, InterestDropped, Redone, WatchFired,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	LeftSilentProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,

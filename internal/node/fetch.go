@@ -1,0 +1,98 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+const (
+	// So many Fetches for reads may be under way, of so many files each.
+	maxFetches = 16
+	fetchFiles = 16
+	// fetchPatience is how many election timeouts a master waits for one.
+	fetchPatience = 10
+
+	// At this pace the scrub goes round 2 GB in half a million files in twenty minutes.
+	scrubEvery = 100 * time.Millisecond
+	scrubBytes = 256 << 10
+)
+
+// A Fetch reads some files' contents from the store, as of its last Save or later.
+type Fetch struct {
+	Files []*state.Fetch
+	began clock.Instant
+}
+
+type fetches struct {
+	reading   []*Fetch // oldest first
+	patientTo clock.Instant
+
+	scrubbing *Fetch // nil between steps
+	scrubAt   clock.Instant
+}
+
+// fetch asks for the contents that reads are waiting for.
+func (n *Node) fetch(now clock.Instant) {
+	for n.master != nil && len(n.fetches.reading) < maxFetches {
+		files := n.master.NextFetches(fetchFiles)
+		if len(files) == 0 {
+			return
+		}
+		f := &Fetch{files, now}
+		n.fetches.reading = append(n.fetches.reading, f)
+		n.out.Fetch(f)
+	}
+}
+
+// scrub finds contents that have rotted before anybody needs them, while the others still have theirs.
+func (n *Node) scrub(now clock.Instant) {
+	if n.fetches.scrubbing != nil || now < n.fetches.scrubAt {
+		return
+	}
+	n.fetches.scrubAt = now.Add(scrubEvery)
+	if files := n.state.Scrub(scrubBytes); len(files) > 0 {
+		n.fetches.scrubbing = &Fetch{files, now}
+		n.out.Fetch(n.fetches.scrubbing)
+	}
+}
+
+// Fetched reports that a Fetch is done.
+func (n *Node) Fetched(now clock.Instant, f *Fetch) {
+	scrubbed := f == n.fetches.scrubbing
+	if scrubbed {
+		n.fetches.scrubbing = nil
+	}
+	n.fetches.reading = slices.DeleteFunc(n.fetches.reading, func(other *Fetch) bool { return other == f })
+	if n.incoming != nil || n.diverged {
+		return // a snapshot may have taken the store ahead of our state
+	}
+	for _, file := range f.Files {
+		if err := n.state.Verify(file); err != nil {
+			n.diverged = true
+			n.out.Diverged(err)
+			return
+		}
+		if n.master != nil && !scrubbed {
+			n.master.Fetched(now, file)
+		}
+	}
+}
+
+// yieldIfStuck hands over if the store does not answer. Consensus sees only a disk that will not write.
+func (n *Node) yieldIfStuck(now clock.Instant) {
+	f := &n.fetches
+	patience := fetchPatience * cmp.Or(n.cfg.Consensus.ElectionTimeout, consensus.DefaultElectionTimeout)
+	if len(f.reading) == 0 || now < max(f.reading[0].began.Add(patience), f.patientTo) {
+		return
+	}
+	f.patientTo = now.Add(patience)
+	if n.HandOver(now, "") == nil { // if nobody can take over, we serve what we can
+		n.out.Notice(fmt.Sprintf("handing over: a read of the store has taken %v", now.Sub(f.reading[0].began).Round(time.Millisecond)))
+	}
+}

@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// withFile returns a cell that has one file, in its stores alone, and a way to have its master read that.
+func withFile(t *testing.T) (c *cell, first *replica, read func()) {
+	c = newCell(t)
+	first = c.awaitMaster()
+	who, id := &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}, uint64(0)
+	call := func(token uint64, r *pb.Request) {
+		id++
+		r.Id = id
+		first.node.FromProxy(c.now, link, &pb.Uplink{Epoch: first.epoch(), Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}})
+	}
+	call(0, &pb.Request{Open: &pb.Open{Principal: who}})
+	c.run(time.Second)
+	token := first.state.Slots()[0].Token
+	call(token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: []byte("true")}}}}})
+	if c.run(time.Second); !first.state.Spilled("/f") {
+		t.Fatal("the contents have not left memory")
+	}
+	return c, first, func() { call(token, &pb.Request{Read: &pb.Read{Name: "/f"}}) }
+}
+
+func (r *replica) rot() { r.store[state.FirstContentsKey+"/f"] = []byte("fake") }
+
+func TestMasterStopsRatherThanServeBadContents(t *testing.T) {
+	c, first, read := withFile(t)
+	read()
+	if c.run(200 * time.Millisecond); len(first.served) != 1 || first.served[0] != "true" {
+		t.Fatalf("from a sound store it served %q", first.served)
+	}
+	first.rot()
+	read()
+	if c.run(10 * time.Millisecond); len(first.served) != 1 || !errors.Is(first.damage, state.ErrBadContents) {
+		t.Errorf("it served %q, and stopped with %v", first.served, first.damage)
+	}
+	first.damage = nil
+}
+
+func TestScrubFindsRotThatNobodyReads(t *testing.T) {
+	c, first, _ := withFile(t)
+	follower := c.replicas[0]
+	if follower == first {
+		follower = c.replicas[1]
+	}
+	follower.rot()
+	if c.run(time.Second); !errors.Is(follower.damage, state.ErrBadContents) {
+		t.Errorf("it stopped with %v", follower.damage)
+	}
+	follower.damage = nil
+}
+
+func TestMasterWhoseReadsHangHandsOver(t *testing.T) {
+	c, first, read := withFile(t)
+	first.readsHang = true
+	read()
+	if c.run(time.Second); first.epoch() == 0 {
+		t.Fatal("it left office for a hiccup")
+	}
+	if c.run(2 * time.Second); c.awaitMaster() == first {
+		t.Error("it is still master")
+	}
+}

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/storage"
+)
+
+// Forge writes a record to the store of a running replica, behind its back.
+func (r *Replica) Forge(record storage.Record) (err error) {
+	r.ask(func(clock.Instant) {
+		r.saving.Wait()
+		var view *storage.View
+		if view, err = r.disk.store.View(); err == nil {
+			err = errors.Join(r.disk.store.Save(view.Data, view.Index, []storage.Record{record}), view.Close())
+		}
+	})
+	return err
+}
+
+// Stored returns a record's value in the store of a running replica.
+func (r *Replica) Stored(key []byte) ([]byte, error) { return r.disk.store.Get(string(key)) }

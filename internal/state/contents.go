@@ -1,0 +1,158 @@
+package state
+
+// Most of a cell's bytes are the contents of its files, and few of those are
+// wanted at any time. So they live in the store, each in a record apart from its
+// node's, and memory holds only the recent:
+//
+//	written ──── unsaved ──── Saved ──── recent ──── crowded out ──── spilled
+//	                                        └───────── Fetched ──────────┘
+//
+// Applying a change needs no contents but those of lists, which stay in their
+// nodes, as do very small ones. So the log never waits for a read of the disk, and
+// what is in memory may differ between replicas: nothing replicated depends on it.
+//
+// The store is not trusted (S1). A node has the checksum of its contents, and they are
+// held to it whenever they are read: at a start (P7), in a snapshot, in a Fetch
+// for a client, and in the scrub that goes round all the files for ever.
+//
+// A Fetch runs beside Saves, and needs no lock. It is made only for a generation
+// that is saved, and the store is never ahead of the state. So if the file still
+// has that generation when the Fetch returns, the store had it all along, and
+// anything else is damage. If the file has changed, what came back is ignored.
+//
+// Unsaved contents stay in memory however many they are. The log holds them too,
+// and cannot be cut until they are saved, so its bound is theirs.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ErrBadContents means that the store has lost a file's contents, or has others in their place.
+var ErrBadContents = errors.New("the stored contents are missing or wrong")
+
+// Room says which contents are kept in memory, in bytes.
+type Room struct {
+	Inline int // a file up to this size stays in its node
+	Recent int // for larger ones that are saved, in all
+}
+
+// DefaultRoom inlines contents that cost less than the rest of their file does.
+var DefaultRoom = Room{Inline: 256, Recent: 256 << 20}
+
+// FirstContentsKey sorts after every record but those of contents.
+const FirstContentsKey = string(rune(kindContents))
+
+func contentsKey(path string) string { return FirstContentsKey + path }
+
+// contents tracks those that have records of their own.
+type contents struct {
+	room Room
+
+	unsaved      []resident // oldest first
+	recent       []resident // likewise
+	recentBytes  int
+	taken, saved uint64 // the revisions of the last TakeChanges, and of the store
+
+	scrubbed  string // the path at which the scrub goes on
+	unmatched uint64 // the marks of the nodes restored, less those of the contents
+}
+
+// A resident is one generation of a file. If the file has changed since, its
+// bytes are free already, and are counted until its turn comes.
+type resident struct {
+	path       string
+	generation uint64
+	size       int
+}
+
+func (s *State) fill(n *node, path string, contents []byte) {
+	n.contents, n.checksum, n.count = contents, xxhash.Sum64(contents), 0
+	_, isList := listName(path)
+	if n.apart = len(contents) > s.contents.room.Inline && !isList; n.apart {
+		n.count = uint32(len(contents))
+	}
+}
+
+func (n *node) isApart() bool { return n != nil && n.apart }
+func (n *node) spilled() bool { return n.isApart() && n.contents == nil }
+
+// noteContents comes before a change puts n, which may be nil, at a path.
+func (s *State) noteContents(path string, n *node) {
+	old := s.tree.nodes[path]
+	if old != nil && n != nil && old.generation == n.generation {
+		return
+	}
+	if old.isApart() || n.isApart() {
+		s.dirty[contentsKey(path)] = struct{}{}
+	}
+	if n.isApart() {
+		s.contents.unsaved = append(s.contents.unsaved, resident{path, n.generation, n.size()})
+	}
+}
+
+// Saved says that the changes last taken can be read from the store.
+func (s *State) Saved() {
+	c := &s.contents
+	// The files of one change come in a map's order, and a simulation must replay exactly.
+	slices.SortFunc(c.unsaved, func(a, b resident) int {
+		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.path, b.path))
+	})
+	for c.saved = c.taken; len(c.unsaved) > 0 && c.unsaved[0].generation <= c.saved; c.unsaved = c.unsaved[1:] {
+		c.keep(c.unsaved[0])
+	}
+	s.spill()
+}
+
+func (c *contents) keep(r resident) {
+	c.recent, c.recentBytes = append(c.recent, r), c.recentBytes+r.size
+}
+
+// spill goes by age, not by use: proxies and clients keep what is read often.
+func (s *State) spill() {
+	for c := &s.contents; c.recentBytes > c.room.Recent; c.recent = c.recent[1:] {
+		oldest := c.recent[0]
+		c.recentBytes -= oldest.size
+		if n := s.tree.nodes[oldest.path]; n != nil && n.generation == oldest.generation {
+			n.contents = nil
+		}
+	}
+}
+
+// Spilled reports whether a name is that of a file whose contents must be fetched to be read.
+func (s *State) Spilled(name string) bool { return s.tree.nodes[name].spilled() }
+
+// mark stands for one file's contents in a sum, which is the same in any order.
+func mark(path string, checksum uint64) uint64 {
+	return (xxhash.Sum64String(path) | 1) * (checksum + 1)
+}
+
+// Mark checks a record from FirstContentsKey on, so that other goroutines can
+// take those off the hands of Restore. The sum of their marks goes to RestoreMarks.
+func Mark(key, value []byte) (uint64, error) {
+	if key[0] != kindContents {
+		return 0, fmt.Errorf("record %q: %w", key, errKey)
+	}
+	return mark(string(key[1:]), xxhash.Sum64(value)), nil
+}
+
+// RestoreMarks stands for a Restore of each record whose Mark is in the sum.
+func (s *State) RestoreMarks(sum uint64) { s.contents.unmatched -= sum }
+
+// Restored ends a series of Restores. It fails with ErrBadContents unless every
+// file had its contents among them, and there were no others.
+func (s *State) Restored() error {
+	if s.contents.unmatched != 0 {
+		return fmt.Errorf("%w, for at least one file", ErrBadContents)
+	}
+	return nil
+}
+
+// NeedsContents reports whether a key is that of the contents of one of the files.
+func (s *State) NeedsContents(key []byte) bool {
+	return key[0] == kindContents && s.tree.nodes[string(key[1:])].isApart()
+}

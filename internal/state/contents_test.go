@@ -1,0 +1,157 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A shelf is a state with room for ten bytes of contents, and its store.
+type shelf struct {
+	*State
+	disk map[string][]byte
+}
+
+func newShelf() *shelf { return &shelf{NewWith(Room{Recent: 10}), map[string][]byte{}} }
+
+func (s *shelf) write(path, contents string) {
+	do(s.State, nil, &pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: []byte(contents), Parents: true})
+}
+
+func (s *shelf) store(changes Changes) {
+	for r := range changes.Records() {
+		if s.disk[string(r.Key)] = r.Value; r.Delete {
+			delete(s.disk, string(r.Key))
+		}
+	}
+}
+
+func (s *shelf) save() {
+	s.store(s.TakeChanges())
+	s.Saved()
+}
+
+func (s *shelf) find(f *Fetch) *Fetch {
+	f.Found = s.disk[f.Key()]
+	return f
+}
+
+func (s *shelf) load(t *testing.T) *State {
+	loaded := New()
+	for _, key := range slices.Sorted(maps.Keys(s.disk)) {
+		if err := loaded.Restore([]byte(key), s.disk[key]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return loaded
+}
+
+var large = strings.Repeat("x", 11)
+
+// harms are what can be wrong with the contents of /f in a store whose own checksums hold.
+var harms = map[string]func(disk map[string][]byte){
+	"lost":    func(disk map[string][]byte) { delete(disk, contentsKey("/f")) },
+	"altered": func(disk map[string][]byte) { disk[contentsKey("/f")] = []byte(strings.ToUpper(large)) },
+	"swapped": func(disk map[string][]byte) {
+		disk[contentsKey("/f")], disk[contentsKey("/g")] = disk[contentsKey("/g")], disk[contentsKey("/f")]
+	},
+}
+
+func TestContentsSpillOnlyOnceSaved(t *testing.T) {
+	s := newShelf()
+	s.write("/f", large)
+	s.write(listPath("x"), large)
+	taken := s.TakeChanges()
+	s.write("/g", large)
+	s.store(taken)
+	if s.Saved(); !s.Spilled("/f") || s.Spilled("/g") || s.Spilled(listPath("x")) {
+		t.Fatalf("spilled: the saved file %v, the unsaved %v, the list %v", s.Spilled("/f"), s.Spilled("/g"), s.Spilled(listPath("x")))
+	}
+	s.Fetched(s.find(s.Fetch("/f")))
+	if a := s.Read(&pb.Read{Name: "/f"}); string(a.Contents) != large {
+		t.Errorf("fetched %q", a.Contents)
+	}
+	if s.save(); !s.Spilled("/f") || !s.Spilled("/g") {
+		t.Error("contents stay in memory past their room")
+	}
+}
+
+func TestFetchThatASaveOvertookIsIgnored(t *testing.T) {
+	s := newShelf()
+	s.write("/f", large)
+	s.save()
+	early, late := s.find(s.Fetch("/f")), s.Fetch("/f")
+	s.write("/f", large+"y")
+	s.save()
+	for _, f := range []*Fetch{early, s.find(late)} {
+		err := s.Verify(f)
+		if s.Fetched(f); err != nil || !s.Spilled("/f") {
+			t.Errorf("with %q: error %v, spilled %v", f.Found, err, s.Spilled("/f"))
+		}
+	}
+}
+
+func TestBadContentsAreFoundAtAStartAndInAFetch(t *testing.T) {
+	for how, harm := range harms {
+		s := newShelf()
+		s.write("/f", large)
+		s.write("/g", strings.Repeat("g", len(large)))
+		if s.save(); s.load(t).Restored() != nil {
+			t.Fatal("a sound store is refused")
+		}
+		harm(s.disk)
+		if err := s.load(t).Restored(); !errors.Is(err, ErrBadContents) {
+			t.Errorf("%s, at a start: %v", how, err)
+		}
+		if err := s.Verify(s.find(s.Fetch("/f"))); !errors.Is(err, ErrBadContents) {
+			t.Errorf("%s, in a fetch: %v", how, err)
+		}
+	}
+}
+
+func TestScrubGoesRoundWhatIsSaved(t *testing.T) {
+	s := newShelf()
+	s.write("/a", large)
+	s.write("/b/c", large)
+	s.write("/d", "recent")
+	s.save()
+	s.write("/e", "unsaved")
+	var seen []string
+	for range 7 {
+		for _, f := range s.Scrub(1) {
+			seen = append(seen, f.Path)
+		}
+	}
+	if want := []string{"/a", "/d", "/b/c", "/a"}; !slices.Equal(seen, want) {
+		t.Errorf("scrubbed %q, want %q", seen, want)
+	}
+}
+
+// The third state has the layout of a store from before contents had records of their own.
+func TestAuditsAgreeWhereverContentsAre(t *testing.T) {
+	spilled, resident, inline := newShelf(), newShelf(), &shelf{NewWith(Room{Inline: 1 << 20}), map[string][]byte{}}
+	for _, s := range []*shelf{spilled, resident, inline} {
+		for i := range 30 {
+			s.write(fmt.Sprint("/", i), strings.Repeat(fmt.Sprint(i%10), 100<<10))
+		}
+	}
+	spilled.save()
+	inline.save()
+	if inline.State = inline.load(t); inline.Restored() != nil || inline.Spilled("/0") || !spilled.Spilled("/0") {
+		t.Fatal("contents are not where they should be")
+	}
+	for i := range 5 {
+		if want := auditAll(resident.State); auditAll(spilled.State) != want || auditAll(inline.State) != want {
+			t.Fatalf("audit %d differs", i)
+		}
+	}
+	resident.tree.nodes["/0"].contents[7] ^= 1
+	if resident.audited, spilled.audited = "", ""; auditAll(resident.State) == auditAll(spilled.State) {
+		t.Error("a bit that flips in memory goes unseen")
+	}
+}

@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestGetFindsTheLatestSave(t *testing.T) {
+	s := openTestStore(vfs.NewMem())
+	check(errors.Join(saveRange(s, 0, 20), s.Sync(), saveRange(s, 20, 25)))
+	for i := range 60 {
+		key := fmt.Sprintf("%x", i)
+		if got := must(s.Get(key)); string(got) != contentsAt(25)[key] {
+			t.Errorf("key %s has %d bytes, want %d", key, len(got), len(contentsAt(25)[key]))
+		}
+	}
+	check(s.Close())
+	if _, err := s.Get("0"); !errors.Is(err, ErrClosed) {
+		t.Errorf("Get after Close: got %v", err)
+	}
+}
+
+func TestGetRacesInstalls(t *testing.T) {
+	record := Record{Key: []byte("k"), Value: make([]byte, 1000)}
+	stream, s := snapshotOf(holding(record)), openTestStore(vfs.NewMem())
+	check(holding(record)(s))
+	done := make(chan struct{})
+	var getters sync.WaitGroup
+	getters.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			default:
+			}
+			if got, err := s.Get("k"); err != nil || !bytes.Equal(got, record.Value) {
+				t.Errorf("got %d bytes, %v", len(got), err)
+				return
+			}
+		}
+	})
+	for range 20 {
+		check(must(s.Stage(bytes.NewReader(stream), nil)).Install())
+	}
+	close(done)
+	getters.Wait()
+	check(s.Close())
+}
+
+// spreadStore has enough records after "m" for every goroutine to get several stripes, and some before.
+func spreadStore(fs vfs.FS) (keys int) {
+	var records []Record
+	for i := range 2*spreadWays*spreadStripe + 7 {
+		records = append(records, Record{Key: fmt.Appendf(nil, "%c%05d", "amz"[min(i/100, 2)], i), Value: make([]byte, 600)})
+	}
+	s := openTestStore(fs)
+	check(errors.Join(s.Save([]byte("here"), 1, records), s.Close()))
+	return len(records)
+}
+
+func TestLoadSpreadVisitsEachRecordOnce(t *testing.T) {
+	fs := vfs.NewMem()
+	keys, s := spreadStore(fs), openTestStore(fs)
+	head, visits := newCollector(), map[string]int{}
+	var mu sync.Mutex
+	at := must(s.LoadSpread("m", head.visit, func(key, _ []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if visits[string(key)]++; visits[string(key)] > 1 || key[0] < 'm' {
+			return fmt.Errorf("%s is out of place", key)
+		}
+		return nil
+	}))
+	if check(s.Close()); len(head.contents)+len(visits) != keys || string(at.Data) != "here" {
+		t.Errorf("%d and %d records of %d, at %q", len(head.contents), len(visits), keys, at.Data)
+	}
+}
+
+func TestDamagedValueIsFoundByEveryKindOfRead(t *testing.T) {
+	for how, read := range map[string]func(*Store) error{
+		"LoadSpread": func(s *Store) error {
+			_, err := s.LoadSpread("m", newCollector().visit, func(_, _ []byte) error { return nil })
+			return err
+		},
+		"Get": func(s *Store) (err error) {
+			for i := 200; i < 2*spreadWays*spreadStripe && err == nil; i++ {
+				_, err = s.Get(fmt.Sprintf("z%05d", i))
+			}
+			return err
+		},
+	} {
+		fs := vfs.NewMem()
+		spreadStore(fs)
+		for _, file := range filesIn(fs, storeName(1)) {
+			if strings.HasSuffix(file, blobSuffix) {
+				flipBit(fs, file, len(readFile(fs, file))/2)
+			}
+		}
+		s := openTestStore(fs)
+		if err := read(s); !errors.Is(err, ErrDamaged) || !errors.Is(s.Close(), ErrDamaged) {
+			t.Errorf("%s: got %v", how, err)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/node"
+)
+
+// A fetch is a node's Fetch on its way through the disk.
+type fetch struct {
+	*node.Fetch
+	asked store // as it was then
+}
+
+// fetchDelay is mostly nothing, and in the storm at times enough for several Saves.
+func (r *replica) fetchDelay() time.Duration {
+	if r.now >= r.settings.storm {
+		return 0
+	}
+	return pick(r.dice, 0, 0, 0, r.upTo(20*ms), r.upTo(400*ms))
+}
+
+func (r *replica) fetch(asked *node.Fetch) {
+	d := &r.disk
+	f := &fetch{asked, d.saved}
+	d.fetches = append(d.fetches, f)
+	r.later(r.fetchDelay(), func() {
+		r.operate(&d.storeHungTill, func() {
+			if slices.Contains(d.fetches, f) {
+				r.find(f)
+				r.later(r.fetchDelay(), func() { r.report(f) })
+			}
+		})
+	})
+}
+
+// hurryFetches ends them all at the worst moment: the store is a snapshot's, and the node has yet to hear.
+func (r *replica) hurryFetches() {
+	for _, f := range slices.Clone(r.disk.fetches) {
+		r.reach(FetchInInstall)
+		r.find(f)
+		r.report(f)
+	}
+}
+
+func (r *replica) find(f *fetch) {
+	for _, file := range f.Files {
+		if file.Found = r.disk.saved.records[file.Key()]; !bytes.Equal(file.Found, f.asked.records[file.Key()]) {
+			r.reach(FetchOvertaken)
+		}
+	}
+}
+
+func (r *replica) report(f *fetch) {
+	i := slices.Index(r.disk.fetches, f)
+	if i < 0 {
+		return
+	}
+	r.disk.fetches = slices.Delete(r.disk.fetches, i, i+1)
+	r.post(func(now clock.Instant) {
+		parked := r.node.Vitals(now).Backlog.Reads
+		if r.node.Fetched(now, f.Fetch); r.node.Vitals(now).Backlog.Reads < parked {
+			r.reach(ReadFetched)
+		}
+	})
+}
