@@ -70,3 +70,25 @@ func TestBadContentsAreSetAsideAtTheStart(t *testing.T) {
 	}
 	expectRepair(ctx, t, cell, c)
 }
+
+func TestRestoreKeepsTheContentsOfTheFilesThatSurvive(t *testing.T) {
+	ctx, cell, c := startWithFile(t)
+	_, err := c.Write(ctx, "/gone", []byte(trueContents), bastion.Ephemeral())
+	must(t, err)
+	backup := filepath.Join(t.TempDir(), "backup")
+	_, err = admin.Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, backup)
+	must(t, err)
+
+	cfg := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.FreeAddr()}}, Dir: t.TempDir(), Logger: cell.Configs[0].Logger}
+	_, err = admin.Restore(backup, 1, cfg, nil)
+	must(t, err)
+	restored, err := replica.Start(cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, restored.Close()) })
+	reader, err := bastion.Dial(ctx, restored.Addr())
+	must(t, err)
+	t.Cleanup(func() { must(t, reader.Close()) })
+	if f, err := reader.Fetch(ctx, "/f"); err != nil || f.Data != trueContents {
+		t.Fatalf("read %.20q, %v", f.Data, err)
+	}
+}
