@@ -1,6 +1,7 @@
 # Contents in memory, or in the storage engine
 
-**The other way did better than ours** on memory and on restarts, and nearly as well on all else. Contents are still in memory.
+**The other way did better than ours** on memory and on restarts, and nearly as well on all else. So contents are now in the engine.
+"Ours" below is the first design; [what was built](#what-was-built) comes after the experiment.
 
 ## The problem
 
@@ -94,7 +95,7 @@ in memory, so it never fetched.
 With the full 2 GB, the engine needs under a quarter of the memory, and a restarted cell is back in less than half the time. It costs
 about 1 ms of steady p99 and 3% of the CPU, both within the spread of the runs, and when every read misses, 1.8 ms at the median and a third more at the p99.
 
-What is left for memory is what these runs could not show:
+What was left for memory is what these runs could not show:
 
 - **A slow or stuck disk** delays no read of ours. These disks were virtual and fast, and their host may have cached what the guest dropped.
 - **Damage** is found when a replica starts, since it reads everything, and audits hash the contents. The other way finds it when a master
@@ -106,3 +107,44 @@ What is left for memory is what these runs could not show:
 
 We expected the engine to show in the read p99 and in the cold start. It hardly does: 98.5% of reads never leave the client, and of
 the rest, those for a version that the client or its proxy has need no bytes.
+
+## What was built
+
+`state/contents.go` has the design. Beyond the experiment:
+
+| gap | what closes it |
+|---|---|
+| damage, at a start | Four goroutines hash all contents while the rest loads. They cannot look at a tree that is half built, so each side sums a mark of path and checksum, and the sums must agree. Snapshots and backups are checked by the same sums. |
+| damage, later | Every fetch is held to the node's checksum, and every replica scrubs, by the same path, at most 256 KiB or one file more each 100 ms. Both read through the page cache, so rot under a cached page shows only once that page has gone. |
+| a stuck disk | A master hands over when a fetch has taken ten election timeouts. |
+| a file that keeps changing | A change resumes the reads that wait for its file, while its contents are sure to be in memory. |
+| a slow store | Unsaved contents are bounded by the log. They have a queue of their own: in one queue they would keep fetched ones from leaving. |
+| the simulator | It has room for 0 to 8 bytes. In seeds 340001 to 350000, reads waited for a fetch in over 4,000 seeds, and none broke a promise. |
+
+The cache is 256 MiB (`--contents-cache`). We chose that and did not measure others: the experiment did well with 32.
+
+**An older store loads as it is,** and each file moves apart when it is next written. An older release refuses the new records by their keys,
+so the format's number is the same. Audits needed more care. They hash a file alike wherever it is, and move their replicated cursor
+just as before, since a log may be replayed by a later release. The hash itself had to change, so digests have a new field: with the old one, the first
+replica to be upgraded would have been outvoted, and set its data aside. No cell of mixed releases was run.
+
+The files of one change at first left memory in a map's order. `TestSeedReplaysExactly` caught that, on its third run.
+
+## At full size
+
+`bastion-lab run lab/workloads/tallowmere.yaml`, alternately, on a 32-core virtual machine (AMD EPYC). In memory is `f0274c4`, and
+in the engine is this change on top of it. **The host was busy, and less so with each run,** so here is every run, in order.
+
+| | memory | engine | memory | engine | memory | engine |
+|---|---|---|---|---|---|---|
+| our CPUs' wait for the host's, s | 986 | 868 | 466 | 429 | 325 | 372 |
+| `worst_second_p99_ms` | 6,592 | 8,597 | 2,066 | 355 | 306 | 298 |
+| `steady_p99_ms` | 1,612 | 6,272 | 572 | 59 | 22 | 36 |
+| read p99, ms | 26,491 | 27,817 | 8,682 | 10.3 | 5.7 | 6.5 |
+| `server_cpu_s` | 678 | 877 | 610 | 654 | 521 | 634 |
+| `server_rss_mib` | 20,866 | 10,124 | 20,819 | 10,249 | 20,818 | 10,631 |
+
+No run had a violation, a lost session or an unprovoked election. Memory is halved. Of latency these runs say little: the engine's medians are
+within the other's range, which was our test for keeping it, but in the calmest pair its steady p99 was 36 ms against 22.
+**It used more CPU in every pair, by 7 to 29%,** and we have not found where. A smaller heap is collected more often at the same cost each time, which may be a part.
+A restart was not timed again, now that it reads all contents.
