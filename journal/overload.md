@@ -25,7 +25,7 @@ The same offer was then completed, at 74,000 to 76,000 a second while it caught 
 - **A call says how long its caller will wait**: the context's deadline. A proxy sheds it at once if that client's queue is an eighth as old, and
   in its turn if half the time has gone. The caller gets `ErrOverloaded`, which means for certain that nothing happened. A call with no
   deadline is never shed. There is no option to set.
-- Garbage may pile up to what is made in two seconds, and six full entries may be in flight, not two.
+- Garbage may pile up to what was lately made (in two seconds then, and ten now), and six full entries may be in flight, not two.
 
 P8 needs care here. A refusal is certain only if the call was sent once and no master has had it. The proxy knows the one and the
 library the other; in any other case the call is sent again, as before.

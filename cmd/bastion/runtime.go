@@ -17,11 +17,10 @@ const (
 	maxThreads = 8
 
 	// Garbage may pile up to this share of the live heap. Go's default, as much
-	// again, is too dear for a heap of files, which costs little to scan.
+	// again, is more than a quiet server needs.
 	garbagePercent = 25
-	// Or to what is made in two seconds, so that a small cell that is busy does
-	// not spend itself on collecting.
-	garbageTime = 2 * time.Second
+	// Or to what is made in this long, so that a busy one is seldom collecting.
+	garbageTime = 10 * time.Second
 	minGarbage  = 64 << 20
 
 	tuneEvery = 250 * time.Millisecond
@@ -32,7 +31,7 @@ const (
 type heapKind struct{ huge, maxGarbage uint64 }
 
 var (
-	replicaHeap = heapKind{16 << 30, 640 << 20}
+	replicaHeap = heapKind{16 << 30, 1 << 30}
 	proxyHeap   = heapKind{1 << 30, minGarbage}
 )
 
