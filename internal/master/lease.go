@@ -202,11 +202,12 @@ func (m *Master) expireSessions() {
 	slots, work := m.state.Slots(), 0
 	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && ls.expiring < maxExpiring && work < expiryWork; n-- {
 		ls.sweep = (ls.sweep + 1) % len(slots)
-		sess := slots[ls.sweep]
-		if sess == nil || m.now < m.sessionUntil(sess) || m.standing(sess).expiring {
+		// The standings lie in order, and nearly always say enough. The sessions are all over the heap.
+		sess, st := slots[ls.sweep], ls.bySlot.at(ls.sweep)
+		if sess == nil || st.expiring || m.now < st.sessionUntil || m.now < m.sessionUntil(sess) {
 			continue
 		}
-		m.standing(sess).expiring = true
+		st.expiring = true
 		ls.expiring++
 		expire := &pb.Command{Session: sess.Token, Expire: true}
 		work += 1 + m.state.Removals(expire)

@@ -53,7 +53,8 @@ type Master struct {
 	auditAt   clock.Instant
 	auditSlot int
 
-	log logbook
+	log    logbook
+	warmer warmer
 }
 
 // A request names one request of one session.
@@ -89,6 +90,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if l == nil || up.Epoch != m.epoch {
 		return // the proxy sends it again when it hears of us
 	}
+	m.warm(up)
 	for _, acks := range up.Acks {
 		m.acknowledge(acks)
 	}

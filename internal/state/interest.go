@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -43,12 +44,36 @@ func (s *State) Interested(name string) iter.Seq[*Session] {
 		if !ok {
 			return
 		}
-		for _, slot := range s.topics.bySlot[t].sessions {
+		slots := s.topics.bySlot[t].sessions
+		if len(slots) >= manySessions {
+			slots = ordered(slots, len(s.sessions.bySlot))
+		}
+		for _, slot := range slots {
 			if !yield(s.sessions.bySlot[slot]) {
 				return
 			}
 		}
 	}
+}
+
+// manySessions is how many are worth visiting in order of slot, which is much
+// the order that they have in memory.
+const manySessions = 2048
+
+// ordered returns distinct slots, all below the limit, in order. For half a
+// million, a sort would take longer than the visit.
+func ordered(slots []int32, limit int) []int32 {
+	set := make([]uint64, limit/64+1)
+	for _, slot := range slots {
+		set[slot/64] |= 1 << (slot % 64)
+	}
+	out := make([]int32, 0, len(slots))
+	for i, word := range set {
+		for ; word != 0; word &= word - 1 {
+			out = append(out, int32(i*64+bits.TrailingZeros64(word)))
+		}
+	}
+	return out
 }
 
 // HasInterest reports whether the session's interest of that number, or a

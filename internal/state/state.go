@@ -36,6 +36,8 @@ type State struct {
 
 	dirty       map[string]struct{} // keys of the records changed since TakeChanges
 	interestLog []interestChange    // likewise, for interests
+
+	warmer Warmer
 }
 
 // New returns the state before the first entry: an empty root directory, which
@@ -91,6 +93,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	for _, in := range b.Lost {
 		s.loseInterest(in)
 	}
+	s.warm(b.Gained)
 	for _, in := range b.Gained {
 		s.gainInterest(in)
 	}

@@ -46,7 +46,7 @@ var table = []mutant{
 	{"L4", "a failover undoes an eviction", script("evict_failover"),
 		in("state/records.go", "Evicted: r.Evicted, ", "")},
 	{"L4", "a broken link ends its sessions", script("sessions_broken_link"),
-		in("master/lease.go", "m.now < m.sessionUntil(sess)", "m.now < m.sessionUntil(sess) && (m.standing(sess).route == nil || m.standing(sess).reachable())")},
+		in("master/lease.go", "m.now < st.sessionUntil || m.now < m.sessionUntil(sess)", "m.now < m.sessionUntil(sess) && (st.route == nil || st.reachable())")},
 	{"L4", "a holder acts while it releases", catcher{"session", "TestClientLetsGoBeforeItSaysSo/release"},
 		in("session/lock.go", "c.released = true", "")},
 	{"L4", "a client caches while it closes", catcher{"session", "TestClientLetsGoBeforeItSaysSo/close"},
