@@ -58,3 +58,35 @@ func TestWhenAClientLeavesItsProxy(t *testing.T) {
 		}
 	}
 }
+
+// A master that falls behind must not be given more to do, or it never catches up.
+func TestASlowMasterIsSentNoMoreKeepAlives(t *testing.T) {
+	const long = 20 * time.Second
+	now := clock.Instant(1)
+	s := New(now, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}})
+	s.Connected(now)
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
+	s.Read(now, "/unanswered", false, func(*Answer, error) {})
+
+	keepAlives := 0
+	for end := now.Add(long); now < end; s.Tick(now) {
+		var answers []*pb.ServerFrame
+		s.Flush(func(f *pb.ClientFrame, _ bool) {
+			if f.Ping {
+				answers = append(answers, &pb.ServerFrame{Pong: true})
+			}
+			if f.KeepAlive != 0 {
+				keepAlives++
+				answers = append(answers, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: f.KeepAlive, Leases: leases}})
+			}
+		})
+		for _, f := range answers {
+			s.Receive(now, f)
+		}
+		now = s.Deadline()
+	}
+	if want := int(long / (pb.DefaultCacheLease / 2)); keepAlives < want-1 || keepAlives > want+1 {
+		t.Errorf("sent %d KeepAlives in %v, want about %d", keepAlives, long, want)
+	}
+}

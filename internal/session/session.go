@@ -205,6 +205,9 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 	if f.Ended {
 		s.expire()
 	}
+	if f.Adrift && s.contact.askedSince == 0 && !s.Finished() {
+		s.keepAlive() // our patience with this proxy runs from then
+	}
 	s.contact.heard(s.now, f, s.calls.prompt > 0)
 }
 
@@ -226,8 +229,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 	}
 	if s.now >= s.contact.pingAt() {
 		s.contact.pinged(s.now)
-		s.frame().Ping = true
-		s.keepAlive()
+		s.frame().Ping = true // with no KeepAlive: a slow master must not be sent more for being slow
 	}
 	if s.now >= s.renewAt {
 		s.keepAlive()
