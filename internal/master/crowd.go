@@ -14,6 +14,9 @@ const (
 	// crowdPerLink bounds the frames of one Flush, and those not yet
 	// acknowledged. A proxy deals with so many in a few milliseconds.
 	crowdPerLink = 1024
+	// crowdAtOnce is the same for the master, however many links it has. Their
+	// acknowledgements share a queue with KeepAlives, and must not hold those up.
+	crowdAtOnce = 8 * crowdPerLink
 
 	// Crowds may take a frame for each session every second, and save up for
 	// three. So a change to a name that the whole fleet watches goes at full
@@ -53,7 +56,7 @@ func (m *Master) fleet() float64 { return float64(max(m.state.SessionCount(), sm
 
 // crowdRoom returns how many watchers may be answered now, and how many cachers told.
 func (m *Master) crowdRoom() (wake, tell int) {
-	most := crowdPerLink * m.clientLinks()
+	most := min(crowdPerLink*m.clientLinks(), crowdAtOnce)
 	wake = max(min(most, int(crowdSavings*m.fleet()-m.crowds.spent)), 0)
 	return wake, max(min(wake, most-m.crowds.unacknowledged), 0)
 }

@@ -96,6 +96,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	}
 	if ka := up.KeepAlives; len(ka.GetSessions()) == len(ka.GetStamps()) {
 		for i, token := range ka.GetSessions() {
+			m.warmKeepAlives(ka.Sessions, i)
 			m.keepAlive(l, token, ka.Stamps[i])
 		}
 	}

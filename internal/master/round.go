@@ -185,6 +185,9 @@ func (m *Master) outwaitCachers() {
 // owed returns the invalidations that a renewal must carry (C5). If they are
 // too many, it reports false: the session must let its cache lease lapse.
 func (m *Master) owed(st *standing) (owed []*pb.Invalidation, ok bool) {
+	if len(st.debts) == 0 {
+		return nil, true
+	}
 	st.debts = slices.DeleteFunc(st.debts, func(d debt) bool { return !d.due(m.now) })
 	size := 0
 	for _, d := range st.debts {

@@ -11,10 +11,9 @@ type warmer struct {
 	touched int64
 }
 
-// warm brings what a batch will need into the processor's caches.
+// warm brings what a batch will need, but for its KeepAlives, into the processor's caches.
 func (m *Master) warm(up *pb.Uplink) {
 	w := &m.warmer
-	w.Sessions(up.KeepAlives.GetSessions()...)
 	for _, acks := range up.Acks {
 		w.Sessions(acks.Sessions...)
 	}
@@ -26,7 +25,21 @@ func (m *Master) warm(up *pb.Uplink) {
 			w.Name(call.Request.Read.Name)
 		}
 	}
-	for _, sess := range w.Warm(m.state) {
-		w.touched += m.standing(sess).stamp
+	m.warmStandings()
+}
+
+// warmKeepAlives is called for each of a batch's in turn. They may be a whole
+// proxy's, which is more than the caches hold, so it goes a part at a time.
+func (m *Master) warmKeepAlives(tokens []uint64, next int) {
+	const part = 256
+	if next%part == 0 {
+		m.warmer.Sessions(tokens[next:min(next+part, len(tokens))]...)
+		m.warmStandings()
+	}
+}
+
+func (m *Master) warmStandings() {
+	for _, slot := range m.warmer.Warm(m.state) {
+		m.warmer.touched += m.leases.bySlot.at(int(slot)).stamp
 	}
 }

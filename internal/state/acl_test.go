@@ -58,7 +58,8 @@ func TestNoRightToReadIsLostUntold(t *testing.T) {
 	p, lost := newPlayer(3), 0
 	for range 20_000 {
 		b, told := p.batch(), map[reading]bool{}
-		for _, sess := range p.sessions.byToken {
+		for _, token := range p.tokens() {
+			sess := p.Session(token)
 			for _, in := range sess.interests {
 				if _, err := p.PermitRead(sess, p.topic(in).name); err == nil && len(b.Commands) > 0 {
 					told[reading{sess, p.topic(in).name}] = slices.ContainsFunc(b.Commands[0].Invalidated, func(touched string) bool {

@@ -30,7 +30,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 		return fmt.Errorf("the incarnation must be between %d and %d, and above any that this data has been restored as before", old+1, maxIncarnation)
 	}
 	s.revision, s.barred = incarnation<<incarnationShift, true
-	for _, token := range slices.Sorted(maps.Keys(s.sessions.byToken)) {
+	for _, token := range s.tokens() {
 		s.commit(s.draftEnd(s.Session(token)))
 		s.Session(token).account.interests = 0
 		s.disenrol(s.Session(token))

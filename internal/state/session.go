@@ -36,7 +36,7 @@ type Session struct {
 }
 
 type sessions struct {
-	byToken map[uint64]*Session
+	byToken *tokenTable
 	bySlot  []*Session // nil where free
 	free    []int
 
@@ -45,10 +45,27 @@ type sessions struct {
 }
 
 // Session returns the open session that has the token, or nil.
-func (s *State) Session(token uint64) *Session { return s.sessions.byToken[token] }
+func (s *State) Session(token uint64) *Session {
+	t := s.sessions.byToken
+	if slot, ok := t.get(token, t.hash(token)); ok {
+		return s.sessions.bySlot[slot]
+	}
+	return nil
+}
+
+// tokens returns those of all open sessions, in order.
+func (s *State) tokens() (all []uint64) {
+	for _, sess := range s.sessions.bySlot {
+		if sess != nil {
+			all = append(all, sess.Token)
+		}
+	}
+	slices.Sort(all)
+	return all
+}
 
 // SessionCount returns how many sessions are open.
-func (s *State) SessionCount() int { return len(s.sessions.byToken) }
+func (s *State) SessionCount() int { return s.sessions.byToken.len }
 
 // Slots returns the open sessions by slot, with nil in the gaps. The slice is
 // good until the next Apply.
@@ -78,7 +95,8 @@ func (t *sessions) add(sess *Session) {
 		sess.Slot, t.bySlot = len(t.bySlot), append(t.bySlot, nil)
 	}
 	t.bySlot[sess.Slot] = sess
-	t.byToken[sess.Token], t.byID[sess.ID] = sess, sess.Slot
+	t.byToken.add(sess.Token, sess.Slot)
+	t.byID[sess.ID] = sess.Slot
 }
 
 // end removes a session whose ephemeral files have already gone.
@@ -97,7 +115,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 		s.dropInterest(sess, i)
 	}
 	s.disenrol(sess)
-	delete(s.sessions.byToken, sess.Token)
+	s.sessions.byToken.remove(sess.Token)
 	delete(s.sessions.byID, sess.ID)
 	s.sessions.bySlot[sess.Slot] = nil
 	s.sessions.free = append(s.sessions.free, sess.Slot)

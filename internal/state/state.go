@@ -54,7 +54,7 @@ func NewWith(room Room) *State {
 		quotas:   map[string]*pb.Quota{},
 		locks:    map[string]*lock{},
 		delayed:  map[*Claim]struct{}{},
-		sessions: sessions{byToken: map[uint64]*Session{}, byID: map[uint64]int{}},
+		sessions: sessions{byToken: newTokenTable(), byID: map[uint64]int{}},
 		topics:   topics{byName: map[string]int32{}},
 		accounts: map[string]*account{},
 		dirty:    map[string]struct{}{},

@@ -30,7 +30,7 @@ func (p *player) coin() bool   { return p.rand.IntN(2) == 0 }
 
 func (p *player) batch() *pb.Batch {
 	p.request++
-	tokens := slices.Sorted(maps.Keys(p.sessions.byToken))
+	tokens := p.tokens()
 	for _, who := range principals {
 		if a := p.accounts[who.Name]; a == nil || len(a.sessions) == 0 || p.rand.IntN(1000) == 0 {
 			return &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{Principal: who}}}}
@@ -101,7 +101,7 @@ func (p *player) reload(t *testing.T) *State {
 }
 
 func auditAll(s *State) uint64 {
-	return s.Audit(&pb.Audit{Sessions: slices.Sorted(maps.Keys(s.sessions.byToken))})
+	return s.Audit(&pb.Audit{Sessions: s.tokens()})
 }
 
 func TestTouchesNamesExactlyTheAnswersThatChange(t *testing.T) {

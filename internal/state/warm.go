@@ -8,8 +8,6 @@ package state
 // time. Nothing depends on this but speed.
 
 import (
-	"slices"
-
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -20,10 +18,11 @@ type Warmer struct {
 	tokens []uint64
 	names  []string
 
-	sessions []*Session
-	topics   []int32
-	nodes    []*node
-	touched  int // or the compiler would leave the loads out
+	hashes  []uint32
+	slots   []int32
+	topics  []int32
+	nodes   []*node
+	touched int // or the compiler would leave the loads out
 }
 
 // Sessions notes sessions that will be needed.
@@ -32,9 +31,9 @@ func (w *Warmer) Sessions(tokens ...uint64) { w.tokens = append(w.tokens, tokens
 // Name notes a name that will be read, or in which an interest will be gained.
 func (w *Warmer) Name(of string) { w.names = append(w.names, of) }
 
-// Warm touches what has been noted. It returns the sessions that are open,
-// in a slice that is good until the next call.
-func (w *Warmer) Warm(s *State) []*Session {
+// Warm touches what has been noted. It returns the slots of the sessions that
+// are open, in a slice that is good until the next call.
+func (w *Warmer) Warm(s *State) []int32 {
 	w.warmSessions(s)
 	if len(w.names) > 0 {
 		w.warmInterests(s)
@@ -42,24 +41,33 @@ func (w *Warmer) Warm(s *State) []*Session {
 	}
 	clear(w.names) // they would keep whole frames alive
 	w.tokens, w.names = w.tokens[:0], w.names[:0]
-	return w.sessions
+	return w.slots
 }
 
 func (w *Warmer) warmSessions(s *State) {
-	w.sessions = w.sessions[:0]
+	table := s.sessions.byToken
+	w.hashes, w.slots = w.hashes[:0], w.slots[:0]
 	for _, token := range w.tokens {
-		w.sessions = append(w.sessions, s.sessions.byToken[token])
+		w.hashes = append(w.hashes, table.hash(token))
 	}
-	w.sessions = slices.DeleteFunc(w.sessions, func(sess *Session) bool { return sess == nil })
-	for _, sess := range w.sessions {
-		w.touched += sess.Slot
+	for _, hash := range w.hashes {
+		shard := table.shard(hash)
+		w.touched += int(shard.cells[shard.home(hash)].slot)
+	}
+	for i, token := range w.tokens {
+		if slot, ok := table.get(token, w.hashes[i]); ok {
+			w.slots = append(w.slots, slot)
+		}
+	}
+	for _, slot := range w.slots {
+		w.touched += s.sessions.bySlot[slot].Slot
 	}
 }
 
 func (w *Warmer) warmInterests(s *State) {
-	for _, sess := range w.sessions {
-		if n := len(sess.interests); n > 0 {
-			w.touched += int(sess.interests[0].at + sess.interests[n/2].at + sess.interests[n-1].at)
+	for _, slot := range w.slots {
+		if all := s.sessions.bySlot[slot].interests; len(all) > 0 {
+			w.touched += int(all[0].at + all[len(all)/2].at + all[len(all)-1].at)
 		}
 	}
 	for _, of := range w.names {
