@@ -58,6 +58,7 @@ func (h *host) run(title, addr string, heap heapKind, start func(fail func(error
 	if err != nil {
 		return err
 	}
+	h.logger().Info("started "+title, "listen", s.Addr(), "http", h.http, "tls", h.creds != nil)
 	context.AfterFunc(stopped, func() {
 		if p, ok := s.(interface{ Drain() }); ok {
 			p.Drain() // first, so that /readyz is there to say so

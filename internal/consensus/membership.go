@@ -21,6 +21,14 @@ type Member struct {
 	Learner bool
 }
 
+// String is for the operator's log.
+func (m Member) String() string {
+	if m.Learner {
+		return m.Name + "=" + m.Addr + " (joining)"
+	}
+	return m.Name + "=" + m.Addr
+}
+
 // idOf returns raft's number for the replica called name. Deriving it lets a
 // replica with an empty disk know its own. A name that is used again gets the
 // same number, which the rejoin rule makes safe.
