@@ -90,8 +90,7 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 		r.toSession(token, &pb.ServerFrame{Ended: true})
 	}
 	if name == r.master && d.Epoch == r.epoch {
-		q := &r.pending.queues[kindOf(d.Bulk)]
-		q.out = max(q.out-int(d.Taken), 0)
+		r.pending.credit(d.Bulk, int(d.Taken))
 	}
 }
 

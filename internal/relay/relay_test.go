@@ -94,6 +94,26 @@ func TestFloodIsBoundedAndDelaysNobody(t *testing.T) {
 }
 
 // An empty operation is two bytes on the wire, and over a hundred in memory.
+func TestAFetchDoesNotWaitForAFleetToFillItsCaches(t *testing.T) {
+	const fleet, proxies = 5000, 64
+	w := newWires(fleet + 1)
+	roster := &pb.Roster{Proxies: slices.Repeat([]*pb.ProxyStatus{{}}, proxies)}
+	w.FromReplica("r1", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: 1}, Roster: roster}})
+	for id := range ClientID(fleet) {
+		w.ask(id, &pb.Request{Id: 1, Read: &pb.Read{Name: "/", Interest: 1}})
+	}
+	if sent := w.callers(); len(sent) != cellReads/proxies {
+		t.Errorf("one of %d proxies sent %d reads, want %d", proxies, len(sent), cellReads/proxies)
+	}
+	for id := range uint64(fleet) {
+		w.ask(fleet, &pb.Request{Id: id, Read: &pb.Read{Name: "/"}})
+	}
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Bulk: true, Taken: 1})
+	if sent := w.callers(); sent[0] != fleet || sent[len(sent)-1] == fleet {
+		t.Errorf("the next batch has the reads of clients %v; want %d first, and others too", sent, fleet)
+	}
+}
+
 func TestAClientIsChargedForTheMemoryOfItsOperations(t *testing.T) {
 	w := newWires(1)
 	w.announce("r1", 1)

@@ -21,7 +21,7 @@ const standingCalls = 8
 
 // hopeless reports whether a new request should be shed at once.
 func (c *client) hopeless(now clock.Instant, request *pb.Request) bool {
-	line := c.lines[kindOf(request.Read != nil)]
+	line := c.lines[kindOf(request)]
 	return request.Patience > 0 && len(line) >= standingCalls && now.Sub(line[0].came) > time.Duration(request.Patience/8)
 }
 

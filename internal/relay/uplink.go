@@ -10,6 +10,11 @@ const (
 	batchCalls = 256
 	batchBytes = 512 << 10
 	maxForgets = 4096 // past it they are dropped, and clients send them again
+
+	// Many proxies send smaller batches of reads, so that the master's queue has
+	// about cellReads in all. There they wait in order, and none can overtake.
+	cellReads  = 16 << 10
+	leastReads = 32
 )
 
 // pending is what has yet to go to the present master.
@@ -19,32 +24,42 @@ type pending struct {
 	acks       []*pb.Acks
 	ackOf      map[uint64]*pb.Acks // by round
 
-	queues  [kinds]queue
-	forgets []*pb.Interest // they go with reads
+	turns   [kinds][]*client // those with unsent calls, who send one each in turn
+	forgets []*pb.Interest   // they go with reads
+
+	promptOut, readsOut int // batches that the master has yet to take
 }
 
 // Reads wait apart from other calls. A fleet with cold caches has a million
 // of them, and their answers are large: no change should queue behind that.
+// Nor should a read that fills no cache, for it is often the first half of a change.
 const (
 	kindPrompt = iota
-	kindRead
+	kindFetch
+	kindFill
 	kinds
 )
 
-func kindOf(read bool) int {
-	if read {
-		return kindRead
+func kindOf(request *pb.Request) int {
+	switch {
+	case request.Read == nil:
+		return kindPrompt
+	case request.Read.Interest == 0:
+		return kindFetch
 	}
-	return kindPrompt
+	return kindFill
 }
 
-// A queue is the calls of one kind.
-type queue struct {
-	turns []*client // those with unsent calls, who send one each in turn
-	out   int       // batches that the master has yet to take
+// credit notes that the master has taken batches.
+func (p *pending) credit(reads bool, taken int) {
+	out := &p.promptOut
+	if reads {
+		out = &p.readsOut
+	}
+	*out = max(*out-taken, 0)
 }
 
-// A line is one client's part of a queue. It has a turn unless it is empty.
+// A line is one client's calls of one kind. It has a turn unless it is empty.
 type line []*call
 
 func (r *Relay) queueKeepAlive(c *client) {
@@ -82,9 +97,9 @@ func (r *Relay) queueCall(c *client, k *call) {
 	if r.master == "" {
 		return // the next is given it
 	}
-	kind := kindOf(k.Read != nil)
+	kind := kindOf(k.Request)
 	if c.lines[kind] = append(c.lines[kind], k); len(c.lines[kind]) == 1 {
-		r.pending.queues[kind].turns = append(r.pending.queues[kind].turns, c)
+		r.pending.turns[kind] = append(r.pending.turns[kind], c)
 	}
 }
 
@@ -95,33 +110,43 @@ func (r *Relay) Flush() {
 		r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, Acks: p.acks})
 		p.acks, p.ackOf = nil, nil
 	}
-	for kind := range p.queues {
-		for q := &p.queues[kind]; q.out < window && (len(q.turns) > 0 || kind == kindRead && len(p.forgets) > 0); {
-			batch := &pb.Uplink{Epoch: r.epoch, Calls: r.nextCalls(kind), Reads: kind == kindRead}
-			if batch.Reads {
-				batch.Forgets, p.forgets = p.forgets, nil
-			}
-			if batch.IsBulk() {
-				q.out++
-				r.out.ToReplica(r.master, batch)
-			}
-		}
+	for p.promptOut < window && len(p.turns[kindPrompt]) > 0 {
+		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.promptOut)
+	}
+	for p.readsOut < window && len(p.turns[kindFetch])+len(p.turns[kindFill])+len(p.forgets) > 0 {
+		r.sendCalls(&pb.Uplink{Reads: true, Calls: r.takeReads(), Forgets: p.forgets}, &p.readsOut)
+		p.forgets = nil
 	}
 }
 
-func (r *Relay) nextCalls(kind int) []*pb.Call {
-	var calls []*pb.Call
-	q := &r.pending.queues[kind]
-	for size := 0; len(q.turns) > 0 && len(calls) < batchCalls && size < batchBytes; {
-		c := q.turns[0]
-		q.turns = q.turns[1:]
+func (r *Relay) sendCalls(batch *pb.Uplink, out *int) {
+	if batch.Epoch = r.epoch; batch.IsBulk() {
+		*out++
+		r.out.ToReplica(r.master, batch)
+	}
+}
+
+// takeReads gives each kind of read half a batch, and what the other leaves.
+func (r *Relay) takeReads() []*pb.Call {
+	most := min(max(cellReads/window/max(len(r.cell.proxies), 1), leastReads), batchCalls)
+	calls := r.takeCalls(nil, kindFetch, most/2)
+	calls = r.takeCalls(calls, kindFill, most)
+	return r.takeCalls(calls, kindFetch, most)
+}
+
+// takeCalls adds calls of one kind to a batch, until it has so many.
+func (r *Relay) takeCalls(calls []*pb.Call, kind, most int) []*pb.Call {
+	turns := &r.pending.turns[kind]
+	for size := 0; len(*turns) > 0 && len(calls) < most && size < batchBytes; {
+		c := (*turns)[0]
+		*turns = (*turns)[1:]
 		line := c.lines[kind]
 		if len(line) == 0 {
 			continue // it has left
 		}
 		k := line[0]
 		if line[0], c.lines[kind] = nil, line[1:]; len(line) > 1 {
-			q.turns = append(q.turns, c)
+			*turns = append(*turns, c)
 		}
 		if k.tooLate(r.now) {
 			r.reply(c, k.Id, errOverloaded)
