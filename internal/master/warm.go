@@ -5,10 +5,10 @@ import (
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-// A warmer adds standings to what a state.Warmer touches.
+// A warmer adds standings, and their debts, to what a state.Warmer touches.
 type warmer struct {
 	state.Warmer
-	touched int64
+	touched int
 }
 
 // warm brings what a batch will need, but for its KeepAlives, into the processor's caches.
@@ -39,7 +39,19 @@ func (m *Master) warmKeepAlives(tokens []uint64, next int) {
 }
 
 func (m *Master) warmStandings() {
-	for _, slot := range m.warmer.Warm(m.state) {
-		m.warmer.touched += m.leases.bySlot.at(int(slot)).stamp
+	w, standings := &m.warmer, &m.leases.bySlot
+	slots := w.Warm(m.state)
+	for _, slot := range slots {
+		w.touched += int(standings.at(int(slot)).stamp)
+	}
+	for _, slot := range slots {
+		if debts := standings.at(int(slot)).debts; len(debts) > 0 {
+			w.touched += debts[0].at
+		}
+	}
+	for _, slot := range slots {
+		if debts := standings.at(int(slot)).debts; len(debts) > 0 && debts[0].due(m.now) {
+			w.touched++
+		}
 	}
 }

@@ -44,6 +44,9 @@ const (
 	// leaseTurn gives leases most of the time if they need it (L5). But not all: a new
 	// master is owed a whole fleet's at once, and must keep up its own heartbeats.
 	leaseTurn = 25 * time.Millisecond
+	// While they are behind they get so many turns to the others' one. A single batch
+	// of changes can outlast a turn, and bring on far more acknowledgements than it.
+	maxLeaseTurns = 4
 )
 
 var errStopped = errors.New("the replica has been stopped")
@@ -79,12 +82,13 @@ type Replica struct {
 	vitals         atomic.Pointer[Vitals]
 
 	// Only the loop uses these.
-	node      *node.Node
-	links     map[master.LinkID]*wire.Conn
-	callers   map[string]*wire.Conn // peers' connections to us
-	out       wire.Outbox
-	refreshAt clock.Instant
-	logWrites tally.Histogram
+	node       *node.Node
+	links      map[master.LinkID]*wire.Conn
+	callers    map[string]*wire.Conn // peers' connections to us
+	out        wire.Outbox
+	refreshAt  clock.Instant
+	logWrites  tally.Histogram
+	leaseTurns int // since the others had theirs
 }
 
 // Start opens the data directory and begins to serve. With an empty directory
@@ -178,15 +182,23 @@ func (r *Replica) loop() {
 			in := <-r.urgent
 			in(clock.Now())
 		}
-		takeTurn(r.leases, leaseTurn)
-		takeTurn(r.calls, turn)
-		takeTurn(r.reads, turn)
+		r.takeTurns()
 		select {
 		case <-ticker.C:
 			r.tick()
 		default:
 		}
 	}
+}
+
+func (r *Replica) takeTurns() {
+	takeTurn(r.leases, leaseTurn)
+	if r.leaseTurns++; len(r.leases) > 0 && r.leaseTurns < maxLeaseTurns {
+		return
+	}
+	r.leaseTurns = 0
+	takeTurn(r.calls, turn)
+	takeTurn(r.reads, turn)
 }
 
 func takeTurn(queue chan input, turn time.Duration) {
