@@ -71,3 +71,25 @@ proxy has the bytes. `lab/security` caught each; that of the server's role only 
 | `--tls` | 230 | 40.5 | 3.0 |
 
 The machine's other load was not the same in the two, so this does not say whether the steady p99 is within the 1.25 times that we want.
+
+## A new operator's trial
+
+Somebody who had not read the code followed [the runbook](../docs/runbook.md) at `3c308c3`, on eight virtual machines of one core: five
+replicas, a spare, a proxy and a client. They had no systemd, so each unit's `ExecStart` was run as its user, and **the units themselves
+were not tried**. Nor was ssh: each `on` step was run on its machine by other means, and the five replicas were installed at once.
+
+From making the certificates to the last check took 58 s, and no step failed. That leaves out the reading and the typing, so it does not
+show that a person needs only ten minutes; it shows that the machines take almost none of them.
+
+| | |
+|---|---|
+| install, to `/readyz` | 1 s, which is one retry of curl; the same for the proxy |
+| upgrade (a restart with the same program) | stopped in 60 ms, ready in 1.1 s, and able to take two more failures by then |
+| `member add`, `member remove` | 0.15 s, 0.10 s |
+| a client that held a lock, and wrote 120 times, through both | kept it; nothing failed; the slowest `bastion put` took 70 ms |
+| the status page and `/metrics` | right with a certificate, and a sentence that says what to do without one, or without TLS |
+| the revoked replica's certificate | refused |
+
+Four things tripped, and are mended. `ready` printed curl's "Failed to connect" on its way to success, every time. The runbook did not say
+how to see the status page or the metrics. A healthy proxy's log was empty, and no server's said where it listened. A change of members was
+logged as a Go value, with a bare `false` for each.
