@@ -21,7 +21,10 @@ const (
 	garbagePercent = 25
 	// Or to what is made in this long, so that a busy one is seldom collecting.
 	garbageTime = 10 * time.Second
-	minGarbage  = 64 << 20
+	// That allowance shrinks only this slowly. Memory that Go gives back to the
+	// system and then wants again has lost its huge pages.
+	garbageMemory = 10 * time.Minute
+	minGarbage    = 64 << 20
 
 	tuneEvery = 250 * time.Millisecond
 )
@@ -47,12 +50,13 @@ func tuneRuntime(ctx context.Context, kind heapKind) {
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var made, lately uint64 // in all, and in about the last garbageTime
+	var garbage uint64
 	for last, ok := 0, true; ok; ok = wire.Sleep(ctx, tuneEvery) {
 		metrics.Read(heap)
 		live := max(heap[0].Value.Uint64()+heap[1].Value.Uint64(), minGarbage/4)
 		lately += heap[2].Value.Uint64() - made - lately/uint64(garbageTime/tuneEvery)
 		made = heap[2].Value.Uint64()
-		garbage := min(max(lately, minGarbage), kind.maxGarbage)
+		garbage = min(max(lately, minGarbage, garbage-garbage/uint64(garbageMemory/tuneEvery)), kind.maxGarbage)
 		if percent := max(garbagePercent, int(100*garbage/live)); percent*4 > last*5 || percent*5 < last*4 { // each setting stops the world
 			debug.SetGCPercent(percent)
 			last = percent
