@@ -1,6 +1,110 @@
-# A million sessions, on shared connections
+# A million sessions
 
-**Every figure here is from shared connections**: five real replicas, and 67 links of about 15,000 sessions each, as
+First on separate machines, each session on its own connection; then the earlier work, [on shared connections](#on-shared-connections).
+
+## On separate machines
+
+The targets, for `million.yaml` at scale 1: no violation or lost session through the loss of the master and of a proxy, and a worst
+second of 2 s or less.
+
+**They are met at scale 0.5, and missed at scale 1**, in one checked run of each. A million sessions open, are renewed, and come through
+both faults with no needless election. But the master fills caches at a third of the rate that the 60 s warm-up needs, so reads were
+100 s behind throughout; the worst second was 3.1 s; and 9,494 sessions were lost while the run wound up.
+
+Virtual machines on AMD EPYC: five replicas of 8 cores, 60 proxies of 3, and 62 or 64 drivers of 4 (shard 0 had 8), one process on each.
+Traffic goes through tunnels that use the machines' own cores. A round trip took 2 ms when quiet and up to 100 ms on a busy machine.
+**Speeds differ between machines and from minute to minute**: the hosts withheld up to 2.3 of a driver's 4 cores, and 3.3 of a follower's 8.
+The commands are [the usual three](../docs/lab.md#on-many-machines), in the clear, with `GOGC=400` for drivers. The master lost power at
+15 s and a proxy at 45 s, each for 10 s. Clocks, compared by UDP each second, had drifted up to 101 ms apart in run D and 114 ms in E;
+they were merged with 100 and 130 ms.
+
+| run | scale | code | what happened |
+|---|---|---|---|
+| A | 1 | `f0274c4` | Opened in 150 s, then 65,000 interests a second. Not played: we gave the start too late. A second try was stopped while opening. |
+| B | 1 | after 1 | Collapsed in the first 5 s of the warm-up, and never recovered. Stopped, unchecked. |
+| C | 1 | after 2 | Held, but changes took up to 27 s, and 24,000 sessions expired as two drivers' machines stalled. Stopped, unchecked. Those two were not used again. |
+| D | 1 | after 3, on `8c91e66`; replicas had `GOGC=100` | below |
+| E | 0.5 | `cfe7ff9` | below |
+
+| | D: 1,000,000 | E: 500,000 |
+|---|---|---|
+| operations checked, violations | 556 M, 0 | 278 M, 0 |
+| sessions lost | **9,494** | 0 |
+| operations failed | **418,171** reads, given up 90 s after the end | 0 |
+| worst second, ms | **3,076** | 1,712 |
+| the seconds of the master's loss, and of the proxy's | 1,621, 904 | 1,712, 1,371 |
+| longest gap, ms | 129 | 186 |
+| steady p99, ms | 1,712 | 452 |
+| a write's median, ms | 91 | 33 |
+| a read's median and p99, from when it was due | **102 s, 133 s** | 0.6 ms, **24 s** |
+| hit ratio | 0.58 | 0.98 |
+| caches full, after the warm-up began | about 180 s | about 70 s |
+| the merge, on 8 cores | 715 MB in 36 s | 392 MB in 17 s |
+
+Even in E the caches were not quite full when the timed part began, and that is its p99 of reads.
+
+**The lost sessions** expired 105 to 120 s after the timed part; the master counted 9,500 expiries then, and until then only about as many as
+clients crashed. At that time one driver was still working off its backlog, on a machine whose host withheld 1 to 1.8 of its 4 cores, and
+it alone reported errors. We take them to be its sessions, but did not sort the histories by shard to prove it. They count as lost.
+
+### CPU, memory and bytes
+
+Cores are the process's, and in brackets its machine's, which adds the kernel, the tunnel and what the host withheld. Proxies are the median.
+
+| | cores | resident, MiB | sent, MiB/s |
+|---|---|---|---|
+| D, master: a million sessions and KeepAlives alone | 0.67 (1.4) | 8,668 with `GOGC=100` | 8 |
+| D, master: warm-up | 2.4 (3.7) | 8,733 | 102; busiest second 251 |
+| D, master: timed, still filling | 2.5 (3.9 to 4.3) | 8,852 | 87; busiest second 115 |
+| D, follower: timed | 1.1 to 1.5 | 8,349 | 1 |
+| D, proxy of 16,700: KeepAlives alone | 0.22 (1.3) | 249 | 0.8 |
+| D, proxy: timed | 0.29 (1.6); the most, 0.55 | 310 | 3.9 |
+| E, master: warm-up | 2.7 (4.5) | 2,933 | 75; busiest second 180 |
+| E, master: the last 20 s, caches full | 1.6 (2.9) | 2,782 | 26 |
+| E, follower: the same | 0.5 to 1.2 | 2,719 | 1 |
+| E, proxy of 8,300: the same | 0.19 (1.2) | 243 | 1.8 |
+
+### 1. The loop waits for memory
+
+In run A the master's loop was full at 830,000 sessions. A KeepAlive took 0.85 µs, nearly all of it in five misses of the processor's
+caches, each waiting for the last. With no clients at all, the sweep for expired sessions took 9% of a core, for the same reason.
+
+A batch's sessions and names are now touched first, a step at a time, so that the misses overlap (`state/warm.go`). Tokens have a flat
+table, since Go's map hid only some of them. The sweep reads standings, which lie in order, and a large round visits its cachers in order
+of slot. A KeepAlive takes about 0.3 µs. Watches went in at 65,000 a second in A, 160,000 in B, 150,000 in C and 200,000 in D; so
+the table's own gain does not show there, and D also collected less often.
+
+### 2. A slow master was sent more KeepAlives
+
+In run B the first elections invalidated two million watchers, and renewals fell more than 0.4 s behind. A client that waits so long pings its
+proxy, and each ping took a KeepAlive with it. Demand doubled, to 1.1 million a second; clients gave up on their proxies, and the storm of
+connections filled the tunnels. A ping now goes alone, unless the proxy answers that it has no master.
+
+The invalidations began it: 1,024 for each of 60 links could be out at once, and their acknowledgements share a queue with KeepAlives.
+That is now bounded for the master as a whole. Renewals still dipped to 380,000 a second in C, since one batch of writes could outlast the
+leases' turn; leases that are behind now get four turns to the others' one. In D they did not dip.
+
+### 3. A swap waited for everybody's cache
+
+A swap begins with a read. In run C that waited behind up to 17,000 others at a proxy, and 61,000 at the master, at 850 a second for each
+proxy. A read that fills no cache now has its own queue at the proxy, and the more proxies there are, the smaller their batches of reads.
+The median swap in D took 447 ms. **That helps changes, and does nothing for the caches.**
+
+### What is left: one loop fills every cache
+
+Eleven million entries in 60 s is 183,000 a second. Beside 500,000 KeepAlives and 5,400 changes a second, the loop did about 60,000 in D's
+warm-up, and 90,000 to 105,000 once the changes stopped. Of its time in D, reads and their interests took about half, KeepAlives and
+acknowledgements a sixth, and writing to sockets a ninth. A new entry costs it some 6 µs, again mostly in misses: the name is looked up in two of Go's maps,
+when the read comes and again when its interest is applied. Sockets, which we suspected, are not the limit; nor were the bytes.
+
+Next we would make one flat table of names, that leads to both node and topic, and carry the result from the read to its answer. By
+arithmetic that cannot triple the rate. To do that, interests must be applied off the loop, sharded by session, since no two sessions'
+touch the same thing but a topic's list. Until then, **start a fleet of a million over three minutes or more**. Nobody has yet seen a million
+with full caches on real connections.
+
+## On shared connections
+
+**Every figure in this part is from shared connections**: five real replicas, and 67 links of about 15,000 sessions each, as
 [docs/lab.md](../docs/lab.md#a-million-sessions-on-one-machine) describes. The command is `bastion-lab fleet --sessions 1000000`,
 on 16 cores of a virtual machine (Intel Xeon) that was busy with other work, and not equally so. Other changes to the servers landed
 between runs. So sizes in bytes can be compared from run to run, and times only roughly.
@@ -18,7 +122,7 @@ between runs. So sizes in bytes can be compared from run to run, and times only 
 
 No run had a violation. "Lost" is strict: it counts a session that went 12 s without a renewal, and so would have been in jeopardy.
 
-## 1. Each new master was deposed by its own welcome
+### 1. Each new master was deposed by its own welcome
 
 From about 800,000 sessions one election led to the next, about one a second. The proxies hand a new master every KeepAlive that is
 unanswered, and those shared a queue with the other replicas' messages, which the loop emptied before it did anything else. It also made
@@ -27,7 +131,7 @@ two tables with a row for each session, some 100 MB, in one piece. We took these
 KeepAlives and acknowledgements now have a queue and a turn of their own, and the tables grow by pages. That opened a hole. A master
 knew that it was behind by the gap between its ticks (L5), and now it ticks on while KeepAlives wait. So the wait in the queue counts too.
 
-## 2. The garbage collector followed 24 pointers for each session
+### 2. The garbage collector followed 24 pointers for each session
 
 Marking was 29% of the master's CPU while sessions opened, and over half of a follower's in a window with a collection. An interest and
 its topic now refer to each other by slot: 16 bytes and 4, where they were 24 and 8. A session is also searched by that number, with no name
@@ -37,7 +141,7 @@ Loading a session was quadratic, for its records come in order of name and it wa
 are first met, so loading now mostly appends. We did not time that, and it is still quadratic for names that others brought in
 a different order.
 
-## 3. A new master offers every cacher to every proxy
+### 3. A new master offers every cacher to every proxy
 
 It does not know where anybody is until their next KeepAlive. In the second after a failover it sends 40 MB, against 15 MB otherwise. The
 excess goes with cachers times proxies: it was 0.9 MB at 90,000 sessions, and 3.5 at 270,000. By arithmetic, one write to a file that half a million
@@ -47,24 +151,24 @@ cache would add 270 MB. Such a round is no longer broadcast: its cachers hear wi
 followers too where each session is. We did not build it: a follower may hear of a session before it has applied it, or restart
 and forget, and 40 MB did not pay for that.
 
-## 4. Operators' addresses came at the worst moment
+### 4. Operators' addresses came at the worst moment
 
 Proxies tell a new master where each client connects from, which only operators ask. At first that was 390,000 a second, by
 arithmetic: nearly as many as the KeepAlives. It is now a quarter of that. One more map stopped holding pointers at the same time.
 
-## 5. A fixed turn was too short: our own mistake
+### 5. A fixed turn was too short: our own mistake
 
 Runs 2 and 4 renewed only half the sessions that asked. The turn for KeepAlives was 4 ms. Our guess is that on a machine short of cores the
 rest of the loop, which writes to 67 sockets, takes many times that, so that they got a small share just when they needed most. It is now
 25 ms. The three runs since were clean, but none was shown to be as starved as those two, so **the guess is not confirmed**.
 
-## The measure
+### The measure
 
 - The first try found that a session costs -12 bytes. The log in memory swings by more than 100 MB, and is now taken out.
 - Resident memory against an empty cell's also came out negative. It is now against the smallest fleet's: 779 bytes a session in run 7.
 - A third of "KeepAlives alone" in run 2 was the store, compacting twelve million new interests. From run 7 the lab waits for that.
 
-## What is next to break
+### What was next to break
 
 The master's one loop is 70 to 85% busy at a million. In run 3 it spent, of each second, 210 ms on KeepAlives and acknowledgements, as much
 writing to sockets, 140 ms on the log and 140 ms on calls. That is why the steady p99 is many times that of a small fleet. Proxies send
