@@ -22,7 +22,7 @@ they were merged with 100 and 130 ms.
 |---|---|---|---|
 | A | 1 | `f0274c4` | Opened in 150 s, then 65,000 interests a second. Not played: we gave the start too late. A second try was stopped while opening. |
 | B | 1 | after 1 | Collapsed in the first 5 s of the warm-up, and never recovered. Stopped, unchecked. |
-| C | 1 | after 2 | Held, but changes took up to 27 s, and 24,000 sessions expired as two drivers' machines stalled. Stopped, unchecked. Those two were not used again. |
+| C | 1 | after 2 | Held, but changes took up to 27 s, and some 24,000 sessions expired. Two drivers had stalled, one with 2.3 cores withheld. Stopped, unchecked. Those two machines drove no more. |
 | D | 1 | after 3, on `8c91e66`; replicas had `GOGC=100` | below |
 | E | 0.5 | `cfe7ff9` | below |
 
@@ -32,13 +32,13 @@ they were merged with 100 and 130 ms.
 | sessions lost | **9,494** | 0 |
 | operations failed | **418,171** reads, given up 90 s after the end | 0 |
 | worst second, ms | **3,076** | 1,712 |
-| the seconds of the master's loss, and of the proxy's | 1,621, 904 | 1,712, 1,371 |
+| the same within 10 s of the master's loss, and of the proxy's | 1,979, 3,076 | 1,712, 1,371 |
 | longest gap, ms | 129 | 186 |
 | steady p99, ms | 1,712 | 452 |
 | a write's median, ms | 91 | 33 |
 | a read's median and p99, from when it was due | **102 s, 133 s** | 0.6 ms, **24 s** |
 | hit ratio | 0.58 | 0.98 |
-| caches full, after the warm-up began | about 180 s | about 70 s |
+| caches full, after the warm-up began | over 180 s | about 70 s |
 | the merge, on 8 cores | 715 MB in 36 s | 392 MB in 17 s |
 
 Even in E the caches were not quite full when the timed part began, and that is its p99 of reads.
