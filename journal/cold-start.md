@@ -29,6 +29,9 @@ They take it as a cache hit if it was kept, and otherwise ask for themselves.
 sockets and wakings, and few at the master. To revalidate everything at the lapse would be simpler, but a client with 50,000
 entries would then send them all, wanted or not.
 
+**A fleet does not move for an outage.** While a whole cell restarted, over half of the proxies' CPU went on clients who left one proxy without a master
+for another. A proxy now asks two others, and if they have none either its clients wait three times as long (`proxy/outage.go`).
+
 ## A wrong guess
 
 We took the master's loop for the limit, as it had been. With these changes it is about 60% busy in a cold start on one

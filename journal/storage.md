@@ -29,6 +29,9 @@ Overwriting a file syncs in about half the time of growing one, so segments (16 
 there is none to reuse. A new log starts in a growing file and prepares nothing until it has written 8 MiB. Renames,
 removals and directory syncs happen beside the log; if they are late the current segment grows.
 
+Zeroing doubles the bytes, and at 80,000 writes a second five replicas on one disk ran out of those: a fresh cell's first timed second had a p99 of 395 ms.
+A log whose syncs average 48 KiB or more is now not zeroed ahead (`87d41b2`), and `bastion-lab peak` then found 105,668 (32-core Xeon, one run).
+
 "A good frame after a bad one means damage" is wrong, because a power cut keeps any subset of unsynced blocks. Each
 frame therefore says how much had been synced before it. Damage to the very last sync before a crash still looks like
 a torn tail, and a log that lost its end without trace like one rolled back; the rejoin rule has to cover both.

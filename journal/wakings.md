@@ -51,10 +51,14 @@ at `--scale 0.15` for 12 s:
 | the monitor lulled | 27.4 | 3.0, 5.9 |
 | and entries 2 ms apart from 10,000 sessions, not 20,000 | 24.7 | 3.5, 6.3 |
 
+**Then back a little, for latency** (`4f2c8c0`). At full size an ordinary second's p99 was 9 to 11 ms. Turns of half a millisecond, and half the gap once five
+changes wait, made that 7 to 10, and the median write 3.5 ms instead of 5.0. They cost a quarter more CPU there (204 s against 160, in 30 s; one run each).
+
 ## The lab's share
 
 Drivers had every group in every process, so a writer waited in Go's run queue behind 15,000 woken readers, and for their
-garbage to be collected. Real programs share neither. Each group now has drivers of its own (`ad02c9e`), for the peers too.
+garbage to be collected. Real programs share neither. Each group now has drivers of its own (`ad02c9e`); [the peers did worse so](peers.md), and keep the old way.
+Where memory is plenty a driver also puts off collecting until it has 7 GiB (`4f2c8c0`).
 **That improves the figures without improving the cell.**
 
 ## Left
