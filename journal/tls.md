@@ -63,14 +63,16 @@ proxy has the bytes. `lab/security` caught each; that of the server's role only 
 
 ## The main job
 
-`bastion-lab run lab/workloads/tallowmere.yaml --scale 0.05`, once each way. Neither lost a session or broke a promise.
+`bastion-lab run lab/workloads/tallowmere.yaml --tls` at `cb91b5c`, once, between runs in the clear, on a 32-core Xeon virtual machine whose
+[host was slow](../docs/performance.md). None lost a session or broke a promise.
 
-| | worst second, ms | steady p99, ms | median write, ms |
-|---|---|---|---|
-| in the clear | 224 | 12.9 | 2.3 |
-| `--tls` | 230 | 40.5 | 3.0 |
+| | worst second, ms | the same, at the faults | steady p99, ms | servers' CPU, s |
+|---|---|---|---|---|
+| in the clear, three runs | 307, 900, 768 | 307, 332, 318 | 29, 50, 32 | 627, 631, 619 |
+| `--tls` | 1,920 | 403 | 361 | 689 |
 
-The machine's other load was not the same in the two, so this does not say whether the steady p99 is within the 1.25 times that we want.
+**That misses the 1.25 times that we want.** In the clear the caches were barely full when the warm-up ended, and in TLS they took 9 s longer.
+It has not been run on a quiet host. An earlier pair at scale 0.05, on a busy machine, gave 224 against 230 ms, and 12.9 against 40.5.
 
 ## A new operator's trial
 
