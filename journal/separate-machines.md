@@ -1,14 +1,66 @@
 # The main job on separate machines
 
-## The problem
-
 On loopback bytes are free, and a killed process closes its connections. Does the main job hold with real links, and a
 master that simply vanishes? The targets: no violation, no lost session, and without packet loss a worst second of 1 s or less.
+
+## Since proxies keep bytes
+
+**No run had a violation, and the worst second met its target in all three runs without loss. But run 1 lost one session of 90,000**,
+in its warm-up, and that is not mended. With 1% packet loss no session was lost.
+
+At `cb91b5c`, scale 1, with the defaults, in the clear. The machines, commands and faults are as [before](#the-first-runs): five replicas and eight
+proxies of 8 cores, 100 clients of 1 core, and one of 8 for shard 0. Each run began from a copy of the same freshly set-up disks.
+Links are narrow, and **these machines were shared and slower than last time**: see what their hosts withheld, below. So the steady
+figures cannot be compared with the first runs'. Clocks were up to 87 ms apart, and the runs were merged with 110 ms.
+
+| run | loss | checked | violations | sessions lost | worst second, ms | at the three faults | longest gap | steady p99 | read p99 | `held.max_ms` | hit ratio |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | | 41.6 M | 0 | **1** | 841 | 841, 594, 431 | 260 | 387 | **30,316** | 5,873 | 0.969 |
+| 2 | | 41.6 M | 0 | 0 | 500 | 389, 420, 373 | 241 | 164 | 13 | 5,108 | 0.985 |
+| 3 | | 41.6 M | 0 | 0 | 456 | 456, 367, 385 | 230 | 160 | 632 | 5,897 | 0.982 |
+| 4 | 1% | 41.7 M | 0 | 0 | 1,722, the first | 419, 367, 471 | 98 | 462 | 4,213 | 4,973 | 0.977 |
+
+These are all the runs, but for one before them in which we failed to give the drivers their start, so that nothing was played. Each had three
+elections. In run 2 there was also a handover at 51 s, ours, to make the next victim master, and the cut came over a second late. The replica
+that lost power was back within 5 to 8 s of being started.
+
+What the master's machine sent, in MiB/s. The later periods include replicas catching up. The warm-up took a third of the bytes that it did.
+
+| run | warm-up | 0-14 s | 17-34 s | 37-54 s | 57-75 s | busiest second |
+|---|---|---|---|---|---|---|
+| 1 | 71 | 43 | 42 | 38 | 40 | 115 |
+| 2 | 75 | 37 | 38 | 48 | 38 | 197 |
+| 3 | 75 | 39 | 38 | 57 | 39 | 146 |
+| 4 | 74 | 41 | 38 | 58 | 41 | 152 |
+
+Percent of each machine's cores over the timed part, kernel and tunnels included, and in brackets what its host withheld besides.
+The master's process took 1.2 to 1.8 cores and at most 2.5 GiB; the median proxy's a third of a core, and none over 360 MiB.
+
+| run | r0 to r4 | proxies | clients: least, median, most |
+|---|---|---|---|
+| 1 | 17 16 18 11 15 (0 to 19) | 24 25 23 24 25 24 19 28 (0 to 35) | 19, 45, 60 (0 to 42) |
+| 2 | 16 16 15 21 9 (0 to 2) | 24 22 24 24 24 24 20 24 (1 to 36) | 22, 43, 59 (0 to 40) |
+| 3 | 15 16 18 18 10 (0 to 3) | 23 23 23 25 25 24 18 23 (0 to 33) | 20, 44, 59 (0 to 36) |
+| 4 | 16 15 17 18 7 (0 to 4) | 24 23 24 26 25 24 20 24 (0 to 33) | 22, 45, 61 (0 to 41) |
+
+### A cold start still makes a storm
+
+The changes no longer wait for the caches, but the clients move. By a few seconds after the warm-up, proxies had taken 63,000, 18,000, 37,000 and 43,000 new
+connections in runs 1 to 4, with no proxy at fault. Proxies send up to 88 MiB/s then, on machines that lost up to 3 of their 8 cores to their hosts.
+Our guess is that pongs then take more than the 0.8 s that a client allows, and so it leaves a proxy that is only busy.
+
+In run 1 one proxy ended up with 40 MB of reads waiting, and took 6 or 7 MiB/s from the master for over half a minute: that is the read p99. And one session
+expired about 15 s into the warm-up; its 75 later reads failed. **We did not trace it.** From reading `session/contact.go`, and not from an experiment:
+each move that does not help doubles a client's patience with the next proxy, to as much as 36 s, and nothing shortens it as the 12 s lease runs out. To bound
+it by what is left of the lease is what we would try first. Nor have we ruled out the recent change by which
+[a ping takes no KeepAlive with it](million.md#2-a-slow-master-was-sent-more-keepalives).
+
+## The first runs
 
 **No run had a violation or a lost session. At scale 1 the worst second met its target in only two runs of four.** The
 misses came from filling cold caches, not from a failover. Scales 0.75 and 0.5 met it, in one run each.
 
-## The runs
+### How they were made
 
 At `0ab4d79`, with the defaults. Virtual machines on AMD EPYC: five replicas and eight proxies of 8 cores, 100 client
 machines of 1 core, and one of 8 cores for the set-up, shard 0 and the merge. Traffic goes through tunnels that use the
@@ -43,7 +95,7 @@ any change of wall time against monotonic time added, was at most 15 ms, except 
 
 These are all the runs made. With loss an ordinary second's p99 is about 225 ms: about one retransmission timeout of TCP.
 
-## Bytes and CPU
+### Bytes and CPU
 
 What the master's machine sent, in MiB/s, as its interface counted. From 16 to 25 s it had three followers;
 the later periods include replicas catching up.
@@ -73,7 +125,7 @@ while in office, and no server's busiest second passed 59%.
 | 7 | 14 15 13 11 12 | 16 16 19 17 16 20 16 14 | 14, 22, 35 |
 | 8 | 15 16 12 16 6 | 17 15 19 19 17 18 15 16 | 15, 22, 35 |
 
-## The bottleneck: cold caches behind a slow link
+### The bottleneck: cold caches behind a slow link
 
 In runs 1, 4 and 5 the worst second is the first, and the p99 then falls by about a second each second: a queue from the
 warm-up is draining. Proxies keep no files, so the master sends every client its own copy, about 4 GiB in the warm-up.
@@ -87,7 +139,7 @@ miss does not join a read of the same name that is already in flight, so the slo
 for. The remedies, none built at this commit, are to join such reads, to let a proxy keep a version's bytes so that
 they cross the link once, and to let the answers to changes pass those to reads.
 
-## Also seen
+### Also seen
 
 - **A replica that is off for 10 s can need a whole snapshot.** In runs 1 to 4 r0 did, so the other two faults met a cell of four. It
   was back 65 to 75 s after it was restarted, and in run 4 not yet when the run ended. When the master that is sending a snapshot is cut off,
