@@ -199,3 +199,11 @@
   have made any stranger an administrator. But package http fills it in again, and the attack failed.
 - Fix: `state.administration`, `web.guard`, `BASTION_AS`. Tests: `TestAnAdministratorsChangesToRightsAreLogged`,
   `TestAdministrationIsForAdministratorsAndIsLogged`, `TestOpeningTheWholeTreeLeavesTheListsShut`.
+
+## A client could wait on a useless proxy for longer than its lease
+
+- Symptom: one session of 90,000 expired in a warm-up on [separate machines](separate-machines.md), with no fault, while clients were moving in their thousands.
+  **We did not trace that session**, so this may not be its cause.
+- Cause: each move that does not help doubles a client's patience, up to 36 s with a proxy that answers pings. The lease is 12 s.
+- Found by: reading the code, after that run.
+- Fix: with a sixth of its lease left and a KeepAlive unanswered, a client tries another proxy, once. Test: `TestAClientTriesAnotherProxyBeforeItsLeaseEnds`.

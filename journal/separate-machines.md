@@ -6,7 +6,7 @@ master that simply vanishes? The targets: no violation, no lost session, and wit
 ## Since proxies keep bytes
 
 **No run had a violation, and the worst second met its target in all three runs without loss. But run 1 lost one session of 90,000**,
-in its warm-up, and that is not mended. With 1% packet loss no session was lost.
+in its warm-up. We have since mended [one way in which that could happen](bugs.md), and have not run it again. With 1% packet loss no session was lost.
 
 At `cb91b5c`, scale 1, with the defaults, in the clear. The machines, commands and faults are as [before](#the-first-runs): five replicas and eight
 proxies of 8 cores, 100 clients of 1 core, and one of 8 for shard 0. Each run began from a copy of the same freshly set-up disks.

@@ -26,8 +26,10 @@ const (
 	steadfast   = 3 // times as long, if the proxy has a master
 
 	maxDoublings = 2 // of all these waits, while moving does not help
-	lagFactor    = 4
-	maxLag       = time.Second
+	// However patient it has become, a client tries another proxy once with a sixth of its lease left.
+	lastPart  = 6
+	lagFactor = 4
+	maxLag    = time.Second
 )
 
 // contact judges whether the connection is worth keeping.
@@ -43,13 +45,19 @@ type contact struct {
 	pingedAt    clock.Instant
 	askedSince  clock.Instant // the first KeepAlive not answered
 	askedLatest clock.Instant
+
+	lastChance clock.Instant // to move, and still be renewed in time; zero once it has passed
 }
 
 // Connected starts afresh on a new connection, on which the session has said
 // hello with its Secret.
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
-	s.contact = contact{up: true, moves: s.contact.moves, lag: s.contact.lag, patience: s.jitter(renewWithin)}
+	old := s.contact
+	s.contact = contact{up: true, moves: old.moves, lag: old.lag, patience: s.jitter(renewWithin)}
+	if s.now < old.lastChance {
+		s.contact.lastChance = old.lastChance
+	}
 	s.contact.askedRenewal(s.now) // an Open counts as one
 	if s.state == Opening {
 		s.contact.askedLatest = 0
@@ -110,7 +118,8 @@ func (c *contact) askedRenewal(now clock.Instant) {
 	c.askedLatest = now
 }
 
-func (c *contact) renewed(now, sentAt clock.Instant) {
+func (c *contact) renewed(now, sentAt clock.Instant, lease time.Duration) {
+	c.lastChance = max(c.lastChance, sentAt.Add(lease-lease/lastPart))
 	if c.adrift = false; now.Sub(sentAt) < pingAfter {
 		c.moves, c.lag = 0, 0
 	}
@@ -141,7 +150,8 @@ func (c *contact) leaveAt() clock.Instant {
 	if !c.adrift {
 		patience *= steadfast
 	}
-	return min(after(c.pingedAt, pongWithin<<c.moves+slack), after(c.askedSince, patience<<c.moves+slack))
+	lastChance := max(after(c.lastChance, 0), after(c.askedSince, renewWithin/2))
+	return min(after(c.pingedAt, pongWithin<<c.moves+slack), after(c.askedSince, patience<<c.moves+slack), lastChance)
 }
 
 func (c *contact) ticked(late time.Duration) { c.lag = min(max(c.lag, late), maxLag) }

@@ -90,3 +90,28 @@ func TestASlowMasterIsSentNoMoreKeepAlives(t *testing.T) {
 		t.Errorf("sent %d KeepAlives in %v, want about %d", keepAlives, long, want)
 	}
 }
+
+// Earlier moves have made it patient, but to outwait its own lease would lose the session.
+func TestAClientTriesAnotherProxyBeforeItsLeaseEnds(t *testing.T) {
+	now := clock.Instant(1)
+	s := New(now, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}})
+	s.Connected(now)
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
+	s.contact.moves = maxDoublings
+	stay := func() time.Duration {
+		from := now
+		for now = s.Deadline(); !s.Tick(now); now = s.Deadline() {
+			s.Receive(now, &pb.ServerFrame{Pong: true})
+		}
+		return now.Sub(from)
+	}
+	if first := stay(); s.Err(now.Add(time.Second)) != nil {
+		t.Fatalf("it left after %v, with no time to be renewed elsewhere", first)
+	}
+	now = now.Add(time.Second)
+	s.Connected(now)
+	if second := stay(); second < pb.DefaultSessionLease {
+		t.Errorf("having had its try, it left the next proxy after only %v", second)
+	}
+}

@@ -161,7 +161,7 @@ func (s *Session) renew(r *pb.Renewal) {
 	s.sessionUntil = max(s.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session))))
 	s.graceUntil = max(s.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))
 	s.renewEvery = time.Duration(r.Leases.Cache / 2)
-	s.contact.renewed(s.now, sentAt)
+	s.contact.renewed(s.now, sentAt, time.Duration(r.Leases.Session))
 
 	if lapsed {
 		s.distrustAll()
