@@ -30,6 +30,9 @@ type setup struct {
 	lease, grace time.Duration
 	size         int  // 0 means five
 	cuttable     bool // whether cell.net stands between the replicas
+	tls          bool // whether everybody has a certificate
+	spills       bool // whether replicas have next to no memory for contents
+	roams        bool // whether clients may be moved between proxies
 }
 
 const cacheLease = time.Second
@@ -50,6 +53,7 @@ type cell struct {
 	hosts             int
 	replicas, proxies []*process
 	net               network
+	admin             []bastion.Option // what makes a client an administrator
 }
 
 // startCell founds a cell, and waits until all have joined.
@@ -70,6 +74,9 @@ func planCell(t *testing.T, s setup) *cell {
 	c.name = "cell-" + strings.ReplaceAll(c.subnet, ".", "-")
 	for range cmp.Or(s.size, 5) {
 		c.replicas = append(c.replicas, c.newProcess("r"))
+	}
+	if s.tls {
+		c.certify()
 	}
 	for _, r := range c.replicas {
 		c.configure(r)
@@ -95,7 +102,7 @@ func (c *cell) newProcess(prefix string) *process {
 	c.hosts++
 	name, host := fmt.Sprint(prefix, c.hosts), fmt.Sprint(c.subnet, ".", c.hosts)
 	p := &process{
-		t: c.t, name: name, host: host, addr: host + memberPort, http: host + httpPort,
+		t: c.t, cell: c, name: name, host: host, addr: host + memberPort, http: host + httpPort,
 		data: filepath.Join(c.dir, name), log: filepath.Join(c.dir, name+".log"),
 	}
 	c.t.Cleanup(p.finish)
@@ -104,18 +111,25 @@ func (c *cell) newProcess(prefix string) *process {
 
 // identity returns the flags that init, restore and serve have in common.
 func (c *cell) identity(r *process) []string {
+	return []string{"--cell-name", c.name, "--name", r.name, "--members", c.members(), "--data", r.data}
+}
+
+func (c *cell) members() string {
 	var members []string
 	for _, m := range c.replicas {
 		members = append(members, m.name+"="+m.addr)
 	}
-	return []string{"--cell-name", c.name, "--name", r.name, "--members", strings.Join(members, ","), "--data", r.data}
+	return strings.Join(members, ",")
 }
 
 func (c *cell) configure(r *process) {
 	r.args = slices.Concat([]string{"serve"}, c.identity(r), []string{
 		"--http", r.http, "--election-timeout", "500ms", "--cache-lease", cacheLease.String(),
 		"--session-lease", c.lease.String(), "--grace", c.grace.String(),
-	})
+	}, c.certsFlag(r.name))
+	if c.spills {
+		r.args = append(r.args, "--contents-cache", "1")
+	}
 	if c.cuttable {
 		r.args = append(r.args, "--listen", r.host+hiddenPort)
 		c.net.attach(c.t, r)
@@ -124,7 +138,10 @@ func (c *cell) configure(r *process) {
 
 func (c *cell) addProxy(flags ...string) *process {
 	p := c.newProcess("p")
-	p.args = append([]string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}, flags...)
+	if c.tls {
+		c.issue(p.name, "--role", "proxy", "--host", p.host)
+	}
+	p.args = slices.Concat([]string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}, c.certsFlag(p.name), flags)
 	p.start()
 	eventually(c.t, p.name+" answers", func() bool { return status(p).Cell != "" })
 	c.proxies = append(c.proxies, p)
@@ -148,7 +165,7 @@ func (c *cell) except(not ...*process) []*process {
 func status(among ...*process) bastion.Status {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
-	s, _ := bastion.FetchStatus(ctx, addrs(among...))
+	s, _ := bastion.FetchStatus(ctx, addrs(among...), among[0].cell.admin...)
 	return s
 }
 
@@ -192,13 +209,21 @@ func (c *cell) dial(opts ...bastion.Option) *bastion.Client {
 	return c.dialAt(addrs(c.replicas...), opts...)
 }
 
-// dialAt opens a session that stays at the given addresses for as long as they serve.
+// dialAt opens a session that, unless it roams, stays at the given addresses for as long as they serve.
 func (c *cell) dialAt(addr string, opts ...bastion.Option) *bastion.Client {
 	c.t.Helper()
-	opts = append([]bastion.Option{aimed}, opts...)
-	client := got(bastion.Dial(within(c.t, patience), addr, opts...)).ok(c.t)
+	client := got(bastion.Dial(within(c.t, patience), addr, c.options(opts...)...)).ok(c.t)
 	c.t.Cleanup(func() { abandon(client) })
 	return client
+}
+
+// options returns what the setup asks of every client, and then opts, which override it.
+func (c *cell) options(opts ...bastion.Option) []bastion.Option {
+	placement := aimed
+	if c.roams {
+		placement = roaming
+	}
+	return slices.Concat([]bastion.Option{placement}, c.admin, opts)
 }
 
 // abandon stops a client without a word to the cell, as if it had crashed.
@@ -210,7 +235,7 @@ func abandon(client *bastion.Client) {
 
 func (c *cell) command(args ...string) outcome {
 	c.t.Helper()
-	return command(c.t, append([]string{"--cell", addrs(c.replicas...)}, args...)...)
+	return command(c.t, slices.Concat([]string{"--cell", addrs(c.replicas...)}, c.certsFlag("admin"), args)...)
 }
 
 // A loss is a way to lose the master, and to get it back.

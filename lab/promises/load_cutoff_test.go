@@ -22,7 +22,7 @@ func (l *load) cutOffReader() {
 	n := 0
 	l.repeat("cut-off reader", 10*time.Millisecond, func(ctx context.Context) (err error) {
 		if reader == nil || reader.Err() != nil { // it may fairly have been away too long
-			if reader, err = bastion.Dial(ctx, addrs(l.doors...), g.option(), aimed); err != nil {
+			if reader, err = bastion.Dial(ctx, addrs(l.doors...), l.cell.options(g.option())...); err != nil {
 				return err
 			}
 			last := reader

@@ -81,7 +81,7 @@ func (l *load) shareDirectory() {
 		if hits == 0 {
 			t.Error("no read came from a cache")
 		}
-		judgeLinearizable(t, history.entries)
+		judgeLinearizable(t, directoryModel, history.entries)
 		t.Logf("%d operations, %d cache hits", len(history.entries), hits)
 	})
 }
@@ -164,13 +164,13 @@ var directoryModel = porcupine.Model{
 	DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
 }
 
-func judgeLinearizable(t *testing.T, history []porcupine.Operation) {
-	result, info := porcupine.CheckOperationsVerbose(directoryModel, history, patience)
+func judgeLinearizable(t *testing.T, model porcupine.Model, history []porcupine.Operation) {
+	result, info := porcupine.CheckOperationsVerbose(model, history, patience)
 	if result == porcupine.Ok {
 		return
 	}
 	page := got(os.CreateTemp("", "bastion-history-*.html")).ok(t)
 	defer page.Close()
-	must(t, porcupine.Visualize(directoryModel, info, page))
+	must(t, porcupine.Visualize(model, info, page))
 	t.Errorf("Porcupine's verdict is %s; the history is drawn in %s", result, page.Name())
 }

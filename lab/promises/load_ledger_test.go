@@ -41,13 +41,7 @@ func (l *load) keepLedger() {
 			return err
 		})
 		if i%2 == 0 {
-			l.repeat("loser of answers", 600*time.Millisecond, func(context.Context) error {
-				g.deaf.Store(true)
-				time.Sleep(rand.N(60 * time.Millisecond))
-				g.cut()
-				g.open()
-				return nil
-			})
+			l.loseAnswers(g)
 		}
 	}
 	l.judge("P1 durable", func(ctx context.Context, t *testing.T, c *bastion.Client) {
@@ -55,6 +49,17 @@ func (l *load) keepLedger() {
 	})
 	l.judge("P8 once", func(ctx context.Context, t *testing.T, c *bastion.Client) {
 		judgeOnce(ctx, t, c, l.receipts.entries)
+	})
+}
+
+// loseAnswers keeps breaking a client's connection while answers are on their way.
+func (l *load) loseAnswers(g *gate) {
+	l.repeat("loser of answers", 600*time.Millisecond, func(context.Context) error {
+		g.deaf.Store(true)
+		time.Sleep(rand.N(60 * time.Millisecond))
+		g.cut()
+		g.open()
+		return nil
 	})
 }
 

@@ -47,7 +47,8 @@ type verdict struct {
 	judge   func(context.Context, *testing.T, *bastion.Client)
 }
 
-func startLoad(c *cell) *load {
+// startLoad starts the six kinds of work, and any more that are given.
+func startLoad(c *cell, more ...func(*load)) *load {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &load{t: c.t, cell: c, doors: slices.Concat(c.replicas, c.proxies), began: time.Now(), ctx: ctx}
 	defer c.t.Cleanup(func() { // deferred so as to come before the sessions' own ends
@@ -61,6 +62,9 @@ func startLoad(c *cell) *load {
 	l.cutOffReader()
 	l.holdOn()
 	l.watchInStep()
+	for _, kind := range more {
+		kind(l)
+	}
 	l.advance()
 	return l
 }

@@ -16,6 +16,7 @@ import (
 // A process is one server, which can be killed and started again.
 type process struct {
 	t                *testing.T
+	cell             *cell
 	name             string
 	host, addr, http string
 	data, log        string

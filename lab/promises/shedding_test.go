@@ -1,0 +1,90 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+)
+
+// ErrOverloaded must mean that nothing happened, even to a change that an
+// earlier connection or an earlier master may have had.
+func TestLoadBesideChangesThatAreShed(t *testing.T) {
+	parallel(t)
+	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 3, tls: true})
+	c.addProxy()
+	var shed atomic.Int64
+	l := startLoad(c, func(l *load) { l.hurry(&shed) })
+	for _, how := range []loss{killed, paused, killed} {
+		c.failOver(how)
+		c.settle()
+		before := shed.Load()
+		eventually(t, "changes are shed", func() bool {
+			c.stallLog()
+			return shed.Load() > before
+		})
+	}
+	l.finish()
+	t.Logf("%d changes were shed", shed.Load())
+}
+
+// stallLog keeps the master from committing for a moment, so that queues form.
+func (c *cell) stallLog() {
+	followers := c.except(c.master())
+	for _, r := range followers {
+		r.pause()
+	}
+	time.Sleep(300 * time.Millisecond)
+	for _, r := range followers {
+		r.resume()
+	}
+	time.Sleep(300 * time.Millisecond)
+}
+
+// hurry has a client at each process add to the ledger in bursts, with deadlines
+// that are often too short, over connections that keep breaking.
+func (l *load) hurry(shed *atomic.Int64) {
+	for i := range l.doors {
+		g := newGate(l.t)
+		client, serial := l.dial(g.option()), 0
+		l.loseAnswers(g)
+		l.repeat("hurried client", 100*time.Millisecond, func(ctx context.Context) error {
+			var burst sync.WaitGroup
+			errs := make([]error, 40)
+			for j := range errs {
+				serial++
+				path := fmt.Sprintf("/ledger/hurried-%d-%d", i, serial)
+				burst.Go(func() {
+					r := postInHaste(ctx, client, path)
+					if l.receipts.add(r); errors.Is(r.err, bastion.ErrOverloaded) {
+						shed.Add(1)
+					} else if !isAny(r.err, nil, bastion.ErrUnavailable, bastion.ErrUnknownOutcome) {
+						errs[j] = fmt.Errorf("P8: the only attempt to create %s got: %w", path, r.err)
+					}
+				})
+				time.Sleep(rand.N(10 * time.Millisecond))
+			}
+			burst.Wait()
+			return errors.Join(errs...)
+		})
+	}
+}
+
+func postInHaste(ctx context.Context, c *bastion.Client, path string) receipt {
+	ctx, cancel := context.WithTimeout(ctx, rand.N(time.Second))
+	defer cancel()
+	r := receipt{path: path}
+	r.revision, r.err = c.Commit(ctx, bastion.OpCreate(path, []byte(path)), bastion.OpWrite("/ballast", make([]byte, 4<<10)))
+	if errors.Is(r.err, bastion.ErrOverloaded) {
+		r.err = bastion.ErrOverloaded // or the judge would excuse one that was also of unknown outcome
+	}
+	return r
+}
