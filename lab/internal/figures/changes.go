@@ -54,7 +54,7 @@ func (r *run) sumChanges(result *Result) {
 	result.SteadyP99Ms = quantile(steady, 0.99)
 	result.CalmP99Ms = quantile(calm, 0.99)
 	result.Held = Held{len(held), quantile(held, 0.99), quantile(held, 1)}
-	result.LongestGapMs = ms(r.longestGap())
+	result.LongestGapMs = ms(r.longestGap(isHeld))
 }
 
 // percentiles takes ten steps to each nine, as far as 99.99%.
@@ -123,15 +123,19 @@ func (r *run) creationsAndDeletions(dirs map[string][]window) map[uint64]bool {
 }
 
 // longestGap looks from when the first change was due until the last completed,
-// or until the end of the run if one that was due after that never did.
-func (r *run) longestGap() (gap time.Duration) {
+// or until the end of the run if one that was due after that never did. Held
+// changes that outlast the traffic make no gap, since no others were on offer.
+func (r *run) longestGap(isHeld func(Timing) bool) (gap time.Duration) {
 	var marks []history.Time
-	firstDue, lastDue := history.Never, history.Time(0)
+	firstDue, lastDue, lastEnd := history.Never, history.Time(0), history.Time(0)
 	for _, p := range r.shards {
 		for _, c := range p.Changes {
 			firstDue, lastDue = min(firstDue, c.Due), max(lastDue, c.Due)
-			if c.End != history.Never {
-				marks = append(marks, c.End)
+			if c.End == history.Never {
+				continue
+			}
+			if marks = append(marks, c.End); c.End > lastEnd && !isHeld(c) {
+				lastEnd = c.End
 			}
 		}
 	}
@@ -140,7 +144,7 @@ func (r *run) longestGap() (gap time.Duration) {
 		marks = append(marks, r.end)
 	}
 	slices.Sort(marks)
-	for i := 1; i < len(marks) && marks[i-1] <= lastDue; i++ { // after that, nothing is offered
+	for i := 1; i < len(marks) && (marks[i-1] <= lastDue || marks[i] <= lastEnd); i++ {
 		gap = max(gap, marks[i].Sub(marks[i-1]))
 	}
 	return gap

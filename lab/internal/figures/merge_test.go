@@ -69,6 +69,18 @@ func TestFailuresAreInfinitelySlow(t *testing.T) {
 	}
 }
 
+func TestAStallAfterTheLastChangeIsDueIsAGapUnlessItIsHeld(t *testing.T) {
+	for path, want := range map[string]float64{"/cached": 1500, "/other": 3500} {
+		r := merge(t, func(p *Part) {
+			p.Silences = []Silence{{From: second(97), Until: history.Never, Cached: []string{"/cached"}}}
+			p.Changes = []Timing{change(path, 98, 103), change("/a", 99, 99.5)}
+		})
+		if r.LongestGapMs != want {
+			t.Errorf("with a late change to %s the gap is %v, want %v", path, r.LongestGapMs, want)
+		}
+	}
+}
+
 func TestHeldChanges(t *testing.T) {
 	for _, c := range []struct {
 		name        string

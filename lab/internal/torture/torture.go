@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/torture/judge"
 	"github.com/tallowmere/bastion/lab/internal/torture/load"
@@ -117,6 +118,9 @@ func (r *run) startClients(place func(i int) (cell string, from netip.Addr)) err
 	for i := range clientProcesses {
 		cfg.Cell, cfg.From = place(i)
 		cfg.Seed, cfg.Steady = r.Seed*clientProcesses+uint64(i), i%2 == 0
+		if i >= clientProcesses/2 { // so that some stay with a deposed master, or an isolated proxy
+			cfg.Placement = bastion.Sticky
+		}
 		p, err := load.Start(fmt.Sprint("c", i+1), r.Clients, cfg)
 		if err != nil {
 			return err

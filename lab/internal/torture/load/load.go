@@ -34,6 +34,8 @@ type Config struct {
 	Start history.Time // of the run, from which rooms are numbered
 	// Steady sessions never close or crash of their own accord.
 	Steady bool
+	// Placement says whether its sessions can be moved between proxies.
+	Placement bastion.Placement
 }
 
 // A Layout is the directory that a run has to itself.
@@ -73,7 +75,7 @@ func Serve(in io.Reader, out io.Writer) error {
 func occupy(working, living context.Context, cfg Config, suite int, log *journal) {
 	seeds := rand.New(rand.NewPCG(cfg.Seed, uint64(suite)))
 	for working.Err() == nil {
-		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial), bastion.WithPlacement(bastion.Sticky))
+		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial), bastion.WithPlacement(cfg.Placement))
 		if err != nil {
 			sleep(working, time.Second)
 			continue
