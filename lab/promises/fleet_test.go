@@ -15,7 +15,7 @@ var installed = setup{lease: roomy.lease, grace: roomy.grace, tls: true, spills:
 
 // startFleet starts the load with every kind of work.
 func startFleet(c *cell) *load {
-	return startLoad(c, (*load).keepArchive, (*load).revokeRights, (*load).postOverHTTP)
+	return startLoad(c, (*load).keepArchive, (*load).revokeRights, (*load).postOverHTTP, (*load).postWithTickets)
 }
 
 func TestLoadOfFleetThroughLossOfServers(t *testing.T) {
