@@ -41,4 +41,5 @@ proxies' main cost. TCP's own keepalives do not help, since the kernel answers t
 ## Fault tests
 
 Tests that aim a client at one process would have meant something else once it could wander off to a proxy. They use `Sticky`,
-which is what every client did before. Workloads use the default, so moves there are under the checker.
+which is what every client did before. Workloads use the default, so moves there are under the checker. So, since
+[a review](test-review.md), do half of torture's clients, and all in `TestLoadOfFleetThroughMovesBetweenProxies`.
