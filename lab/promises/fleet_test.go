@@ -15,7 +15,10 @@ var installed = setup{lease: roomy.lease, grace: roomy.grace, tls: true, spills:
 
 // startFleet starts the load with every kind of work.
 func startFleet(c *cell) *load {
-	return startLoad(c, (*load).keepArchive, (*load).revokeRights, (*load).postOverHTTP, (*load).postWithTickets)
+	l := startLoad(c, (*load).keepArchive, (*load).revokeRights, (*load).postOverHTTP, (*load).postWithTickets)
+	// Every session shows at the end that it lives by reading this, and not all are administrators'.
+	got(l.sessions[0].SetACL(within(c.t, patience), counter, bastion.ACL{Read: bastion.Everyone})).ok(c.t)
+	return l
 }
 
 func TestLoadOfFleetThroughLossOfServers(t *testing.T) {

@@ -28,7 +28,7 @@ func TestLoadBesideChangesThatAreShed(t *testing.T) {
 		c.settle()
 		before := shed.Load()
 		eventually(t, "changes are shed", func() bool {
-			c.stallLog()
+			c.stallMaster()
 			return shed.Load() > before
 		})
 	}
@@ -36,16 +36,12 @@ func TestLoadBesideChangesThatAreShed(t *testing.T) {
 	t.Logf("%d changes were shed", shed.Load())
 }
 
-// stallLog keeps the master from committing for a moment, so that queues form.
-func (c *cell) stallLog() {
-	followers := c.except(c.master())
-	for _, r := range followers {
-		r.pause()
-	}
+// stallMaster freezes the master for a moment, so that queues form at the proxies.
+func (c *cell) stallMaster() {
+	master := c.master()
+	master.pause()
 	time.Sleep(300 * time.Millisecond)
-	for _, r := range followers {
-		r.resume()
-	}
+	master.resume()
 	time.Sleep(300 * time.Millisecond)
 }
 
