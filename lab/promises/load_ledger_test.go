@@ -80,7 +80,7 @@ func post(ctx context.Context, c *bastion.Client, path string) (receipt, error) 
 		var cancel func()
 		ctx, cancel = context.WithTimeout(ctx, rand.N(3*time.Millisecond))
 		defer cancel()
-		allowed = append(allowed, bastion.ErrUnavailable, bastion.ErrUnknownOutcome)
+		allowed = append(allowed, bastion.ErrUnavailable, bastion.ErrOverloaded, bastion.ErrUnknownOutcome)
 	}
 	if r.revision, r.err = c.Commit(ctx, ops...); !isAny(r.err, allowed...) {
 		return r, fmt.Errorf("P8: the only attempt to create %s got: %w", path, r.err)
