@@ -207,3 +207,12 @@
 - Cause: each move that does not help doubles a client's patience, up to 36 s with a proxy that answers pings. The lease is 12 s.
 - Found by: reading the code, after that run.
 - Fix: with a sixth of its lease left and a KeepAlive unanswered, a client tries another proxy, once. Test: `TestAClientTriesAnotherProxyBeforeItsLeaseEnds`.
+
+## Changes were shed during a failover
+
+- Symptom: `torture --seed 201` at `cb91b5c` reported 24 violations, all of them changes that failed with `ErrOverloaded`, which it had never heard of.
+- Cause: a proxy shed a client's new changes once its queue was an eighth as old as their deadlines, even if that was because the master had
+  stopped. Those had every hope of being done by its successor. No promise was broken: the error says that nothing happened.
+- Found by: torture.
+- Fix: nothing is shed on arrival unless the master has lately taken a batch. Test: `TestCallsAreShedOnlyIfHopelessAndNeverSent`. The torture
+  also had to learn the new error, and now holds it to having had no effect: see [test-review](test-review.md).

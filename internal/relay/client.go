@@ -109,7 +109,7 @@ func (r *Relay) call(now clock.Instant, c *client, request *pb.Request) {
 		r.send(c, request.Id, errNotAdmin)
 		return
 	}
-	if len(c.calls) >= maxClientCalls || c.bytes+size > maxClientBytes || r.bytes+size > maxRelayBytes || c.hopeless(now, request) {
+	if len(c.calls) >= maxClientCalls || c.bytes+size > maxClientBytes || r.bytes+size > maxRelayBytes || r.hopeless(c, request) {
 		r.send(c, request.Id, errOverloaded)
 		return
 	}

@@ -91,6 +91,9 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	}
 	if name == r.master && d.Epoch == r.epoch {
 		r.pending.credit(d.Bulk, int(d.Taken))
+		if d.Taken > 0 {
+			r.pending.takenAt = r.now
+		}
 	}
 }
 

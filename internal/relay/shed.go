@@ -19,10 +19,15 @@ import (
 // so only those who send more than their share come to have one.
 const standingCalls = 8
 
+// takingWithin is how lately a master that is only busy has taken a batch. One that
+// has not is stalled: it may be replaced in a moment, and the queue then gone.
+const takingWithin = 100 * time.Millisecond
+
 // hopeless reports whether a new request should be shed at once.
-func (c *client) hopeless(now clock.Instant, request *pb.Request) bool {
+func (r *Relay) hopeless(c *client, request *pb.Request) bool {
 	line := c.lines[kindOf(request)]
-	return request.Patience > 0 && len(line) >= standingCalls && now.Sub(line[0].came) > time.Duration(request.Patience/8)
+	return request.Patience > 0 && len(line) >= standingCalls && r.now.Sub(r.pending.takenAt) < takingWithin &&
+		r.now.Sub(line[0].came) > time.Duration(request.Patience/8)
 }
 
 // tooLate reports whether a call should be shed now that its turn has come.

@@ -1,6 +1,9 @@
 package relay
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 const (
 	// window is how many batches of one kind the master may have from us at once.
@@ -19,6 +22,8 @@ const (
 
 // pending is what has yet to go to the present master.
 type pending struct {
+	takenAt clock.Instant // when it last gave credit
+
 	keepAlives []*client
 	arrivals   []*client
 	acks       []*pb.Acks

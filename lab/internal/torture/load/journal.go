@@ -40,6 +40,7 @@ var outcomes = []struct {
 	{nil, record.OK},
 	{bastion.ErrUnknownOutcome, record.Unknown},
 	{bastion.ErrUnavailable, record.NoEffect},
+	{bastion.ErrOverloaded, record.NoEffect},
 	{bastion.ErrJeopardy, record.NoEffect},
 	{bastion.ErrExpired, record.NoEffect},
 	{bastion.ErrClosed, record.NoEffect},
