@@ -18,7 +18,7 @@ type journal struct {
 // finish records an operation that has just returned err.
 func (j *journal) finish(op *record.Op, err error) {
 	op.Return = history.Now()
-	if op.Outcome = outcome(err); op.Outcome == record.Strange || op.Outcome == record.Behind {
+	if op.Outcome = outcome(op.Kind, err); op.Outcome == record.Strange || op.Outcome == record.Behind {
 		op.Detail = err.Error()
 	}
 	j.mu.Lock()
@@ -53,7 +53,10 @@ var outcomes = []struct {
 	{errBehind, record.Behind},
 }
 
-func outcome(err error) record.Outcome {
+func outcome(kind record.Kind, err error) record.Outcome {
+	if kind != record.Change && errors.Is(err, bastion.ErrOverloaded) {
+		return record.Strange // only a change may be shed
+	}
 	for _, o := range outcomes {
 		if errors.Is(err, o.err) {
 			return o.outcome
