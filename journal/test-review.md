@@ -61,3 +61,16 @@ By someone who wrote neither the code nor the changes above.
 | checker: `adopt` | **Stricter.** What is left: with several alike writes, two versions may both be credited to the one that could win. Only values too short to hold their number can be alike. |
 
 `go test -count=1 ./promises`, run once in a clean clone, on four cores shared with the mutants: all 51 tests passed, in 122 s.
+
+## The torture learns `ErrOverloaded`, at `f9388b8`
+
+By someone who wrote neither the code nor the change. **The test was wrong to forbid the error, but the change excused too much. That is mended.**
+
+- All 24 violations of seed 201 were changes that got `ErrOverloaded`, and in the run's history none of them has a receipt. Faults may
+  cost time, and P8 asks for the real result, which "nothing happened" is. `settleChange` fails such a change if it has a receipt
+  (the judge's test "a write takes effect after a plain no").
+- The error was excused on every call, though only a change may be shed. From a read, check, acquire or release it is again a
+  violation: `TestOnlyAChangeMayBeShed`, which fails without the mending.
+- A cell that sheds for ever still fails: once the faults are over, the auditor's one commit must succeed.
+- What is left: the torture does not ask whether a change *needed* to be shed, so it would not find [that bug](bugs.md#changes-were-shed-during-a-failover)
+  again. `TestCallsAreShedOnlyIfHopelessAndNeverSent` holds that. The torture itself was not run for this review.
