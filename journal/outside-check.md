@@ -42,3 +42,26 @@ been replaced; and a client's own calls could starve its KeepAlives.
 
 Three failures were the tests' own: one expected a deaf client to finish `CreateIfAbsent`, which takes more than one
 exchange; one read a result twice; one sent to a proxy before it was listening.
+
+## 2027-01-04: the promises that came later
+
+Someone else, who had written none of Bastion, listed the documents' promises afresh. Nothing checked these from outside, under faults and
+load: revocation; `ErrOverloaded`; eviction; moves between proxies; bytes that proxies keep; contents on disk; usage; the gateway's 503
+and tickets; or anything in TLS. Six more cells now do, and the old tests' load is as it was. The tests were written before the
+servers' code was opened, which was only to break it:
+
+| broken on purpose | caught by |
+|---|---|
+| a list's losses are not invalidated; a new ACL leaves listings cached; a client acknowledges a loss and keeps its cache | the revocations, in under 5 s each |
+| a waiter that has lost the right is granted | the revocations |
+| a byte is altered after it is fetched from the store | the archive, which shows that its reads do come from there |
+| a proxy keeps old bytes under a new version | the load: P9 |
+| a change that was sent twice is reported as shed | `TestLoadBesideChangesThatAreShed`: P8 |
+| an evicted session expires at once | `TestLoadBesideEvictions` |
+
+**At `17ca9f0`, `go test -count=1 ./promises` passed all 62 tests, in 76 s** on 16 shared cores. So it had at `cfab664`, before a
+change to shedding; each was run once. At `cfab664` the new tests alone also passed on two cores. No fault of the system was found.
+
+Three failures were the tests' own. Sessions that are no administrators' could not read the file by which each shows that it lives.
+Pausing the followers for 300 ms had nothing shed in 90 s, so the test now pauses the master. And on two cores the old ledger met
+`ErrOverloaded`, which it had never heard of: see [test-review.md](test-review.md).

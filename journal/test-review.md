@@ -74,3 +74,20 @@ By someone who wrote neither the code nor the change. **The test was wrong to fo
 - A cell that sheds for ever still fails: once the faults are over, the auditor's one commit must succeed.
 - What is left: the torture does not ask whether a change *needed* to be shed, so it would not find [that bug](bugs.md#changes-were-shed-during-a-failover)
   again. `TestCallsAreShedOnlyIfHopelessAndNeverSent` holds that. The torture itself was not run for this review.
+
+## A third review: the changes since `85720a5`
+
+By someone who wrote neither the code nor those changes.
+
+| change | verdict |
+|---|---|
+| script `acl_revoke_list` (`7439350`, `cfee533`) | **As strict on A2.** The reads were reordered since a miss now revalidates its neighbours, and 1 s and then 3 s is the same lease as 4 s. But the pause **stepped over the new case**, a read that waits behind its own watch during a revocation. That read is back, and is not cached. The script catches its mutants. |
+| `Sticky` in `lab/promises` and torture | **As strict**: it is what every client did before, and keeps clients at a deposed master. But it **left the default untried** under faults. Now half of torture's clients can be moved, and all in `TestLoadOfFleetThroughMovesBetweenProxies`. Torture does not count moves; that test waits for them. |
+| `longest_gap_ms` ends with the traffic (`ad02c9e`) | **Was too lax.** A stall that began just after the last change was due went uncounted, though changes were waiting. Now only *held* changes are excused there, and a test says so. Figures taken in between can be too low only if a run ended in such a stall. |
+| simulator: ACLs in every third seed (`24f6ecf`), and fetches (`a9fcead`) | **As strict.** Each new excuse is held to the model: a refusal to the name's history, a waiter's to the log. `ErrLimit` is excused loosely, for a principal that has *ever* had such a quota, but it had no excuse to lose. With 1,000 seeds it catches 59 of 75 mutants. Of the older rules it misses nine, as before two for L1, two for C2 and five for rejoining, and it catches L5 at seed 78. It also misses two for eviction, which it never does, two for A2, one for Q1 and two for S1. |
+| `bastion top` in `questions.txt` (`20c27d3`) | **Was too lax.** Without its heading, the table of reads could satisfy the line meant for changes. The heading is back. |
+| the two patches for L4; `sessions_stolen`; `servers.txt` | **Sound.** The patches follow their lines and break the same rule; the scripts only gain checks. |
+
+The reviewer changed one test too, and that **has yet to be reviewed**. The ledger of `lab/promises` gives a quarter of its commits a
+deadline of under 3 ms, and one of them got `ErrOverloaded`, which is newer than the test. Those commits alone may now get it, and
+are held to having had no effect, as they are for `ErrUnavailable`.
