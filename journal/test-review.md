@@ -91,3 +91,7 @@ By someone who wrote neither the code nor those changes.
 The reviewer changed one test too, and that **has yet to be reviewed**. The ledger of `lab/promises` gives a quarter of its commits a
 deadline of under 3 ms, and one of them got `ErrOverloaded`, which is newer than the test. Those commits alone may now get it, and
 are held to having had no effect, as they are for `ErrUnavailable`.
+
+That change (`cfab664`) has now been read, though not run, by someone who did not write it: **as strict as before.** Only the commits with a deadline
+of under 3 ms may get `ErrOverloaded`; from the rest, which have the round's long deadline, it still fails the test. Their receipts are kept, and
+`judgeOnce` fails one whose file exists or that moved the counter. It excuses only `ErrUnknownOutcome`, as it did, and a shed commit's error is not that.
