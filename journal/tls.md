@@ -72,7 +72,8 @@ proxy has the bytes. `lab/security` caught each; that of the server's role only 
 | `--tls` | 1,920 | 403 | 361 | 689 |
 
 **That misses the 1.25 times that we want.** In the clear the caches were barely full when the warm-up ended, and in TLS they took 9 s longer.
-It has not been run on a quiet host. An earlier pair at scale 0.05, on a busy machine, gave 224 against 230 ms, and 12.9 against 40.5.
+One more pair at `17ca9f0`, with the host quieter, had no such overrun: 279 ms against 267, and **a steady p99 of 25.8 against 10.5**, with
+599 s of CPU against 488. We have not yet profiled that. An earlier pair at scale 0.05, on a busy machine, gave 224 against 230 ms, and 12.9 against 40.5.
 
 ## A new operator's trial
 
