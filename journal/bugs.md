@@ -216,3 +216,9 @@
 - Found by: torture.
 - Fix: nothing is shed on arrival unless the master has lately taken a batch. Test: `TestCallsAreShedOnlyIfHopelessAndNeverSent`. The torture
   also had to learn the new error, and now holds it to having had no effect: see [test-review](test-review.md).
+
+## A test's cell could lose its port to another process
+
+- Symptom: in one run of CI, `bastiontest.Start` failed with "address already in use".
+- Cause: it finds free ports, and only then listens on them. Several packages' tests do so at once.
+- Fix: it starts afresh on other ports, up to five times. No test forces the race. A replica that is stopped and restarted can still lose its port meanwhile.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -31,6 +32,16 @@ type Cell struct {
 
 // Start founds and starts a cell of n replicas. Each begins from base.
 func Start(n int, base replica.Config) (c *Cell, err error) {
+	const attempts = 5 // another process may take a port between FreeAddr and its use
+	for range attempts {
+		if c, err = start(n, base); !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	return c, err
+}
+
+func start(n int, base replica.Config) (c *Cell, err error) {
 	c = &Cell{Replicas: make([]*replica.Replica, n)}
 	if c.dir, err = os.MkdirTemp("", "bastion-test-"); err != nil {
 		return nil, err
