@@ -20,13 +20,15 @@ const (
 
 func (p *Proxy) watchForOutage() {
 	for wire.Sleep(p.ctx, askEvery) {
-		if self := p.Welcome(&pb.Hello{}); self.Adrift {
-			outage := len(self.Proxies) >= witnesses
-			for i := 0; outage && i < witnesses; i++ {
-				outage = p.isAdrift(self.Proxies[i], self.Cell)
-			}
-			p.step(func() { p.relay.SetOutage(outage) })
+		if p.Master() != "" {
+			continue
 		}
+		self := p.Welcome(&pb.Hello{}) // which draws some of the other proxies
+		outage := len(self.Proxies) >= witnesses
+		for i := 0; outage && i < witnesses; i++ {
+			outage = p.isAdrift(self.Proxies[i], self.Cell)
+		}
+		p.step(func() { p.relay.SetOutage(outage) })
 	}
 }
 
