@@ -222,3 +222,11 @@
 - Symptom: in one run of CI, `bastiontest.Start` failed with "address already in use".
 - Cause: it finds free ports, and only then listens on them. Several packages' tests do so at once.
 - Fix: it starts afresh on other ports, up to five times. No test forces the race. A replica that is stopped and restarted can still lose its port meanwhile.
+
+## A command's children could outlive a guardian that died as it started them
+
+- Symptom: in one run of CI, `TestLockCommandDiesWithItsWatchers/guardian` found the command's child alive after `bastion lock` had said that it was killed.
+- Cause: the guardian started the command, and only then set the tripwire and told the holder the group's number. Killed in between, it left
+  nobody who could end the group. With a second's sleep put into that gap, the test failed for `guardian` and for `both`.
+- Fix: the command's process begins as a launcher of ours, which waits until both are done, and then becomes the command. With the same sleep the test passes.
+  The test is unchanged.

@@ -28,6 +28,10 @@ with `O_ASYNC`, `F_SETOWN` to its group and `F_SETSIG` to SIGKILL; the guardian 
 holder and guardian both killed, a grandchild survived in 20 of 20 runs with the parent-death signal alone, and in 0 of
 20 with the tripwire. `go test ./cmd/bastion -run DiesWithItsWatchers/both` is that experiment.
 
+**The launcher.** The tripwire can be aimed only at a group that exists, and at first [the command ran before it was](bugs.md). So its process now starts
+as `bastion` once more, and waits. Three shorter ways would not do. A group made beforehand leaves the command no longer its leader, and then `timeout` or a shell
+can walk out of it. Starting it traced takes away `sudo`'s privilege. And `sh -c 'read; exec'` alters its environment.
+
 **How early to stop.** A guardian altered to print the time from its deadline to the return of its `kill`, pinned to two
 cores of a Xeon virtual machine, 40 runs each:
 

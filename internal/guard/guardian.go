@@ -3,20 +3,14 @@ package guard
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
-)
-
-// The statuses that shells give to a command that never ran.
-const (
-	statusCannotRun = 126
-	statusNotFound  = 127
 )
 
 // recheck is the longest that the guardian sleeps. Go's timers do not count
@@ -26,6 +20,11 @@ const recheck = 50 * time.Millisecond
 // Guardian is the main function of the process that [Run] starts. It returns
 // when the command's process group is gone.
 func Guardian(args []string) error {
+	self := os.Args[:len(os.Args)-len(args)]
+	launcher := len(args) > 0 && args[0] == launchWord
+	if launcher {
+		args = args[1:]
+	}
 	if len(args) < 2 {
 		return errors.New("the guardian is started by bastion lock, not by hand")
 	}
@@ -33,15 +32,19 @@ func Guardian(args []string) error {
 	if err != nil {
 		return fmt.Errorf("the guardian is started by bastion lock, not by hand: %w", err)
 	}
-	CatchSignals()         // and drop them: a signal to every bastion process reaches the command through the holder
-	runtime.LockOSThread() // the command is tethered to the thread that starts it
-
-	g := &guardian{link: openLink(fd)}
+	runtime.LockOSThread() // a tether is between threads
+	if launcher {
+		launch(openLink(fd), args[1:])
+		return nil
+	}
+	CatchSignals() // and drop them: a signal to every bastion process reaches the command through the holder
+	g := &guardian{self: self, link: openLink(fd)}
 	g.link.send(g.run(args[1:]))
 	return nil
 }
 
 type guardian struct {
+	self   []string // the command line that led to Guardian
 	link   *link
 	group  group
 	until  time.Duration // the command may run while now() is below this
@@ -60,35 +63,40 @@ func (g *guardian) run(argv []string) report {
 		}
 		g.until = o.Until
 	}
-	if err := g.start(argv); err != nil {
-		if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
-			return report{Status: statusNotFound, Failure: err.Error()}
-		}
-		return report{Status: statusCannotRun, Failure: err.Error()}
+	launcher, err := g.start(argv)
+	if err != nil {
+		return failure(err)
 	}
 	g.link.send(report{Started: g.group})
+	launcher.send(order{})
 
 	status := g.watch(orders)
 	g.group.exterminate()
+	if failed, ok := <-receive[report](launcher); ok {
+		return failed
+	}
 	return report{Status: status}
 }
 
-func (g *guardian) start(argv []string) error {
-	cmd := exec.Command(argv[0], argv[1:]...)
-	if errors.Is(cmd.Err, exec.ErrDot) {
-		cmd.Err = nil // the user's PATH asks for it, and a shell would obey
-	}
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+// start makes the command's process, which waits for an order on the link (see launch).
+func (g *guardian) start(argv []string) (*link, error) {
 	holders, err := syscall.Getpgid(os.Getppid())
 	if err != nil {
-		return err
+		return nil, err
 	}
+	ours, theirs, err := newLink()
+	if err != nil {
+		return nil, err
+	}
+	defer syscall.Close(theirs)
+	cmd := exec.Command(g.self[0], slices.Concat(g.self[1:], []string{launchWord, strconv.Itoa(theirs)}, argv)...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: interactive(group(holders)), Ctty: syscall.Stdin}
 	if err := tether(cmd); err != nil {
-		return err
+		return nil, err
 	}
 	g.group = group(cmd.Process.Pid)
-	return nil
+	return ours, nil
 }
 
 // watch obeys orders and the clock until the command itself has ended.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An order goes from the holder to the guardian. One field is set.
+// An order goes from the holder to the guardian, with one field set. An empty one starts a launcher.
 type order struct {
 	Until  time.Duration  // the command may run until this reading of now
 	Signal syscall.Signal // pass this on

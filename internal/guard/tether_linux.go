@@ -50,3 +50,7 @@ func tether(cmd *exec.Cmd) error {
 	}
 	return err
 }
+
+// keepTether asks for the parent-death signal on this thread, which is the one
+// that an exec leaves, and need not be the one that tether asked for.
+func keepTether() error { return unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0) }

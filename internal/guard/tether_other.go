@@ -14,3 +14,5 @@ const sharedClock = unix.CLOCK_MONOTONIC
 // tether only starts cmd: here the kernel cannot be asked to kill a group for
 // us, so the holder or the guardian must survive to do it.
 func tether(cmd *exec.Cmd) error { return cmd.Start() }
+
+func keepTether() error { return nil }

@@ -1,0 +1,46 @@
+package guard
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"syscall"
+)
+
+// The statuses that shells give to a command that never ran.
+const (
+	statusCannotRun = 126
+	statusNotFound  = 127
+)
+
+// launchWord, before the guardian's usual arguments, makes the process a launcher.
+const launchWord = "launch"
+
+// launch is the first moment of the command's process. A group has no number
+// until its leader exists, and so cannot be tethered or made known to the holder
+// until then. The launcher waits for both, and only then becomes the command.
+// It returns if it could not.
+func launch(guardian *link, argv []string) {
+	if _, ok := <-receive[order](guardian); ok {
+		guardian.send(failure(become(argv)))
+	}
+}
+
+func become(argv []string) error {
+	path, err := exec.LookPath(argv[0])
+	if err != nil && !errors.Is(err, exec.ErrDot) { // the user's PATH asks for it, and a shell would obey
+		return err
+	}
+	if err := keepTether(); err != nil {
+		return err
+	}
+	return &fs.PathError{Op: "exec", Path: path, Err: syscall.Exec(path, argv, os.Environ())}
+}
+
+func failure(err error) report {
+	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return report{Status: statusNotFound, Failure: err.Error()}
+	}
+	return report{Status: statusCannotRun, Failure: err.Error()}
+}
