@@ -6,13 +6,22 @@ package relay
 // and the caller is told for certain that it had no effect.
 //
 // A caller that will wait for ever is never shed: it would only send again,
-// and that costs more than to hold its call.
+// and that costs more than to hold its call. master/admission.go has the steps after this one.
 
 import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Past these, any request is refused.
+const (
+	maxClientCalls = 1 << 15
+	maxClientBytes = 32 << 20
+	maxRelayBytes  = 512 << 20
+	callOverhead   = 256
+	opOverhead     = 192 // in memory, though it may be two bytes on the wire
 )
 
 // standingCalls is how many of one client's make a queue. Clients take turns,
@@ -22,6 +31,27 @@ const standingCalls = 8
 // takingWithin is how lately a master that is only busy has taken a batch. One that
 // has not is stalled: it may be replaced in a moment, and the queue then gone.
 const takingWithin = 100 * time.Millisecond
+
+var (
+	errOverloaded = &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED, Shed: true, Message: "the cell is overloaded; try again"}}
+	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
+)
+
+// overhead is what it takes to hold a request, beyond its size on the wire.
+func overhead(request *pb.Request) int {
+	return callOverhead + opOverhead*len(request.Change.GetTxn().GetOps())
+}
+
+// refusal returns the reply that turns a new request away, or nil if it may come in.
+func (r *Relay) refusal(c *client, request *pb.Request, size int) *pb.Reply {
+	switch q := request.Question; {
+	case q != nil && !q.Pulse && c.who.GetRole() != pb.Principal_ADMIN:
+		return errNotAdmin
+	case len(c.calls) >= maxClientCalls, c.bytes+size > maxClientBytes, r.bytes+size > maxRelayBytes, r.hopeless(c, request):
+		return errOverloaded
+	}
+	return nil
+}
 
 // hopeless reports whether a new request should be shed at once.
 func (r *Relay) hopeless(c *client, request *pb.Request) bool {

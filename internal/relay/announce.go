@@ -25,10 +25,10 @@ type self struct {
 }
 
 // List starts to announce the proxy to the replicas.
-func (r *Relay) List(l Listing) { r.cell.self.Listing = l }
+func (r *Relay) List(l Listing) { r.self.Listing = l }
 
 func (r *Relay) state() string {
-	switch self := &r.cell.self; {
+	switch self := &r.self; {
 	case self.draining:
 		return pb.ProxyDraining
 	case r.master == "":
@@ -41,12 +41,12 @@ func (r *Relay) state() string {
 	return pb.ProxyReady
 }
 
-func (r *Relay) announce(now clock.Instant) {
-	self, state := &r.cell.self, r.state()
-	if self.Addr == "" || now < self.announceAt && state == self.announced {
+func (r *Relay) announce() {
+	self, state := &r.self, r.state()
+	if self.Addr == "" || r.now < self.announceAt && state == self.announced {
 		return
 	}
-	self.announced, self.announceAt = state, now.Add(pb.AnnounceEvery)
+	self.announced, self.announceAt = state, r.now.Add(pb.AnnounceEvery)
 	news := &pb.Uplink{Proxy: &pb.ProxyStatus{Addr: self.Addr, State: state, Clients: uint32(len(r.clients))}}
 	for _, name := range slices.Sorted(maps.Keys(r.cell.reports)) {
 		r.out.ToReplica(name, news)

@@ -8,9 +8,6 @@
 package relay
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -27,12 +24,14 @@ type Outbox interface {
 // Relay is the state of one proxy. It is not safe for concurrent use.
 type Relay struct {
 	out       Outbox
-	now       clock.Instant // as last told
+	now       clock.Instant // of the last Tick, or frame from a client
 	clients   map[ClientID]*client
 	bySession map[uint64]*client
 	bytes     int // of all unanswered requests
 
 	cell    cell
+	self    self
+	usher   usher
 	master  string // the linked replica that claims the highest epoch, if any
 	epoch   uint64
 	outage  bool // other proxies have no master either
@@ -64,20 +63,9 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 		r.cell.reports[name] = d.Report
 		r.follow()
 		r.learnReplicas(name, d.Report)
-		r.answerStatus(0)
+		r.answerStatus()
 	}
-	for _, f := range d.Fanouts {
-		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
-		for _, token := range f.Sessions {
-			r.toSession(token, frame)
-		}
-	}
-	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
-		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}})
-	}
-	for _, sr := range d.Renewals {
-		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal})
-	}
+	r.dealLeases(d)
 	// A call must have one reply, so the old master's are dropped once a new one is asked. Or a
 	// client could use its id again between the two, and have one read's answer shelved as another's.
 	if r.master == "" || d.Epoch == r.epoch {
@@ -90,10 +78,23 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 		r.toSession(token, &pb.ServerFrame{Ended: true})
 	}
 	if name == r.master && d.Epoch == r.epoch {
-		r.pending.credit(d.Bulk, int(d.Taken))
-		if d.Taken > 0 {
-			r.pending.takenAt = r.now
+		r.pending.credit(r.now, d.Bulk, int(d.Taken))
+	}
+}
+
+// dealLeases passes on invalidations and renewals.
+func (r *Relay) dealLeases(d *pb.Downlink) {
+	for _, f := range d.Fanouts {
+		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
+		for _, token := range f.Sessions {
+			r.toSession(token, frame)
 		}
+	}
+	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
+		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}})
+	}
+	for _, sr := range d.Renewals {
+		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal})
 	}
 }
 
@@ -108,44 +109,13 @@ func (r *Relay) deal(replies *pb.Replies) {
 	}
 }
 
-// LinkDown notes that a replica can no longer be heard.
-func (r *Relay) LinkDown(name string) {
-	delete(r.cell.reports, name)
-	r.follow()
-}
-
-// follow turns to the newest master, and gives it all that is unanswered.
-func (r *Relay) follow() {
-	master, epoch := "", uint64(0)
-	for name, report := range r.cell.reports {
-		if e := report.Status.GetEpoch(); e > epoch { // no two replicas have one epoch
-			master, epoch = name, e
-		}
-	}
-	if master == r.master && epoch == r.epoch {
-		return
-	}
-	r.master, r.epoch, r.outage = master, epoch, false
-	r.pending, r.shelf = pending{}, shelf{}
-	if master == "" {
-		return
-	}
-	for _, id := range slices.Sorted(maps.Keys(r.clients)) {
-		c := r.clients[id]
-		c.keepAliveQueued = false
-		r.queueKeepAlive(c)
-		r.queueArrival(c)
-		r.requeue(c)
-	}
-	r.flushKeepAlives()
-}
-
 // Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
 func (r *Relay) Tick(now clock.Instant) {
 	r.now = now
 	r.flushKeepAlives()
 	r.flushArrivals()
-	r.answerStatus(now)
-	r.announce(now)
-	r.spread(now)
+	r.answerStatus()
+	r.probe()
+	r.announce()
+	r.spread()
 }

@@ -54,22 +54,22 @@ type plan struct {
 
 // Drain starts to send every client away.
 func (r *Relay) Drain() {
-	if !r.cell.self.draining {
-		r.cell.self.draining = true
-		r.cell.usher.unasked = slices.Sorted(maps.Keys(r.clients))
+	if !r.self.draining {
+		r.self.draining = true
+		r.usher.unasked = slices.Sorted(maps.Keys(r.clients))
 	}
 }
 
 // Draining reports whether Drain has been called.
-func (r *Relay) Draining() bool { return r.cell.self.draining }
+func (r *Relay) Draining() bool { return r.self.draining }
 
 // Remaining returns how many clients are here, and how many Drain has yet to tell.
-func (r *Relay) Remaining() (clients, untold int) { return len(r.clients), len(r.cell.usher.unasked) }
+func (r *Relay) Remaining() (clients, untold int) { return len(r.clients), len(r.usher.unasked) }
 
 // Direct fills in what a Welcome says of proxies. It sends a newcomer on at once
 // from a replica, or from a proxy so crowded that it must be everyone's first address.
 func (r *Relay) Direct(w *pb.Welcome) {
-	self, others := &r.cell.self, r.others()
+	self, others := &r.self, r.others()
 	if self.Hidden {
 		return
 	}
@@ -89,7 +89,7 @@ func (r *Relay) Direct(w *pb.Welcome) {
 // others returns the other proxies that clients may be sent to.
 func (r *Relay) others() []*pb.ProxyStatus {
 	return slices.DeleteFunc(slices.Clone(r.cell.proxies), func(p *pb.ProxyStatus) bool {
-		return p.State != pb.ProxyReady || p.Addr == r.cell.self.Addr
+		return p.State != pb.ProxyReady || p.Addr == r.self.Addr
 	})
 }
 
@@ -97,7 +97,7 @@ func (r *Relay) others() []*pb.ProxyStatus {
 // While a fleet is arriving all their counts are too low, and so must ours be.
 func (r *Relay) census() int {
 	for _, p := range r.cell.proxies {
-		if p.Addr == r.cell.self.Addr {
+		if p.Addr == r.self.Addr {
 			return min(int(p.Clients), len(r.clients))
 		}
 	}
@@ -106,25 +106,25 @@ func (r *Relay) census() int {
 
 // dice differ from proxy to proxy, and yet a simulation can replay them.
 func (r *Relay) dice() *rand.Rand {
-	u := &r.cell.usher
+	u := &r.usher
 	if u.dice == nil {
 		var seed [32]byte
-		copy(seed[:], r.cell.self.Addr)
+		copy(seed[:], r.self.Addr)
 		u.dice = rand.New(rand.NewChaCha8(seed))
 	}
 	return u.dice
 }
 
-func (r *Relay) spread(now clock.Instant) {
-	u := &r.cell.usher
-	if now < u.dueAt {
+func (r *Relay) spread() {
+	u := &r.usher
+	if r.now < u.dueAt {
 		return
 	}
-	u.dueAt = now.Add(spreadEvery)
+	u.dueAt = r.now.Add(spreadEvery)
 	p := r.plan()
 	u.owed += p.rate * spreadEvery.Seconds()
-	if u.owed >= 1 && len(u.unasked) == 0 && now >= u.askAgain && !r.Draining() {
-		u.unasked, u.askAgain = slices.Sorted(maps.Keys(r.clients)), now.Add(askAgain)
+	if u.owed >= 1 && len(u.unasked) == 0 && r.now >= u.askAgain && !r.Draining() {
+		u.unasked, u.askAgain = slices.Sorted(maps.Keys(r.clients)), r.now.Add(askAgain)
 	}
 	for ; u.owed >= 1 && len(u.unasked) > 0; u.unasked = u.unasked[1:] {
 		if id := u.unasked[0]; r.clients[id] != nil {
@@ -136,7 +136,7 @@ func (r *Relay) spread(now clock.Instant) {
 }
 
 func (r *Relay) plan() plan {
-	self, others := &r.cell.self, r.others()
+	self, others := &r.self, r.others()
 	switch {
 	case self.draining && self.Hidden:
 		return plan{rate: drainRate}

@@ -56,7 +56,10 @@ func kindOf(request *pb.Request) int {
 }
 
 // credit notes that the master has taken batches.
-func (p *pending) credit(reads bool, taken int) {
+func (p *pending) credit(now clock.Instant, reads bool, taken int) {
+	if taken > 0 {
+		p.takenAt = now
+	}
 	out := &p.promptOut
 	if reads {
 		out = &p.readsOut

@@ -1,0 +1,67 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// cell is what the relay knows of the replicas. It answers status requests
+// from that, for they matter most when there is no master to ask.
+type cell struct {
+	replicas []*pb.Address
+	applied  uint64                // the index as of which those are the members
+	reports  map[string]*pb.Report // the last from each linked replica
+
+	proxies []*pb.ProxyStatus // the latest roster
+
+	probe   uint64 // the last sent
+	queries []query
+}
+
+// Replicas returns the members that the caller should keep links to; none until a replica has reported.
+func (r *Relay) Replicas() []*pb.Address { return r.cell.replicas }
+
+// learnReplicas believes the master, or else whoever has applied the most: the
+// master may have joined while we were away, so that we have no link to it.
+func (r *Relay) learnReplicas(from string, report *pb.Report) {
+	if applied := report.Status.GetApplied(); from == r.master || applied >= r.cell.applied {
+		r.cell.replicas, r.cell.applied = report.Replicas, applied
+	}
+	if report.Roster != nil && (from == r.master || r.master == "") {
+		r.cell.proxies = report.Roster.Proxies
+	}
+}
+
+// LinkDown notes that a replica can no longer be heard.
+func (r *Relay) LinkDown(name string) {
+	delete(r.cell.reports, name)
+	r.follow()
+}
+
+// follow turns to the newest master, and gives it all that is unanswered.
+func (r *Relay) follow() {
+	master, epoch := "", uint64(0)
+	for name, report := range r.cell.reports {
+		if e := report.Status.GetEpoch(); e > epoch { // no two replicas have one epoch
+			master, epoch = name, e
+		}
+	}
+	if master == r.master && epoch == r.epoch {
+		return
+	}
+	r.master, r.epoch, r.outage = master, epoch, false
+	r.pending, r.shelf = pending{}, shelf{}
+	if master == "" {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.clients)) {
+		c := r.clients[id]
+		c.keepAliveQueued = false
+		r.queueKeepAlive(c)
+		r.queueArrival(c)
+		r.requeue(c)
+	}
+	r.flushKeepAlives()
+}
