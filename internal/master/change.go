@@ -30,31 +30,25 @@ type contest struct {
 
 // change takes a client's change, unless it is one that we have seen (P8).
 func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
-	key := request{c.Session, c.Request}
 	if reply := sess.Recall(c); reply != nil {
 		from.reply(reply)
-	} else if ch := m.changes[key]; ch != nil {
+		return
+	}
+	key := request{c.Session, c.Request}
+	if ch := m.changes[key]; ch != nil {
 		ch.caller = ch.caller.yield(from)
-	} else if m.standing(sess).expiring {
-		from.fail(errOverloaded) // when it asks again it will have expired
-	} else if !m.afford(c) || !m.ration(sess, c) {
-		from.fail(errOverloaded)
-	} else if ch := m.submit(from, c); ch != nil {
-		m.changes[key] = ch
+		return
 	}
-}
-
-// submit accepts a client's command if there is room, and refuses it if not.
-func (m *Master) submit(from caller, c *pb.Command) *change {
 	ch := &change{command: c, caller: from}
-	if !m.charge(ch) {
+	if !m.admit(sess, ch) {
 		from.fail(errOverloaded)
-		return nil
+		return
 	}
+	m.changes[key] = ch
 	m.accept(ch)
-	return ch
 }
 
+// accept starts a change on its way. The master's own start here: nothing refuses them.
 func (m *Master) accept(ch *change) {
 	ch.accepted = m.now
 	m.prepare(ch, m.state.Touches(ch.command))
@@ -87,9 +81,31 @@ func (m *Master) prepare(ch *change, touches []string) {
 	}
 }
 
+// enqueue takes a change that waits for no cacher to the log, as its session's share allows.
+func (m *Master) enqueue(ch *change) {
+	ch.enqueued = m.now
+	m.log.blocked--
+	if ch.share == nil {
+		m.include(ch)
+		return
+	}
+	ch.share.waiting = append(ch.share.waiting, ch)
+	m.includeWaiting(ch.share)
+}
+
+func (m *Master) includeWaiting(sh *share) {
+	for ch := sh.next(m.now); ch != nil; ch = sh.next(m.now) {
+		m.include(ch)
+	}
+}
+
 // finish acts on the outcome of a change.
 func (m *Master) finish(ch *change, out state.Outcome) {
-	if m.dequeue(ch); out.Redo {
+	if ch.share != nil {
+		m.shares.applied(m.now, ch.share, ch.charge)
+		m.includeWaiting(ch.share)
+	}
+	if out.Redo { // it would have touched a name that was not invalidated for it (C2)
 		m.prepare(ch, out.Touches)
 		return
 	}

@@ -134,7 +134,7 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 		return
 	}
 	st := m.standing(sess)
-	if stamp >= st.stamp { // or it is a hung proxy's replay
+	if pb.Supersedes(stamp, st.stamp) {
 		st.route, st.stamp = from, stamp
 	}
 	owed, ok := m.owed(st)
@@ -160,7 +160,12 @@ func (m *Master) open(from caller, o *pb.Open) {
 		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
 		return
 	}
-	m.submit(from, &pb.Command{Open: o})
+	ch := &change{command: &pb.Command{Open: o}, caller: from}
+	if !m.charge(ch) {
+		from.fail(errOverloaded)
+		return
+	}
+	m.accept(ch)
 }
 
 func (m *Master) opened(sess *state.Session, secret uint64, by caller) {

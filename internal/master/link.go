@@ -12,10 +12,6 @@ const (
 	bulkBytes = 512 << 10
 	// smallReply is the most that may travel in an urgent batch.
 	smallReply = 256
-
-	// While more entries than this wait for the log, proxies may send no more reads, or other calls.
-	readsBacklog = 2
-	callsBacklog = 4
 )
 
 // A LinkID names one connection from a proxy. It is never used again.
@@ -88,14 +84,6 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 		}
 	}
 	return more
-}
-
-// welcome says what proxies may send more of. Reads are held back only by a
-// backlog that they have a part in, or a flood of changes would starve them.
-func (m *Master) welcome() (reads, calls bool) {
-	ofReads := func(p *proposal) bool { return len(p.batch.Gained)+len(p.batch.Lost) > 0 }
-	backlog := len(m.unproposed)
-	return backlog <= readsBacklog || !slices.ContainsFunc(m.unproposed, ofReads), backlog <= callsBacklog
 }
 
 func (l *link) credit(reads, calls bool) {

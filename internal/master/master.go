@@ -4,8 +4,10 @@
 // A Master lives for one term, and none of it is replicated or handed on. It
 // reads the replicated state, but changes it only through the log:
 //
-//	Receive ─ accept ─ invalidate ─ Propose ┄ log ┄ Applied ─ Flush
-//	          change.go  round.go   proposal.go     change.go  link.go
+//	Receive ─ admit ─────── invalidate ─ Propose ┄ log ┄ Applied ─ Flush
+//	          admission.go  round.go     proposal.go               link.go
+//
+// change.go takes a change along that whole way, and read.go a read along its own.
 //
 // It does not know of the master lease (L1). Its caller does, and calls Tick,
 // Propose and Flush only while that lease holds: until then nothing that was
@@ -18,10 +20,7 @@ import (
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-var (
-	errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try again")
-	errUnopened   = pb.Errorf(pb.Code_EXPIRED, "this connection has no session; open one, or give its secret in the hello")
-)
+var errUnopened = pb.Errorf(pb.Code_EXPIRED, "this connection has no session; open one, or give its secret in the hello")
 
 // Master is the master's part of a replica.
 type Master struct {

@@ -93,7 +93,9 @@ func (m *Master) ProposeAt() clock.Instant {
 // Propose offers the log what is ready, in order, until the log refuses.
 func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) {
 	m.now = now
-	m.endRests()
+	for _, sh := range m.shares.endRests(now) {
+		m.includeWaiting(sh)
+	}
 	for now >= m.ProposeAt() {
 		p := m.unproposed[0]
 		if !appendToLog(pb.Encode(&p.batch)) {

@@ -1,10 +1,5 @@
 package master
 
-// Overload is met in three steps, each of which keeps the next one's queue
-// short. A session has only so much in the log at once (here). Proxies get no
-// more credit while entries wait for the log (link.go). And a proxy whose own
-// queue then stands still sheds what it could not pass on in time (relay).
-
 import (
 	"slices"
 	"time"
@@ -12,15 +7,11 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
-const (
-	// Clients' changes are refused while this much is accepted and not applied.
-	maxChanges     = 1 << 16
-	maxChangeBytes = 64 << 20
-	// changeOverhead charges each change its share of the bound, however small it is.
-	changeOverhead = maxChangeBytes / maxChanges
-	// The last of that room is for sessions that have none of it.
-	reservedBytes = maxChangeBytes / 4
+// A session has only so much in the log at once, so that one client's flood
+// does not stand in front of all the others. The rest of its changes wait here,
+// after their invalidations: one that a silent cacher holds up takes none of the share.
 
+const (
 	// shareBytes is how much of one session's the others can find ahead of them
 	// in the log, at most one change over.
 	shareBytes = 64 << 10
@@ -47,90 +38,64 @@ type share struct {
 	restUntil clock.Instant // zero unless it is resting
 }
 
-// charge takes room for a client's change, if there is any.
-func (m *Master) charge(ch *change) bool {
-	size, token := max(ch.command.SizeVT(), changeOverhead), ch.command.Session
-	sh, room := m.shares.bySession[token], maxChangeBytes-m.changeBytes
-	if sh != nil {
-		room -= reservedBytes
-	}
-	if size > room {
-		return false
-	}
-	if ch.charge, m.changeBytes = size, m.changeBytes+size; token == 0 {
-		return true // it opens a session
-	}
+func (s *shares) charge(session uint64, size int) *share {
+	sh := s.bySession[session]
 	if sh == nil {
-		sh = &share{session: token}
-		m.shares.bySession[token] = sh
+		sh = &share{session: session}
+		s.bySession[session] = sh
 	}
-	ch.share, sh.accepted = sh, sh.accepted+size
-	return true
+	sh.accepted += size
+	return sh
 }
 
-func (m *Master) refund(ch *change) {
-	if m.changeBytes -= ch.charge; ch.share == nil {
-		return
-	}
-	ch.share.accepted -= ch.charge
-	m.pruneShare(ch.share)
+func (s *shares) refund(sh *share, size int) {
+	sh.accepted -= size
+	s.prune(sh)
 }
 
-func (m *Master) pruneShare(sh *share) {
+func (s *shares) prune(sh *share) {
 	if sh.accepted == 0 && sh.restUntil == 0 {
-		delete(m.shares.bySession, sh.session)
+		delete(s.bySession, sh.session)
 	}
 }
 
-// enqueue takes a change that waits for no cacher.
-func (m *Master) enqueue(ch *change) {
-	ch.enqueued = m.now
-	m.log.blocked--
-	if ch.share == nil {
-		m.include(ch)
-		return
+// next returns the oldest waiting change if it may enter the log now, or else nil.
+func (sh *share) next(now clock.Instant) *change {
+	if len(sh.waiting) == 0 || sh.filledAt != 0 || sh.restUntil != 0 {
+		return nil
 	}
-	ch.share.waiting = append(ch.share.waiting, ch)
-	m.admit(ch.share)
+	ch := sh.waiting[0]
+	sh.waiting[0], sh.waiting = nil, sh.waiting[1:]
+	if sh.logged += ch.charge; sh.logged >= shareBytes {
+		sh.filledAt = now
+	}
+	return ch
 }
 
-// dequeue notes that a change has been through the log.
-func (m *Master) dequeue(ch *change) {
-	sh := ch.share
-	if sh == nil {
-		return
-	}
-	if sh.logged -= ch.charge; sh.filledAt == 0 {
-		m.shares.modestUntil = m.now.Add(lately)
-	} else if sh.logged == 0 {
-		if m.now < m.shares.modestUntil {
-			sh.restUntil = m.now.Add(min(restFactor*m.now.Sub(sh.filledAt), maxRest))
-			m.shares.resting = append(m.shares.resting, sh)
+// applied notes that so much of a share has been through the log.
+func (s *shares) applied(now clock.Instant, sh *share, size int) {
+	sh.logged -= size
+	switch {
+	case sh.filledAt == 0:
+		s.modestUntil = now.Add(lately)
+	case sh.logged == 0:
+		if now < s.modestUntil {
+			sh.restUntil = now.Add(min(restFactor*now.Sub(sh.filledAt), maxRest))
+			s.resting = append(s.resting, sh)
 		}
 		sh.filledAt = 0
-		m.admit(sh)
 	}
 }
 
-func (m *Master) admit(sh *share) {
-	for len(sh.waiting) > 0 && sh.filledAt == 0 && sh.restUntil == 0 {
-		ch := sh.waiting[0]
-		sh.waiting[0], sh.waiting = nil, sh.waiting[1:]
-		if sh.logged += ch.charge; sh.logged >= shareBytes {
-			sh.filledAt = m.now
-		}
-		m.include(ch)
-	}
-}
-
-func (m *Master) endRests() {
-	m.shares.resting = slices.DeleteFunc(m.shares.resting, func(sh *share) bool {
-		if m.now < sh.restUntil {
+// endRests returns the shares whose rest is over.
+func (s *shares) endRests(now clock.Instant) (rested []*share) {
+	s.resting = slices.DeleteFunc(s.resting, func(sh *share) bool {
+		if now < sh.restUntil {
 			return false
 		}
-		sh.restUntil = 0
-		m.admit(sh)
-		m.pruneShare(sh)
+		sh.restUntil, rested = 0, append(rested, sh)
+		s.prune(sh)
 		return true
 	})
+	return rested
 }

@@ -17,8 +17,7 @@ type whereabouts struct {
 	port    uint16
 }
 
-// arrive notes the addresses that a proxy reports. A proxy may not know that a
-// connection is dead: of a session's connections, the live one has the newest stamp.
+// arrive notes the addresses that a proxy reports.
 func (m *Master) arrive(arrivals []*pb.Arrival) {
 	for _, a := range arrivals {
 		var from netip.AddrPort
@@ -26,7 +25,7 @@ func (m *Master) arrive(arrivals []*pb.Arrival) {
 		if sess == nil || from.UnmarshalBinary(a.Address) != nil {
 			continue
 		}
-		if w := m.log.whereabouts.at(sess.Slot); w.session != sess.ID || a.Stamp >= w.stamp {
+		if w := m.log.whereabouts.at(sess.Slot); w.session != sess.ID || pb.Supersedes(a.Stamp, w.stamp) {
 			*w = whereabouts{sess.ID, a.Stamp, from.Addr().As16(), from.Port()}
 		}
 	}
