@@ -58,10 +58,10 @@ type Node struct {
 	out       Effects
 	consensus *consensus.Node
 	state     *state.State
-	master    *master.Master // nil unless serving
+	master    *master.Master // nil unless in office
 	ticked    bool           // since the last Settle
 
-	pulse    pulse
+	rhythm   rhythm
 	audits   audits
 	fetches  fetches
 	diverged bool
@@ -108,6 +108,7 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 // do without waiting for another.
 func (n *Node) Settle(now clock.Instant) (more bool) {
 	n.yieldIfStuck(now)
+	n.leaveOfficeIfDeposed(now)
 	n.propose(now)
 	more = n.advance(now)
 	n.takeOffice(now)
@@ -131,27 +132,6 @@ func (n *Node) Deadline() clock.Instant {
 		return clock.Never
 	}
 	return n.master.ProposeAt()
-}
-
-// serving is the one place where the master lease is checked (L1). Nothing that
-// the master decides or reads is let out until this has been true after it.
-func (n *Node) serving(now clock.Instant) bool {
-	m := n.consensus.Mastership(now)
-	if n.master != nil && (!m.Serving || n.state.Epoch(m.Term) != n.master.Epoch()) {
-		n.master, n.reportAt = nil, now // proxies send the next master all that is unanswered
-	}
-	return n.master != nil && m.Holds(now) && !n.diverged
-}
-
-func (n *Node) takeOffice(now clock.Instant) {
-	if m := n.consensus.Mastership(now); !n.serving(now) && n.master == nil && m.Holds(now) {
-		n.master, n.reportAt = master.New(now, n.state.Epoch(m.Term), n.state, n.cfg.Leases, n.bequest(now, m.Note)), now
-		n.master.CountIn(&n.tally)
-		n.offices++
-		for _, p := range n.proxies {
-			n.master.LinkUp(now, p.link)
-		}
-	}
 }
 
 // propose gives the log the master's work, and reports whether there was any.
@@ -190,14 +170,15 @@ func (n *Node) advance(now clock.Instant) (more bool) {
 		n.out.Notice(text)
 	}
 	n.flush = n.flush || rd.Flush
+	n.leaveOfficeIfDeposed(now)
 	return rd.More
 }
 
 func (n *Node) apply(now clock.Instant, e consensus.Entry) {
-	if n.master != nil && n.state.Epoch(e.Term) != n.master.Epoch() {
-		n.master, n.reportAt = nil, now // a successor's entry must not meet our bookkeeping
+	if n.master != nil && !n.masterOf(e.Term) {
+		n.leaveOffice(now) // a successor's entry must not meet our bookkeeping
 	}
-	if n.pulse.beat(now); e.Data == nil {
+	if n.rhythm.beat(now); e.Data == nil {
 		return
 	}
 	batch := &pb.Batch{}

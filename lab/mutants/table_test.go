@@ -5,7 +5,7 @@ package mutants
 // change of timing in a core does not shift them.
 var table = []mutant{
 	{"L1", "a master answers without looking at its lease", catcher{"node", "TestMasterThatWakesPastItsLeaseSaysNothing"},
-		in("node/node.go", "n.master != nil && m.Holds(now) && ", "n.master != nil && ")},
+		in("node/office.go", "n.master != nil && m.Holds(now) && ", "n.master != nil && ")},
 	{"L1", "a new master does not wait", catcher{"consensus", "TestForcedElectionWaitsOutTheLeaseAndTheDrift"},
 		in("consensus/lease.go", "l.from = n.received.Add(clock.PlusDrift(before.lease.length))", "l.from = 0")},
 	{"L1", "its wait allows for no drift", catcher{"consensus", "TestForcedElectionWaitsOutTheLeaseAndTheDrift"},
