@@ -31,7 +31,7 @@ millisecond. The nap is 100 ns for each connection, so a small cell has none. Th
 - Calls that cannot block are made without telling Go's runtime. Told, it wakes its monitor thread, which then polls every 20 µs.
 - `crypto/tls` can be read again after an error that calls itself temporary. So TLS needs no second path.
 
-The goroutine for each connection is still there, parked. It costs its stack, and kept the code as it was.
+The goroutine for each connection at first stayed, parked. It has since gone: its stack was 4 KiB of a proxy's memory for each client, and had to be scanned in every collection.
 
 **Entries keep 2 ms apart** in a large cell. Each costs five syncs and some twenty wakings whatever it carries.
 We thought of pacing only when entries are crowded, but unpaced entries carry one or two changes, so that rule would never fire.

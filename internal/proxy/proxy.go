@@ -160,9 +160,8 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 }
 
 // Serve implements wire.Service.
-func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
+func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	conn := wire.NewConn(nc, wire.ClientLimits)
-	defer conn.Close()
 	var id relay.ClientID
 	p.step(func() {
 		p.lastClient++
@@ -170,25 +169,35 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello) {
 		p.relay.Connect(id, hello.Principal, hello.Session)
 		p.relay.Locate(id, origin(nc))
 	})
-	defer p.step(func() {
+	p.poller.Adopt(conn, silence, func(frame []byte) error { return p.take(id, frame) }, func(err error) {
+		p.part(id, conn, err)
+		done()
+	})
+}
+
+func (p *Proxy) take(id relay.ClientID, frame []byte) error {
+	f, err := pb.DecodeClientFrame(frame)
+	if err != nil {
+		return err
+	}
+	now := clock.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.relay.FromClient(now, id, f)
+	return nil
+}
+
+// part forgets a client, and tells it why if the fault was its own.
+func (p *Proxy) part(id relay.ClientID, conn *wire.Conn, why error) {
+	if errors.Is(why, wire.ErrMalformed) {
+		p.settle()
+		conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", why)}}})
+	}
+	p.step(func() {
 		p.relay.Disconnect(id)
 		delete(p.clients, id)
 	})
-	err := p.poller.Receive(conn, silence, func(frame []byte) error {
-		f, err := pb.DecodeClientFrame(frame)
-		if err != nil {
-			return err
-		}
-		now := clock.Now()
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.relay.FromClient(now, id, f)
-		return nil
-	})
-	if errors.Is(err, wire.ErrMalformed) {
-		p.settle()
-		conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", err)}}})
-	}
+	conn.Close()
 }
 
 // step runs f on the relay, and then sends what somebody is waiting for.

@@ -30,10 +30,13 @@ func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
 	return w
 }
 
-func (s service) Serve(nc net.Conn, hello *pb.Hello) {
+func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
+	if hello.Role == pb.Hello_CLIENT {
+		s.proxy.Serve(nc, hello, done)
+		return
+	}
+	defer done()
 	switch hello.Role {
-	case pb.Hello_CLIENT:
-		s.proxy.Serve(nc, hello)
 	case pb.Hello_PROXY:
 		s.serveProxy(wire.NewConn(nc, wire.ServerLimits))
 	case pb.Hello_PEER:

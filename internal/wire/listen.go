@@ -32,8 +32,9 @@ func (l bareListener) Accept() (net.Conn, error) {
 type Service interface {
 	// Welcome answers a hello, and refuses it by setting Error.
 	Welcome(*pb.Hello) *pb.Welcome
-	// Serve uses a connection that was welcomed, until it fails.
-	Serve(net.Conn, *pb.Hello)
+	// Serve uses a connection that was welcomed until it fails, and then calls
+	// done. It may return sooner, so that an idle connection needs no goroutine.
+	Serve(nc net.Conn, hello *pb.Hello, done func())
 }
 
 // Serve runs a service until ctx ends. Then it closes the listener and every
@@ -51,15 +52,22 @@ func Serve(ctx context.Context, l net.Listener, s Service) {
 			Sleep(ctx, 20*time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
-		wg.Go(func() { serve(ctx, nc, s) })
+		wg.Add(1)
+		wg.Go(func() { serve(ctx, nc, s, wg.Done) })
 	}
 }
 
-func serve(ctx context.Context, nc net.Conn, s Service) {
-	defer nc.Close()
-	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+func serve(ctx context.Context, nc net.Conn, s Service, served func()) {
+	stop := context.AfterFunc(ctx, func() { _ = nc.Close() })
+	done := func() {
+		stop()
+		_ = nc.Close()
+		served()
+	}
 	if hello, err := greet(nc, s.Welcome); err == nil {
-		s.Serve(nc, hello)
+		s.Serve(nc, hello, done)
+	} else {
+		done()
 	}
 }
 
@@ -71,7 +79,7 @@ func Pipe(ctx context.Context, s Service) Dialer {
 			return nil, net.ErrClosed
 		}
 		near, far := net.Pipe()
-		go serve(ctx, far, s)
+		go serve(ctx, far, s, func() {})
 		return near, nil
 	}
 }

@@ -30,22 +30,32 @@ func NewPoller(settle func()) (*Poller, error) {
 	return &Poller{settle, l}, nil
 }
 
-// Close stops the Poller, once every Receive has returned.
+// Close stops the Poller, once every connection has ended.
 func (p *Poller) Close() { p.loop.close() }
 
-// Receive passes a connection's frames to take, one at a time and each good
-// only for that call, until either fails or the connection has been silent for
-// so long. It must be all that ever reads the Conn, and take must not block.
-func (p *Poller) Receive(c *Conn, silence time.Duration, take func(frame []byte) error) error {
+// Adopt passes a connection's frames to take, one at a time and each good only
+// for that call, until either fails or the connection has been silent for so
+// long. Then it tells ended why. Nothing else may read the Conn, and take must
+// not block. Adopt returns at once, unless the connection needs a goroutine.
+func (p *Poller) Adopt(c *Conn, silence time.Duration, take func(frame []byte) error, ended func(error)) {
 	if p.loop != nil && c.socket != nil {
-		return c.cause(p.loop.receive(c, silence, take))
+		p.loop.adopt(c, silence, take, ended)
+		return
 	}
 	for {
 		if err := c.ReceiveWithin(silence, frameFunc(take)); err != nil {
-			return err
+			ended(err)
+			return
 		}
 		p.settle()
 	}
+}
+
+// Receive is Adopt for a caller that would wait for the end.
+func (p *Poller) Receive(c *Conn, silence time.Duration, take func(frame []byte) error) error {
+	ended := make(chan error, 1)
+	p.Adopt(c, silence, take, func(err error) { ended <- err })
+	return <-ended
 }
 
 // A frameFunc stands in for the message that a frame is decoded into.

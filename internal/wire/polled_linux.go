@@ -18,7 +18,7 @@ const (
 	// visitBytes is the most that one connection is read for before settling.
 	visitBytes = 512 << 10
 	// These are the most that the loop takes from a client. One that has more is
-	// set aside for its own goroutine, so that nobody waits behind a flood (L5).
+	// set aside for a goroutine of its own, so that nobody waits behind a flood (L5).
 	glanceBytes  = 8 << 10
 	glanceFrames = 16
 )
@@ -32,35 +32,37 @@ type polled struct {
 
 	events uint32 // that the loop watches for; guarded by its mu
 
-	heard atomic.Bool
-	aside chan struct{} // the loop has stopped reading
-	room  chan struct{} // the kernel may take more
-	ended chan struct{}
-	once  sync.Once
-	err   error // why, once it has ended
+	silence time.Duration
+	watch   *time.Timer  // for that
+	quiet   atomic.Int32 // times that it has fired since the last bytes came
+
+	aside   sync.WaitGroup // the goroutine that reads while the loop does not
+	room    chan struct{}  // the kernel may take more
+	ended   chan struct{}
+	onEnded func(error)
+	once    sync.Once
+	err     error // why, once it has ended
 
 	reading   sync.Mutex
-	frames    splitter // its take is nil once receive has returned
+	frames    splitter // its take is nil once it has ended
 	allowance int      // bytes that this visit may still read
 	more      bool     // the last read may have left some
 }
 
-// receive is Poller.Receive.
-func (l *loop) receive(c *Conn, silence time.Duration, take func([]byte) error) error {
+// adopt is Poller.Adopt.
+func (l *loop) adopt(c *Conn, silence time.Duration, take func([]byte) error, ended func(error)) {
 	p := &polled{
-		loop: l, conn: c, frames: splitter{limit: c.limits.Frame, take: take},
-		aside: make(chan struct{}, 1), room: make(chan struct{}, 1), ended: make(chan struct{}),
+		loop: l, conn: c, frames: splitter{limit: c.limits.Frame, take: take}, silence: silence,
+		room: make(chan struct{}, 1), ended: make(chan struct{}), onEnded: ended,
 	}
+	p.watch = time.AfterFunc(time.Hour, p.countSilence)
 	if err := p.takeOver(); err != nil {
-		return err
+		p.end(err)
+		return
 	}
+	p.countSilence()
 	visit([]*polled{p}) // TLS may have read ahead already
 	l.settle()
-	p.awaitEnd(silence)
-	p.reading.Lock()
-	defer p.reading.Unlock()
-	p.frames.take = nil
-	return p.err
 }
 
 // takeOver moves the socket to a descriptor that Go knows nothing of.
@@ -74,39 +76,41 @@ func (p *polled) takeOver() (err error) {
 		return err
 	}
 	p.key, s.polled = int32(p.fd), p
-	if err := p.loop.add(p); err != nil {
-		p.end(err)
-	}
-	return nil
+	return p.loop.add(p)
 }
 
-// awaitEnd counts silence in steps, so that time for which this process was
-// itself stopped counts as only one.
-func (p *polled) awaitEnd(silence time.Duration) {
+// countSilence counts in steps, so that time for which this process was itself
+// stopped counts as only one.
+func (p *polled) countSilence() {
 	const steps = 4
-	ticker := time.NewTicker(silence / steps)
-	defer ticker.Stop()
-	for quiet := 0; quiet < steps; {
-		select {
-		case <-p.ended:
-			return
-		case <-p.aside:
-			p.catchUp()
-		case <-ticker.C:
-			if quiet++; p.heard.Swap(false) {
-				quiet = 0
-			}
+	select {
+	case <-p.ended:
+	default:
+		if p.quiet.Add(1) > steps {
+			p.end(os.ErrDeadlineExceeded)
+		} else {
+			p.watch.Reset(p.silence / steps)
 		}
 	}
-	p.end(os.ErrDeadlineExceeded)
 }
 
 func (p *polled) end(err error) {
 	p.once.Do(func() {
 		p.err = err
 		p.loop.remove(p)
+		p.watch.Stop()
 		close(p.ended)
+		go p.finish() // our caller may hold any lock
 	})
+}
+
+// finish tells the connection's owner, once no frame is being taken or will be.
+func (p *polled) finish() {
+	p.reading.Lock()
+	p.frames.take = nil
+	p.reading.Unlock()
+	p.aside.Wait()
+	p.onEnded(p.conn.cause(p.err))
 }
 
 func (p *polled) close() error {
@@ -128,11 +132,13 @@ func (p *polled) isLink() bool { return p.conn.limits == ServerLimits }
 func (p *polled) glance(scratch []byte) {
 	p.reading.Lock()
 	defer p.reading.Unlock()
-	if p.isLink() {
+	switch {
+	case p.frames.take == nil:
+	case p.isLink():
 		p.pump(scratch, visitBytes, math.MaxInt)
-	} else if len(p.frames.partial) > glanceBytes || p.pump(scratch, glanceBytes, glanceFrames) {
+	case len(p.frames.partial) > glanceBytes || p.pump(scratch, glanceBytes, glanceFrames):
 		p.loop.rewatch(p, 0, unix.EPOLLIN)
-		signal(p.aside)
+		p.aside.Go(p.catchUp)
 	}
 }
 
@@ -157,7 +163,7 @@ func (p *polled) pump(scratch []byte, bytes, frames int) (more bool) {
 		}
 		n, err := p.conn.nc.Read(scratch)
 		if n > 0 {
-			p.heard.Store(true)
+			p.quiet.Store(0)
 		}
 		err = cmp.Or(p.frames.feed(scratch[:n]), err) // even with nothing new, for what a glance left
 		if errors.Is(err, errDry) {
@@ -215,12 +221,8 @@ func (p *polled) awaitRoom() error {
 // hasRoom is used under the loop's mu, which keeps the descriptor open.
 func (p *polled) hasRoom() {
 	_ = p.loop.watch(unix.EPOLL_CTL_MOD, p, p.events&^unix.EPOLLOUT) // it is in the set
-	signal(p.room)
-}
-
-func signal(c chan<- struct{}) {
 	select {
-	case c <- struct{}{}:
+	case p.room <- struct{}{}:
 	default:
 	}
 }

@@ -3,7 +3,6 @@
 package wire
 
 import (
-	"errors"
 	"net"
 	"time"
 )
@@ -23,6 +22,5 @@ func (*socket) drain() error     { return nil }
 
 func newLoop(func()) (*loop, error) { return nil, nil }
 func (*loop) close()                {}
-func (*loop) receive(*Conn, time.Duration, func([]byte) error) error {
-	return errors.ErrUnsupported
-}
+
+func (*loop) adopt(*Conn, time.Duration, func([]byte) error, func(error)) {}
