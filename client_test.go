@@ -171,7 +171,7 @@ func TestDialWithNoCell(t *testing.T) {
 	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
 	defer cancel()
 	is(t, errOf(bastion.Dial(ctx, "no-port")), bastion.ErrInvalid)
-	_, err := bastion.Dial(ctx, testcell.FreeAddr())
+	_, err := bastion.Dial(ctx, testcell.PortsFor(t).Addr(0))
 	is(t, err, bastion.ErrUnavailable)
 	is(t, err, context.DeadlineExceeded)
 }

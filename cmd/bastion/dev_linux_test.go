@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 func (c *cell) pids() (pids []int) {
@@ -38,7 +40,7 @@ func (c *cell) wantWithinPorts() {
 
 func TestDevFindsItsDataAgain(t *testing.T) {
 	t.Parallel()
-	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
+	c := &cell{t: t, dir: t.TempDir(), port: testcell.PortsFor(t).First}
 	c.start("--proxies=2")
 	c.wantWithinPorts()
 	var roles []string
@@ -66,7 +68,7 @@ func TestDevFindsItsDataAgain(t *testing.T) {
 
 	c.dev.signal(syscall.SIGKILL)
 	awaitAll(t, dead, c.pids()...)
-	c.port = reservePorts(t) // the whole cell moves
+	c.port = testcell.PortsFor(t).First // the whole cell moves
 	c.start()
 	c.wantWithinPorts()
 	c.wantValue("/a", "killed")
@@ -102,7 +104,7 @@ func TestDevLeavesRestartsToArgv(t *testing.T) {
 func TestDevRefusesWhatIsInUse(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
-	c.launch("--port", strconv.Itoa(reservePorts(t))).wantFailure(2, "in use by another bastion dev")
+	c.launch("--port", strconv.Itoa(testcell.PortsFor(t).First)).wantFailure(2, "in use by another bastion dev")
 	other := t.TempDir()
 	c.launch("--dir", other).wantFailure(2, "choose another --port")
 	if _, err := os.Stat(filepath.Join(other, "data")); err == nil {
@@ -116,13 +118,13 @@ func TestDevRefusesWhatIsInUse(t *testing.T) {
 
 func TestDevSaysWhyAReplicaDidNotStart(t *testing.T) {
 	t.Parallel()
-	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
+	c := &cell{t: t, dir: t.TempDir(), port: testcell.PortsFor(t).First}
 	c.launch("--replicas=1", "--cache-lease=1h").wantFailure(2, "r1 did not start (exit status 2): bastion: ")
 }
 
 func TestDevRedoesAnInterruptedFounding(t *testing.T) {
 	t.Parallel()
-	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
+	c := &cell{t: t, dir: t.TempDir(), port: testcell.PortsFor(t).First}
 	start(t, "bastion", "init", "--cell-name=half", "--name=r1", "--members=r1="+loopback(c.port), "--data", filepath.Join(c.dir, ".founding", "r1")).wantExit(0)
 	c.start("--replicas=3")
 	c.bastion("put", "/a", "b").wantExit(0)

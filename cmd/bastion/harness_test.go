@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +19,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 // patience bounds every wait. It is reached only by a test that fails.
@@ -39,21 +38,6 @@ func eventually(t *testing.T, what string, holds func() bool) {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}
-}
-
-// reservePorts returns the first of 100 ports. They lie below the range that
-// the kernel hands out, and a listener on the last, which no cell here uses,
-// keeps other runs of these tests away.
-func reservePorts(t *testing.T) int {
-	for range 100 {
-		first := 10000 + 100*rand.IntN(100)
-		if ln, err := net.Listen("tcp", loopback(first+99)); err == nil {
-			t.Cleanup(func() { ln.Close() })
-			return first
-		}
-	}
-	t.Fatal("no free ports")
-	return 0
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
@@ -163,7 +147,7 @@ type cell struct {
 // startCell starts a cell of one replica, unless flags say otherwise.
 func startCell(t *testing.T, flags ...string) *cell {
 	t.Helper()
-	c := &cell{t: t, dir: t.TempDir(), port: reservePorts(t)}
+	c := &cell{t: t, dir: t.TempDir(), port: testcell.PortsFor(t).First}
 	c.start(append([]string{"--replicas=1"}, flags...)...)
 	return c
 }

@@ -3,13 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 // TestFencingDemo is 'make fencing-demo' with short leases.
@@ -18,8 +19,7 @@ func TestFencingDemo(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", bin, ".", "../../cmd/bastion").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	port := 20000 + 200*rand.N(50) // below those that the kernel hands out
-	for i, want := range []struct {
+	for _, want := range []struct {
 		fencing, verdict string
 		refusals         int
 	}{
@@ -31,7 +31,7 @@ func TestFencingDemo(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			demo := exec.CommandContext(ctx, filepath.Join(bin, "storage"), "demo", want.fencing, "-freeze=1s", "-bastion", filepath.Join(bin, "bastion"),
-				"--", "--replicas=1", "--session-lease=3s", fmt.Sprint("--port=", port+100*i))
+				"--", "--replicas=1", "--session-lease=3s", fmt.Sprint("--port=", testcell.PortsFor(t).First))
 			demo.Cancel = func() error { return demo.Process.Signal(os.Interrupt) }
 			out, err := demo.CombinedOutput()
 			if err != nil || !strings.Contains(string(out), want.verdict) || strings.Count(string(out), "412 sequencer is stale") != want.refusals {

@@ -79,7 +79,7 @@ func TestRestoreKeepsTheContentsOfTheFilesThatSurvive(t *testing.T) {
 	_, err = admin.Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, backup)
 	must(t, err)
 
-	cfg := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.FreeAddr()}}, Dir: t.TempDir(), Logger: cell.Configs[0].Logger}
+	cfg := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}}, Dir: t.TempDir(), Logger: cell.Configs[0].Logger}
 	_, err = admin.Restore(backup, 1, cfg, nil)
 	must(t, err)
 	restored, err := replica.Start(cfg)

@@ -80,7 +80,7 @@ func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
 func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
 	ctx, cell, _ := start(t, replica.Config{})
 	must(t, cell.Replicas[2].Close())
-	cfg, newcomer := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.FreeAddr()}
+	cfg, newcomer := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.PortsFor(t).Addr(0)}
 	cfg.Name, cfg.Dir, cfg.Members = newcomer.Name, t.TempDir(), append(slices.Clone(cfg.Members), newcomer)
 	joined, err := replica.Start(cfg)
 	must(t, err)
@@ -150,7 +150,7 @@ func TestMistakesAreRefused(t *testing.T) {
 	_, cell, _ := start(t, replica.Config{})
 	must(t, cell.Replicas[2].Close())
 	for want, mistake := range map[string]func(*replica.Config){
-		"in use":                 func(c *replica.Config) { *c, c.Listen = cell.Configs[0], testcell.FreeAddr() },
+		"in use":                 func(c *replica.Config) { *c, c.Listen = cell.Configs[0], testcell.PortsFor(t).Addr(0) },
 		"address already in use": func(c *replica.Config) { c.Listen = c.Members[0].Addr },
 		"wrong data directory":   func(c *replica.Config) { c.Cell = "another" },
 		"not among the members":  func(c *replica.Config) { c.Name, c.Dir = "r9", filepath.Join(t.TempDir(), "r9") },

@@ -7,12 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -28,27 +25,22 @@ type Cell struct {
 	Configs  []replica.Config
 	Replicas []*replica.Replica
 	dir      string
+	ports    Ports
 }
 
 // Start founds and starts a cell of n replicas. Each begins from base.
 func Start(n int, base replica.Config) (c *Cell, err error) {
-	const attempts = 5 // another process may take a port between FreeAddr and its use
-	for range attempts {
-		if c, err = start(n, base); !errors.Is(err, syscall.EADDRINUSE) {
-			break
-		}
-	}
-	return c, err
-}
-
-func start(n int, base replica.Config) (c *Cell, err error) {
 	c = &Cell{Replicas: make([]*replica.Replica, n)}
+	if c.ports, err = ReservePorts(); err != nil {
+		return nil, err
+	}
 	if c.dir, err = os.MkdirTemp("", "bastion-test-"); err != nil {
+		c.ports.Release()
 		return nil, err
 	}
 	base.Cell, base.Logger = filepath.Base(c.dir), slog.New(slog.DiscardHandler)
 	for i := range n {
-		base.Members = append(base.Members, replica.Member{Name: fmt.Sprint("r", i), Addr: FreeAddr()})
+		base.Members = append(base.Members, replica.Member{Name: fmt.Sprint("r", i), Addr: c.ports.Addr(i)})
 	}
 	for i, m := range base.Members {
 		base.Name, base.Dir = m.Name, filepath.Join(c.dir, m.Name)
@@ -58,22 +50,6 @@ func start(n int, base replica.Config) (c *Cell, err error) {
 		}
 	}
 	return c, nil
-}
-
-var (
-	firstPort  = rand.Uint32() >> 1 // so that test processes keep out of each other's way
-	portsTried atomic.Uint32
-)
-
-// FreeAddr returns another loopback address that nothing listens on. Its port is
-// below those that the kernel gives to outgoing connections, so it is likely to stay free.
-func FreeAddr() string {
-	for {
-		if l, err := wire.Listen(fmt.Sprint("127.0.0.1:", 1100+(firstPort+portsTried.Add(1))%6000)); err == nil {
-			defer l.Close()
-			return l.Addr().String()
-		}
-	}
 }
 
 // Restart starts the i'th replica, which must not be running.
@@ -110,6 +86,7 @@ func (c *Cell) Await(ok func(bastion.Status) bool) (bastion.Status, error) {
 
 // Close stops the replicas and deletes their data.
 func (c *Cell) Close() (err error) {
+	defer c.ports.Release()
 	for _, r := range c.Replicas {
 		if r != nil {
 			err = errors.Join(err, r.Close())

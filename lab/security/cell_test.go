@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/authority"
 	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 // patience bounds every wait. It is reached only by a test that fails.
@@ -38,26 +38,23 @@ func TestMain(m *testing.M) {
 	build.Dir, build.Stderr = "../..", os.Stderr
 	check(build.Run())
 
+	ports := must(testcell.ReservePorts())
+	defer ports.Release()
 	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
 	cfg := devcell.Config{
-		Program: filepath.Join(dir, "bastion"), Dir: dir, Replicas: 3, Proxies: 1, TLS: true,
+		Program: filepath.Join(dir, "bastion"), Dir: dir, Port: ports.First, Replicas: 3, Proxies: 1, TLS: true,
 		ServeFlags:   []string{"--session-lease=2m", "--cache-lease=1m"}, // so that no lapse does what an attack could not
 		StartTimeout: patience, Logger: slog.Default(),
 	}
-	var err error
-	for try := 0; try < 10 && ctx.Err() == nil; try++ { // the ports may be taken
-		cfg.Port = 7500 + 100*rand.N(25)
-		err = devcell.Run(ctx, cfg, func(manifest devcell.Manifest) error {
-			defer stop()
-			cell, servers = manifest, manifest.Processes[2:]
-			ca = must(authority.Open(filepath.Join(dir, "certs")))
-			cellName = must(ca.List())[0].Cell
-			m.Run()
-			return nil
-		})
-	}
-	stop()
-	check(err)
+	check(devcell.Run(ctx, cfg, func(manifest devcell.Manifest) error {
+		defer stop()
+		cell, servers = manifest, manifest.Processes[2:]
+		ca = must(authority.Open(filepath.Join(dir, "certs")))
+		cellName = must(ca.List())[0].Cell
+		m.Run()
+		return nil
+	}))
 }
 
 func check(err error) {

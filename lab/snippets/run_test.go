@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -89,17 +87,8 @@ func needTools(t *testing.T, script string) {
 
 var devPort = regexp.MustCompile(`\b74(\d\d)\b`)
 
-// movePorts finds a hundred ports below those that the kernel hands out. A
-// listener on the last keeps other scripts away.
+// movePorts gives a script a hundred ports of its own.
 func movePorts(t *testing.T, script string) string {
-	for range 100 {
-		hundreds := 300 + rand.N(27)
-		if last, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d99", hundreds)); err == nil {
-			t.Cleanup(func() { last.Close() })
-			script = strings.ReplaceAll(script, "bastion dev", "bastion dev --port 7400")
-			return devPort.ReplaceAllString(script, fmt.Sprint(hundreds, "${1}"))
-		}
-	}
-	t.Fatal("no free ports")
-	return ""
+	script = strings.ReplaceAll(script, "bastion dev", "bastion dev --port 7400")
+	return devPort.ReplaceAllString(script, fmt.Sprint(testcell.PortsFor(t).First/100, "${1}"))
 }
