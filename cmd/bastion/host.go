@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/bastion/internal/hugepage"
 	"github.com/tallowmere/bastion/internal/metrics"
 	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/tuning"
 	"github.com/tallowmere/bastion/internal/web"
 	"github.com/tallowmere/bastion/internal/wire"
 )
@@ -41,15 +41,14 @@ func (g *globals) newHost(cmd *cobra.Command) *host {
 }
 
 // run returns when the process is asked to stop, or the server, which listens at addr, calls fail.
-func (h *host) run(title, addr string, heap heapKind, start func(fail func(error)) (server, error)) error {
+func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(error)) (server, error)) error {
 	if err := h.secure(addr, h.http); err != nil {
 		return err
 	}
 	stopped := untilStopped()
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	hugepage.Reserve(heap.huge)
-	go tuneRuntime(ctx, heap)
+	tuning.Start(ctx, heap)
 	ln, err := h.listen() // first, so that a taken port changes nothing on disk
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/proxy"
 	"github.com/tallowmere/bastion/internal/replica"
 	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/tuning"
 )
 
 const exampleIdentity = "--cell-name prod --name r1 --members r1=10.0.0.1:7400,r2=10.0.0.2:7400,r3=10.0.0.3:7400 --data /var/lib/bastion"
@@ -113,7 +114,7 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		cfg.Logger, cfg.ContentsBytes = g.logger(), max(int(*contentsMiB)<<20, 1) // 0 would be the default
-		return host.run("replica "+cfg.Name, cfg.ListenAddr(), replicaHeap, func(fail func(error)) (server, error) {
+		return host.run("replica "+cfg.Name, cfg.ListenAddr(), tuning.Replica, func(fail func(error)) (server, error) {
 			cfg.Credentials = host.creds
 			r, err := replica.Start(cfg)
 			if err != nil {
@@ -146,7 +147,7 @@ func (g *globals) proxy() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return host.run("proxy "+listen, listen, proxyHeap, func(func(error)) (server, error) {
+		return host.run("proxy "+listen, listen, tuning.Proxy, func(func(error)) (server, error) {
 			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Credentials: host.creds, Logger: g.logger()})
 		})
 	}

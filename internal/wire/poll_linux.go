@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 const (
@@ -148,8 +150,7 @@ func nap(d time.Duration) {
 	case runtime.GOMAXPROCS(0) < 2:
 		time.Sleep(d)
 	default:
-		t := unix.NsecToTimespec(int64(d))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0) // waking early does no harm
+		clock.Doze(d)
 	}
 }
 

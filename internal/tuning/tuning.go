@@ -1,4 +1,6 @@
-package main
+// Package tuning fits Go's runtime to a replica or a proxy: its threads, its
+// garbage and its pages. Nothing here changes what a server does.
+package tuning
 
 import (
 	"context"
@@ -8,6 +10,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/hugepage"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -29,25 +32,30 @@ const (
 	tuneEvery = 250 * time.Millisecond
 )
 
-// A heapKind says how much of a server's heap gets huge pages, and the most
+// A Heap says how much of a server's heap gets huge pages, and the most
 // garbage that it may keep for being busy.
-type heapKind struct{ huge, maxGarbage uint64 }
+type Heap struct{ huge, maxGarbage uint64 }
 
+// The heaps of the two kinds of server.
 var (
-	replicaHeap = heapKind{16 << 30, 1 << 30}
-	proxyHeap   = heapKind{1 << 30, minGarbage}
+	Replica = Heap{16 << 30, 1 << 30}
+	Proxy   = Heap{1 << 30, minGarbage}
 )
 
-// tuneRuntime fits Go's runtime to a server until ctx ends, in whatever
-// GOMAXPROCS and GOGC have left unsaid.
-func tuneRuntime(ctx context.Context, kind heapKind) {
+// Start tunes the process until ctx ends, in whatever GOMAXPROCS and GOGC have
+// left unsaid. Call it once, before the heap has grown.
+func Start(ctx context.Context, kind Heap) {
+	hugepage.Reserve(kind.huge)
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
 	go lullMonitor(ctx)
-	if os.Getenv("GOGC") != "" {
-		return
+	if os.Getenv("GOGC") == "" {
+		go paceCollector(ctx, kind.maxGarbage)
 	}
+}
+
+func paceCollector(ctx context.Context, maxGarbage uint64) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var made, lately uint64 // in all, and in about the last garbageTime
 	var garbage uint64
@@ -56,7 +64,7 @@ func tuneRuntime(ctx context.Context, kind heapKind) {
 		live := max(heap[0].Value.Uint64()+heap[1].Value.Uint64(), minGarbage/4)
 		lately += heap[2].Value.Uint64() - made - lately/uint64(garbageTime/tuneEvery)
 		made = heap[2].Value.Uint64()
-		garbage = min(max(lately, minGarbage, garbage-garbage/uint64(garbageMemory/tuneEvery)), kind.maxGarbage)
+		garbage = min(max(lately, minGarbage, garbage-garbage/uint64(garbageMemory/tuneEvery)), maxGarbage)
 		if percent := max(garbagePercent, int(100*garbage/live)); percent*4 > last*5 || percent*5 < last*4 { // each setting stops the world
 			debug.SetGCPercent(percent)
 			last = percent
