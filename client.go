@@ -71,6 +71,8 @@ func newOptions(opts []Option) options {
 // A Client is one session with a cell. It runs the session's logic against a
 // real clock and one connection at a time.
 type Client struct {
+	hatch
+
 	stop    context.CancelFunc
 	stopped chan struct{} // the connection's goroutine has ended
 	done    chan struct{} // the session has
@@ -105,6 +107,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 		Rand:       rand.New(rand.NewChaCha8(seed)),
 		Notify:     c.notify,
 	})
+	c.hatch = c.forward
 	c.timer = time.AfterFunc(time.Hour, c.tick)
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)

@@ -69,7 +69,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"clock", "fair", "name", "pb", "session", "trust", "wire"} {
+	for _, pkg := range []string{"clock", "fair", "forward", "name", "pb", "session", "trust", "wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {

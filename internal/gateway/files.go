@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/forward"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -33,7 +34,7 @@ func (s service) forward(ctx context.Context, r *pb.Request) (reply *pb.Reply, e
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	err = s.borrow(ctx, func(c *bastion.Client) error {
-		reply, err = c.Forward(ctx, r)
+		reply, err = forward.Request(ctx, c, r)
 		return err
 	})
 	return reply, err
