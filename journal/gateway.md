@@ -50,7 +50,7 @@ that is safe, and `UNKNOWN` otherwise. A broken connection still shows as `UNAVA
 
 ## A wart
 
-`Client.Forward` is exported only for the gateway. Without it each request would be turned into the public API's terms and back, and
+`internal/forward` lets the gateway give a client requests in the schema's terms. Without it each request would be turned into the public API's terms and back, and
 every new field of the schema would be dropped until somebody noticed. The watch does convert, and did drop the ACL when that came.
 
 ## Can the tests fail?

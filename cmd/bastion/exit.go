@@ -36,7 +36,9 @@ var exitKinds = []struct {
 	errs   []error
 }{
 	{exitLockLost, []error{guard.ErrLost}},
-	{exitUnreachable, []error{bastion.ErrUnknownOutcome, bastion.ErrUnavailable, bastion.ErrJeopardy, bastion.ErrExpired, bastion.ErrClosed}},
+	{exitUnreachable, []error{
+		bastion.ErrUnknownOutcome, bastion.ErrUnavailable, bastion.ErrOverloaded, bastion.ErrJeopardy, bastion.ErrExpired, bastion.ErrClosed,
+	}},
 	{exitForbidden, []error{bastion.ErrPermission, bastion.ErrLimit}},
 	{exitNo, []error{
 		bastion.ErrNotFound, bastion.ErrExists, bastion.ErrNotDir, bastion.ErrIsDir, bastion.ErrNotEmpty,
