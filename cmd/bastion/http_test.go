@@ -103,6 +103,7 @@ func TestHTTPFiles(t *testing.T) {
 	stale := strings.TrimSpace(c.bastion("lock", "/l", "--", "printenv", "BASTION_SEQUENCER").wantExit(0))
 	a.want(412, "PUT", f, "x", "Bastion-Sequencer", stale)
 	a.want(400, "PUT", f, "x", "Bastion-Sequencer", "nonsense")
+	a.want(400, "PUT", f, "x", "Bastion-Sequencer", stale, "Bastion-Sequencer", stale) // or one would go untested
 	a.want(413, "PUT", f, strings.Repeat("x", bastion.MaxFileSize+1))
 	a.want(400, "PUT", "/v1/files/d//f", "x")
 	a.want(400, "PUT", "/v1/files/d/x/../f", "x")

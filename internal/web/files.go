@@ -83,8 +83,10 @@ func readRequest(r *http.Request) (request, error) {
 	if err := pb.CheckPath(req.path); err != nil {
 		return req, err
 	}
-	for _, text := range r.Header.Values(sequencerHeader) {
-		seq, err := bastion.ParseSequencer(text)
+	if texts := r.Header.Values(sequencerHeader); len(texts) > 1 {
+		return req, fmt.Errorf("%w: give only one %s", bastion.ErrInvalid, sequencerHeader)
+	} else if len(texts) == 1 {
+		seq, err := bastion.ParseSequencer(texts[0])
 		if err != nil {
 			return req, err
 		}
