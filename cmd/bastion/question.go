@@ -24,7 +24,7 @@ func (g *globals) line() (*inquiry.Line, error) {
 		return nil, err
 	}
 	creds, err := g.credentials()
-	line := &inquiry.Line{Addrs: strings.Split(strings.ReplaceAll(cell, " ", ""), ","), Dial: creds.ClientDialer(wire.DialerFrom(nil))}
+	line := &inquiry.Line{Addrs: strings.Split(cell, ","), Dial: creds.ClientDialer(wire.DialerFrom(nil))}
 	if g.as != "" {
 		line.Principal = &pb.Principal{Name: g.as}
 	}

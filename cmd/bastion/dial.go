@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -17,7 +18,7 @@ func (g *globals) addresses() (string, error) {
 	if g.cell == "" {
 		return "", errors.New("no cell: give --cell ADDR,ADDR or set BASTION_CELL ('bastion dev' starts one on this machine)")
 	}
-	return g.cell, nil
+	return strings.ReplaceAll(g.cell, " ", ""), nil
 }
 
 // reach returns where the cell is, and how a client gets in.
