@@ -13,8 +13,8 @@ import (
 //
 // It returns the contest, if any, that keeps the answer out of the session's
 // cache: over the name, or over the session's right to it (C3, A2).
-func (m *Master) permitRead(sess *state.Session, name string) (*contest, *pb.Error) {
-	list, err := m.state.PermitRead(sess, name)
+func (m *Master) permitRead(sess *state.Session, name string, found state.Lookup) (*contest, *pb.Error) {
+	list, err := m.state.PermitRead(sess, found)
 	if c := m.contested[name]; c != nil || list == "" || m.contested[list] == nil {
 		return c, err
 	}

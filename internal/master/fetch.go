@@ -51,7 +51,7 @@ func (m *Master) Fetched(now clock.Instant, f *state.Fetch) {
 // resumeIfResident is also called for each name that a change has touched. New
 // contents are in memory, so a file that keeps changing cannot outrun its readers.
 func (m *Master) resumeIfResident(name string) {
-	if reads := m.fetches.waiting[name]; reads != nil && !m.state.Spilled(name) {
+	if reads := m.fetches.waiting[name]; reads != nil && !m.state.Lookup(name).Spilled() {
 		delete(m.fetches.waiting, name)
 		m.resume(reads)
 	}

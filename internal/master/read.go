@@ -32,17 +32,18 @@ func (m *Master) read(r read) {
 		r.caller.fail(state.ErrExpired)
 		return
 	}
-	contest, err := m.permitRead(sess, r.Name)
+	found := m.state.Lookup(r.Name)
+	contest, err := m.permitRead(sess, r.Name, found)
 	if err != nil {
 		r.caller.fail(err)
 		return
 	}
 	wanted := r.Interest != 0
-	cacheable := wanted && m.state.HasInterest(sess, r.Name, r.Interest) && // C1
+	cacheable := wanted && found.HasInterest(sess, r.Interest) && // C1
 		contest == nil // C3
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4).
-	noNews := r.Wait && m.state.Version(r.Name) == r.Known
+	noNews := r.Wait && found.Version() == r.Known
 
 	switch {
 	case cacheable || !wanted:
@@ -65,16 +66,16 @@ func (m *Master) read(r read) {
 		r.caller.fail(m.state.InterestLimit(sess))
 		return
 	}
-	m.answer(r, cacheable)
+	m.answer(r, found, cacheable)
 }
 
 // answer sends a proxy no bytes that it or its client has, and each distinct
 // answer once, however many ask for it.
-func (m *Master) answer(r read, cacheable bool) {
+func (m *Master) answer(r read, found state.Lookup, cacheable bool) {
 	if r.caller.gone() {
 		return
 	}
-	version := m.state.Version(r.Name)
+	version := found.Version()
 	if version == 0 || version == r.Known || version == r.kept {
 		r.caller.confirm(version, cacheable)
 		return
@@ -84,13 +85,13 @@ func (m *Master) answer(r read, cacheable bool) {
 		r.caller.join(same)
 		return
 	}
-	if !r.StatOnly && m.state.Spilled(r.Name) {
+	if !r.StatOnly && found.Spilled() {
 		m.awaitContents(r)
 		return
 	}
 	a := m.listings[key]
 	if a == nil {
-		if m.spent() && state.IsListing(r.Name) {
+		if m.spent() && found.IsListing() {
 			r.caller.fail(errOverloaded)
 			return
 		}

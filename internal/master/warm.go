@@ -22,7 +22,7 @@ func (m *Master) warm(up *pb.Uplink) {
 	}
 	for _, call := range up.Calls {
 		if w.Sessions(call.Session); call.Request.GetRead() != nil {
-			w.Name(call.Request.Read.Name)
+			w.Names(call.Request.Read.Name)
 		}
 	}
 	m.warmStandings()

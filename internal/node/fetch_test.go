@@ -23,7 +23,7 @@ func withFile(t *testing.T) (c *cell, first *replica, read func()) {
 	c.run(time.Second)
 	token := first.state.Slots()[0].Token
 	call(token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: []byte("true")}}}}})
-	if c.run(time.Second); !first.state.Spilled("/f") {
+	if c.run(time.Second); !first.state.Lookup("/f").Spilled() {
 		t.Fatal("the contents have not left memory")
 	}
 	return c, first, func() { call(token, &pb.Request{Read: &pb.Read{Name: "/f"}}) }

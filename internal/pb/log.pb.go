@@ -451,6 +451,128 @@ func (x *SessionRecord) GetEvicted() bool {
 	return false
 }
 
+// Interests are saved as a register of their gains and losses: see state/register.go.
+type RegisterRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	SweepFrom     uint64                 `protobuf:"varint,2,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
+	Swept         uint64                 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterRecord) Reset() {
+	*x = RegisterRecord{}
+	mi := &file_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterRecord) ProtoMessage() {}
+
+func (x *RegisterRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterRecord.ProtoReflect.Descriptor instead.
+func (*RegisterRecord) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RegisterRecord) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *RegisterRecord) GetSweepFrom() uint64 {
+	if x != nil {
+		return x.SweepFrom
+	}
+	return 0
+}
+
+func (x *RegisterRecord) GetSwept() uint64 {
+	if x != nil {
+		return x.Swept
+	}
+	return 0
+}
+
+// A RegisterPage holds three lists of one length. A number of 0 is a loss.
+type RegisterPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Numbers       []uint64               `protobuf:"varint,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterPage) Reset() {
+	*x = RegisterPage{}
+	mi := &file_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterPage) ProtoMessage() {}
+
+func (x *RegisterPage) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterPage.ProtoReflect.Descriptor instead.
+func (*RegisterPage) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RegisterPage) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *RegisterPage) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *RegisterPage) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           bool                   `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -471,7 +593,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +605,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +618,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeRecord) GetDir() bool {
@@ -594,7 +716,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +728,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +741,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LockRecord) GetGeneration() uint64 {
@@ -659,7 +781,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +793,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +806,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClaimRecord) GetToken() uint64 {
@@ -783,7 +905,16 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
-	"\aevicted\x18\x04 \x01(\bR\aevicted\"\xd6\x02\n" +
+	"\aevicted\x18\x04 \x01(\bR\aevicted\"[\n" +
+	"\x0eRegisterRecord\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1d\n" +
+	"\n" +
+	"sweep_from\x18\x02 \x01(\x04R\tsweepFrom\x12\x14\n" +
+	"\x05swept\x18\x03 \x01(\x04R\x05swept\"Z\n" +
+	"\fRegisterPage\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
+	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\xd6\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -830,43 +961,45 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_log_proto_goTypes = []any{
-	(*Batch)(nil),         // 0: bastion.v1.Batch
-	(*Audit)(nil),         // 1: bastion.v1.Audit
-	(*Bequest)(nil),       // 2: bastion.v1.Bequest
-	(*Command)(nil),       // 3: bastion.v1.Command
-	(*CellRecord)(nil),    // 4: bastion.v1.CellRecord
-	(*SessionRecord)(nil), // 5: bastion.v1.SessionRecord
-	(*NodeRecord)(nil),    // 6: bastion.v1.NodeRecord
-	(*LockRecord)(nil),    // 7: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),   // 8: bastion.v1.ClaimRecord
-	(*Interest)(nil),      // 9: bastion.v1.Interest
-	(*Error)(nil),         // 10: bastion.v1.Error
-	(*Change)(nil),        // 11: bastion.v1.Change
-	(*Open)(nil),          // 12: bastion.v1.Open
-	(*Sequencer)(nil),     // 13: bastion.v1.Sequencer
-	(*Leases)(nil),        // 14: bastion.v1.Leases
-	(*Reply)(nil),         // 15: bastion.v1.Reply
-	(*Principal)(nil),     // 16: bastion.v1.Principal
-	(*ACL)(nil),           // 17: bastion.v1.ACL
+	(*Batch)(nil),          // 0: bastion.v1.Batch
+	(*Audit)(nil),          // 1: bastion.v1.Audit
+	(*Bequest)(nil),        // 2: bastion.v1.Bequest
+	(*Command)(nil),        // 3: bastion.v1.Command
+	(*CellRecord)(nil),     // 4: bastion.v1.CellRecord
+	(*SessionRecord)(nil),  // 5: bastion.v1.SessionRecord
+	(*RegisterRecord)(nil), // 6: bastion.v1.RegisterRecord
+	(*RegisterPage)(nil),   // 7: bastion.v1.RegisterPage
+	(*NodeRecord)(nil),     // 8: bastion.v1.NodeRecord
+	(*LockRecord)(nil),     // 9: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),    // 10: bastion.v1.ClaimRecord
+	(*Interest)(nil),       // 11: bastion.v1.Interest
+	(*Error)(nil),          // 12: bastion.v1.Error
+	(*Change)(nil),         // 13: bastion.v1.Change
+	(*Open)(nil),           // 14: bastion.v1.Open
+	(*Sequencer)(nil),      // 15: bastion.v1.Sequencer
+	(*Leases)(nil),         // 16: bastion.v1.Leases
+	(*Reply)(nil),          // 17: bastion.v1.Reply
+	(*Principal)(nil),      // 18: bastion.v1.Principal
+	(*ACL)(nil),            // 19: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
 	3,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	9,  // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
-	9,  // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
+	11, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
+	11, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
 	1,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	10, // 4: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	11, // 5: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	12, // 6: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	13, // 7: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	14, // 8: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	14, // 9: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	15, // 10: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	16, // 11: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	17, // 12: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	8,  // 13: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	8,  // 14: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	12, // 4: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	13, // 5: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	14, // 6: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	15, // 7: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	16, // 8: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	16, // 9: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	17, // 10: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	18, // 11: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	19, // 12: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	10, // 13: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	10, // 14: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -887,7 +1020,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,19 +45,15 @@ func (s *State) permit(sess *Session, r right, path string, n *node) *pb.Error {
 
 // PermitRead refuses a session that may not read a name. If it may, and only
 // thanks to a list, the path of that list is returned.
-func (s *State) PermitRead(sess *Session, of string) (list string, err *pb.Error) {
-	if sess.Admin() {
-		return "", nil
-	}
-	path, _ := name.Parse(of)
-	n := s.tree.nodes[path]
-	if n == nil || n.acl.GetRead() == pb.Everyone {
+func (s *State) PermitRead(sess *Session, of Lookup) (list string, err *pb.Error) {
+	n := of.node
+	if sess.Admin() || n == nil || n.acl.GetRead() == pb.Everyone {
 		return "", nil
 	}
 	if l := s.lists[n.acl.GetRead()]; l.has(sess.Principal()) {
 		return l.path, nil
 	}
-	return "", s.permit(sess, toRead, path, n)
+	return "", s.permit(sess, toRead, of.path, n)
 }
 
 // PermitInspect refuses a session that may not see who holds the lock of a path.

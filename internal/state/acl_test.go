@@ -61,7 +61,7 @@ func TestNoRightToReadIsLostUntold(t *testing.T) {
 		for _, token := range p.tokens() {
 			sess := p.Session(token)
 			for _, in := range sess.interests {
-				if _, err := p.PermitRead(sess, p.topic(in).name); err == nil && len(b.Commands) > 0 {
+				if _, err := p.PermitRead(sess, p.Lookup(p.topic(in).name)); err == nil && len(b.Commands) > 0 {
 					told[reading{sess, p.topic(in).name}] = slices.ContainsFunc(b.Commands[0].Invalidated, func(touched string) bool {
 						return (touched == p.topic(in).name || IsLoss(touched)) && slices.Contains(slices.Collect(p.Cachers(touched)), sess)
 					})
@@ -70,7 +70,7 @@ func TestNoRightToReadIsLostUntold(t *testing.T) {
 		}
 		p.Apply(0, b)
 		for r, told := range told {
-			if _, err := p.PermitRead(r.sess, r.name); err != nil && p.Session(r.sess.Token) != nil {
+			if _, err := p.PermitRead(r.sess, p.Lookup(r.name)); err != nil && p.Session(r.sess.Token) != nil {
 				if lost++; !told {
 					t.Fatalf("%v takes %s from %s", b.Commands[0], r.name, r.sess.Principal())
 				}
@@ -174,7 +174,7 @@ func TestStoreFromBeforePrincipalsLoads(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if _, err := s.PermitRead(s.Session(token), "/f"); err != nil {
+	if _, err := s.PermitRead(s.Session(token), s.Lookup("/f")); err != nil {
 		t.Error(err)
 	}
 	sess, c := do(s, nil, &pb.Op{Kind: pb.Op_WRITE, Path: "/f"})
@@ -188,7 +188,7 @@ func TestAccessCostsLittle(t *testing.T) {
 		t.Errorf("a node takes %d bytes, which is in a larger class of allocation", size)
 	}
 	s, sess := guardedCell(1)
-	if n := testing.AllocsPerRun(10, func() { _, _ = s.PermitRead(sess[0], "/f") }); n > 0 {
+	if n := testing.AllocsPerRun(10, func() { _, _ = s.PermitRead(sess[0], s.Lookup("/f")) }); n > 0 {
 		t.Errorf("a read's check makes %v allocations", n)
 	}
 }
@@ -209,7 +209,7 @@ func BenchmarkPermitRead(b *testing.B) {
 		b.Run(fmt.Sprint(n, " principals"), func(b *testing.B) {
 			s, sessions := guardedCell(n)
 			for i := 0; b.Loop(); i++ {
-				if _, err := s.PermitRead(sessions[i*7919%n], "/f"); err != nil {
+				if _, err := s.PermitRead(sessions[i*7919%n], s.Lookup("/f")); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -26,7 +26,7 @@ const (
 // One audit after another goes round the whole state, and none takes long.
 func (s *State) Audit(a *pb.Audit) uint64 {
 	h := &auditor{state: s, sum: xxhash.New()}
-	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(len(s.topics.byName)), uint64(s.SessionCount()))
+	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.locks)), uint64(s.topics.byName.len), uint64(s.SessionCount()))
 	h.numbers(uint64(len(s.lists)), uint64(len(s.accounts)), uint64(len(s.quotas)))
 	h.record(cellKey)
 	h.record(quotaKey(pb.Everyone))

@@ -27,8 +27,8 @@ func (n *node) size() int {
 
 // SessionByID returns the open session that has the public ID, or nil.
 func (s *State) SessionByID(id uint64) *Session {
-	if slot, ok := s.sessions.byID[id]; ok {
-		return s.sessions.bySlot[slot]
+	if found, ok := s.sessions.byID.Get(numbered{id: id}); ok {
+		return s.sessions.bySlot[found.slot]
 	}
 	return nil
 }

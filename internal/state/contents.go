@@ -123,9 +123,6 @@ func (s *State) spill() {
 	}
 }
 
-// Spilled reports whether a name is that of a file whose contents must be fetched to be read.
-func (s *State) Spilled(name string) bool { return s.tree.nodes[name].spilled() }
-
 // mark stands for one file's contents in a sum, which is the same in any order.
 func mark(path string, checksum uint64) uint64 {
 	return (xxhash.Sum64String(path) | 1) * (checksum + 1)

@@ -69,14 +69,14 @@ func TestContentsSpillOnlyOnceSaved(t *testing.T) {
 	taken := s.TakeChanges()
 	s.write("/g", large)
 	s.store(taken)
-	if s.Saved(); !s.Spilled("/f") || s.Spilled("/g") || s.Spilled(listPath("x")) {
-		t.Fatalf("spilled: the saved file %v, the unsaved %v, the list %v", s.Spilled("/f"), s.Spilled("/g"), s.Spilled(listPath("x")))
+	if s.Saved(); !s.Lookup("/f").Spilled() || s.Lookup("/g").Spilled() || s.Lookup(listPath("x")).Spilled() {
+		t.Fatalf("spilled: the saved file %v, the unsaved %v, the list %v", s.Lookup("/f").Spilled(), s.Lookup("/g").Spilled(), s.Lookup(listPath("x")).Spilled())
 	}
 	s.Fetched(s.find(s.Fetch("/f")))
 	if a := s.Read(&pb.Read{Name: "/f"}); string(a.Contents) != large {
 		t.Errorf("fetched %q", a.Contents)
 	}
-	if s.save(); !s.Spilled("/f") || !s.Spilled("/g") {
+	if s.save(); !s.Lookup("/f").Spilled() || !s.Lookup("/g").Spilled() {
 		t.Error("contents stay in memory past their room")
 	}
 }
@@ -90,8 +90,8 @@ func TestFetchThatASaveOvertookIsIgnored(t *testing.T) {
 	s.save()
 	for _, f := range []*Fetch{early, s.find(late)} {
 		err := s.Verify(f)
-		if s.Fetched(f); err != nil || !s.Spilled("/f") {
-			t.Errorf("with %q: error %v, spilled %v", f.Found, err, s.Spilled("/f"))
+		if s.Fetched(f); err != nil || !s.Lookup("/f").Spilled() {
+			t.Errorf("with %q: error %v, spilled %v", f.Found, err, s.Lookup("/f").Spilled())
 		}
 	}
 }
@@ -142,7 +142,7 @@ func TestAuditsAgreeWhereverContentsAre(t *testing.T) {
 	}
 	spilled.save()
 	inline.save()
-	if inline.State = inline.load(t); inline.Restored() != nil || inline.Spilled("/0") || !spilled.Spilled("/0") {
+	if inline.State = inline.load(t); inline.Restored() != nil || inline.Lookup("/0").Spilled() || !spilled.Lookup("/0").Spilled() {
 		t.Fatal("contents are not where they should be")
 	}
 	for i := range 5 {

@@ -37,7 +37,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	}
 	fresh := New()
 	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty
-	s.dirty[cellKey], s.interestLog = struct{}{}, nil
+	s.dirty[cellKey], s.register = struct{}{}, fresh.register
 	for principal := range s.quotas {
 		s.dirty[quotaKey(principal)] = struct{}{}
 	}

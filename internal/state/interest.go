@@ -12,11 +12,17 @@ import (
 // MaxInterests is how many names one session may cache or watch.
 const MaxInterests = 1 << 16
 
+const (
+	noTopic = -1
+	// firstInterests is the room that a session starts with, to spare it three growths.
+	firstInterests = 8
+)
+
 // Interests come by the ten million, so they and their topics refer to one
 // another by small numbers: pointers would be most of the garbage collector's
 // work. Like a session's slot, a topic's differs from replica to replica.
 type topics struct {
-	byName map[string]int32
+	byName *index
 	bySlot []topic // zero where free
 	free   []int32
 }
@@ -25,6 +31,7 @@ type topics struct {
 // sessions' own lists, so that a new master has nothing to build (F1).
 type topic struct {
 	name     string
+	node     *node   // the tree's, if the name is the path of one
 	sessions []int32 // their slots, in no order; never empty
 }
 
@@ -35,13 +42,45 @@ type interest struct {
 	at     int32 // the topic's sessions[at] is this session
 }
 
+// find returns the slot of a name's topic, or noTopic.
+func (ts *topics) find(name string) int32 {
+	if t, ok := ts.byName.find(ts.byName.hashName(name), func(t int32) bool { return ts.bySlot[t].name == name }); ok {
+		return t
+	}
+	return noTopic
+}
+
+// add returns the slot of a new topic. They rise, so that loading a session mostly appends to its interests.
+func (ts *topics) add(name string, n *node) (t int32) {
+	if last := len(ts.free) - 1; last >= 0 {
+		t, ts.free = ts.free[last], ts.free[:last]
+	} else {
+		t, ts.bySlot = int32(len(ts.bySlot)), append(ts.bySlot, topic{})
+	}
+	ts.bySlot[t] = topic{name: name, node: n}
+	ts.byName.add(ts.byName.hashName(name), t)
+	return t
+}
+
+func (ts *topics) remove(t int32) {
+	ts.byName.remove(ts.byName.hashName(ts.bySlot[t].name), t)
+	ts.bySlot[t], ts.free = topic{}, append(ts.free, t)
+}
+
+// follow keeps a path's topic in step with the tree.
+func (ts *topics) follow(path string, n *node) {
+	if t := ts.find(path); t != noTopic {
+		ts.bySlot[t].node = n
+	}
+}
+
 func (s *State) topic(in interest) *topic { return &s.topics.bySlot[in.topic] }
 
 // Interested yields the sessions that may cache a name.
 func (s *State) Interested(name string) iter.Seq[*Session] {
 	return func(yield func(*Session) bool) {
-		t, ok := s.topics.byName[name]
-		if !ok {
+		t := s.topics.find(name)
+		if t == noTopic {
 			return
 		}
 		slots := s.topics.bySlot[t].sessions
@@ -76,20 +115,6 @@ func ordered(slots []int32, limit int) []int32 {
 	return out
 }
 
-// HasInterest reports whether the session's interest of that number, or a
-// later one, is committed.
-func (s *State) HasInterest(sess *Session, name string, number uint64) bool {
-	i, ok := s.findInterest(sess, name)
-	return ok && sess.interests[i].number >= number
-}
-
-func (s *State) findInterest(sess *Session, name string) (int, bool) {
-	if t, ok := s.topics.byName[name]; ok {
-		return sess.findTopic(t)
-	}
-	return 0, false
-}
-
 // findTopic returns where the interest in a topic is, or would be.
 func (sess *Session) findTopic(t int32) (int, bool) {
 	return slices.BinarySearchFunc(sess.interests, t, func(in interest, t int32) int { return cmp.Compare(in.topic, t) })
@@ -97,13 +122,15 @@ func (sess *Session) findTopic(t int32) (int, bool) {
 
 func (s *State) gainInterest(in *pb.Interest) {
 	if sess := s.Session(in.Session); sess != nil && s.addInterest(sess, in.Name, in.Number, s.HasInterestRoom(sess)) {
-		s.interestLog = append(s.interestLog, interestChange{sess.Token, in.Name, in.Number})
+		s.register.note(sess.Token, in.Name, in.Number)
 	}
 }
 
 // addInterest reports whether it changed anything. Without room it only renumbers.
 func (s *State) addInterest(sess *Session, name string, number uint64, room bool) bool {
-	if i, ok := s.findInterest(sess, name); ok {
+	in := interest{number: number, topic: s.topics.find(name)}
+	i, ok := sess.findTopic(in.topic)
+	if ok {
 		old := sess.interests[i].number
 		sess.interests[i].number = max(old, number)
 		return number > old
@@ -111,30 +138,19 @@ func (s *State) addInterest(sess *Session, name string, number uint64, room bool
 	if !room || number == 0 {
 		return false
 	}
-	in := interest{number: number, topic: s.topics.ensure(name)}
+	if in.topic == noTopic {
+		in.topic = s.topics.add(name, s.tree.nodes[name])
+		i, _ = sess.findTopic(in.topic)
+	}
+	if sess.interests == nil {
+		sess.interests = make([]interest, 0, firstInterests)
+	}
 	t := s.topic(in)
 	in.at, t.sessions = int32(len(t.sessions)), append(t.sessions, int32(sess.Slot))
-	i, _ := sess.findTopic(in.topic)
 	sess.interests = slices.Insert(sess.interests, i, in)
 	s.sessions.interests++
 	sess.account.interests++
 	return true
-}
-
-// ensure returns the slot of a name's topic. New ones rise, so that loading a
-// session mostly appends to its interests.
-func (ts *topics) ensure(name string) int32 {
-	t, ok := ts.byName[name]
-	if ok {
-		return t
-	}
-	if n := len(ts.free); n > 0 {
-		t, ts.free = ts.free[n-1], ts.free[:n-1]
-	} else {
-		t, ts.bySlot = int32(len(ts.bySlot)), append(ts.bySlot, topic{})
-	}
-	ts.byName[name], ts.bySlot[t].name = t, name
-	return t
 }
 
 func (s *State) loseInterest(in *pb.Interest) {
@@ -142,23 +158,21 @@ func (s *State) loseInterest(in *pb.Interest) {
 	if sess == nil {
 		return
 	}
-	if i, ok := s.findInterest(sess, in.Name); ok && sess.interests[i].number <= in.Number {
+	if i, ok := sess.findTopic(s.topics.find(in.Name)); ok && sess.interests[i].number <= in.Number {
 		s.dropInterest(sess, i)
+		s.register.note(sess.Token, in.Name, 0)
 	}
 }
 
 func (s *State) dropInterest(sess *Session, i int) {
 	in := sess.interests[i]
 	t := s.topic(in)
-	s.interestLog = append(s.interestLog, interestChange{sess.Token, t.name, 0})
-
 	last := len(t.sessions) - 1
 	moved := s.sessions.bySlot[t.sessions[last]]
 	j, _ := moved.findTopic(in.topic)
 	moved.interests[j].at, t.sessions[in.at] = in.at, t.sessions[last]
 	if t.sessions = t.sessions[:last]; last == 0 {
-		delete(s.topics.byName, t.name)
-		*t, s.topics.free = topic{}, append(s.topics.free, in.topic)
+		s.topics.remove(in.topic)
 	}
 	sess.interests = slices.Delete(sess.interests, i, i+1)
 	s.sessions.interests--

@@ -40,10 +40,6 @@ func sessionKey(token uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte{kindSession}, token))
 }
 
-func interestKey(token uint64, name string) string {
-	return string(binary.BigEndian.AppendUint64([]byte{kindInterest}, token)) + name
-}
-
 // A Record is a piece of the state to be saved, or deleted.
 type Record = struct {
 	Key, Value []byte
@@ -54,8 +50,8 @@ type Record = struct {
 // They share nothing that can change with the State, so another goroutine may
 // take the trouble of encoding them.
 type Changes struct {
-	records   []changedRecord  // each once, however often it changed
-	interests []interestChange // in order
+	records  []changedRecord // each once, however often it changed
+	register register
 }
 
 type changedRecord struct {
@@ -64,17 +60,9 @@ type changedRecord struct {
 	contents []byte     // which are their record's value as they are
 }
 
-// Interests come by the million when a fleet starts, and seldom change twice.
-// So each change is only noted, and is not looked up again to be saved.
-type interestChange struct {
-	token  uint64
-	name   string
-	number uint64 // 0 if it has gone
-}
-
 // TakeChanges returns the changes since it was last called.
 func (s *State) TakeChanges() Changes {
-	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.interestLog}
+	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.register.take()}
 	for key := range s.dirty {
 		r := changedRecord{key: key, value: s.record(key)}
 		if key[0] == kindContents && s.tree.nodes[key[1:]].isApart() {
@@ -83,21 +71,14 @@ func (s *State) TakeChanges() Changes {
 		changes.records = append(changes.records, r)
 	}
 	s.contents.taken = s.revision
-	s.dirty, s.interestLog = map[string]struct{}{}, nil
+	s.dirty = map[string]struct{}{}
 	return changes
 }
 
-// Records encodes the changes, in key order. Of two for one key, the later counts.
+// Records encodes the changes, in key order.
 func (c Changes) Records() iter.Seq[Record] {
-	all := slices.Clip(c.records)
-	for _, in := range c.interests {
-		r := changedRecord{key: interestKey(in.token, in.name)}
-		if in.number != 0 {
-			r.value = &pb.Interest{Number: in.number}
-		}
-		all = append(all, r)
-	}
-	slices.SortStableFunc(all, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
+	all := slices.Concat(c.records, c.register.changes())
+	slices.SortFunc(all, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
 	return func(yield func(Record) bool) {
 		for _, changed := range all {
 			r := Record{Key: []byte(changed.key), Value: changed.contents, Delete: changed.value == nil && changed.contents == nil}
@@ -203,7 +184,7 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		s.enrol(sess, r.Principal)
 		return err
 	case kind == kindInterest:
-		return s.restoreInterest(rest, value)
+		return s.restoreInterests(string(rune(kind))+rest, value)
 	case kind == kindNode && pb.CheckPath(rest) == nil:
 		return s.restoreNode(rest, value)
 	case kind == kindContents:
@@ -216,19 +197,6 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		return s.quotas[rest].UnmarshalVT(value)
 	}
 	return errKey
-}
-
-func (s *State) restoreInterest(rest string, value []byte) error {
-	var r pb.Interest
-	if err := r.UnmarshalVT(value); err != nil {
-		return err
-	}
-	sess := s.sessionIn(rest)
-	if sess == nil {
-		return errOrphan
-	}
-	s.addInterest(sess, rest[tokenLen:], r.Number, true) // whatever the quota is now
-	return nil
 }
 
 func (s *State) restoreNode(path string, value []byte) error {

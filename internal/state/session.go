@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/google/btree"
+
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -36,19 +38,29 @@ type Session struct {
 }
 
 type sessions struct {
-	byToken *tokenTable
+	byToken *index
 	bySlot  []*Session // nil where free
 	free    []int
 
-	byID      map[uint64]int // slots, which the garbage collector need not follow
-	interests int            // of them all
+	byID      *btree.BTreeG[numbered]
+	interests int // of them all
+}
+
+// numbered leads from a session's ID to its slot, which the garbage collector need not follow.
+type numbered struct {
+	id   uint64
+	slot int
+}
+
+func newSessions() sessions {
+	return sessions{byToken: newIndex(), byID: btree.NewG(32, func(a, b numbered) bool { return a.id < b.id })}
 }
 
 // Session returns the open session that has the token, or nil.
 func (s *State) Session(token uint64) *Session {
-	t := s.sessions.byToken
-	if slot, ok := t.get(token, t.hash(token)); ok {
-		return s.sessions.bySlot[slot]
+	t := &s.sessions
+	if slot, ok := t.byToken.find(t.byToken.hashToken(token), func(slot int32) bool { return t.bySlot[slot].Token == token }); ok {
+		return t.bySlot[slot]
 	}
 	return nil
 }
@@ -95,8 +107,14 @@ func (t *sessions) add(sess *Session) {
 		sess.Slot, t.bySlot = len(t.bySlot), append(t.bySlot, nil)
 	}
 	t.bySlot[sess.Slot] = sess
-	t.byToken.add(sess.Token, sess.Slot)
-	t.byID[sess.ID] = sess.Slot
+	t.byToken.add(t.byToken.hashToken(sess.Token), int32(sess.Slot))
+	t.byID.ReplaceOrInsert(numbered{sess.ID, sess.Slot})
+}
+
+func (t *sessions) remove(sess *Session) {
+	t.byToken.remove(t.byToken.hashToken(sess.Token), int32(sess.Slot))
+	t.byID.Delete(numbered{id: sess.ID})
+	t.bySlot[sess.Slot], t.free = nil, append(t.free, sess.Slot)
 }
 
 // end removes a session whose ephemeral files have already gone.
@@ -115,10 +133,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 		s.dropInterest(sess, i)
 	}
 	s.disenrol(sess)
-	s.sessions.byToken.remove(sess.Token)
-	delete(s.sessions.byID, sess.ID)
-	s.sessions.bySlot[sess.Slot] = nil
-	s.sessions.free = append(s.sessions.free, sess.Slot)
+	s.sessions.remove(sess)
 	s.dirty[sessionKey(sess.Token)] = struct{}{}
 	out.Ended = sess
 }

@@ -34,8 +34,8 @@ type State struct {
 	accounts map[string]*account  // by principal
 	quotas   map[string]*pb.Quota // likewise
 
-	dirty       map[string]struct{} // keys of the records changed since TakeChanges
-	interestLog []interestChange    // likewise, for interests
+	dirty    map[string]struct{} // keys of the records changed since TakeChanges
+	register register            // interests, as they are saved
 
 	warmer Warmer
 }
@@ -54,8 +54,9 @@ func NewWith(room Room) *State {
 		quotas:   map[string]*pb.Quota{},
 		locks:    map[string]*lock{},
 		delayed:  map[*Claim]struct{}{},
-		sessions: sessions{byToken: newTokenTable(), byID: map[uint64]int{}},
-		topics:   topics{byName: map[string]int32{}},
+		sessions: newSessions(),
+		topics:   topics{byName: newIndex()},
+		register: newRegister(),
 		accounts: map[string]*account{},
 		dirty:    map[string]struct{}{},
 	}
@@ -105,6 +106,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 		}
 		s.apply(c, &outcomes[i])
 	}
+	s.sweep(b)
 	return outcomes
 }
 

@@ -84,13 +84,17 @@ func (p *player) answers() map[string]string {
 	return all
 }
 
-// reload saves the changes, and returns the state that the disk then holds.
-func (p *player) reload(t *testing.T) *State {
+func (p *player) save() {
 	for r := range p.TakeChanges().Records() {
 		if p.disk[string(r.Key)] = r.Value; r.Delete {
 			delete(p.disk, string(r.Key))
 		}
 	}
+}
+
+// reload saves the changes, and returns the state that the disk then holds.
+func (p *player) reload(t *testing.T) *State {
+	p.save()
 	s := New()
 	for _, key := range slices.Sorted(maps.Keys(p.disk)) {
 		if err := s.Restore([]byte(key), p.disk[key]); err != nil {
@@ -180,7 +184,7 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 		same := func(a, b *node) bool {
 			return a.version() == b.version() && a.checksum == b.checksum && sameACL(a.acl, b.acl) && a.writer.name == b.writer.name
 		}
-		if !maps.EqualFunc(files, p.tree.nodes, same) || p.SessionCount()+len(p.locks)+len(p.topics.byName) > 0 {
+		if !maps.EqualFunc(files, p.tree.nodes, same) || p.SessionCount()+len(p.locks)+p.topics.byName.len > 0 {
 			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.SessionCount(), len(p.locks))
 		}
 

@@ -93,6 +93,7 @@ func (s *State) put(path string, n *node) {
 	} else {
 		s.tree.nodes[path] = n
 	}
+	s.topics.follow(path, n)
 	s.recharge(old, n)
 	s.reloadList(path, n)
 	if old.sameInstance(n) {
@@ -111,43 +112,6 @@ func (s *State) put(path string, n *node) {
 			s.Session(n.owner).own(path)
 		}
 	}
-}
-
-// IsListing reports whether a name is that of a directory's listing.
-func IsListing(of string) bool {
-	_, listing := name.Parse(of)
-	return listing
-}
-
-// Version returns the version of a name's answer, or 0 if it is absent.
-func (s *State) Version(of string) uint64 {
-	path, listing := name.Parse(of)
-	if listing {
-		return s.tree.nodes[path].listingVersion()
-	}
-	return s.tree.nodes[path].version()
-}
-
-// Read answers a read. Whether the answer may be given, or cached, is the master's to say.
-// Contents that have spilled must be fetched first.
-func (s *State) Read(r *pb.Read) *pb.Answer {
-	a := &pb.Answer{Version: s.Version(r.Name)}
-	path, listing := name.Parse(r.Name)
-	switch n := s.tree.nodes[path]; {
-	case n == nil:
-	case listing && !n.dir:
-		a.NotDir = true
-	case listing:
-		a.Entries, a.More = s.tree.page(path, r.After)
-	case n.spilled() && !r.StatOnly:
-		panic("state: read of contents that are not in memory")
-	default:
-		a.Stat = n.stat()
-		if !r.StatOnly {
-			a.Contents = n.contents
-		}
-	}
-	return a
 }
 
 func (n *node) stat() *pb.Stat {

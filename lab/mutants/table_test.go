@@ -58,7 +58,7 @@ var table = []mutant{
 		in("master/lease.go", "gap > stall {", "gap > stall && false {")},
 
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
-		in("master/read.go", "cacheable := wanted && m.state.HasInterest(sess, r.Name, r.Interest) &&", "cacheable := wanted &&")},
+		in("master/read.go", "cacheable := wanted && found.HasInterest(sess, r.Interest) &&", "cacheable := wanted &&")},
 	{"C1", "a removal removes any interest", catcher{"state", "TestRemovalSparesALaterInterest"},
 		in("state/interest.go", "ok && sess.interests[i].number <= in.Number {", "ok {")},
 

@@ -116,7 +116,7 @@ func (w *world) compare(whose string, st *state.State, saved store) {
 		w.fail("P1", "%s is at revision %d, with %d sessions", whose, st.Revision(), st.SessionCount())
 	}
 	for _, name := range l.names {
-		if st.Spilled(name) {
+		if st.Lookup(name).Spilled() {
 			f := st.Fetch(name)
 			f.Found = saved.records[f.Key()]
 			st.Fetched(f)

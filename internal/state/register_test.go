@@ -1,0 +1,90 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// churn returns an entry that gains and loses interests, and now and then opens or ends a session.
+func (p *player) churn() *pb.Batch {
+	tokens, b := p.tokens(), &pb.Batch{}
+	if len(tokens) < 20 {
+		return &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}}
+	}
+	draw := func() *pb.Interest {
+		return &pb.Interest{Session: tokens[p.rand.IntN(len(tokens))], Name: fmt.Sprint("/", p.rand.IntN(30)), Number: 1 + p.rand.Uint64N(5)}
+	}
+	for range p.rand.IntN(10) {
+		b.Gained, b.Lost = append(b.Gained, draw()), append(b.Lost, draw(), draw())
+	}
+	if p.rand.IntN(50) == 0 {
+		b.Commands = []*pb.Command{{Session: draw().Session, Expire: true}}
+	}
+	return b
+}
+
+func (p *player) pages() (n int) {
+	for key := range p.disk {
+		if strings.HasPrefix(key, registerKey) {
+			n++
+		}
+	}
+	return n - 1
+}
+
+// One replica saves after every entry and runs on; the other saves seldom, and then restarts.
+func TestRegisterIsWholeBoundedAndTheSameOnEveryReplica(t *testing.T) {
+	const mostPages = 4 * 20 * 30 / pageNotes // for four notes of every possible interest
+	steady, restarted := newPlayer(1), newPlayer(2)
+	for entry := range 4000 {
+		b := steady.churn()
+		steady.Apply(0, b)
+		restarted.Apply(0, b)
+		if steady.save(); restarted.rand.IntN(30) > 0 {
+			continue
+		}
+		restarted.State = restarted.reload(t)
+		if !maps.EqualFunc(steady.disk, restarted.disk, bytes.Equal) || steady.pages() > mostPages {
+			t.Fatalf("entry %d: the stores differ, or are too large, with %d and %d pages", entry, steady.pages(), restarted.pages())
+		}
+		if auditAll(steady.State) != auditAll(restarted.State) {
+			t.Fatalf("entry %d: the state read back differs", entry)
+		}
+	}
+	if steady.register.first < 2*mostPages {
+		t.Fatalf("only %d pages were ever deleted", steady.register.first)
+	}
+}
+
+func TestInterestOfAnEarlierReleaseMovesIntoTheRegister(t *testing.T) {
+	p := newPlayer(1)
+	token := p.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened.Token
+	key := string(binary.BigEndian.AppendUint64([]byte{kindInterest}, token)) + "/f"
+	p.disk[key] = pb.Encode(&pb.Interest{Number: 7})
+	for range 2 {
+		if p.State = p.reload(t); !p.Lookup("/f").HasInterest(p.Session(token), 7) {
+			t.Fatal("the interest was lost")
+		}
+	}
+	if p.disk[key] != nil {
+		t.Fatal("its old record is still there")
+	}
+}
+
+func TestTopicFollowsItsNode(t *testing.T) {
+	p := newPlayer(3)
+	for range 5000 {
+		p.play(1)
+		for _, path := range paths {
+			if p.Lookup(path).node != p.tree.nodes[path] {
+				t.Fatalf("after request %d a read of %s finds a node that is not the tree's", p.request, path)
+			}
+		}
+	}
+}
