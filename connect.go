@@ -87,9 +87,9 @@ func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
 func (k *connector) pause(ctx context.Context, secret uint64) {
 	if k.rounds > 0 {
 		pause := min(minPause<<min(k.rounds-1, 8), maxPause)
-		wire.Sleep(ctx, pause/2+rand.N(pause/2))
+		clock.Sleep(ctx, pause/2+rand.N(pause/2))
 	} else if secret != 0 {
-		wire.Sleep(ctx, rand.N(scatter))
+		clock.Sleep(ctx, rand.N(scatter))
 	}
 }
 

@@ -58,7 +58,7 @@ func impurity(n ast.Node, allowed []string) string {
 	case *ast.SelectorExpr:
 		pkg, _ := n.X.(*ast.Ident)
 		switch use := pkg.String() + "." + n.Sel.Name; use {
-		case "clock.Now", "clock.Doze", "time.Now", "time.Since", "time.Until", "time.Sleep", "rand.N", "rand.IntN", "rand.Uint64", "rand.Float64":
+		case "clock.Now", "clock.Doze", "clock.Sleep", "time.Now", "time.Since", "time.Until", "time.Sleep", "rand.N", "rand.IntN", "rand.Uint64", "rand.Float64":
 			return "uses " + use
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/inquiry"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
@@ -59,7 +60,7 @@ func (c *Cell) Expire(client *bastion.Client) {
 	defer master.Close()
 	var err error
 	for err == nil {
-		wire.Sleep(ctx, pollEvery)
+		clock.Sleep(ctx, pollEvery)
 		_, err = master.Ask(ctx, &pb.Question{Session: client.ID()})
 	}
 	if !errors.Is(err, bastion.ErrNotFound) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
@@ -96,7 +97,7 @@ func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
 // retry makes attempts, each with a fresh status, until one succeeds or the cell says no.
 func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) error {
 	var last error
-	for ok := true; ok; ok = wire.Sleep(ctx, pause) {
+	for ok := true; ok; ok = clock.Sleep(ctx, pause) {
 		status, err := bastion.FetchStatus(ctx, c.Addrs, bastion.WithDialer(c.dialer()))
 		if err != nil {
 			if last == nil {

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 const (
@@ -112,7 +112,7 @@ func (s *Server) keepSession(ctx context.Context) {
 		s.cfg.Logger.Warn("the session has ended; answering SERVFAIL until there is another")
 		if next, err := s.cfg.Dial(ctx); err == nil {
 			s.client.Store(next)
-		} else if !wire.Sleep(ctx, redialPause) {
+		} else if !clock.Sleep(ctx, redialPause) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
@@ -75,7 +76,7 @@ func (s service) run(ctx context.Context, x exchange) error {
 // repeat asks until ctx ends, and then hangs up.
 func repeat(ctx context.Context, conn *wire.Conn, ask func() *pb.ClientFrame) {
 	defer conn.Hangup()
-	for more := true; more; more = wire.Sleep(ctx, askAgain) {
+	for more := true; more; more = clock.Sleep(ctx, askAgain) {
 		f := ask()
 		f.Ping = true
 		conn.Send(f, false)

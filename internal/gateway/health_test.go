@@ -9,9 +9,9 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 func TestGRPCsOwnClientFindsHealthAndSchema(t *testing.T) {
@@ -25,7 +25,7 @@ func TestGRPCsOwnClientFindsHealthAndSchema(t *testing.T) {
 
 	await := func(status health.HealthCheckResponse_ServingStatus) {
 		for must(health.NewHealthClient(conn).Check(c.ctx, &health.HealthCheckRequest{})).Status != status {
-			wire.Sleep(c.ctx, 10*time.Millisecond)
+			clock.Sleep(c.ctx, 10*time.Millisecond)
 		}
 	}
 	await(health.HealthCheckResponse_SERVING)

@@ -9,10 +9,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 func TestASessionOutlivesItsGatewayAndTheMaster(t *testing.T) {
@@ -51,7 +51,7 @@ func TestASessionOutlivesItsGatewayAndTheMaster(t *testing.T) {
 
 func (c *cell) awaitWaiters(path string, n int) {
 	for len(must(c.gateways[0].Inspect(c.ctx, &api.ReadRequest{Path: path})).Waiters) != n {
-		wire.Sleep(c.ctx, 10*time.Millisecond)
+		clock.Sleep(c.ctx, 10*time.Millisecond)
 	}
 }
 

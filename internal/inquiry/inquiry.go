@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
 )
@@ -39,7 +40,7 @@ type Line struct {
 // Ask tries, through failovers, until it has the master's answer or ctx ends.
 func (l *Line) Ask(ctx context.Context, q *pb.Question) (*pb.Findings, error) {
 	var last error
-	for ok := true; ok; ok = wire.Sleep(ctx, pause) {
+	for ok := true; ok; ok = clock.Sleep(ctx, pause) {
 		reply, err := l.attempt(ctx, q)
 		_, malformed := errors.AsType[*net.AddrError](err)
 		switch {

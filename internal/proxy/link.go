@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
 )
@@ -26,7 +27,7 @@ func (p *Proxy) discover(addrs []string, advertise string) {
 		if attempt == 50 {
 			p.links.Log.Warn("cannot reach the cell; still trying", "error", err)
 		}
-		if !wire.Sleep(p.ctx, 50*time.Millisecond) {
+		if !clock.Sleep(p.ctx, 50*time.Millisecond) {
 			return
 		}
 	}

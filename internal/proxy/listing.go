@@ -5,9 +5,9 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/relay"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // Hidden is the Config.Advertise of a proxy that clients reach only through a
@@ -58,7 +58,7 @@ func (p *Proxy) Drain() {
 	for left := drainGrace; !again && left > 0; left -= drainPoll {
 		var clients, untold int
 		p.step(func() { clients, untold = p.relay.Remaining() })
-		if clients == 0 || !wire.Sleep(p.ctx, drainPoll) {
+		if clients == 0 || !clock.Sleep(p.ctx, drainPoll) {
 			return
 		}
 		if untold > 0 {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
 )
@@ -19,7 +20,7 @@ const (
 )
 
 func (p *Proxy) watchForOutage() {
-	for wire.Sleep(p.ctx, askEvery) {
+	for clock.Sleep(p.ctx, askEvery) {
 		if p.Master() != "" {
 			continue
 		}

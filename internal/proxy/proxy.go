@@ -214,7 +214,7 @@ func (p *Proxy) step(f func()) {
 func (p *Proxy) settle() { p.step(func() {}) }
 
 func (p *Proxy) tick() {
-	for wire.Sleep(p.ctx, tick) {
+	for clock.Sleep(p.ctx, tick) {
 		p.step(func() { p.relay.Tick(clock.Now()) })
 	}
 }

@@ -60,7 +60,7 @@ func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
 func (r *Replica) viewAt(index uint64) (*storage.View, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, backupWait)
 	defer cancel()
-	for ok := true; ok; ok = wire.Sleep(ctx, 5*tick) {
+	for ok := true; ok; ok = clock.Sleep(ctx, 5*tick) {
 		view, err := r.disk.store.View()
 		if err != nil || view.Index >= index {
 			return view, err
@@ -76,7 +76,7 @@ func (r *Replica) stepDown() {
 	r.ask(func(now clock.Instant) { err = r.node.HandOver(now, "") })
 	ctx, cancel := context.WithTimeout(r.ctx, handoverWait)
 	defer cancel()
-	for err == nil && wire.Sleep(ctx, tick) {
+	for err == nil && clock.Sleep(ctx, tick) {
 		if master := r.proxy.Master(); master != "" && master != r.cfg.Name {
 			return
 		}

@@ -106,7 +106,7 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 	defer beating.Wait()
 	defer stop()
 	beating.Go(func() {
-		for wire.Sleep(ctx, pb.Heartbeat) {
+		for clock.Sleep(ctx, pb.Heartbeat) {
 			conn.Send(&pb.PeerMessage{}, true)
 		}
 	})

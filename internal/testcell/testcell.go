@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // Patience is how long a test waits for what should happen at once.
@@ -80,7 +80,7 @@ func (c *Cell) Await(ok func(bastion.Status) bool) (bastion.Status, error) {
 		if last = status; ok(status) {
 			return status, nil
 		}
-		wire.Sleep(ctx, 10*time.Millisecond)
+		clock.Sleep(ctx, 10*time.Millisecond)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/hugepage"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 const (
@@ -59,7 +59,7 @@ func paceCollector(ctx context.Context, maxGarbage uint64) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var made, lately uint64 // in all, and in about the last garbageTime
 	var garbage uint64
-	for last, ok := 0, true; ok; ok = wire.Sleep(ctx, tuneEvery) {
+	for last, ok := 0, true; ok; ok = clock.Sleep(ctx, tuneEvery) {
 		metrics.Read(heap)
 		live := max(heap[0].Value.Uint64()+heap[1].Value.Uint64(), minGarbage/4)
 		lately += heap[2].Value.Uint64() - made - lately/uint64(garbageTime/tuneEvery)

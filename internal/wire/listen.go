@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -49,7 +50,7 @@ func Serve(ctx context.Context, l net.Listener, s Service) {
 			return
 		}
 		if err != nil {
-			Sleep(ctx, 20*time.Millisecond) // out of descriptors: some will come free
+			clock.Sleep(ctx, 20*time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
 		wg.Add(1)
@@ -82,15 +83,4 @@ func Pipe(ctx context.Context, s Service) Dialer {
 		go serve(ctx, far, s, func() {})
 		return near, nil
 	}
-}
-
-// Sleep waits for d or the end of ctx, and reports whether ctx lives on.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

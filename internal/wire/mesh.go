@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -102,7 +103,7 @@ func (m *Mesh) Conn(replica string) *Conn {
 // redial logs a refusal, which means a mistake, but not mere absence.
 func (m *Mesh) redial(ctx context.Context, l *line) {
 	var logged string
-	for ok := true; ok; ok = Sleep(ctx, redialPause) {
+	for ok := true; ok; ok = clock.Sleep(ctx, redialPause) {
 		nc, err := m.Caller.Call(ctx, l.to, m.Role)
 		if err == nil {
 			m.use(ctx, l, NewConn(nc, ServerLimits))

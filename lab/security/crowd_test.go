@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/trust"
@@ -62,7 +63,7 @@ func arrive(b *testing.B, crowd []wire.Dialer, addr string) int64 {
 	var all sync.WaitGroup
 	for _, dial := range crowd {
 		all.Go(func() {
-			for ok := true; ok; ok = wire.Sleep(b.Context(), 100*time.Millisecond) {
+			for ok := true; ok; ok = clock.Sleep(b.Context(), 100*time.Millisecond) {
 				attempts.Add(1)
 				ctx, cancel := context.WithTimeout(b.Context(), time.Second)
 				nc, _, err := wire.Dial(ctx, dial, addr, &pb.Hello{})
@@ -104,7 +105,7 @@ func init() {
 	out := json.NewEncoder(os.Stdout)
 	check(errors.Join(err, out.Encode("ready")))
 	var waits []time.Duration
-	for wire.Sleep(ctx, 2*time.Millisecond) {
+	for clock.Sleep(ctx, 2*time.Millisecond) {
 		began := time.Now()
 		check(errors.Join(wire.WriteMessage(nc, &pb.ClientFrame{Ping: true}), wire.ReadMessage(nc, &pb.ServerFrame{})))
 		waits = append(waits, time.Since(began))

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 	"github.com/tallowmere/bastion/lab/internal/driver"
 	"github.com/tallowmere/bastion/lab/internal/local"
 	"github.com/tallowmere/bastion/lab/internal/workload"
@@ -71,7 +70,7 @@ func (c *crowd) start(ctx context.Context, cell bastion.Status, w *workload.Work
 func (c *crowd) awaitWarm(ctx context.Context, n int, report func(string, ...any)) error {
 	const poll, reportEvery = 100 * time.Millisecond, 100
 	progressed, warm := time.Now(), 0
-	for polls := 1; wire.Sleep(ctx, poll); polls++ {
+	for polls := 1; clock.Sleep(ctx, poll); polls++ {
 		now := c.count()
 		switch {
 		case now.err != nil || now.warm == n:

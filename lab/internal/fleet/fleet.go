@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/wire"
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/local"
@@ -143,22 +143,22 @@ func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
 
 // watch measures the master under writes, and its successor's first second.
 func (t *trial) watch(ctx context.Context, at local.Stage) error {
-	wire.Sleep(ctx, time.Until(at.Begin))
+	clock.Sleep(ctx, time.Until(at.Begin))
 	t.crowd.casualties()
 	old := t.crowd.count().master
 	t.Steady = t.loadOver(ctx, old, t.window)
 
 	before := t.sample()
 	for now := before; now.master == old || now.master == ""; now = t.sample() {
-		if before = now; !wire.Sleep(ctx, tick) || time.Now().After(at.End) {
+		if before = now; !clock.Sleep(ctx, tick) || time.Now().After(at.End) {
 			return errors.New("no master took the place of the one that was killed")
 		}
 	}
 	successor := t.crowd.count().master
-	wire.Sleep(ctx, time.Until(before.at.Add(time.Second)))
+	clock.Sleep(ctx, time.Until(before.at.Add(time.Second)))
 	t.Failover = t.sample().since(before, successor)
 
-	wire.Sleep(ctx, time.Until(at.End))
+	clock.Sleep(ctx, time.Until(at.End))
 	t.SessionsLost, t.CachesLapsed = t.crowd.casualties()
 	return t.crowd.count().err
 }

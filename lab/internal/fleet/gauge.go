@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
 	"github.com/tallowmere/bastion/lab/internal/cell"
@@ -52,7 +53,7 @@ func (s sample) since(before sample, master string) Load {
 
 func (t *trial) loadOver(ctx context.Context, master string, d time.Duration) Load {
 	before := t.sample()
-	wire.Sleep(ctx, d)
+	clock.Sleep(ctx, d)
 	return t.sample().since(before, master)
 }
 
@@ -62,7 +63,7 @@ func (t *trial) awaitRest(ctx context.Context) {
 	const resting, tries = 0.25, 20 // cores; fifths of a window
 	for range tries {
 		before := t.sample()
-		wire.Sleep(ctx, t.window/5)
+		clock.Sleep(ctx, t.window/5)
 		after := t.sample()
 		if !slices.ContainsFunc(t.cell.Replicas, func(r *cell.Server) bool {
 			return r.Name != after.master && after.since(before, r.Name).Cores > resting

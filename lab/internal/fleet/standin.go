@@ -87,7 +87,7 @@ func (s *standIn) ToReplica(name string, batch *pb.Uplink) {
 func (s *standIn) run(ctx context.Context, replicas []*pb.Address) {
 	s.links.Connect(ctx, replicas)
 	defer s.links.Wait()
-	for last := clock.Now(); wire.Sleep(ctx, tick); {
+	for last := clock.Now(); clock.Sleep(ctx, tick); {
 		s.step(func(now clock.Instant) {
 			s.renew(now, min(now.Sub(last), renewEvery))
 			s.relay.Tick(now)
