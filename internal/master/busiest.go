@@ -33,9 +33,9 @@ type traffic struct {
 
 // countCall is on the path of every request, and nearly always only counts.
 func (m *Master) countCall(sess *state.Session, r *pb.Request) {
-	switch b := &m.log.busiest; {
+	switch b := &m.logbook.busiest; {
 	case r.Read != nil:
-		if m.log.Reads++; !b.reads.Skip() {
+		if m.logbook.Reads++; !b.reads.Skip() {
 			b.reads.sample(sess, r.Read.Name)
 		}
 	case r.Change != nil && !b.changes.Skip():

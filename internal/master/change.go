@@ -75,7 +75,7 @@ func (m *Master) prepare(ch *change, touches []string) {
 		ch.command.Invalidated = append(ch.command.Invalidated, name)
 	}
 	slices.Sort(ch.command.Invalidated)
-	m.log.blocked++
+	m.logbook.blocked++
 	if ch.blocked == 0 {
 		m.enqueue(ch)
 	}
@@ -84,7 +84,7 @@ func (m *Master) prepare(ch *change, touches []string) {
 // enqueue takes a change that waits for no cacher to the log, as its session's share allows.
 func (m *Master) enqueue(ch *change) {
 	ch.enqueued = m.now
-	m.log.blocked--
+	m.logbook.blocked--
 	if ch.share == nil {
 		m.include(ch)
 		return

@@ -26,20 +26,20 @@ type pastHoldup struct {
 // countRound takes a round as it ends, with the last cacher that it waited for.
 func (m *Master) countRound(r *round, last cacher) {
 	lapsed := last.until != 0
-	if m.log.Rounds++; lapsed {
-		m.log.LapsedRounds++
+	if m.logbook.Rounds++; lapsed {
+		m.logbook.LapsedRounds++
 	}
 	if m.now.Sub(r.began) < longRound {
 		return
 	}
 	h := m.holdup(r)
 	h.Lapsed, h.Cachers = lapsed, []*pb.Holdup_Cacher{{Session: m.summary(last.session)}}
-	past := m.log.holdups
-	m.log.holdups = append(past[max(len(past)-maxHoldups+1, 0):], pastHoldup{h, m.now})
+	past := m.logbook.holdups
+	m.logbook.holdups = append(past[max(len(past)-maxHoldups+1, 0):], pastHoldup{h, m.now})
 }
 
 func (m *Master) holdups() *pb.Holdups {
-	found := &pb.Holdups{ChangesWaitingForCachers: uint32(m.log.blocked)}
+	found := &pb.Holdups{ChangesWaitingForCachers: uint32(m.logbook.blocked)}
 	for _, p := range slices.Concat(m.unproposed, m.proposed) {
 		found.ChangesWaitingForLog += uint32(len(p.changes))
 	}
@@ -51,7 +51,7 @@ func (m *Master) holdups() *pb.Holdups {
 			found.Current = append(found.Current, m.holdup(r))
 		}
 	}
-	for _, h := range slices.Backward(m.log.holdups) {
+	for _, h := range slices.Backward(m.logbook.holdups) {
 		found.Recent = append(found.Recent, &pb.Holdup{
 			Name: h.Name, WaitedSeconds: h.WaitedSeconds, Changes: h.Changes, Cachers: h.Cachers, Lapsed: h.Lapsed,
 			EndedSecondsAgo: seconds(m.now.Sub(h.ended)),

@@ -141,7 +141,7 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 	if st.expiring || sess.Evicted || !ok {
 		return
 	}
-	m.log.Renewals++
+	m.logbook.Renewals++
 	m.extend(st)
 	if len(owed) > 0 { // C5
 		renewal := &pb.Renewal{KeepAlive: stamp, Leases: m.leases.granted, Owed: owed}

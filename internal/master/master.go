@@ -52,8 +52,8 @@ type Master struct {
 	auditAt   clock.Instant
 	auditSlot int
 
-	log    logbook
-	warmer warmer
+	logbook logbook
+	warmer  warmer
 }
 
 // A request names one request of one session.
@@ -71,7 +71,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		changes:   map[request]*change{},
 		shares:    shares{bySession: map[uint64]*share{}},
 		awaited:   map[request]caller{},
-		log:       newLogbook(now),
+		logbook:   newLogbook(now),
 		rates:     rates{byPrincipal: map[string]rate{}},
 	}
 	m.inheritLeases(want, bequest)
@@ -167,5 +167,5 @@ func (m *Master) Tick(now clock.Instant) {
 	m.shortenLeases()
 	m.forgetRates()
 	m.audit()
-	m.keepLog()
+	m.keepLogbook()
 }

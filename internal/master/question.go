@@ -30,7 +30,7 @@ func (m *Master) question(q *pb.Question) *pb.Reply {
 	case q.Holdups:
 		f.Holdups = m.holdups()
 	case q.Busiest:
-		f.Busiest = m.log.busiest.findings(m.now)
+		f.Busiest = m.logbook.busiest.findings(m.now)
 	case q.Pulse:
 		f.Pulse = m.pulse()
 	}

@@ -64,7 +64,7 @@ func (m *Master) invalidate(name string) *round {
 	}
 	m.lastRound++
 	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name, All: state.IsLoss(name)}, cachers: cachers, began: m.now}
-	m.log.Invalidations += uint64(len(cachers))
+	m.logbook.Invalidations += uint64(len(cachers))
 	m.rounds = append(m.rounds, r)
 	for i, c := range cachers {
 		st := m.standing(c.session)

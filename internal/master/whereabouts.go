@@ -25,14 +25,14 @@ func (m *Master) arrive(arrivals []*pb.Arrival) {
 		if sess == nil || from.UnmarshalBinary(a.Address) != nil {
 			continue
 		}
-		if w := m.log.whereabouts.at(sess.Slot); w.session != sess.ID || pb.Supersedes(a.Stamp, w.stamp) {
+		if w := m.logbook.whereabouts.at(sess.Slot); w.session != sess.ID || pb.Supersedes(a.Stamp, w.stamp) {
 			*w = whereabouts{sess.ID, a.Stamp, from.Addr().As16(), from.Port()}
 		}
 	}
 }
 
 func (m *Master) address(sess *state.Session) string {
-	w := m.log.whereabouts.at(sess.Slot)
+	w := m.logbook.whereabouts.at(sess.Slot)
 	if w.session != sess.ID {
 		return ""
 	}

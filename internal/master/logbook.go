@@ -45,7 +45,7 @@ func newLogbook(now clock.Instant) logbook {
 }
 
 // CountIn makes the master add to a tally that outlives it.
-func (m *Master) CountIn(t *Tally) { m.log.Tally, m.log.last = t, *t }
+func (m *Master) CountIn(t *Tally) { m.logbook.Tally, m.logbook.last = t, *t }
 
 // Backlog takes constant time.
 func (m *Master) Backlog() Backlog { return Backlog{len(m.rounds), len(m.changes), m.parked} }
@@ -54,20 +54,20 @@ func (m *Master) Backlog() Backlog { return Backlog{len(m.rounds), len(m.changes
 func (m *Master) countChange(ch *change) {
 	switch c := ch.command; {
 	case c.Change != nil:
-		m.log.longest = max(m.log.longest, ch.enqueued.Sub(ch.accepted))
-		m.log.Cachers.Observe(ch.enqueued.Sub(ch.accepted))
-		m.log.Commit.Observe(m.now.Sub(ch.enqueued))
-		m.log.Change.Observe(m.now.Sub(ch.accepted))
+		m.logbook.longest = max(m.logbook.longest, ch.enqueued.Sub(ch.accepted))
+		m.logbook.Cachers.Observe(ch.enqueued.Sub(ch.accepted))
+		m.logbook.Commit.Observe(m.now.Sub(ch.enqueued))
+		m.logbook.Change.Observe(m.now.Sub(ch.accepted))
 	case c.Open != nil:
-		m.log.Opened++
+		m.logbook.Opened++
 	case c.Expire:
-		m.log.Expired++
+		m.logbook.Expired++
 	}
 }
 
-// keepLog closes each second as it ends. Those that a stall skips are empty.
-func (m *Master) keepLog() {
-	l := &m.log
+// keepLogbook closes each second as it ends. Those that a stall skips are empty.
+func (m *Master) keepLogbook() {
+	l := &m.logbook
 	l.busiest.age(m.now)
 	for l.secondAt = max(l.secondAt, m.now.Add(-history*time.Second)); m.now >= l.secondAt; l.secondAt = l.secondAt.Add(time.Second) {
 		commit := l.Commit.Since(&l.last.Commit)
@@ -84,6 +84,6 @@ func (m *Master) pulse() *pb.Pulse {
 	size := m.state.Size()
 	return &pb.Pulse{
 		Epoch: m.epoch, Nodes: uint64(size.Nodes), Bytes: uint64(size.Bytes), Interests: uint64(size.Interests),
-		Seconds: m.log.seconds, // only ever appended to
+		Seconds: m.logbook.seconds, // only ever appended to
 	}
 }
