@@ -146,9 +146,8 @@ func load(file string, progress Progress) (Summary, *state.State, error) {
 	if err := st.Restored(); err != nil {
 		return Summary{}, nil, fmt.Errorf("%s: %w: %w", file, storage.ErrBadSnapshot, err)
 	}
-	summary := Summary{Cell: cell, Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision())}
-	summary.Nodes, summary.Bytes = st.FileCount()
-	return summary, st, nil
+	size := st.Size()
+	return Summary{Cell: cell, Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision()), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
 }
 
 // read visits the records of a backup, and returns the name of its cell.

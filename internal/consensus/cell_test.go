@@ -219,7 +219,7 @@ func (c *cell) deliver(msgs ...*pb.PeerMessage) {
 			delay = c.upTo(c.late)
 		}
 		var received pb.PeerMessage
-		c.check(received.UnmarshalVT(marshal(msg)))
+		c.check(received.UnmarshalVT(pb.Encode(msg)))
 		to := c.replica(msg.To)
 		c.after(delay, func() { to.input(func() { to.node.Step(to.clock(), &received) }) })
 	}

@@ -47,7 +47,7 @@ func changesMembers(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryCo
 // encodeMembership wraps the whole new membership as a configuration change,
 // so that raft holds back elections while it is committed but not applied.
 func encodeMembership(members membership) *raftpb.ConfChange {
-	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: marshal(members.proto())}
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: pb.Encode(members.proto())}
 }
 
 func decodeMembership(b []byte) (membership, error) {

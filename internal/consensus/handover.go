@@ -42,7 +42,7 @@ func (n *Node) HandOver(now clock.Instant, to string, note []byte) error {
 		return fmt.Errorf("%q is not a proven voter that is following this master: choose another, or let it catch up", to)
 	}
 	release := leaseTerms{length: n.master.lease.declared, released: true, note: note}
-	if !n.propose(now, tagLease, marshal(release.proto())) {
+	if !n.propose(now, tagLease, pb.Encode(release.proto())) {
 		return ErrBusy
 	}
 	n.master.handover = &handover{successor: successor, deadline: now.Add(n.cfg.ElectionTimeout)}

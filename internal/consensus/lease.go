@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // L1: the log is the master lease.
@@ -103,7 +104,7 @@ func (n *Node) renewLease(now clock.Instant) {
 		length = max(length, l.declared)
 	}
 	idle := now.Sub(l.latest) >= n.cfg.lease()/4 && len(l.proposed) < maxRenewals
-	if (idle || length != l.declared) && n.propose(now, tagLease, marshal(leaseTerms{length: length}.proto())) {
+	if (idle || length != l.declared) && n.propose(now, tagLease, pb.Encode(leaseTerms{length: length}.proto())) {
 		l.declared = length
 	}
 }

@@ -52,7 +52,7 @@ func nonsense(random *rand.Rand, c *cell, n *Node) *pb.PeerMessage {
 		Commit: near(n.tail.last()), CommitTerm: near(lastTerm), RejectHint: near(n.tail.last()),
 		Reject: flip(), Proven: flip(), Urgent: flip(),
 	}
-	members := marshal(c.replicas[0].store.at.members.proto())
+	members := pb.Encode(c.replicas[0].store.at.members.proto())
 	for range random.IntN(3) {
 		data := [][]byte{nil, {tagData}, {tagLease}, {tagLease, 0xff}, {9}, members}[random.IntN(6)]
 		msg.Entries = append(msg.Entries, &pb.PeerEntry{Term: near(n.term), Data: data, Membership: random.IntN(8) == 0})
@@ -62,7 +62,7 @@ func nonsense(random *rand.Rand, c *cell, n *Node) *pb.PeerMessage {
 
 func FuzzStep(f *testing.F) {
 	for kind := range pb.PeerMessage_SUCCEED + 1 {
-		f.Add(marshal(&pb.PeerMessage{Kind: kind, From: "c", FromBoot: 1, Term: 2, Index: 4, LogTerm: 2, Entries: []*pb.PeerEntry{{Term: 2}}}))
+		f.Add(pb.Encode(&pb.PeerMessage{Kind: kind, From: "c", FromBoot: 1, Term: 2, Index: 4, LogTerm: 2, Entries: []*pb.PeerEntry{{Term: 2}}}))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var msg pb.PeerMessage

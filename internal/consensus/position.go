@@ -46,7 +46,7 @@ func (p Position) Marshal() []byte {
 	if p.Index == 0 {
 		return nil
 	}
-	return marshal(&pb.PeerPosition{Index: p.Index, Term: p.Term, Membership: p.members.proto(), Lease: p.lease.proto()})
+	return pb.Encode(&pb.PeerPosition{Index: p.Index, Term: p.Term, Membership: p.members.proto(), Lease: p.lease.proto()})
 }
 
 // ParsePosition decodes what Marshal returned. No bytes mean the zero Position.
@@ -89,10 +89,4 @@ func leaseTermsFrom(m *pb.PeerLease) (leaseTerms, error) {
 		return leaseTerms{}, fmt.Errorf("master lease of %v is out of range", t.length)
 	}
 	return t, nil
-}
-
-func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
-	b, err := m.MarshalVT()
-	must(err)
-	return b
 }

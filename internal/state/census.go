@@ -15,24 +15,6 @@ func (s *State) Size() Size {
 	return Size{s.SessionCount(), s.sessions.interests, len(s.tree.nodes), s.tree.bytes}
 }
 
-func (n *node) size() int {
-	if n == nil {
-		return 0
-	}
-	if n.apart {
-		return int(n.count)
-	}
-	return len(n.contents)
-}
-
-// SessionByID returns the open session that has the public ID, or nil.
-func (s *State) SessionByID(id uint64) *Session {
-	if found, ok := s.sessions.byID.Get(numbered{id: id}); ok {
-		return s.sessions.bySlot[found.slot]
-	}
-	return nil
-}
-
 // Summary describes a session, but for what only the master knows.
 func (sess *Session) Summary() *pb.SessionSummary {
 	return &pb.SessionSummary{
@@ -81,12 +63,4 @@ func listClaims(claims []*Claim, limit int) (list []*pb.LockClaim) {
 		list = append(list, c.OfLock(claims[len(list)].path))
 	}
 	return list
-}
-
-// evict marks a session, if it is still open, for no master to renew.
-func (s *State) evict(id uint64) {
-	if sess := s.SessionByID(id); sess != nil {
-		sess.Evicted = true
-		s.dirty[sessionKey(sess.Token)] = struct{}{}
-	}
 }

@@ -56,8 +56,3 @@ func (s *State) unbar(out *Outcome) {
 		s.promote(path, out)
 	}
 }
-
-// FileCount returns how many nodes there are, and the bytes in them.
-func (s *State) FileCount() (nodes, bytes int) {
-	return len(s.tree.nodes), s.tree.bytes
-}

@@ -65,6 +65,14 @@ func (s *State) Session(token uint64) *Session {
 	return nil
 }
 
+// SessionByID returns the open session that has the public ID, or nil.
+func (s *State) SessionByID(id uint64) *Session {
+	if found, ok := s.sessions.byID.Get(numbered{id: id}); ok {
+		return s.sessions.bySlot[found.slot]
+	}
+	return nil
+}
+
 // tokens returns those of all open sessions, in order.
 func (s *State) tokens() (all []uint64) {
 	for _, sess := range s.sessions.bySlot {
@@ -115,6 +123,14 @@ func (t *sessions) remove(sess *Session) {
 	t.byToken.remove(t.byToken.hashToken(sess.Token), int32(sess.Slot))
 	t.byID.Delete(numbered{id: sess.ID})
 	t.bySlot[sess.Slot], t.free = nil, append(t.free, sess.Slot)
+}
+
+// evict marks a session, if it is still open, for no master to renew.
+func (s *State) evict(id uint64) {
+	if sess := s.SessionByID(id); sess != nil {
+		sess.Evicted = true
+		s.dirty[sessionKey(sess.Token)] = struct{}{}
+	}
 }
 
 // end removes a session whose ephemeral files have already gone.

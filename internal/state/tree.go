@@ -58,6 +58,16 @@ func (n *node) listingVersion() uint64 {
 	return n.listing
 }
 
+func (n *node) size() int {
+	if n == nil {
+		return 0
+	}
+	if n.apart {
+		return int(n.count)
+	}
+	return len(n.contents)
+}
+
 func (n *node) sameInstance(m *node) bool { return n != nil && m != nil && n.instance == m.instance }
 
 // A child is a node's place in its parent's listing.
