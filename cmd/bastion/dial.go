@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -66,6 +68,23 @@ func shutDown(c *bastion.Client, patience time.Duration) error {
 
 // leave closes a session that holds no lock. If that fails, it expires by itself.
 func leave(c *bastion.Client) { _ = shutDown(c, farewell) }
+
+// untilInterrupted runs a task in a session of its own. It is no failure if
+// the user stops it, or stops reading.
+func (g *globals) untilInterrupted(task func(context.Context, *bastion.Client) error) error {
+	// A session that dies open keeps what it holds, and holds up writes to what it has cached.
+	signal.Ignore(syscall.SIGPIPE)
+	ctx := untilStopped()
+	c, err := g.dial(ctx)
+	if err == nil {
+		defer leave(c)
+		err = task(ctx, c)
+	}
+	if ctx.Err() != nil || errors.Is(err, syscall.EPIPE) {
+		return nil
+	}
+	return err
+}
 
 // once runs one operation in a session of its own.
 func once[T any](g *globals, op func(context.Context, *bastion.Client) (T, error)) (result T, err error) {

@@ -2,10 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"iter"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -46,21 +43,4 @@ func (d discovery[T]) follow(ctx context.Context, g *globals, c *bastion.Client,
 		}
 	}
 	return last
-}
-
-// untilInterrupted runs a task in a session of its own. It is no failure if
-// the user stops it, or stops reading.
-func (g *globals) untilInterrupted(task func(context.Context, *bastion.Client) error) error {
-	// A session that dies open keeps what it holds, and holds up writes to what it has cached.
-	signal.Ignore(syscall.SIGPIPE)
-	ctx := untilStopped()
-	c, err := g.dial(ctx)
-	if err == nil {
-		defer leave(c)
-		err = task(ctx, c)
-	}
-	if ctx.Err() != nil || errors.Is(err, syscall.EPIPE) {
-		return nil
-	}
-	return err
 }

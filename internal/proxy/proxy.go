@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -198,6 +199,12 @@ func (p *Proxy) part(id relay.ClientID, conn *wire.Conn, why error) {
 		delete(p.clients, id)
 	})
 	conn.Close()
+}
+
+// origin returns where a client has connected from. One within the process has no address.
+func origin(nc net.Conn) netip.AddrPort {
+	addr, _ := nc.RemoteAddr().(*net.TCPAddr)
+	return addr.AddrPort()
 }
 
 // step runs f on the relay, and then sends what somebody is waiting for.

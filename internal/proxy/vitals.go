@@ -1,9 +1,6 @@
 package proxy
 
 import (
-	"net"
-	"net/netip"
-
 	"github.com/tallowmere/bastion/internal/relay"
 )
 
@@ -14,10 +11,4 @@ func (p *Proxy) ProxyVitals() relay.Vitals {
 	v := p.relay.Vitals()
 	v.MaxClients = p.maxClients
 	return v
-}
-
-// origin returns where a client has connected from. One within the process has no address.
-func origin(nc net.Conn) netip.AddrPort {
-	addr, _ := nc.RemoteAddr().(*net.TCPAddr)
-	return addr.AddrPort()
 }

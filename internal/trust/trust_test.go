@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/authority"
+	"github.com/tallowmere/bastion/internal/expect"
 	"github.com/tallowmere/bastion/internal/trust"
 )
 
@@ -36,7 +37,7 @@ func TestRevocationEndsConnectionsAndTickets(t *testing.T) {
 	wantClosed(t, alices)
 	_, _, err = p1.call(t, alice)
 	wantError(t, err, "refused our certificate")
-	eventually(t, "the log says why", p1.logged("alice: the certificate has been revoked"))
+	expect.Eventually(t, "the log says why", p1.logged("alice: the certificate has been revoked"))
 
 	bobs.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 	if _, err := bobs.Read(make([]byte, 1)); !os.IsTimeout(err) {
@@ -61,7 +62,7 @@ func TestARevokedServerIsShunnedAndItsTicketsAreVoid(t *testing.T) {
 	wantClosed(t, link)
 	_, _, err = p1.call(t, dial)
 	wantError(t, err, "revoked")
-	eventually(t, "the other server reloads", p2.logged("reloaded"))
+	expect.Eventually(t, "the other server reloads", p2.logged("reloaded"))
 	p2.want(t, unaware, "bob,resumed=false")
 }
 
@@ -92,7 +93,7 @@ func TestANewAuthorityReplacesTheOld(t *testing.T) {
 
 	old.write("authority", trust.AuthorityFile, both)
 	must(t, old.Share())
-	eventually(t, "the server reloads", p1.logged("reloaded"))
+	expect.Eventually(t, "the server reloads", p1.logged("reloaded"))
 	p1.want(t, bob, "bob,resumed=false")
 	alices := p1.want(t, alice, "alice,resumed=false")
 
@@ -110,10 +111,10 @@ func TestABadReloadChangesNothing(t *testing.T) {
 	p1, alice := c.serve("p1"), c.load("client", "alice").ServerDialer(plain)
 	c.issue("proxy", "p2", time.Hour)
 	c.write("p1", trust.CertificateFile, c.read("p2", trust.CertificateFile))
-	eventually(t, "the server complains", p1.logged("does not match"))
+	expect.Eventually(t, "the server complains", p1.logged("does not match"))
 	p1.want(t, alice, "alice,resumed=false")
 	c.write("p1", trust.KeyFile, c.read("p2", trust.KeyFile))
-	eventually(t, "the server complains again", p1.logged("takes a restart"))
+	expect.Eventually(t, "the server complains again", p1.logged("takes a restart"))
 	p1.want(t, alice, "alice,resumed=false")
 }
 

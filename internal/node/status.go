@@ -1,0 +1,44 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Status describes this replica.
+func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
+	cs := n.consensus.Status(now)
+	status := &pb.ReplicaStatus{
+		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
+		Sessions: uint64(n.state.SessionCount()), LogBytes: uint64(cs.LogBytes),
+	}
+	if n.master != nil {
+		status.Epoch, status.Spare = n.master.Epoch(), uint32(n.consensus.Spare(now))
+	}
+	return status
+}
+
+// Replicas returns the cell's members, as far as this one knows.
+//
+// Their addresses are the log's. But if this replica has been started at an
+// address other than its own there, the whole cell has been moved, and the
+// addresses that it was started with are the newer.
+func (n *Node) Replicas() []*pb.Address {
+	members := n.consensus.Position().Members()
+	if len(members) == 0 {
+		return n.cfg.Seeds
+	}
+	replicas := make([]*pb.Address, len(members))
+	for i, m := range members {
+		replicas[i] = &pb.Address{Name: m.Name, Addr: m.Addr}
+	}
+	given := func(name string) string { return pb.FindAddress(n.cfg.Seeds, name).GetAddr() }
+	if self := pb.FindAddress(replicas, n.cfg.Consensus.Name); self.GetAddr() != "" && self.Addr != given(self.Name) {
+		for _, r := range replicas {
+			r.Addr = cmp.Or(given(r.Name), r.Addr)
+		}
+	}
+	return replicas
+}
