@@ -1,0 +1,45 @@
+package bastion_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	quotedPath = regexp.MustCompile("`([\\w/]+(?:/\\w*|\\.go))`")
+	quotedName = regexp.MustCompile("`(\\w+)\\.(?:\\w+\\.)?(\\w+)`") // package.name, package.Type.name or Client.name
+)
+
+func TestArchitectureNamesOnlyWhatExists(t *testing.T) {
+	page, err := os.ReadFile("docs/architecture.md")
+	is(t, err, nil)
+	for _, m := range quotedPath.FindAllStringSubmatch(string(page), -1) {
+		if errOf(os.Stat(m[1])) != nil && errOf(os.Stat(filepath.Join("internal", m[1]))) != nil {
+			t.Errorf("there is no %s", m[1])
+		}
+	}
+	for _, m := range quotedName.FindAllStringSubmatch(string(page), -1) {
+		dir, name := filepath.Join("internal", m[1]), m[2]
+		if m[1] == "Client" {
+			dir = "."
+		}
+		if name != "go" && !declares(t, dir, name) {
+			t.Errorf("%s declares no %s", dir, name)
+		}
+	}
+}
+
+// declares reports whether a package has a function, method or type of that name.
+func declares(t *testing.T, dir, name string) bool {
+	declaration := regexp.MustCompile(`(?m)^(func|type) (\([^)]*\) )?` + name + `\b`)
+	files, _ := filepath.Glob(filepath.Join(dir, "*.go"))
+	return slices.ContainsFunc(files, func(file string) bool {
+		source, err := os.ReadFile(file)
+		is(t, err, nil)
+		return !strings.HasSuffix(file, "_test.go") && declaration.Match(source)
+	})
+}
