@@ -1,7 +1,7 @@
 package master
 
-// A batch is bounded by its bytes, but three requests are small and dear: a
-// listing, an Inspect, and a change that makes its parents. A batch of them
+// A batch is bounded by its bytes, but some requests are small and dear: a listing,
+// an Inspect, a Revalidate, and a change that makes its parents. A batch of them
 // would keep the master from its heartbeats until it was deposed, and then the
 // proxy would send the same batch to its successor (F3). So the master does only
 // so much of such work between Flushes, and tells the rest to ask again.

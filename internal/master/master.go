@@ -141,6 +141,8 @@ func (m *Master) call(l *link, call *pb.Call) {
 	switch {
 	case r.Read != nil:
 		m.read(read{Read: r.Read, caller: from, session: token, kept: call.Kept})
+	case r.Revalidate != nil:
+		m.revalidate(from, sess, r.Revalidate.Entries)
 	case r.Change != nil:
 		m.change(from, sess, &pb.Command{Session: token, Request: r.Id, Change: r.Change})
 	case r.Await != nil:

@@ -16,6 +16,8 @@ const (
 	MaxLanes     = 1024             // a session's changes in flight
 	MaxLockDelay = time.Minute      // as in Chubby
 
+	MaxRevalidate = 256 // entries in a Revalidate
+
 	MaxFrameRequests = 4096           // requests in a frame from a client
 	MaxClientFrame   = 2 * MaxRequest // bytes in a frame to or from a client
 )
@@ -33,7 +35,7 @@ const Heartbeat = 100 * time.Millisecond
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {
-	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil) {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing")
 	}
 	var err *Error
@@ -43,8 +45,9 @@ func (r *Request) Validate() *Error {
 	case r.Usage != nil:
 		err = checkPrincipal(r.Usage.Principal)
 	case r.Read != nil:
-		path, _ := name.Parse(r.Read.Name)
-		err = CheckPath(path)
+		err = checkName(r.Read.Name)
+	case r.Revalidate != nil:
+		err = r.Revalidate.validate()
 	case r.Change != nil:
 		err = r.Change.validate()
 	case r.Check != nil:
@@ -64,12 +67,24 @@ func (r *Request) Validate() *Error {
 // a request until it is answered, which for an Await may be never.
 func (r *Request) maxSize() int {
 	switch {
-	case r.Change.GetTxn() != nil:
+	case r.Change.GetTxn() != nil, r.Revalidate != nil:
 		return MaxRequest
 	case r.Await != nil:
 		return 128
 	}
 	return 2 * MaxName
+}
+
+func (r *Revalidate) validate() *Error {
+	if n := len(r.Entries); n > MaxRevalidate {
+		return Errorf(Code_TOO_LARGE, "%d entries to revalidate is over the limit of %d; split them", n, MaxRevalidate)
+	}
+	for _, e := range r.Entries {
+		if err := checkName(e.GetName()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Change) validate() *Error {
@@ -118,6 +133,11 @@ func (op *Op) validate() *Error {
 		return cmp.Or(CheckPath(op.IfHeld.Path), op.Acl.validate())
 	}
 	return op.Acl.validate()
+}
+
+func checkName(of string) *Error {
+	path, _ := name.Parse(of)
+	return CheckPath(path)
 }
 
 // CheckPath is name.Check with a code.

@@ -234,7 +234,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14, 0}
+	return file_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
@@ -252,7 +252,8 @@ type Request struct {
 	Question *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
 	Usage    *UsageQuery            `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Nanoseconds for which the caller will wait, if not for ever. A proxy sheds a call that it could not pass on in time.
-	Patience      int64 `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
+	Patience      int64       `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
+	Revalidate    *Revalidate `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +365,13 @@ func (x *Request) GetPatience() int64 {
 	return 0
 }
 
+func (x *Request) GetRevalidate() *Revalidate {
+	if x != nil {
+		return x.Revalidate
+	}
+	return nil
+}
+
 // A Reply answers the request of the same id.
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -377,6 +385,7 @@ type Reply struct {
 	Status        *CellStatus            `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
 	Findings      *Findings              `protobuf:"bytes,9,opt,name=findings,proto3" json:"findings,omitempty"`
 	Usage         []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
+	Revalidated   *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +486,13 @@ func (x *Reply) GetFindings() *Findings {
 func (x *Reply) GetUsage() []*Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *Reply) GetRevalidated() *Revalidated {
+	if x != nil {
+		return x.Revalidated
 	}
 	return nil
 }
@@ -956,6 +972,96 @@ func (x *Answer) GetNotDir() bool {
 	return false
 }
 
+// Revalidate asks which of a cache's entries have not changed. It is answered at once.
+type Revalidate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Revalidate_Entry    `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revalidate) Reset() {
+	*x = Revalidate{}
+	mi := &file_request_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revalidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revalidate) ProtoMessage() {}
+
+func (x *Revalidate) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
+func (*Revalidate) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Revalidate) GetEntries() []*Revalidate_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type Revalidated struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each entry, whether a Read would have found it unchanged and cacheable.
+	Good          []bool `protobuf:"varint,1,rep,packed,name=good,proto3" json:"good,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revalidated) Reset() {
+	*x = Revalidated{}
+	mi := &file_request_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revalidated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revalidated) ProtoMessage() {}
+
+func (x *Revalidated) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revalidated.ProtoReflect.Descriptor instead.
+func (*Revalidated) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Revalidated) GetGood() []bool {
+	if x != nil {
+		return x.Good
+	}
+	return nil
+}
+
 type Stat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           bool                   `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -972,7 +1078,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1090,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1103,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stat) GetDir() bool {
@@ -1069,7 +1175,7 @@ type ACL struct {
 
 func (x *ACL) Reset() {
 	*x = ACL{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1187,7 @@ func (x *ACL) String() string {
 func (*ACL) ProtoMessage() {}
 
 func (x *ACL) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1200,7 @@ func (x *ACL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACL.ProtoReflect.Descriptor instead.
 func (*ACL) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ACL) GetRead() string {
@@ -1129,7 +1235,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1247,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1260,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DirEntry) GetName() string {
@@ -1195,7 +1301,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1313,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1326,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -1275,7 +1381,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1393,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1406,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -1328,7 +1434,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1446,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1459,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1439,7 +1545,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1557,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1570,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Acquire) GetPath() string {
@@ -1513,7 +1619,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1631,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1644,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -1560,7 +1666,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1678,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1691,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -1625,7 +1731,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1743,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1756,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Inspect) GetPath() string {
@@ -1671,7 +1777,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1789,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1802,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -1735,7 +1841,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1853,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1866,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Quota) GetPrincipal() string {
@@ -1814,7 +1920,7 @@ type UsageQuery struct {
 
 func (x *UsageQuery) Reset() {
 	*x = UsageQuery{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1932,7 @@ func (x *UsageQuery) String() string {
 func (*UsageQuery) ProtoMessage() {}
 
 func (x *UsageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1945,7 @@ func (x *UsageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
 func (*UsageQuery) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UsageQuery) GetPrincipal() string {
@@ -1863,7 +1969,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1981,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1994,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Usage) GetPrincipal() string {
@@ -1947,7 +2053,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2065,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2078,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -2029,7 +2135,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2147,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2160,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -2095,7 +2201,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2213,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2226,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -2186,6 +2292,66 @@ func (x *ReplicaStatus) GetLogBytes() uint64 {
 	return 0
 }
 
+type Revalidate_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name was absent
+	Interest      uint64                 `protobuf:"varint,3,opt,name=interest,proto3" json:"interest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revalidate_Entry) Reset() {
+	*x = Revalidate_Entry{}
+	mi := &file_request_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revalidate_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revalidate_Entry) ProtoMessage() {}
+
+func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revalidate_Entry.ProtoReflect.Descriptor instead.
+func (*Revalidate_Entry) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Revalidate_Entry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Revalidate_Entry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Revalidate_Entry) GetInterest() uint64 {
+	if x != nil {
+		return x.Interest
+	}
+	return 0
+}
+
 type LockInfo_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -2198,7 +2364,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2376,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2389,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19, 0}
+	return file_request_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -2259,7 +2425,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\xaa\x03\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\xe2\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -2272,7 +2438,10 @@ const file_request_proto_rawDesc = "" +
 	"\bquestion\x18\t \x01(\v2\x14.bastion.v1.QuestionR\bquestion\x12,\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x16.bastion.v1.UsageQueryR\x05usage\x12\x1a\n" +
-	"\bpatience\x18\v \x01(\x03R\bpatience\"\x96\x03\n" +
+	"\bpatience\x18\v \x01(\x03R\bpatience\x126\n" +
+	"\n" +
+	"revalidate\x18\f \x01(\v2\x16.bastion.v1.RevalidateR\n" +
+	"revalidate\"\xd1\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2284,7 +2453,8 @@ const file_request_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\x120\n" +
 	"\bfindings\x18\t \x01(\v2\x14.bastion.v1.FindingsR\bfindings\x12'\n" +
 	"\x05usage\x18\n" +
-	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\"[\n" +
+	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
+	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\"[\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -2324,7 +2494,16 @@ const file_request_proto_rawDesc = "" +
 	"\bcontents\x18\x05 \x01(\fR\bcontents\x12.\n" +
 	"\aentries\x18\x06 \x03(\v2\x14.bastion.v1.DirEntryR\aentries\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x17\n" +
-	"\anot_dir\x18\b \x01(\bR\x06notDir\"\xec\x01\n" +
+	"\anot_dir\x18\b \x01(\bR\x06notDir\"\x97\x01\n" +
+	"\n" +
+	"Revalidate\x126\n" +
+	"\aentries\x18\x01 \x03(\v2\x1c.bastion.v1.Revalidate.EntryR\aentries\x1aQ\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
+	"\binterest\x18\x03 \x01(\x04R\binterest\"!\n" +
+	"\vRevalidated\x12\x12\n" +
+	"\x04good\x18\x01 \x03(\bR\x04good\"\xec\x01\n" +
 	"\x04Stat\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x1c\n" +
 	"\tephemeral\x18\x02 \x01(\bR\tephemeral\x12\x1a\n" +
@@ -2485,82 +2664,88 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_request_proto_goTypes = []any{
-	(Code)(0),              // 0: bastion.v1.Code
-	(Principal_Role)(0),    // 1: bastion.v1.Principal.Role
-	(Op_Kind)(0),           // 2: bastion.v1.Op.Kind
-	(*Request)(nil),        // 3: bastion.v1.Request
-	(*Reply)(nil),          // 4: bastion.v1.Reply
-	(*Error)(nil),          // 5: bastion.v1.Error
-	(*Principal)(nil),      // 6: bastion.v1.Principal
-	(*Open)(nil),           // 7: bastion.v1.Open
-	(*Opened)(nil),         // 8: bastion.v1.Opened
-	(*Leases)(nil),         // 9: bastion.v1.Leases
-	(*Read)(nil),           // 10: bastion.v1.Read
-	(*Answer)(nil),         // 11: bastion.v1.Answer
-	(*Stat)(nil),           // 12: bastion.v1.Stat
-	(*ACL)(nil),            // 13: bastion.v1.ACL
-	(*DirEntry)(nil),       // 14: bastion.v1.DirEntry
-	(*Change)(nil),         // 15: bastion.v1.Change
-	(*Txn)(nil),            // 16: bastion.v1.Txn
-	(*Op)(nil),             // 17: bastion.v1.Op
-	(*Acquire)(nil),        // 18: bastion.v1.Acquire
-	(*Await)(nil),          // 19: bastion.v1.Await
-	(*Sequencer)(nil),      // 20: bastion.v1.Sequencer
-	(*Inspect)(nil),        // 21: bastion.v1.Inspect
-	(*LockInfo)(nil),       // 22: bastion.v1.LockInfo
-	(*Quota)(nil),          // 23: bastion.v1.Quota
-	(*UsageQuery)(nil),     // 24: bastion.v1.UsageQuery
-	(*Usage)(nil),          // 25: bastion.v1.Usage
-	(*CellStatus)(nil),     // 26: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),    // 27: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),  // 28: bastion.v1.ReplicaStatus
-	(*LockInfo_Claim)(nil), // 29: bastion.v1.LockInfo.Claim
-	(*Question)(nil),       // 30: bastion.v1.Question
-	(*Findings)(nil),       // 31: bastion.v1.Findings
+	(Code)(0),                // 0: bastion.v1.Code
+	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
+	(Op_Kind)(0),             // 2: bastion.v1.Op.Kind
+	(*Request)(nil),          // 3: bastion.v1.Request
+	(*Reply)(nil),            // 4: bastion.v1.Reply
+	(*Error)(nil),            // 5: bastion.v1.Error
+	(*Principal)(nil),        // 6: bastion.v1.Principal
+	(*Open)(nil),             // 7: bastion.v1.Open
+	(*Opened)(nil),           // 8: bastion.v1.Opened
+	(*Leases)(nil),           // 9: bastion.v1.Leases
+	(*Read)(nil),             // 10: bastion.v1.Read
+	(*Answer)(nil),           // 11: bastion.v1.Answer
+	(*Revalidate)(nil),       // 12: bastion.v1.Revalidate
+	(*Revalidated)(nil),      // 13: bastion.v1.Revalidated
+	(*Stat)(nil),             // 14: bastion.v1.Stat
+	(*ACL)(nil),              // 15: bastion.v1.ACL
+	(*DirEntry)(nil),         // 16: bastion.v1.DirEntry
+	(*Change)(nil),           // 17: bastion.v1.Change
+	(*Txn)(nil),              // 18: bastion.v1.Txn
+	(*Op)(nil),               // 19: bastion.v1.Op
+	(*Acquire)(nil),          // 20: bastion.v1.Acquire
+	(*Await)(nil),            // 21: bastion.v1.Await
+	(*Sequencer)(nil),        // 22: bastion.v1.Sequencer
+	(*Inspect)(nil),          // 23: bastion.v1.Inspect
+	(*LockInfo)(nil),         // 24: bastion.v1.LockInfo
+	(*Quota)(nil),            // 25: bastion.v1.Quota
+	(*UsageQuery)(nil),       // 26: bastion.v1.UsageQuery
+	(*Usage)(nil),            // 27: bastion.v1.Usage
+	(*CellStatus)(nil),       // 28: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),      // 29: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 30: bastion.v1.ReplicaStatus
+	(*Revalidate_Entry)(nil), // 31: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 32: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 33: bastion.v1.Question
+	(*Findings)(nil),         // 34: bastion.v1.Findings
 }
 var file_request_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
 	10, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	15, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	19, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	20, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	21, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	30, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
-	24, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
-	5,  // 8: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	8,  // 9: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	11, // 10: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	20, // 11: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	22, // 12: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	26, // 13: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	31, // 14: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
-	25, // 15: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	0,  // 16: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 17: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	6,  // 18: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	9,  // 19: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	12, // 20: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	14, // 21: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	13, // 22: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	16, // 23: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	18, // 24: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	23, // 25: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	17, // 26: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 27: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	20, // 28: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	13, // 29: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	29, // 30: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	29, // 31: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	23, // 32: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	28, // 33: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	27, // 34: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	17, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	21, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	22, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	23, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	33, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	26, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
+	12, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
+	5,  // 9: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	8,  // 10: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	11, // 11: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	22, // 12: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	24, // 13: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	28, // 14: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	34, // 15: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
+	27, // 16: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	13, // 17: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	0,  // 18: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 19: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	6,  // 20: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	9,  // 21: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	14, // 22: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	16, // 23: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	31, // 24: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	15, // 25: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	18, // 26: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	20, // 27: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	25, // 28: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	19, // 29: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 30: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	22, // 31: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	15, // 32: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	32, // 33: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	32, // 34: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	25, // 35: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	30, // 36: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	29, // 37: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2569,14 +2754,14 @@ func file_request_proto_init() {
 		return
 	}
 	file_question_proto_init()
-	file_request_proto_msgTypes[14].OneofWrappers = []any{}
+	file_request_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,8 @@ const (
 
 func kindOf(request *pb.Request) int {
 	switch {
+	case request.Revalidate != nil:
+		return kindFill
 	case request.Read == nil:
 		return kindPrompt
 	case request.Read.Interest == 0:

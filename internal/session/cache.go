@@ -39,12 +39,14 @@ type entry struct {
 	// Every invalidation raises doubt. The answer is good if the doubt, with
 	// the cache's own, is what it was when the read was sent (C4).
 	doubt, readAt uint64
+	changed       bool // there is word that the answer may be out of date, beyond a lapse
 
 	used    clock.Instant
 	size    int
-	reading int     // calls in flight
-	first   *Call   // of the application's, if any is
-	behind  []*Call // those that wait to see if its answer is kept
+	reading int      // calls in flight
+	first   *Call    // of the application's, if any is
+	behind  []*Call  // those that wait to see if its answer is kept
+	queued  *suspect // unless nil, it waits to be revalidated
 	watches []*Watch
 	newsBy  clock.Instant // until then a watch's read is likely to be answered at any moment
 }
@@ -109,16 +111,17 @@ func (s *Session) read(e *entry, r *pb.Read, known *Answer, w *window, done func
 	if known != nil {
 		r.Known = known.Version
 	}
-	doubt := s.cache.doubtOf(e)
 	e.reading++
-	return &Call{request: &pb.Request{Read: r}, window: w, patient: r.Wait, done: func(reply *pb.Reply, err error) {
+	c := &Call{request: &pb.Request{Read: r}, window: w, patient: r.Wait, doubt: s.cache.doubtOf(e)}
+	c.done = func(reply *pb.Reply, err error) {
 		e.reading--
 		a, err := newAnswer(r, known, reply, err)
-		if err == nil && reply.Answer.Cacheable && doubt == s.cache.doubtOf(e) { // C4
+		if err == nil && reply.Answer.Cacheable && c.doubt == s.cache.doubtOf(e) { // C4
 			s.keep(e, a)
 		}
 		done(a, err)
-	}}
+	}
+	return c
 }
 
 func newAnswer(r *pb.Read, known *Answer, reply *pb.Reply, err error) (*Answer, error) {
@@ -156,7 +159,7 @@ func (s *Session) keep(e *entry, a *Answer) {
 	if a.statOnly && s.cache.good(e) {
 		return // what we have says as much or more
 	}
-	e.answer, e.readAt = a, s.cache.doubtOf(e)
+	e.answer, e.readAt, e.changed = a, s.cache.doubtOf(e), false
 	s.resize(e, a.SizeVT()+64*len(a.Entries))
 	s.evict()
 }
@@ -223,7 +226,7 @@ func (s *Session) invalidate(inv *pb.Invalidation) {
 	if inv.All {
 		s.distrustAll() // A2
 	} else if e := s.cache.byName[inv.Name]; e != nil {
-		e.doubt++
+		e.doubt, e.changed = e.doubt+1, true
 		s.rewatch(e)
 	} else {
 		s.forget(inv.Name)
@@ -237,6 +240,8 @@ func (s *Session) distrustAll() {
 	s.cache.doubt++
 	s.cache.voided = len(s.cache.all)
 	for _, e := range s.cache.all {
-		s.rewatch(e)
+		if len(e.watches) > 0 && e.answer != nil {
+			s.suspect(e) // F4
+		}
 	}
 }

@@ -33,6 +33,7 @@ type Call struct {
 	window   *window                // nil if it need not wait its turn
 	deadline clock.Instant          // zero if it has none
 	patient  bool                   // it may rightly go unanswered for long
+	doubt    uint64                 // for a read: its entry's, from before it was sent (C4)
 
 	phase   phase
 	place   *list.Element // while waiting

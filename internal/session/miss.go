@@ -12,12 +12,6 @@ import (
 // 30,000 watch would otherwise be slowed by their reads of the old value.
 const watchWait = 250 * time.Millisecond
 
-// Each miss after a lapse also revalidates this many entries, if they were used this lately.
-const (
-	revalidateEntries = 16
-	revalidateUsed    = time.Minute
-)
-
 // Read asks the master for a name that Cached did not have, and keeps the
 // answer if it may. If the name is on its way already it waits for that, or a
 // slow cell would be asked for ever more copies, and grow slower.
@@ -25,13 +19,21 @@ func (s *Session) Read(now clock.Instant, name string, statOnly bool, done func(
 	s.advance(now)
 	s.stats.Misses++
 	e := s.entry(name)
-	if e.first != nil || s.awaitWatch(e) {
-		c := s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, done)
-		c.phase, e.behind = joined, append(e.behind, c)
-		return c
+	switch {
+	case e.presumed(statOnly):
+		defer s.revalidate()
+		return s.join(e, &s.suspect(e).reads, statOnly, done)
+	case e.first != nil || s.awaitWatch(e):
+		return s.join(e, &e.behind, statOnly, done)
 	}
-	defer s.revalidate()
 	return s.lead(e, statOnly, done)
+}
+
+// join makes a read that is not sent, but waits among others.
+func (s *Session) join(e *entry, others *[]*Call, statOnly bool, done func(*Answer, error)) *Call {
+	c := s.read(e, &pb.Read{StatOnly: statOnly}, e.covering(statOnly), &s.calls.reads, done)
+	c.phase, *others = joined, append(*others, c)
+	return c
 }
 
 // awaitWatch reports whether a read should wait for the entry's watch, and if
@@ -69,31 +71,23 @@ func (s *Session) lead(e *entry, statOnly bool, done func(*Answer, error)) *Call
 	return s.begin(e.first)
 }
 
-// revalidate asks after a few more of the entries that were voided all at once
-// (C6), in the frame of a read that must go anyway. A fleet that met each by a
-// miss of its own would take several times as long to recover.
-func (s *Session) revalidate() {
-	c := &s.cache
-	for n := 0; min(c.voided, len(c.all)) > 0 && n < revalidateEntries; n++ {
-		c.voided = min(c.voided, len(c.all)) - 1
-		if e := c.all[c.voided]; e.answer != nil && e.idle() && !c.good(e) && s.now.Sub(e.used) < revalidateUsed {
-			s.lead(e, e.answer.statOnly, func(*Answer, error) {})
-		}
-	}
-}
-
-// follow takes up the reads that waited for another. Its answer may be from
-// before they began, so they can have it only as a cache hit, or ask for themselves.
 func (s *Session) follow(e *entry) {
 	behind := e.behind
 	e.behind = nil
-	for _, c := range behind {
+	s.takeUp(e, behind)
+}
+
+// takeUp goes on with reads that waited for another call. Its answer may be from
+// before they began, so they can have it only as a cache hit, or ask for themselves.
+func (s *Session) takeUp(e *entry, reads []*Call) {
+	for _, c := range reads {
 		if c.phase != joined {
-			continue // cancelled
+			continue // cancelled, or answered
 		}
 		if a := s.current(s.now, s.cache.byName[e.name], c.request.Read.StatOnly); a != nil {
 			s.finish(c, &pb.Reply{Answer: a.Answer}, nil)
 		} else {
+			c.doubt = s.cache.doubtOf(e)
 			s.begin(c)
 		}
 	}

@@ -60,11 +60,12 @@ type Session struct {
 	renewAt                  clock.Instant // of the next KeepAlive
 	lastKeepAlive            clock.Instant
 
-	cache   cache
-	calls   calls
-	contact contact
-	out     *pb.ClientFrame // all but requests, for the next Flush
-	stats   Stats
+	cache        cache
+	revalidation revalidation
+	calls        calls
+	contact      contact
+	out          *pb.ClientFrame // all but requests, for the next Flush
+	stats        Stats
 }
 
 // New starts to open a session.
@@ -205,6 +206,7 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 	if f.Ended {
 		s.expire()
 	}
+	s.revalidate()
 	if f.Adrift && s.contact.askedSince == 0 && !s.Finished() {
 		s.keepAlive() // our patience with this proxy runs from then
 	}

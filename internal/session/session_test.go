@@ -156,24 +156,6 @@ func TestChangeFailsAsOverloadedOnlyIfItCannotHaveBeenTaken(t *testing.T) {
 	}
 }
 
-func TestOneMissAfterALapseRevalidatesOthers(t *testing.T) {
-	c := open(1 << 20)
-	c.fill("/f")
-	c.fill("/g")
-	c.now = c.now.Add(cacheLease)
-	c.Connected(c.now)
-	c.Receive(c.now, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: int64(c.now), Leases: &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease)}}})
-	c.Read(c.now, "/f", false, func(*session.Answer, error) {})
-	asked, _ := c.sent()
-	if len(asked) != 2 || asked[1].Read.Known != 1 || c.caches("/g") {
-		t.Fatalf("it asked %v, and answers for /g: %v", asked, c.caches("/g"))
-	}
-	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: asked[1].Id, Answer: &pb.Answer{Version: 1, Unchanged: true, Cacheable: true}}}})
-	if !c.caches("/g") {
-		t.Error("the entry that was found unchanged does not answer")
-	}
-}
-
 func TestReadWaitsForItsWatchButNotForLong(t *testing.T) {
 	for _, answered := range []bool{true, false} {
 		c := open(1 << 20)

@@ -11,7 +11,8 @@ import (
 //
 // The cell keeps nothing for it but interest. At every moment a watch either
 // has a good cache entry, which the cell must invalidate before a change, or a
-// read in flight, which is sent again until it is answered. So no change can
+// read in flight, which is sent again until it is answered, or waits for a
+// revalidation, which leaves it with one of the two. So no change can
 // pass it by, across failovers too (P9, F4): that follows from P4.
 type Watch struct {
 	entry *entry
@@ -65,16 +66,21 @@ func (s *Session) poll(w *Watch) {
 			return
 		}
 		w.see(a)
-		if !s.cache.good(e) || e.answer.Version != a.Version {
+		if !s.covered(w) {
 			s.poll(w)
 		}
 	})
 	s.begin(w.call)
 }
 
+// covered reports whether the cell must tell us before the name differs from what the watch last told.
+func (s *Session) covered(w *Watch) bool {
+	return s.cache.good(w.entry) && w.entry.answer.Version == w.last.Version
+}
+
 func (s *Session) rewatch(e *entry) {
 	for _, w := range e.watches {
-		if w.call == nil {
+		if w.call == nil && !s.covered(w) {
 			e.newsBy = s.now.Add(watchWait)
 			s.poll(w)
 		}

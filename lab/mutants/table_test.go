@@ -77,7 +77,7 @@ var table = []mutant{
 		in("master/read.go", "contest == nil // C3", "true // C3")},
 
 	{"C4", "a client keeps an answer that an invalidation overtook", script("cache_overtaken"),
-		in("session/cache.go", " && doubt == s.cache.doubtOf(e) {", " && doubt != 0 {")},
+		in("session/cache.go", " && c.doubt == s.cache.doubtOf(e) {", " && c.doubt != 0 {")},
 
 	{"C5", "renewals carry no invalidations", script("cache_lost_invalidation"),
 		in("master/lease.go", "if len(owed) > 0 {", "if false {")},
@@ -89,6 +89,21 @@ var table = []mutant{
 
 	{"C7", "acknowledgements count in any epoch", script("cache_old_acknowledgement"),
 		in("master/round.go", "if acks.Ack.GetEpoch() != m.epoch {", "if false {")},
+
+	{"C8", "an entry is good at any version", script("cache_revalidate"),
+		in("master/revalidate.go", "found.Version() == e.Version", "true")},
+	{"C8", "an entry is good though its name has gone", script("cache_revalidate"),
+		in("master/revalidate.go", "found.Version() == e.Version", "found.Version() <= e.Version")},
+	{"C8", "an entry is good while a change to it is on its way", script("cache_revalidate"),
+		in("master/revalidate.go", "contest == nil &&", "(contest == nil || true) &&")},
+	{"C8", "an entry is good though the right to it is lost", script("acl_revoke_lapsed"),
+		in("master/revalidate.go", "err == nil &&", "(err == nil || true) &&")},
+	{"C8", "an entry is good without its interest", catcher{"master", "TestEntryIsGoodOnlyWithItsInterest"},
+		in("master/revalidate.go", "found.HasInterest(sess, e.Interest) &&", "")},
+	{"C8", "a client keeps a verdict that was overtaken", catcher{"session", "TestOvertakenRevalidationIsNotKept"},
+		in("session/revalidate.go", "if sus.doubt == s.cache.doubtOf(e) {", "if true {")},
+	{"C8", "a verdict answers reads that began after it was asked for", catcher{"session", "TestRevalidationAnswersNoLaterRead"},
+		in("session/revalidate.go", "range sus.reads {", "range func() []*Call { if e.queued == nil { return sus.reads }; return append(sus.reads, e.queued.reads...) }() {")},
 
 	{"F1", "a new master assumes no cache leases", script("failover"),
 		in("master/lease.go", "until = max(until, m.leases.inheritedCache)", "_ = until")},
@@ -104,7 +119,11 @@ var table = []mutant{
 		in("state/session.go", "case c.Request < last.Id:", "case false:")},
 
 	{"F4", "a watch does not ask again after a lapse", script("watch_lapse"),
-		in("session/cache.go", "range s.cache.all {\n\t\ts.rewatch(e)", "range s.cache.all[:0] {\n\t\ts.rewatch(e)")},
+		in("session/cache.go", "s.suspect(e) // F4", "")},
+	{"F4", "nor after its entry is found not to be good", script("watch_lapse"),
+		in("session/revalidate.go", "s.rewatch(e) // F4", "")},
+	{"F4", "a watch is content with a good entry of another version", catcher{"session", "TestWatchHearsWhatAReadFoundWhileItWaitedForRevalidation"},
+		in("session/watch.go", " && w.entry.answer.Version == w.last.Version", "")},
 
 	{"A1", "reads are not checked", script("acl"),
 		in("master/access.go", "return c, err", "_ = err; return c, nil")},

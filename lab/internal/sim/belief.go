@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -46,6 +47,10 @@ func (c *client) overhear(f *pb.ServerFrame) {
 			c.reach(Refused)
 		case r.Answer.GetUnchanged():
 			c.reach(Revalidated)
+		case slices.Contains(r.Revalidated.GetGood(), false):
+			c.reach(RevalidatedBad)
+		case r.Revalidated != nil:
+			c.reach(RevalidatedGood)
 		}
 	}
 }

@@ -29,6 +29,8 @@ const (
 	CacheLeaseLapsed        Path = "renewal after the cache lease lapsed"
 	RenewalWithInvalidation Path = "renewal carried an invalidation"
 	Revalidated             Path = "cached answer revalidated by version"
+	RevalidatedGood         Path = "revalidation found an entry good"
+	RevalidatedBad          Path = "revalidation found an entry not good"
 	InterestDropped         Path = "interest removed"
 	Redone                  Path = "change put off for a name not invalidated"
 	WatchFired              Path = "watch fired"

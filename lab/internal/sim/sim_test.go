@@ -13,7 +13,7 @@ var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,
 	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
 	ReadFetched, FetchOvertaken, FetchInInstall, CrashInFetch,
-	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, InterestDropped, Redone, WatchFired,
+	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, RevalidatedGood, RevalidatedBad, InterestDropped, Redone, WatchFired,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	LeftSilentProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
 	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
