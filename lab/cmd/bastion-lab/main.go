@@ -40,7 +40,7 @@ func main() {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(runCommand(), simCommand(), demoCommand(), setupCommand(), shardCommand(), mergeCommand())
 	root.AddCommand(tortureCommand(), compareCommand(), peakCommand(), etcdCommand())
-	root.AddCommand(overloadCommand(), neighboursCommand(), fleetCommand())
+	root.AddCommand(overloadCommand(), offerCommand(), neighboursCommand(), fleetCommand())
 
 	// There are files to remove, even if whoever was reading our output has gone.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)

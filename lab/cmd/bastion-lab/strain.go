@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -29,12 +30,32 @@ func overloadCommand() *cobra.Command {
 	cmd.Flags().Float64Var(&o.PeakPerS, "peak", 0, "take this `rate` as the peak, and do not search")
 	cmd.Flags().Float64Var(&o.Factor, "factor", 2, "offer this many times the peak")
 	cmd.Flags().DurationVar(&o.Deadline, "deadline", time.Second, "how long each caller waits")
+	cmd.Flags().IntVar(&o.Offerers, "offerers", 0, "processes that make the offer (default: as many as needed)")
+	return cmd
+}
+
+// offerCommand is how the lab runs itself as each of overload's offerers.
+func offerCommand() *cobra.Command {
+	var f driverFlags
+	cmd := &cobra.Command{
+		Use:    "offer",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := f.clientsSystem()
+			if err != nil {
+				return err
+			}
+			return strain.RunOfferer(cmd.Context(), s, os.Stdin, os.Stdout)
+		},
+	}
+	f.register(cmd)
 	return cmd
 }
 
 func (f *peakFlags) overload(ctx context.Context, o strain.Overload) error {
-	if o.Trial = f.search.Trial; o.PeakPerS < 0 || o.Factor <= 0 || o.Deadline <= 0 {
-		return errors.New("--peak, --factor and --deadline must be above zero")
+	if o.Trial = f.search.Trial; o.PeakPerS < 0 || o.Factor <= 0 || o.Deadline <= 0 || o.Offerers < 0 {
+		return errors.New("--peak, --factor, --deadline and --offerers must be above zero")
 	}
 	cfg, err := f.prepare()
 	if err != nil {
@@ -50,15 +71,16 @@ func (f *peakFlags) overload(ctx context.Context, o strain.Overload) error {
 			return exitStatus(broken)
 		}
 	}
-	debug.SetGCPercent(driverGCPercent)
+	o.Offerer = []string{cfg.Shard[0], "offer", "--system", f.system.name}
 	out, err := o.Run(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	if out.DriverLagP99Ms > out.DeadlineMs/10 {
-		report("the writes were begun too late for these figures to be the servers': try more cores, or a quieter machine")
+		report("the writes were begun too late for these figures to be the servers': try --server-cores, or a quieter machine")
 	}
-	fmt.Printf("%.0f writes/s offered, each for %v; driver lag p99 %.1f ms\n\n", out.OfferedPerS, o.Deadline, out.DriverLagP99Ms)
+	fmt.Printf("%.0f writes/s wanted and %.0f offered on time, each for %v; driver lag p99 %.1f ms\n\n",
+		out.WantedPerS, out.OfferedPerS, o.Deadline, out.DriverLagP99Ms)
 	fmt.Printf("%-10s %10s %10s %10s\n", "", "a second", "p50 ms", "p99 ms")
 	for i, fate := range []strain.Fate{out.Completed, out.Refused, out.TimedOut} {
 		fmt.Printf("%-10s %10.0f %10.1f %10.1f\n", []string{"completed", "refused", "timed out"}[i], fate.PerS, fate.P50Ms, fate.P99Ms)

@@ -45,6 +45,8 @@ type Config struct {
 	// OwnGroups runs each replica in a group of its own, by which Isolate knows
 	// the connections that it dials from an address that is not its own. It needs root.
 	OwnGroups bool
+	// Cores, if there are any, are all that the servers may use.
+	Cores Cores
 }
 
 // A Cell is a set of running servers.
@@ -75,10 +77,10 @@ func Start(cfg Config) (*Cell, error) {
 		if out, err := Command(found).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%v: %w\n%s", found, err, out)
 		}
-		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, ownGroup: cfg.OwnGroups, failed: c.failed})
+		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, ownGroup: cfg.OwnGroups, cores: cfg.Cores, failed: c.failed})
 	}
 	for _, node := range nodes("p", cfg.Proxies) {
-		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), failed: c.failed})
+		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), cores: cfg.Cores, failed: c.failed})
 	}
 	for _, s := range c.Servers() {
 		if err := s.start(); err != nil {

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -17,6 +18,7 @@ type Server struct {
 	argv      []string
 	slowable  bool
 	ownGroup  bool
+	cores     Cores
 	syncDelay atomic.Int64
 	failed    chan<- error
 
@@ -46,9 +48,9 @@ func (s *Server) start() error {
 	if s.ownGroup {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: groupOf(s.Addr.Addr()), NoSetGroups: true}
 	}
-	var prepare func() error
+	prepare := s.cores.Confine
 	if s.slowable {
-		prepare = func() error { return delaySyncs(&s.syncDelay, p.gone) }
+		prepare = func() error { return errors.Join(s.cores.Confine(), delaySyncs(&s.syncDelay, p.gone)) }
 	}
 	exited, err := Spawn(cmd, prepare)
 	if err != nil {

@@ -70,7 +70,7 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 			"--shard", fmt.Sprint(i), "--shards", fmt.Sprint(r.Shards), "--board", board, "--start", "-", "--out", s.out,
 		}))
 		s.cmd.Env = append(slices.Clone(settings), os.Environ()...)
-		if err := f.launch(s, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
+		if err := f.launch(s, r.driverCores, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
 			return f, err
 		}
 	}
@@ -92,13 +92,13 @@ func (r *run) driverRuntime() []string {
 	return []string{threads, "GOGC=400"}
 }
 
-func (f *fleet) launch(s *shard, fail func(error)) (err error) {
+func (f *fleet) launch(s *shard, cores cell.Cores, fail func(error)) (err error) {
 	if s.stdin, err = s.cmd.StdinPipe(); err != nil {
 		return err
 	}
 	bulletins, stdout := io.Pipe()
 	s.cmd.Stdout, s.cmd.Stderr = stdout, os.Stderr
-	exited, err := cell.Spawn(s.cmd, nil)
+	exited, err := cell.Spawn(s.cmd, cores.Confine)
 	if err != nil {
 		return err
 	}

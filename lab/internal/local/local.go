@@ -40,6 +40,8 @@ type Config struct {
 	Shard []string
 	// Proxies and Shards are numbers of processes, or Enough.
 	Proxies, Shards int
+	// ServerCores, unless it is 0, is how many cores the servers are held to. The drivers get the others.
+	ServerCores int
 	// Dir is where the run makes its temporary directory, "" for the usual
 	// place. With Keep the logs and histories are left there.
 	Dir  string
@@ -59,6 +61,10 @@ type Stage struct {
 	System     system.System
 	Cell       *cell.Cell
 	Begin, End time.Time // of the timed part
+
+	// These are for a process that adds clients of its own.
+	Certs string // the directory of credentials, with TLS
+	Cores cell.Cores
 }
 
 type run struct {
@@ -67,6 +73,9 @@ type run struct {
 	dir     string
 	cell    *cell.Cell
 	masters *masterWatch
+	certs   string
+
+	serverCores, driverCores cell.Cores
 }
 
 // Run runs a workload. Whatever it returns, it leaves no process behind.
@@ -105,12 +114,12 @@ func (r *run) secure() (err error) {
 	if !r.TLS {
 		return nil
 	}
-	certs := filepath.Join(r.dir, "certs")
-	if err := system.IssueCertificates(certs, replicas); err != nil {
+	r.certs = filepath.Join(r.dir, "certs")
+	if err := system.IssueCertificates(r.certs, replicas); err != nil {
 		return err
 	}
-	r.Shard = slices.Concat(r.Shard, []string{"--certs", certs})
-	r.System, err = r.System.(system.Bastion).Secure(certs)
+	r.Shard = slices.Concat(r.Shard, []string{"--certs", r.certs})
+	r.System, err = r.System.(system.Bastion).Secure(r.certs)
 	return err
 }
 
@@ -119,7 +128,7 @@ func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *fig
 		r.w.Name, r.Scale, r.w.Sessions(), r.Shards, replicas, r.Proxies)
 	r.cell, err = cell.Start(cell.Config{
 		Commands: r.System, Dir: r.dir, Replicas: replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.SlowDisk),
-		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork(),
+		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork(), Cores: r.serverCores,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -204,7 +213,8 @@ func (r *run) startBeside(ctx context.Context, begin time.Time) <-chan error {
 	if r.Beside == nil {
 		close(done)
 	} else {
-		go func() { done <- r.Beside(ctx, Stage{r.System, r.cell, begin, begin.Add(r.w.Duration.Duration)}) }()
+		at := Stage{r.System, r.cell, begin, begin.Add(r.w.Duration.Duration), r.certs, r.driverCores}
+		go func() { done <- r.Beside(ctx, at) }()
 	}
 	return done
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
@@ -40,7 +41,12 @@ func connectionsPerProcess() float64 {
 	return max(most-max(100, most/20), 1)
 }
 
-func (r *run) plan() error {
+func (r *run) plan() (err error) {
+	if r.ServerCores != 0 {
+		if r.serverCores, r.driverCores, err = cell.SplitCores(r.ServerCores); err != nil {
+			return err
+		}
+	}
 	room := connectionsPerProcess()
 	if r.System.Traits().Peer {
 		if r.Proxies > 0 || r.w.Has(workload.SlowDisk) {
@@ -117,6 +123,9 @@ func proxiesFor(w *workload.Workload, room float64) int {
 	}
 	return needed + max(atOnce, min(inAll, needed))
 }
+
+// ProxiesForWrites returns how many proxies a run would have that had few sessions, no faults, and this many writes a second.
+func ProxiesForWrites(perS float64) int { return int(math.Ceil(perS/changesPerProxy)) + 1 }
 
 // PeerScale returns the largest scale, up to 1, at which replicas with no
 // proxies can hold a workload's connections. It allows for the loss of one, or

@@ -93,14 +93,14 @@ func (n Neighbour) Try(ctx context.Context, cfg local.Config, took time.Duration
 }
 
 func (n Neighbour) writeFlatOut(ctx context.Context, at local.Stage, written *atomic.Int64) error {
-	s, err := dial(ctx, at)
+	if err := makeRoot(ctx, at); err != nil {
+		return err
+	}
+	s, err := dial(ctx, at.System, at.Cell.ClientAddrs())
 	if err != nil {
 		return err
 	}
 	defer s.Abandon()
-	if err := makeRoot(ctx, s); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithDeadline(ctx, at.End)
 	defer cancel()
 	var writers sync.WaitGroup

@@ -2,19 +2,15 @@ package strain
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"iter"
 	"math"
-	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/local"
-	"github.com/tallowmere/bastion/lab/internal/system"
-	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
 // bystanders have something to lose with their sessions.
@@ -31,26 +27,23 @@ groups:
     ops: [{op: write, on: keys, rate: 100}]
 `
 
-// The writes are those of package peak.
-const (
-	writers = 256
-	keys    = 10_000
-	skew    = 0.99
-	size    = 1 << 10
-
-	dispatchers = 16 // each deals out arrivals to its share of the writers
-)
+// writesPerOfferer, in a second, is well within what one process can begin on time.
+const writesPerOfferer = 40_000
 
 // An Overload is an offer of more writes than can be answered, from callers who
 // each wait only so long.
 type Overload struct {
 	PeakPerS, Factor float64
 	Trial, Deadline  time.Duration
+
+	Offerer  []string // the command that calls RunOfferer
+	Offerers int      // 0 for as many as are needed
 }
 
 // An Outcome says what became of the writes that were due in the timed part.
 type Outcome struct {
-	OfferedPerS float64 `json:"offered_per_s"`
+	WantedPerS  float64 `json:"wanted_per_s"`
+	OfferedPerS float64 `json:"offered_per_s"` // begun before a tenth of their time had gone
 	DeadlineMs  float64 `json:"deadline_ms"`
 	ShareOfPeak float64 `json:"share_of_peak"` // that was completed
 
@@ -70,95 +63,58 @@ type Fate struct {
 	P99Ms float64 `json:"p99_ms"`
 }
 
-// Run makes the offer to a fresh cell.
+// Run makes the offer to a fresh cell, with as many proxies as it had at its peak.
 func (o Overload) Run(ctx context.Context, cfg local.Config) (*Outcome, error) {
-	t := &tally{completed: figures.NewHistogram(), refused: figures.NewHistogram(), timedOut: figures.NewHistogram(), lag: figures.NewHistogram()}
+	t := newTally()
 	cfg.Workload, cfg.Scale = fmt.Appendf(nil, bystanders, o.Trial/2, o.Trial), 1
+	if cfg.Proxies == local.Enough && !cfg.System.Traits().Peer {
+		cfg.Proxies = local.ProxiesForWrites(o.PeakPerS)
+	}
 	cfg.Beside = func(ctx context.Context, at local.Stage) error { return o.offer(ctx, at, t) }
 	figs, err := local.Run(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
 	out := &Outcome{
-		OfferedPerS: o.PeakPerS * o.Factor, DeadlineMs: o.Deadline.Seconds() * 1000,
-		Completed: o.fate(t.completed), Refused: o.fate(t.refused), TimedOut: o.fate(t.timedOut),
-		SessionsLost: t.lost + figs.SessionsLost, DriverLagP99Ms: o.fate(t.lag).P99Ms, Bystanders: figs,
+		WantedPerS: o.PeakPerS * o.Factor, OfferedPerS: o.perS(t.onTime), DeadlineMs: o.Deadline.Seconds() * 1000,
+		Completed: o.fate(t.waits[completed]), Refused: o.fate(t.waits[refused]), TimedOut: o.fate(t.waits[timedOut]),
+		SessionsLost: t.lost + figs.SessionsLost, DriverLagP99Ms: o.fate(t.waits[begun]).P99Ms, Bystanders: figs,
 	}
 	out.ShareOfPeak = out.Completed.PerS / o.PeakPerS
 	return out, nil
 }
 
+func (o Overload) perS(count int64) float64 { return math.Round(float64(count) / o.Trial.Seconds()) }
+
 func (o Overload) fate(h *hdrhistogram.Histogram) Fate {
 	ms := func(percent float64) float64 {
 		return float64(h.ValueAtPercentile(percent)) / float64(time.Millisecond)
 	}
-	return Fate{math.Round(float64(h.TotalCount()) / o.Trial.Seconds()), ms(50), ms(99)}
+	return Fate{o.perS(h.TotalCount()), ms(50), ms(99)}
 }
 
+// offer runs the offerers, and adds up what they report.
 func (o Overload) offer(ctx context.Context, at local.Stage, t *tally) error {
-	sessions := make([]system.Session, writers)
-	for i := range sessions {
-		s, err := dial(ctx, at)
-		if err != nil {
-			return err
-		}
-		defer s.Abandon()
-		sessions[i] = s
-	}
-	if err := makeRoot(ctx, sessions[0]); err != nil {
+	err := makeRoot(ctx, at)
+	if err != nil {
 		return err
 	}
-	law, data := workload.NewLaw(keys, skew, 0), incompressible(size)
-	var running sync.WaitGroup
-	for d := range dispatchers {
-		running.Go(func() {
-			dice := rand.New(rand.NewPCG(1, uint64(d)))
-			for due := range arrivals(ctx, dice, o.PeakPerS*o.Factor/dispatchers, at.End) {
-				s, path := sessions[d+dispatchers*dice.IntN(writers/dispatchers)], file(law.Draw(dice))
-				running.Go(func() {
-					ctx, cancel := context.WithDeadline(ctx, due.Add(o.Deadline))
-					defer cancel()
-					lag := time.Since(due)
-					if _, err := s.Write(ctx, path, data, system.Write{}); due.After(at.Begin) {
-						t.record(lag, time.Since(due), o.Deadline, err)
-					}
-				})
-			}
-		})
+	rate, n := o.PeakPerS*o.Factor, o.Offerers
+	if n == 0 {
+		n = int(math.Ceil(rate / writesPerOfferer))
 	}
-	running.Wait()
-	for _, s := range sessions {
-		if s.AwaitSafe(ctx) == nil && s.Err() != nil {
-			t.lost++
+	n = min(n, writers)
+	done := make(chan error, n)
+	for i := range n {
+		sessions := (writers + i) / n // these add up to writers
+		part := offer{
+			Cell: at.Cell.ClientAddrs(), Seed: uint64(i), Sessions: sessions, PerS: rate * float64(sessions) / writers,
+			Deadline: o.Deadline, Begin: at.Begin, End: at.End,
 		}
+		go func() { done <- part.delegate(ctx, o.Offerer, at, t) }()
 	}
-	return nil
-}
-
-// arrivals yields the times of a Poisson process, each when it has come or as soon after as it can.
-func arrivals(ctx context.Context, dice *rand.Rand, rate float64, end time.Time) iter.Seq[time.Time] {
-	return func(yield func(time.Time) bool) {
-		for due := time.Now(); due.Before(end) && ctx.Err() == nil && yield(due); time.Sleep(time.Until(due)) {
-			due = due.Add(time.Duration(dice.ExpFloat64() / rate * float64(time.Second)))
-		}
+	for range n {
+		err = errors.Join(err, <-done)
 	}
-}
-
-type tally struct {
-	mu                                sync.Mutex
-	completed, refused, timedOut, lag *hdrhistogram.Histogram
-	lost                              int
-}
-
-func (t *tally) record(lag, took, deadline time.Duration, err error) {
-	fate := t.completed
-	if took >= deadline {
-		fate = t.timedOut
-	} else if err != nil {
-		fate = t.refused
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	_ = t.lag.RecordValue(int64(max(lag, 0))) // no run is long enough to be out of range
-	_ = fate.RecordValue(int64(max(took, 0)))
+	return err
 }

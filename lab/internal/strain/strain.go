@@ -3,12 +3,13 @@
 //
 // Each trial is an ordinary checked run, whose sessions are the bystanders. What
 // a workload cannot say, a deadline or "flat out", is played beside it by real
-// clients in this process, on files of their own. Their answers are not checked.
+// clients, on files of their own. Their answers are not checked.
 package strain
 
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -31,16 +32,20 @@ func incompressible(size int) []byte {
 	return data
 }
 
-func dial(ctx context.Context, at local.Stage) (system.Session, error) {
+func dial(ctx context.Context, s system.System, cell []string) (system.Session, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTime)
 	defer cancel()
-	return at.System.Dial(ctx, at.Cell.ClientAddrs(), func(ctx context.Context, addr string) (net.Conn, error) {
+	return s.Dial(ctx, cell, func(ctx context.Context, addr string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	})
 }
 
-func makeRoot(ctx context.Context, s system.Session) error {
+func makeRoot(ctx context.Context, at local.Stage) error {
+	s, err := dial(ctx, at.System, at.Cell.ClientAddrs())
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, setupTime)
 	defer cancel()
-	return s.Mkdir(ctx, root)
+	return errors.Join(s.Mkdir(ctx, root), s.Close(ctx))
 }
