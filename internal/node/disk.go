@@ -20,6 +20,9 @@ func (n *Node) save(now clock.Instant) {
 	if n.saving || n.incoming != nil || now < n.saveAt {
 		return
 	}
+	if n.state.Rewriting() && !n.flush && now < n.saveAt.Add(maxSaveDelay) {
+		return
+	}
 	if at := n.consensus.Position(); at.Index > n.savedIndex || n.flush {
 		n.out.Save(Save{Position: at, Changes: n.state.TakeChanges(), Flush: n.flush})
 		n.saving, n.flush, n.savedIndex, n.saveAt = true, false, at.Index, now.Add(saveEvery)

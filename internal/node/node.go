@@ -20,6 +20,9 @@ import (
 // durable, so this only trades the store's work against the length of a replay.
 const saveEvery = 100 * time.Millisecond
 
+// maxSaveDelay is how much further it trails while the same files are written over and over.
+const maxSaveDelay = 900 * time.Millisecond
+
 // Config is what a node starts with.
 type Config struct {
 	Consensus consensus.Config

@@ -53,8 +53,8 @@ func contentsKey(path string) string { return FirstContentsKey + path }
 type contents struct {
 	room Room
 
-	unsaved      []resident // oldest first
-	recent       []resident // likewise
+	saving       []resident // taken, and not yet saved
+	recent       []resident // oldest first
 	recentBytes  int
 	taken, saved uint64 // the revisions of the last TakeChanges, and of the store
 
@@ -90,21 +90,29 @@ func (s *State) noteContents(path string, n *node) {
 	if old.isApart() || n.isApart() {
 		s.dirty[contentsKey(path)] = struct{}{}
 	}
-	if n.isApart() {
-		s.contents.unsaved = append(s.contents.unsaved, resident{path, n.generation, n.size()})
+}
+
+// takeContents returns those that are to be saved for a path, or nil if it has none apart.
+func (s *State) takeContents(path string) []byte {
+	n := s.tree.nodes[path]
+	if !n.isApart() {
+		return nil
 	}
+	s.contents.saving = append(s.contents.saving, resident{path, n.generation, n.size()})
+	return n.contents
 }
 
 // Saved says that the changes last taken can be read from the store.
 func (s *State) Saved() {
 	c := &s.contents
-	// The files of one change come in a map's order, and a simulation must replay exactly.
-	slices.SortFunc(c.unsaved, func(a, b resident) int {
+	// They were taken in a map's order, and a simulation must replay exactly.
+	slices.SortFunc(c.saving, func(a, b resident) int {
 		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.path, b.path))
 	})
-	for c.saved = c.taken; len(c.unsaved) > 0 && c.unsaved[0].generation <= c.saved; c.unsaved = c.unsaved[1:] {
-		c.keep(c.unsaved[0])
+	for _, r := range c.saving {
+		c.keep(r)
 	}
+	c.saved, c.saving = c.taken, nil
 	s.spill()
 }
 

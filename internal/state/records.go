@@ -60,13 +60,20 @@ type changedRecord struct {
 	contents []byte     // which are their record's value as they are
 }
 
+// Rewriting reports whether the changes since TakeChanges are many, and mostly
+// to records that had changed already. To wait then spares the store the most.
+func (s *State) Rewriting() bool {
+	const many = 1000
+	return s.revision-s.contents.taken > uint64(len(s.dirty)+many)
+}
+
 // TakeChanges returns the changes since it was last called.
 func (s *State) TakeChanges() Changes {
 	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.register.take()}
 	for key := range s.dirty {
 		r := changedRecord{key: key, value: s.record(key)}
-		if key[0] == kindContents && s.tree.nodes[key[1:]].isApart() {
-			r.contents = s.tree.nodes[key[1:]].contents
+		if key[0] == kindContents {
+			r.contents = s.takeContents(key[1:])
 		}
 		changes.records = append(changes.records, r)
 	}
