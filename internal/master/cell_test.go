@@ -255,7 +255,7 @@ func (c *cell) runMaster() (busy bool) {
 	}
 	c.uplinks = nil
 	c.master.Propose(c.now, func(data []byte) bool {
-		c.log = append(c.log, data)
+		c.log = append(c.log, slices.Clone(data))
 		return true
 	})
 	for ; len(c.log) > 0 && !c.logHeld; c.log, busy = c.log[1:], true {

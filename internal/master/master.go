@@ -48,6 +48,7 @@ type Master struct {
 
 	unproposed, proposed []*proposal
 	proposedAt           clock.Instant
+	encoding             []byte // of the last
 
 	auditAt   clock.Instant
 	auditSlot int

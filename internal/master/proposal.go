@@ -1,6 +1,7 @@
 package master
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -37,6 +38,7 @@ type proposal struct {
 	changes []*change // one for each of batch.Commands
 	reads   []read    // one for each of batch.Gained
 	size    int
+	encoded int // bytes, once it is proposed
 }
 
 // filling returns the proposal that takes the next item, of the given size.
@@ -90,7 +92,7 @@ func (m *Master) ProposeAt() clock.Instant {
 	return m.proposedAt.Add(gap)
 }
 
-// Propose offers the log what is ready, in order, until the log refuses.
+// Propose offers the log what is ready, in order, until the log refuses. The log must not keep the data.
 func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) {
 	m.now = now
 	for _, sh := range m.shares.endRests(now) {
@@ -98,7 +100,9 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 	}
 	for now >= m.ProposeAt() {
 		p := m.unproposed[0]
-		if !appendToLog(pb.Encode(&p.batch)) {
+		p.encoded = p.batch.SizeVT()
+		m.encoding = slices.Grow(m.encoding[:0], p.encoded)[:p.encoded]
+		if pb.EncodeInto(m.encoding, &p.batch); !appendToLog(m.encoding) {
 			return
 		}
 		m.unproposed[0], m.proposedAt = nil, now
@@ -106,8 +110,17 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 	}
 }
 
-// Applied takes the outcomes of the oldest entry that this master has
-// proposed and not yet heard of.
+// Committed returns the oldest batch that this master has proposed and not yet
+// heard of, given its entry, which then need not be decoded.
+func (m *Master) Committed(data []byte) *pb.Batch {
+	p := m.proposed[0]
+	if len(data) != p.encoded {
+		panic("master: the entry that was committed is not the one that was proposed")
+	}
+	return &p.batch
+}
+
+// Applied takes the outcomes of that batch.
 func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	m.now = now
 	p := m.proposed[0]

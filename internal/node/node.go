@@ -184,10 +184,7 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	if n.rhythm.beat(now); e.Data == nil {
 		return
 	}
-	batch := &pb.Batch{}
-	if err := batch.UnmarshalVT(e.Data); err != nil {
-		panic(fmt.Sprintf("node: committed entry %d does not decode: %v", e.Index, err))
-	}
+	batch := n.batchOf(e)
 	outcomes := n.state.Apply(e.Term, batch)
 	if n.master != nil {
 		n.master.Applied(now, outcomes)
@@ -200,4 +197,15 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	if batch.Audit != nil {
 		n.audit(e.Index, batch.Audit)
 	}
+}
+
+func (n *Node) batchOf(e consensus.Entry) *pb.Batch {
+	if n.master != nil {
+		return n.master.Committed(e.Data)
+	}
+	batch := &pb.Batch{}
+	if err := batch.UnmarshalVT(e.Data); err != nil {
+		panic(fmt.Sprintf("node: committed entry %d does not decode: %v", e.Index, err))
+	}
+	return batch
 }

@@ -133,7 +133,7 @@ func (d *draft) setACL(op *pb.Op, old *node) *pb.Error {
 	if sameACL(n.acl, nil) {
 		n.acl = nil
 	}
-	d.nodes[op.Path] = &n
+	d.set(op.Path, &n)
 	return nil
 }
 

@@ -71,7 +71,7 @@ type resident struct {
 }
 
 func (s *State) fill(n *node, path string, contents []byte) {
-	n.contents, n.checksum, n.count = contents, xxhash.Sum64(contents), 0
+	n.contents, n.count = contents, 0
 	_, isList := listName(path)
 	if n.apart = len(contents) > s.contents.room.Inline && !isList; n.apart {
 		n.count = uint32(len(contents))
@@ -81,9 +81,13 @@ func (s *State) fill(n *node, path string, contents []byte) {
 func (n *node) isApart() bool { return n != nil && n.apart }
 func (n *node) spilled() bool { return n.isApart() && n.contents == nil }
 
-// noteContents comes before a change puts n, which may be nil, at a path.
-func (s *State) noteContents(path string, n *node) {
-	old := s.tree.nodes[path]
+// noteEdit marks the records that an edit changes.
+func (s *State) noteEdit(e edit) {
+	path, old, n := e.path, e.old, e.next
+	if old.isApart() && old.generation > s.contents.taken {
+		return // both are marked already
+	}
+	s.dirty[nodeKey(path)] = struct{}{}
 	if old != nil && n != nil && old.generation == n.generation {
 		return
 	}

@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -21,8 +23,8 @@ type draft struct {
 	state      *State
 	session    *Session
 	revision   uint64
-	nodes      map[string]*node // nil for one that is removed
-	ephemerals int              // that the session would own
+	edits      edits
+	ephemerals int // that the session would own
 }
 
 // draft works out what a command does to the tree.
@@ -54,7 +56,7 @@ func (s *State) draftEnd(sess *Session) *draft {
 }
 
 func (s *State) newDraft(sess *Session) *draft {
-	return &draft{state: s, session: sess, revision: s.revision + 1, nodes: map[string]*node{}, ephemerals: len(sess.ephemerals)}
+	return &draft{state: s, session: sess, revision: s.revision + 1, ephemerals: len(sess.ephemerals)}
 }
 
 // touched returns, in order, the names whose answers the draft changes, and its losses.
@@ -63,8 +65,8 @@ func (d *draft) touched() []string {
 		return nil
 	}
 	var names []string
-	for path, n := range d.nodes {
-		old := d.state.tree.nodes[path]
+	for e := range d.edits.made {
+		path, old, n := e.path, e.old, e.next
 		if n.version() != old.version() {
 			names = append(names, path)
 		}
@@ -82,22 +84,20 @@ func (s *State) commit(d *draft) {
 		return
 	}
 	s.next()
-	for path, n := range d.nodes {
-		s.noteContents(path, n)
-		s.put(path, n)
-		s.dirty[nodeKey(path)] = struct{}{}
-		if n == nil {
-			s.pruneLock(path)
+	for e := range d.edits.made {
+		if n := e.next; n != nil && !n.dir && n.generation == d.revision {
+			n.checksum = xxhash.Sum64(n.contents) // only now, or the master would work it out twice
+		}
+		s.noteEdit(e)
+		s.replace(e.path, e.old, e.next)
+		if e.next == nil {
+			s.pruneLock(e.path)
 		}
 	}
 }
 
-func (d *draft) at(path string) *node {
-	if n, ok := d.nodes[path]; ok {
-		return n
-	}
-	return d.state.tree.nodes[path]
-}
+func (d *draft) at(path string) *node     { return d.edits.at(&d.state.tree, path).next }
+func (d *draft) set(path string, n *node) { d.edits.at(&d.state.tree, path).next = n }
 
 func (d *draft) do(op *pb.Op) *pb.Error {
 	n := d.at(op.Path)
@@ -180,7 +180,7 @@ func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
 	n := *old
 	n.generation, n.writer = d.revision, d.session.account
 	d.state.fill(&n, op.Path, op.Contents)
-	d.nodes[op.Path] = &n
+	d.set(op.Path, &n)
 	return nil
 }
 
@@ -226,14 +226,14 @@ func (d *draft) link(path string, n *node, parents bool) *pb.Error {
 	if !d.at(dir).dir {
 		return pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", dir)
 	}
-	d.nodes[path] = n
+	d.set(path, n)
 	d.relist(dir).count++
 	return nil
 }
 
 func (d *draft) unlink(path string) {
 	dir, _ := name.Split(path)
-	d.nodes[path] = nil
+	d.set(path, nil)
 	d.relist(dir).count--
 }
 
@@ -241,7 +241,7 @@ func (d *draft) unlink(path string) {
 func (d *draft) relist(dir string) *node {
 	n := *d.at(dir)
 	n.listing = d.revision
-	d.nodes[dir] = &n
+	d.set(dir, &n)
 	return &n
 }
 

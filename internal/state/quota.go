@@ -45,12 +45,12 @@ func (d *draft) checkQuota() *pb.Error {
 		return nil
 	}
 	var added holdings
-	for path, n := range d.nodes {
-		if n != nil && n.writer == a {
-			added.count(n, +1)
+	for e := range d.edits.made {
+		if e.next != nil && e.next.writer == a {
+			added.count(e.next, +1)
 		}
-		if old := d.state.tree.nodes[path]; old != nil && old.writer == a {
-			added.count(old, -1)
+		if e.old != nil && e.old.writer == a {
+			added.count(e.old, -1)
 		}
 	}
 	switch {

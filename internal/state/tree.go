@@ -95,8 +95,10 @@ func newTree(root *node) tree {
 }
 
 // put sets the node at a path, or removes it if n is nil.
-func (s *State) put(path string, n *node) {
-	old := s.tree.nodes[path]
+func (s *State) put(path string, n *node) { s.replace(path, s.tree.nodes[path], n) }
+
+// replace is put for a caller who knows what is there.
+func (s *State) replace(path string, old, n *node) {
 	s.tree.bytes += n.size() - old.size()
 	if n == nil {
 		delete(s.tree.nodes, path)

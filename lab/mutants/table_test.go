@@ -176,7 +176,7 @@ var table = []mutant{
 	{"S1", "a fetch that a write overtook is believed", script("fetch"),
 		in("state/fetch.go", "n.isApart() && n.generation == f.generation", "n.isApart()")},
 	{"S1", "contents leave memory before they are saved", catcher{"state", "TestContentsSpillOnlyOnceSaved"},
-		in("state/contents.go", "s.dirty[contentsKey(path)] = struct{}{}", "s.dirty[contentsKey(path)] = struct{}{}; if n.isApart() { s.contents.saving = append(s.contents.saving, resident{path, n.generation, n.size()}) }")},
+		in("state/contents.go", "path, old, n := e.path, e.old, e.next", "path, old, n := e.path, e.old, e.next; if n.isApart() { s.contents.saving = append(s.contents.saving, resident{path, n.generation, n.size()}) }")},
 
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
 		in("consensus/restart.go", "if disk.lost() {", "if n.standing = proven; disk.lost() {")},

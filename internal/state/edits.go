@@ -1,0 +1,47 @@
+package state
+
+// fewEdits are searched faster one by one than by an index. Most drafts have one or two.
+const fewEdits = 8
+
+// An edit is a path that a draft has looked at: the node that is there, and the
+// one that would be. Either may be nil, and they are the same if it only looked.
+type edit struct {
+	path      string
+	old, next *node
+}
+
+// edits are those of one draft, in the order of its first look at each.
+type edits struct {
+	all   []edit
+	index map[string]int // into all, of those after the first few
+}
+
+// at returns the edit of a path, which is good until the next call.
+func (e *edits) at(t *tree, path string) *edit {
+	if i, ok := e.index[path]; ok {
+		return &e.all[i]
+	}
+	for i := range e.all[:min(len(e.all), fewEdits)] {
+		if e.all[i].path == path {
+			return &e.all[i]
+		}
+	}
+	i, n := len(e.all), t.nodes[path]
+	if i == fewEdits {
+		e.index = map[string]int{}
+	}
+	if i >= fewEdits {
+		e.index[path] = i
+	}
+	e.all = append(e.all, edit{path, n, n})
+	return &e.all[i]
+}
+
+// made yields those that change something.
+func (e *edits) made(yield func(edit) bool) {
+	for _, one := range e.all {
+		if one.next != one.old && !yield(one) {
+			return
+		}
+	}
+}
