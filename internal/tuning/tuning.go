@@ -64,7 +64,9 @@ func paceCollector(ctx context.Context, maxGarbage uint64) {
 		live := max(heap[0].Value.Uint64()+heap[1].Value.Uint64(), minGarbage/4)
 		lately += heap[2].Value.Uint64() - made - lately/uint64(garbageTime/tuneEvery)
 		made = heap[2].Value.Uint64()
-		garbage = min(max(lately, minGarbage, garbage-garbage/uint64(garbageMemory/tuneEvery)), maxGarbage)
+		// A small heap is cheap to collect, and fresh pages for much more garbage would cost more.
+		wanted := min(lately, live+live/2)
+		garbage = min(max(wanted, minGarbage, garbage-garbage/uint64(garbageMemory/tuneEvery)), maxGarbage)
 		if percent := max(garbagePercent, int(100*garbage/live)); percent*4 > last*5 || percent*5 < last*4 { // each setting stops the world
 			debug.SetGCPercent(percent)
 			last = percent
