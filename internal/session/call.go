@@ -61,7 +61,8 @@ type window struct {
 	waiting list.List // of *Call; any may be cancelled
 }
 
-func (w *window) full() bool { return int(w.lanes)-len(w.free) >= w.limit || w.bytes >= windowBytes }
+func (w *window) taken() int { return int(w.lanes) - len(w.free) }
+func (w *window) full() bool { return w.taken() >= w.limit || w.bytes >= windowBytes }
 
 type calls struct {
 	lastID         uint64
@@ -72,6 +73,7 @@ type calls struct {
 
 	refused []*Call // by an overloaded cell; all go again at retryAt
 	retryAt clock.Instant
+	ceiling ceiling
 }
 
 func newCalls() calls {
@@ -111,6 +113,9 @@ func (s *Session) begin(c *Call) *Call {
 	err := c.request.Validate().Err()
 	if err == nil && (s.state != Jeopardy || c.window == &s.calls.reads) {
 		err = s.err()
+	}
+	if err == nil && s.hopeless(c) {
+		err = ErrOverloaded
 	}
 	if err != nil {
 		c.phase = finished
@@ -203,7 +208,7 @@ func (s *Session) answered(r *pb.Reply) {
 	case code == pb.Code_EXPIRED:
 		s.expire()
 	case r.Error.GetShed() && c.request.Patience > 0 && c.sent == 1: // or an earlier sending may yet take effect (P8)
-		s.finish(c, nil, ErrOverloaded)
+		s.shed(c)
 	case code == pb.Code_OVERLOADED:
 		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
 		s.calls.refused = append(s.calls.refused, c)
