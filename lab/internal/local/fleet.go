@@ -81,12 +81,13 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 //
 // Idle threads spin, and would take the cores from the servers. And each
 // collection of a driver's garbage delays thousands of clients at once, as no
-// real fleet's would. So where memory is plenty it is put off until that is used.
+// real fleet's would. So where memory is plenty it is put off until that is used,
+// unless the clients are few: at their rates the fresh pages would cost far more.
 func (r *run) driverRuntime() []string {
-	const least, most = 4 << 30, 7 << 30
+	const least, most, few = 4 << 30, 7 << 30, 500
 	cores := runtime.GOMAXPROCS(0)
 	threads := fmt.Sprint("GOMAXPROCS=", min(cores, max(4, cores/r.Shards)))
-	if room := freeMemory() / 2 / float64(r.Shards); room >= least && !math.IsInf(room, 1) {
+	if room := freeMemory() / 2 / float64(r.Shards); r.w.Sessions() > few && room >= least && !math.IsInf(room, 1) {
 		return []string{threads, "GOGC=off", fmt.Sprint("GOMEMLIMIT=", int64(min(room, most)))}
 	}
 	return []string{threads, "GOGC=400"}
