@@ -20,6 +20,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [recipes](recipes.md) | elections, groups and DNS, from what is cached |
 | [fencing](fencing.md) | what a guard can promise |
 | [snippets](snippets.md) | testing the docs |
+| [shape](shape.md) | where the code doubled back, and what was moved |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
 
 | evidence | |

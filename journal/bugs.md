@@ -221,7 +221,8 @@
 
 - Symptom: in one run of CI, `bastiontest.Start` failed with "address already in use".
 - Cause: it finds free ports, and only then listens on them. Several packages' tests do so at once.
-- Fix: it starts afresh on other ports, up to five times. No test forces the race. A replica that is stopped and restarted can still lose its port meanwhile.
+- Fix: trying again on other ports left the same race at each restart of a replica. Now every test, in any process, takes its ports from a block
+  that it holds until it ends (`internal/testcell/ports.go`). Test: `TestBlockIsNotGivenTwice`.
 
 ## A command's children could outlive a guardian that died as it started them
 
@@ -230,3 +231,16 @@
   nobody who could end the group. With a second's sleep put into that gap, the test failed for `guardian` and for `both`.
 - Fix: the command's process begins as a launcher of ours, which waits until both are done, and then becomes the command. With the same sleep the test passes.
   The test is unchanged.
+
+## Over HTTP too, a second guard silently replaced the first
+
+- Symptom: a `PUT` with two `Bastion-Sequencer` headers was guarded only by the last, against P3.
+- Found by: reading.
+- Fix: it is refused with 400.
+
+## A change that was shed exited as bad usage
+
+- Symptom: `bastion put` would exit 2 if a proxy shed it, and so tell a script not to try again.
+- Cause: `ErrOverloaded` came after the table of exit statuses, and what is not in that table is blamed on the input.
+- Found by: reading.
+- Fix: it exits 3. Test: `TestShedChangeIsNotBadUsage`.

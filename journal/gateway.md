@@ -48,7 +48,7 @@ Connect's JSON skips unknown fields, so `if_generaton` would make a guarded writ
 gRPC has no code for "outcome unknown". `UNAVAILABLE` is the one on which libraries and meshes call again, so we give it only where
 that is safe, and `UNKNOWN` otherwise. A broken connection still shows as `UNAVAILABLE`; the kind in the trailer tells them apart.
 
-## A wart
+## A way in for the gateway alone
 
 `internal/forward` lets the gateway give a client requests in the schema's terms. Without it each request would be turned into the public API's terms and back, and
 every new field of the schema would be dropped until somebody noticed. The watch does convert, and did drop the ACL when that came.

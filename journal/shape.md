@@ -1,0 +1,27 @@
+# One more read of the whole
+
+The code was written by several hands at once, and then tuned. We read the main module from end to end, following a write, a cache hit, a
+lock grant and a failover. A cache hit and a grant read straight. The rest did not, in these places.
+
+| what a reader met | now |
+|---|---|
+| Whether a call is let in was decided in six files, and none named them all. | `relay/admission.go` and `master/admission.go`. The second begins with every step, in order. |
+| A write went from `change.go` to `round.go` to `share.go` to `proposal.go`, and back through `share.go`. | Its whole way is in `change.go`. `share.go` keeps accounts, and calls nothing of the master's. |
+| `node.serving`, the one check of the master lease, also dropped a deposed master. | `node/office.go`: the check changes nothing, and office is left at the two places where consensus can take it away. |
+| That the newest stamp marks the live connection was argued three times. | `pb.Supersedes` |
+| A proxy copied each reply field by field, so a new field would have been lost without a sound. | `Reply.For`, with a test that walks the schema. |
+| The relay had the time as a field and as an argument, where zero meant "do not probe". | The field. |
+| In the master, `log` was the operators' logbook, and not the log. | `logbook` |
+| `cmd/bastion` tuned the garbage collector, `wire` held everybody's `Sleep`, and the raw sleep was written twice. | `internal/tuning`, `clock.Sleep`, `clock.Doze` |
+| `Client.Forward` was public, though only the gateway could call it. | `internal/forward` |
+| Five kinds of test each found ports in their own way. | `testcell.ReservePorts` |
+
+Reading also found two [bugs](bugs.md): a guard that HTTP dropped, and a wrong exit status.
+`deadcode` (from `golang.org/x/tools`) found nothing in `internal/` or `cmd/` that only tests reach, the tests' own packages aside.
+
+## Left as it was
+
+- **`master.owed` looks at all of a session's debts on each KeepAlive.** Each is then either dropped for good or carried by the renewal, so the
+  work follows what must be sent. Only a session that owes more than fits in a renewal is scanned in vain, and only until its cache lease lapses.
+- **Each `Example` dials for itself.** A helper would save six lines a package, and leave the published example short of a program that can be copied.
+- **Effort, rate and share keep their own files.** They are three rules with three reasons. What was missing was the page that lists them.
