@@ -49,6 +49,7 @@ type Master struct {
 	unproposed, proposed []*proposal
 	proposedAt           clock.Instant
 	encoding             []byte // of the last
+	spareReads           []read // room for the next that has any
 
 	auditAt   clock.Instant
 	auditSlot int

@@ -36,7 +36,7 @@ const (
 type proposal struct {
 	batch   pb.Batch
 	changes []*change // one for each of batch.Commands
-	reads   []read    // one for each of batch.Gained
+	reads   []read    // whose interests become batch.Gained
 	size    int
 	encoded int // bytes, once it is proposed
 }
@@ -60,8 +60,20 @@ func (m *Master) include(ch *change) {
 func (m *Master) enqueueInterest(r read) {
 	r.proposed = true
 	p := m.filling(len(r.Name))
-	p.batch.Gained = append(p.batch.Gained, &pb.Interest{Session: r.session, Name: r.Name, Number: r.Interest})
+	if p.reads == nil {
+		p.reads, m.spareReads = m.spareReads, nil
+	}
 	p.reads = append(p.reads, r)
+}
+
+// gained returns the interests of reads, all in two allocations.
+func gained(reads []read) []*pb.Interest {
+	room, all := make([]pb.Interest, len(reads)), make([]*pb.Interest, len(reads))
+	for i, r := range reads {
+		room[i] = pb.Interest{Session: r.session, Name: r.Name, Number: r.Interest}
+		all[i] = &room[i]
+	}
+	return all
 }
 
 func (m *Master) forget(interests []*pb.Interest) {
@@ -100,6 +112,7 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 	}
 	for now >= m.ProposeAt() {
 		p := m.unproposed[0]
+		p.batch.Gained = gained(p.reads)
 		p.encoded = p.batch.SizeVT()
 		m.encoding = slices.Grow(m.encoding[:0], p.encoded)[:p.encoded]
 		if pb.EncodeInto(m.encoding, &p.batch); !appendToLog(m.encoding) {
@@ -132,5 +145,8 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	for i, ch := range p.changes {
 		m.finish(ch, outcomes[i])
 	}
-	m.resume(p.reads)
+	if m.resume(p.reads); cap(p.reads) > cap(m.spareReads) {
+		clear(p.reads)
+		m.spareReads = p.reads[:0]
+	}
 }

@@ -27,6 +27,9 @@ const maxQuoted = 60
 
 // Check says what is wrong with a path, if anything.
 func Check(path string) error {
+	if plain(path) {
+		return nil
+	}
 	err := check(path)
 	switch {
 	case err == nil:
@@ -35,6 +38,26 @@ func Check(path string) error {
 		return fmt.Errorf("path %.*q... %w", maxQuoted, path, err)
 	}
 	return fmt.Errorf("path %q %w", path, err)
+}
+
+// plain vouches in one pass for the usual path: short, in ASCII, and with no
+// part that begins with a dot. The master checks that of every request.
+func plain(path string) bool {
+	if path == "" || len(path) > MaxComponent || path[0] != '/' || path[len(path)-1] == '/' {
+		return false
+	}
+	depth := 0
+	for i := range len(path) {
+		switch c := path[i]; {
+		case c == '/':
+			if depth++; path[i+1] == '/' || path[i+1] == '.' {
+				return false
+			}
+		case c < ' ' || c > '~':
+			return false
+		}
+	}
+	return depth <= MaxDepth
 }
 
 func check(path string) error {

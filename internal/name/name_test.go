@@ -28,6 +28,9 @@ func FuzzPath(f *testing.F) {
 		f.Add(p)
 	}
 	f.Fuzz(func(t *testing.T, p string) {
+		if plain(p) && check(p) != nil {
+			t.Errorf("%q passes for plain", p)
+		}
 		if Check(p) != nil {
 			return
 		}
