@@ -47,6 +47,9 @@ const (
 	// While they are behind they get so many turns to the others' one. A single batch
 	// of changes can outlast a turn, and bring on far more acknowledgements than it.
 	maxLeaseTurns = 4
+	// A pass of the loop that takes this long leaves it to another goroutine to
+	// write to the proxies. After a shorter one, waking a thread costs more than it saves.
+	longPass = 250 * time.Microsecond
 )
 
 var errStopped = errors.New("the replica has been stopped")
@@ -85,7 +88,8 @@ type Replica struct {
 	node       *node.Node
 	links      map[master.LinkID]*wire.Conn
 	callers    map[string]*wire.Conn // peers' connections to us
-	out        wire.Outbox
+	toPeers    wire.Outbox
+	toProxies  wire.Outbox
 	refreshAt  clock.Instant
 	logWrites  tally.Histogram
 	leaseTurns int // since the others had theirs
@@ -151,18 +155,18 @@ func (r *Replica) loop() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	defer close(r.looped)
-	defer r.out.Flush() // closing a connection waits for its writer
+	defer r.flush(0) // closing a connection waits for its writer
 	defer close(r.saves)
 	alarm, alarmAt := time.NewTimer(tick), clock.Never
 	defer alarm.Stop()
-	for r.ctx.Err() == nil {
+	for began := clock.Now(); r.ctx.Err() == nil; {
 		now := clock.Now()
 		more := r.node.Settle(now)
 		if at := r.node.Deadline(); at != alarmAt && now < at && at < now.Add(tick) {
 			alarmAt = at
 			alarm.Reset(at.Sub(now))
 		}
-		if r.out.Flush(); !more {
+		if r.flush(clock.Now().Sub(began)); !more {
 			select {
 			case in := <-r.urgent:
 				in(clock.Now())
@@ -178,6 +182,7 @@ func (r *Replica) loop() {
 			case <-r.ctx.Done():
 			}
 		}
+		began = clock.Now()
 		for n := len(r.urgent); n > 0; n-- {
 			in := <-r.urgent
 			in(clock.Now())
@@ -189,6 +194,17 @@ func (r *Replica) loop() {
 		default:
 		}
 	}
+}
+
+// flush writes what a pass of the loop has sent.
+func (r *Replica) flush(pass time.Duration) {
+	r.toPeers.Flush()
+	if pass < longPass || r.toProxies.Empty() {
+		r.toProxies.Flush()
+		return
+	}
+	out := r.toProxies.Take()
+	go out.Flush()
 }
 
 func (r *Replica) takeTurns() {
@@ -256,7 +272,7 @@ func (e effects) Write(w consensus.Write)  { e.r.writes <- w }
 func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
 
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
-	e.r.out.Send(e.r.links[link], d, !d.Bulk)
+	e.r.toProxies.Send(e.r.links[link], d, !d.Bulk)
 }
 
 func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }

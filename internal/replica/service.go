@@ -88,7 +88,7 @@ func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink) bool {
 // to a master that joined while we were away, and must answer it to learn its address.
 func (r *Replica) toPeer(m *pb.PeerMessage) {
 	if conn := cmp.Or(r.peers.Conn(m.To), r.callers[m.To]); conn != nil {
-		r.out.Send(conn, m, false)
+		r.toPeers.Send(conn, m, false)
 	}
 }
 

@@ -36,6 +36,9 @@ func (o *Outbox) Take() Outbox {
 	return taken
 }
 
+// Empty reports whether Flush has nothing to do.
+func (o *Outbox) Empty() bool { return len(o.conns) == 0 }
+
 // Flush starts to write all that has been sent. It never waits for the network.
 func (o *Outbox) Flush() {
 	conns := o.Take().conns
