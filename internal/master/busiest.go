@@ -32,27 +32,34 @@ type traffic struct {
 }
 
 // countCall is on the path of every request, and nearly always only counts.
-func (m *Master) countCall(sess *state.Session, r *pb.Request) {
+func (m *Master) countCall(token uint64, r *pb.Request) {
 	switch b := &m.logbook.busiest; {
 	case r.Read != nil:
 		if m.logbook.Reads++; !b.reads.Skip() {
-			b.reads.sample(sess, r.Read.Name)
+			b.reads.sample(m.state.Session(token), r)
 		}
 	case r.Change != nil && !b.changes.Skip():
-		b.changes.sample(sess, subject(sess, r.Change))
+		b.changes.sample(m.state.Session(token), r)
 	}
 }
 
-func (t *traffic) sample(sess *state.Session, name string) {
+func (t *traffic) sample(sess *state.Session, r *pb.Request) {
 	weight := t.Take()
+	if sess == nil {
+		return
+	}
 	t.principals.Add(sess.Principal(), weight)
-	if name != "" {
+	if name := subject(sess, r); name != "" {
 		t.files.Add(name, weight)
 	}
 }
 
-// subject returns the path that a change is about, if any. In a Txn guards come first, so it is the last.
-func subject(sess *state.Session, c *pb.Change) string {
+// subject returns the name that a read or a change is about, if any. In a Txn guards come first, so it is the last.
+func subject(sess *state.Session, r *pb.Request) string {
+	if r.Read != nil {
+		return r.Read.Name
+	}
+	c := r.Change
 	if ops := c.Txn.GetOps(); len(ops) > 0 {
 		return ops[len(ops)-1].Path
 	}

@@ -30,7 +30,8 @@ func firstReads(epoch uint64, tokens, versions []uint64, batches int, to chan<- 
 		up := &pb.Uplink{Epoch: epoch, Reads: true}
 		for i := range uint64(fillBatch) {
 			file := law.Uint64()
-			call := &pb.Call{Client: i, Session: tokens[dice.IntN(len(tokens))], Request: &pb.Request{Id: 1, Read: &pb.Read{Name: fillPath(file), Interest: 1}}}
+			read := &pb.Read{Name: fillPath(file), Interest: 1, First: true}
+			call := &pb.Call{Client: i, Session: tokens[dice.IntN(len(tokens))], Request: &pb.Request{Id: 1, Read: read}}
 			if up.Calls = append(up.Calls, call); i%4 != 0 {
 				call.Kept = versions[file]
 			}

@@ -79,11 +79,19 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 			send(l.id, batch)
 		}
 		l.urgent, l.bulk = nil, nil
-		if len(l.answers) > 0 {
-			l.answers = map[answerKey]*pb.Replies{}
-		}
+		l.forgetAnswers()
 	}
 	return more
+}
+
+// forgetAnswers keeps the map's room only while it is well used, since clearing costs as much as the room.
+func (l *link) forgetAnswers() {
+	const wellUsed = 16
+	if len(l.answers) >= wellUsed {
+		clear(l.answers)
+	} else if len(l.answers) > 0 {
+		l.answers = map[answerKey]*pb.Replies{}
+	}
 }
 
 func (l *link) credit(reads, calls bool) {
@@ -119,8 +127,12 @@ func (c caller) reply(r *pb.Reply) *pb.Replies {
 	if c.gone() {
 		return nil
 	}
-	replies := &pb.Replies{Reply: r}
-	c.join(replies)
+	one := &struct { // one allocation, not three
+		pb.Replies
+		client, id [1]uint64
+	}{client: [1]uint64{c.client}, id: [1]uint64{c.id}}
+	replies := &one.Replies
+	replies.Reply, replies.Clients, replies.Ids = r, one.client[:], one.id[:]
 	size := replies.SizeVT()
 	batch := c.link.batch(r.Answer != nil || size > smallReply)
 	if batch.Replies = append(batch.Replies, replies); batch.Bulk {

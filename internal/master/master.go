@@ -131,6 +131,11 @@ func (m *Master) call(l *link, call *pb.Call) {
 		from.fail(errUnopened)
 		return
 	}
+	m.countCall(token, r)
+	if isFirst(r.Read) && m.parked < maxParked {
+		m.awaitInterest(read{Read: r.Read, caller: from, session: token, kept: call.Kept})
+		return
+	}
 	sess := m.state.Session(token)
 	if sess == nil {
 		from.fail(state.ErrExpired)
@@ -139,7 +144,6 @@ func (m *Master) call(l *link, call *pb.Call) {
 	if st := m.standing(sess); !st.reachable() {
 		st.route = from.link
 	}
-	m.countCall(sess, r)
 	switch {
 	case r.Read != nil:
 		m.read(read{Read: r.Read, caller: from, session: token, kept: call.Kept})

@@ -57,8 +57,7 @@ func (m *Master) include(ch *change) {
 	p.changes = append(p.changes, ch)
 }
 
-func (m *Master) enqueueInterest(r read) {
-	r.proposed = true
+func (m *Master) includeInterest(r read) {
 	p := m.filling(len(r.Name))
 	if p.reads == nil {
 		p.reads, m.spareReads = m.spareReads, nil

@@ -1,6 +1,8 @@
 package master
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
@@ -24,6 +26,17 @@ type answerKey struct {
 	name, after         string
 	version             uint64
 	statOnly, cacheable bool
+}
+
+// isFirst reports whether a read, which may be nil, says that its interest is new.
+// Then nothing is looked up until that is committed, when the read is decided
+// like any other. So if it lies, or is to be refused, it has only waited for the log.
+func isFirst(r *pb.Read) bool { return r.GetFirst() && r.Interest != 0 }
+
+func (m *Master) awaitInterest(r read) {
+	m.parked++
+	r.proposed = true
+	m.includeInterest(r)
 }
 
 func (m *Master) read(r read) {
@@ -59,8 +72,7 @@ func (m *Master) read(r read) {
 			return
 		}
 	case !r.proposed && m.state.HasInterestRoom(sess):
-		m.parked++
-		m.enqueueInterest(r)
+		m.awaitInterest(r)
 		return
 	case noNews && !m.state.HasInterestRoom(sess):
 		r.caller.fail(m.state.InterestLimit(sess))
@@ -107,7 +119,10 @@ func (m *Master) answer(r read, found state.Lookup, cacheable bool) {
 // resume looks again at reads that were parked.
 func (m *Master) resume(reads []read) {
 	m.parked -= len(reads)
-	for _, r := range reads {
-		m.read(r)
+	for part := range slices.Chunk(reads, state.WarmPart) {
+		m.warmReads(part)
+		for _, r := range part {
+			m.read(r)
+		}
 	}
 }

@@ -21,17 +21,29 @@ func (m *Master) warm(up *pb.Uplink) {
 		w.Sessions(a.Session)
 	}
 	for _, call := range up.Calls {
-		if w.Sessions(call.Session); call.Request.GetRead() != nil {
-			w.Names(call.Request.Read.Name)
+		switch r := call.Request.GetRead(); {
+		case r == nil:
+			w.Sessions(call.Session)
+		case !isFirst(r):
+			w.Sessions(call.Session)
+			w.Names(r.Name)
 		}
 	}
 	m.warmStandings()
 }
 
+func (m *Master) warmReads(reads []read) {
+	for _, r := range reads {
+		m.warmer.Sessions(r.session)
+		m.warmer.Names(r.Name)
+	}
+	m.warmer.Warm(m.state)
+}
+
 // warmKeepAlives is called for each of a batch's in turn. They may be a whole
 // proxy's, which is more than the caches hold, so it goes a part at a time.
 func (m *Master) warmKeepAlives(tokens []uint64, next int) {
-	const part = 256
+	const part = state.WarmPart
 	if next%part == 0 {
 		m.warmer.Sessions(tokens[next:min(next+part, len(tokens))]...)
 		m.warmStandings()

@@ -795,7 +795,9 @@ type Read struct {
 	// Hold the answer until it is cacheable or differs from known: a watch.
 	Wait bool `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	// List only the entries that sort after this one.
-	After         string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	// No earlier read had this interest. It is a hint, and only saves the master work.
+	First         bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +872,13 @@ func (x *Read) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *Read) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
 }
 
 type Answer struct {
@@ -2478,14 +2487,15 @@ const file_request_proto_rawDesc = "" +
 	"\x06Leases\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x03R\asession\x12\x14\n" +
 	"\x05cache\x18\x02 \x01(\x03R\x05cache\x12\x14\n" +
-	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\x93\x01\n" +
+	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\xa9\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tstat_only\x18\x02 \x01(\bR\bstatOnly\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\x04R\x05known\x12\x1a\n" +
 	"\binterest\x18\x04 \x01(\x04R\binterest\x12\x12\n" +
 	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\tR\x05after\"\xfd\x01\n" +
+	"\x05after\x18\x06 \x01(\tR\x05after\x12\x14\n" +
+	"\x05first\x18\a \x01(\bR\x05first\"\xfd\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tcacheable\x18\x02 \x01(\bR\tcacheable\x12\x1c\n" +

@@ -33,7 +33,8 @@ type Answer struct {
 type entry struct {
 	name     string
 	interest uint64
-	at       int // in cache.all
+	shown    bool // a read has carried it
+	at       int  // in cache.all
 
 	answer *Answer // kept when out of date, to revalidate by version (C6)
 	// Every invalidation raises doubt. The answer is good if the doubt, with
@@ -108,6 +109,7 @@ func (s *Session) Fetch(now clock.Instant, r *pb.Read, done func(*Answer, error)
 // read makes the call that fills an entry. The known answer may be nil.
 func (s *Session) read(e *entry, r *pb.Read, known *Answer, w *window, done func(*Answer, error)) *Call {
 	r.Name, r.Interest = e.name, e.interest
+	r.First, e.shown = !e.shown, true
 	if known != nil {
 		r.Known = known.Version
 	}

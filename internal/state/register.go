@@ -144,7 +144,7 @@ func (s *State) restorePage(page string, value []byte) error {
 	s.register.last, s.register.pages[0] = binary.BigEndian.Uint64([]byte(page)), p
 	s.warmer.Sessions(p.Sessions...)
 	s.warmer.Names(p.Names...)
-	s.warmer.Warm(s)
+	s.warmer.warmChanges(s)
 	for i, name := range p.Names {
 		switch sess := s.Session(p.Sessions[i]); {
 		case sess == nil:

@@ -27,12 +27,12 @@ type Session struct {
 	// Evicted says that an operator wants it gone: no master renews it.
 	Evicted bool
 
+	role      pb.Principal_Role
+	interests []interest // in order of topic
 	account   *account
 	inAccount int32 // account.sessions[inAccount] is this session
-	role      pb.Principal_Role
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
-	interests  []interest  // in order of topic
 	ephemerals map[string]struct{}
 	claims     map[uint64]*Claim // by ID
 }

@@ -91,13 +91,8 @@ type Outcome struct {
 // Apply applies the entry that was committed in the given term, and returns
 // an outcome for each of its commands. The state keeps parts of the batch.
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
-	for _, in := range b.Lost {
-		s.loseInterest(in)
-	}
-	s.warm(b.Gained)
-	for _, in := range b.Gained {
-		s.gainInterest(in)
-	}
+	s.changeInterests(b.Lost, s.loseInterest)
+	s.changeInterests(b.Gained, s.gainInterest)
 	outcomes := make([]Outcome, len(b.Commands))
 	for i, c := range b.Commands {
 		if b.Epoch != s.Epoch(term) {

@@ -7,7 +7,15 @@ package state
 // worked through, all that it will need is touched, one step of the way at a
 // time. Nothing depends on this but speed.
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// WarmPart is how many calls are best warmed at once. What a whole entry needs
+// is more than the processor's nearest caches hold.
+const WarmPart = 128
 
 // A Warmer brings parts of a State into the processor's caches. The zero Warmer
 // is ready, and its room is used again.
@@ -29,14 +37,32 @@ func (w *Warmer) Names(names ...string) { w.names = append(w.names, names...) }
 // Warm touches what has been noted. It returns the likely slots of the sessions
 // that are open, in a slice that is good until the next call.
 func (w *Warmer) Warm(s *State) []int32 {
+	w.warmLookups(s)
+	for _, slot := range w.topics {
+		if n := s.topics.bySlot[slot].node; n != nil {
+			w.touched += int(n.count) + int(n.aclGeneration) + len(n.contents)
+		}
+	}
+	return w.sessions
+}
+
+// warmChanges is Warm for interests that will be gained or lost, and not read.
+func (w *Warmer) warmChanges(s *State) {
+	w.warmLookups(s)
+	for _, slot := range w.topics {
+		all := s.topics.bySlot[slot].sessions
+		w.touched += int(all[len(all)-1])
+	}
+}
+
+func (w *Warmer) warmLookups(s *State) {
 	w.warmSessions(&s.sessions)
-	if len(w.names) > 0 {
+	if w.topics = w.topics[:0]; len(w.names) > 0 {
 		w.warmInterests(&s.sessions)
 		w.warmTopics(&s.topics)
 	}
 	clear(w.names)
 	w.tokens, w.names = w.tokens[:0], w.names[:0]
-	return w.sessions
 }
 
 // guess appends the slots that have the hashes, whatever their keys are.
@@ -80,17 +106,13 @@ func (w *Warmer) warmTopics(all *topics) {
 	for _, of := range w.names {
 		w.hashes = append(w.hashes, all.byName.hashName(of))
 	}
-	w.topics = w.guess(w.topics[:0], all.byName)
+	w.topics = w.guess(w.topics, all.byName)
 	for _, slot := range w.topics {
 		t := &all.bySlot[slot]
 		w.touched += len(t.name) + cap(t.sessions)
 	}
 	for _, slot := range w.topics {
-		t := &all.bySlot[slot]
-		w.touched += touch(t.name) + int(t.sessions[len(t.sessions)-1])
-		if t.node != nil {
-			w.touched += int(t.node.count) + len(t.node.contents)
-		}
+		w.touched += touch(all.bySlot[slot].name)
 	}
 }
 
@@ -101,10 +123,16 @@ func touch(name string) int {
 	return int(name[0] + name[len(name)-1])
 }
 
-func (s *State) warm(interests []*pb.Interest) {
-	for _, in := range interests {
-		s.warmer.Sessions(in.Session)
-		s.warmer.Names(in.Name)
+// changeInterests gains or loses each in turn.
+func (s *State) changeInterests(all []*pb.Interest, change func(*pb.Interest)) {
+	for part := range slices.Chunk(all, WarmPart) {
+		for _, in := range part {
+			s.warmer.Sessions(in.Session)
+			s.warmer.Names(in.Name)
+		}
+		s.warmer.warmChanges(s)
+		for _, in := range part {
+			change(in)
+		}
 	}
-	s.warmer.Warm(s)
 }

@@ -157,7 +157,8 @@ func (s *standIn) reads(sess *session) (requests []*pb.Request) {
 		if bit := uint16(1) << i; sess.stale&^sess.reading&bit != 0 {
 			sess.lastRead++
 			sess.stale, sess.reading = sess.stale&^bit, sess.reading|bit
-			requests = append(requests, &pb.Request{Id: uint64(sess.lastRead)*interests + uint64(i), Read: &pb.Read{Name: s.names[name], Interest: 1}})
+			read := &pb.Read{Name: s.names[name], Interest: 1, First: sess.lastRead <= interests}
+			requests = append(requests, &pb.Request{Id: uint64(sess.lastRead)*interests + uint64(i), Read: read})
 		}
 	}
 	return requests
