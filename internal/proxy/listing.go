@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // Hidden is the Config.Advertise of a proxy that clients reach only through a
@@ -36,7 +37,7 @@ func checkAdvertised(addr string) error {
 // listing falls back on where the proxy listens. If that is every address of
 // the machine, it takes the one from which it has reached the cell.
 func (p *Proxy) listing(advertise string, from net.Addr) relay.Listing {
-	l := relay.Listing{Addr: advertise, Hidden: advertise == Hidden, MaxClients: p.maxClients}
+	l := relay.Listing{Addr: advertise, Hidden: advertise == Hidden, MaxClients: wire.MaxClients()}
 	if l.Addr == "" || l.Hidden {
 		host, port, _ := net.SplitHostPort(p.Addr()) // both are TCP addresses
 		if net.ParseIP(host).IsUnspecified() {

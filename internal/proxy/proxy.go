@@ -40,10 +40,9 @@ type Config struct {
 
 // A Proxy is a wire.Service for clients.
 type Proxy struct {
-	addr       net.Addr
-	links      wire.Mesh
-	poller     *wire.Poller
-	maxClients int
+	addr   net.Addr
+	links  wire.Mesh
+	poller *wire.Poller
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -90,7 +89,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	if log == nil {
 		log = slog.Default()
 	}
-	p = &Proxy{addr: addr, maxClients: wire.MaxClients(), clients: map[relay.ClientID]*wire.Conn{}}
+	p = &Proxy{addr: addr, clients: map[relay.ClientID]*wire.Conn{}}
 	if p.poller, err = wire.NewPoller(p.settle); err != nil {
 		return nil, err
 	}
@@ -100,6 +99,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	p.relay = relay.New(outbox{p})
 	p.step(func() { p.join(cell, replicas) })
 	p.running.Go(p.tick)
+	p.running.Go(p.turnOutSquatters)
 	return p, nil
 }
 
@@ -153,8 +153,8 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = errDraining
 	case p.cell == "":
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
-	case len(p.clients) >= p.maxClients:
-		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", p.maxClients)
+	case len(p.clients) >= wire.MaxClients():
+		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", len(p.clients))
 	}
 	p.relay.Direct(w)
 	return w
@@ -223,6 +223,23 @@ func (p *Proxy) settle() { p.step(func() {}) }
 func (p *Proxy) tick() {
 	for clock.Sleep(p.ctx, tick) {
 		p.step(func() { p.relay.Tick(clock.Now()) })
+	}
+}
+
+// turnOutSquatters makes room, whenever the proxy is nearly full.
+func (p *Proxy) turnOutSquatters() {
+	for clock.Sleep(p.ctx, time.Second) {
+		var conns []*wire.Conn
+		p.mu.Lock()
+		if len(p.clients) > wire.MaxClients()*7/8 {
+			for _, id := range p.relay.Squatters() {
+				conns = append(conns, p.clients[id])
+			}
+		}
+		p.mu.Unlock()
+		for _, conn := range conns {
+			conn.Hangup()
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // ProxyVitals is a snapshot of the proxy, for metrics.
@@ -9,6 +10,6 @@ func (p *Proxy) ProxyVitals() relay.Vitals {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	v := p.relay.Vitals()
-	v.MaxClients = p.maxClients
+	v.MaxClients = wire.MaxClients()
 	return v
 }

@@ -70,6 +70,7 @@ func (r *Relay) reply(c *client, id uint64, reply *pb.Reply) {
 	if reply.Opened != nil && c.token == 0 {
 		c.token = pb.Token(reply.Opened.Secret, c.who)
 		r.bySession[c.token] = c
+		c.settle(r.now, reply.Opened.Leases)
 		r.queueArrival(c)
 	}
 	r.send(c, id, reply)

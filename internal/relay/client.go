@@ -14,6 +14,8 @@ type client struct {
 	from  netip.AddrPort
 	token uint64 // 0 until its session is open
 
+	came, settledUntil clock.Instant // see squatter.go
+
 	calls map[uint64]*call // unanswered, by id
 	bytes int
 	lines [kinds]line // those of them that this master has not had
@@ -28,7 +30,7 @@ type client struct {
 // Connect adds a client, with the secret of its session if it has one.
 func (r *Relay) Connect(id ClientID, who *pb.Principal, secret uint64) {
 	r.vitals.Connects++
-	r.clients[id] = &client{id: id, who: who, token: pb.Token(secret, who), calls: map[uint64]*call{}}
+	r.clients[id] = &client{id: id, who: who, token: pb.Token(secret, who), came: r.now, calls: map[uint64]*call{}}
 }
 
 // Disconnect removes a client. Its session is the master's business (L4).
@@ -77,6 +79,7 @@ func (r *Relay) toSession(token uint64, f *pb.ServerFrame) {
 	}
 	r.vitals.Invalidations += uint64(len(f.Invalidations))
 	c.owes += len(f.Invalidations) + len(f.Renewal.GetOwed())
+	c.settle(r.now, f.Renewal.GetLeases())
 	if f.Ended || f.Renewal.GetKeepAlive() >= c.stamp {
 		c.unrenewed = false
 	}

@@ -1,0 +1,38 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestSquattersAreThoseWithNoLiveSessionOfTheirOwn(t *testing.T) {
+	const silent, unanswered, renewed, replaced, replacing, opened = 0, 1, 2, 3, 4, 5
+	leases := &pb.Leases{Session: int64(10 * time.Second)}
+	w := newWires(replaced + 1)
+	w.Connect(replacing, nil, 100+replaced)
+	w.Connect(opened, nil, 0)
+	w.announce("r1", 1)
+	for id := ClientID(unanswered); id <= replacing; id++ {
+		if w.FromClient(1, id, &pb.ClientFrame{KeepAlive: int64(id)}); id != unanswered {
+			w.FromReplica("r1", &pb.Downlink{Leases: leases, Renewed: &pb.KeepAlives{Sessions: []uint64{w.clients[id].token}, Stamps: []int64{int64(id)}}})
+		}
+	}
+	w.ask(opened, &pb.Request{Id: 1, Open: &pb.Open{}})
+	w.reply(w.clients[opened], 1, &pb.Reply{Opened: &pb.Opened{Secret: 1, Leases: leases}})
+
+	want := func(after time.Duration, ids ...ClientID) {
+		t.Helper()
+		if w.Tick(clock.Instant(after)); !slices.Equal(w.Squatters(), ids) {
+			t.Errorf("after %v the squatters are %v, want %v", after, w.Squatters(), ids)
+		}
+	}
+	want(time.Second)
+	want(5*time.Second, silent, unanswered, replaced)
+	want(time.Minute, silent, unanswered, renewed, replaced, replacing, opened)
+	w.LinkDown("r1")
+	want(time.Hour)
+}
