@@ -24,5 +24,5 @@ func (m *Master) audit() {
 			a.Sessions = append(a.Sessions, slots[m.auditSlot].Token)
 		}
 	}
-	m.filling(a.SizeVT()).batch.Audit = a
+	m.filling(a.SizeVT() + itemOverhead).batch.Audit = a
 }

@@ -15,6 +15,9 @@ const (
 	// itemOverhead also fills a batch by the work in it, so that no entry keeps
 	// the replicas from their heartbeats for more than some milliseconds.
 	itemOverhead = 512
+	// An interest is less work. Were it charged as much, the entries in flight
+	// would hold too few to keep the loop busy over a slow network.
+	interestOverhead = 128
 	// maxProposed is how many entries may be in flight. While that many are,
 	// the next one grows: batches follow the load, with no timer.
 	maxProposed = 2
@@ -47,18 +50,18 @@ func (m *Master) filling(size int) *proposal {
 		m.unproposed = append(m.unproposed, &proposal{batch: pb.Batch{Epoch: m.epoch}})
 	}
 	p := m.unproposed[len(m.unproposed)-1]
-	p.size += size + itemOverhead
+	p.size += size
 	return p
 }
 
 func (m *Master) include(ch *change) {
-	p := m.filling(ch.command.SizeVT() + itemOverhead*(m.state.Removals(ch.command)+m.state.Additions(ch.command)))
+	p := m.filling(ch.command.SizeVT() + itemOverhead*(1+m.state.Removals(ch.command)+m.state.Additions(ch.command)))
 	p.batch.Commands = append(p.batch.Commands, ch.command)
 	p.changes = append(p.changes, ch)
 }
 
 func (m *Master) includeInterest(r read) {
-	p := m.filling(len(r.Name))
+	p := m.filling(len(r.Name) + interestOverhead)
 	if p.reads == nil {
 		p.reads, m.spareReads = m.spareReads, nil
 	}
@@ -80,7 +83,7 @@ func (m *Master) forget(interests []*pb.Interest) {
 		return
 	}
 	for _, in := range interests {
-		p := m.filling(len(in.Name))
+		p := m.filling(len(in.Name) + interestOverhead)
 		p.batch.Lost = append(p.batch.Lost, in)
 	}
 }
