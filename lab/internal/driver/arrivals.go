@@ -2,37 +2,20 @@ package driver
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
-
-// The dispatcher sleeps in the kernel, since Go's timers are good only to a
-// millisecond and every wait is timed from when it was due. A nap is long
-// enough to gather a few arrivals, and short enough to notice being cancelled.
-const (
-	shortestNap = 250 * time.Microsecond
-	longestNap  = 100 * time.Millisecond
-	// readPatience lets one worker do all the cache hits of one nap.
-	readPatience = 4 * shortestNap
-	maxBatch     = 1024
-)
-
-var errOverwhelmed = errors.New("the driver's backlog of operations is full: the cell has stalled, or the scale is too large for this machine")
 
 // An arrival is one operation that has fallen due.
 type arrival struct {
 	session *session
 	stream  *stream
 	due     history.Time
-	item    int32
-	place   int32 // of the item in the session's working set, or -1
-	variant bool  // a shared lock, or a check of an older sequencer
+	item    int
+	variant bool // a shared lock, or a check of an older sequencer
 }
 
 // A poisson is a Poisson process.
@@ -63,7 +46,8 @@ type source struct {
 	stream *stream
 }
 
-func (sh *Shard) sources() (all []source) {
+// sources returns the streams that go through the cache, and the others.
+func (sh *Shard) sources() (reads, others []source) {
 	for _, g := range sh.groups {
 		for _, s := range g.streams {
 			from, until := sh.start, sh.end
@@ -74,83 +58,57 @@ func (sh *Shard) sources() (all []source) {
 				until = min(until, sh.begin.Add(s.Until.Duration))
 			}
 			r := sh.w.Rand("arrivals "+g.name, s.index, sh.Shard)
-			all = append(all, source{newPoisson(r, s.Rate*g.share(), from, until), g, s})
+			src := source{newPoisson(r, s.Rate*g.share(), from, until), g, s}
+			if s.cached() {
+				reads = append(reads, src)
+			} else {
+				others = append(others, src)
+			}
 		}
 	}
-	return all
+	return reads, others
 }
 
-// draw makes the next arrival. Its session is nil if none is live.
-func (src source) draw() arrival {
-	s := src.stream
-	a := arrival{session: src.group.pick(src.Rand), stream: s, due: src.next, place: -1}
-	if s.WorkingSet == 0 {
-		a.item = int32(s.law.Draw(src.Rand))
-	} else if i := src.IntN(min(s.WorkingSet, len(s.paths))); a.session != nil {
-		a.place = int32(i)
-	}
-	a.variant = s.Shared+s.Stale > 0 && src.Float64() < s.Shared+s.Stale
-	src.advance()
-	return a
-}
-
-// dispatch hands every arrival to a pool when it is due, whatever has become
-// of the earlier ones.
-func (sh *Shard) dispatch(ctx context.Context, readers, workers *pool) error {
-	sources := sh.sources()
-	var reads, others []arrival
-	for ctx.Err() == nil {
-		now, next := history.Now(), history.Never
-		reads, others = reads[:0], others[:0]
-		for _, src := range sources {
-			batch := &others
-			if op := src.stream.Op; op == workload.Read || op == workload.List || op == workload.Leader {
-				batch = &reads
-			}
-			for n := 0; src.next <= now && n < maxBatch; n++ {
-				if a := src.draw(); a.session != nil {
-					*batch = append(*batch, a)
-				}
-			}
-			next = min(next, src.next)
+// draw appends what is due by now, leaving out any that finds no session live.
+func (src source) draw(batch []arrival, now history.Time) []arrival {
+	s, first := src.stream, len(batch)
+	for n := 0; src.next <= now && n < maxBatch; n++ {
+		a := arrival{session: src.group.pick(src.Rand), stream: s, due: src.next}
+		if s.WorkingSet == 0 {
+			a.item = s.law.Draw(src.Rand)
+		} else {
+			a.item = src.IntN(min(s.WorkingSet, len(s.paths)))
 		}
-		if !workers.submit(others) || !readers.submit(reads) {
-			return errOverwhelmed
-		}
-		if next == history.Never {
-			return nil
-		}
-		if !readers.quiet() {
-			next = min(next, now.Add(shortestNap)) // to wake another worker, if this one has blocked
-		}
-		if next > now {
-			nap := unix.NsecToTimespec(int64(min(max(next.Sub(history.Now()), shortestNap), longestNap)))
-			_ = unix.Nanosleep(&nap, nil) // waking early does no harm
+		a.variant = s.Shared+s.Stale > 0 && src.Float64() < s.Shared+s.Stale
+		if src.advance(); a.session != nil {
+			batch = append(batch, a)
 		}
 	}
-	return ctx.Err()
+	if s.WorkingSet > 0 {
+		// In a loop of its own the processor waits for all of these at once.
+		for i := first; i < len(batch); i++ {
+			a := &batch[i]
+			a.item = a.session.workingSets[s.index][a.item]
+		}
+	}
+	return batch
 }
 
 // perform does an operation and times it.
 func (sh *Shard) perform(a arrival) {
-	s, item := a.session, int(a.item)
-	if a.place >= 0 {
-		item = s.workingSets[a.stream.index][a.place]
-	}
+	s := a.session
 	defer s.busy.Done()
 	t := timing{op: a.stream.Op, due: a.due, began: history.Now()}
-	switch name := a.stream.target(item); t.op {
+	switch name := a.stream.target(a.item); t.op {
 	case workload.Read, workload.List, workload.Leader:
-		if s.firstRead(a.stream, a.place) {
-			s.noteCached(name.path)
-		}
+		s.noteCached(name.path)
 		_, t.err = s.read(s.ctx, name)
 	case workload.Write, workload.CAS, workload.Delete:
 		var change history.Change
-		change, t.err = s.alter(a.stream, item)
+		change, t.err = s.alter(a.stream, a.item)
 		t.path, t.revision = name.path, change.Revision
 	case workload.Lock:
-		t.err = s.tryLock(a.stream, item, a.variant)
+		t.err = s.tryLock(a.stream, a.item, a.variant)
 	case workload.Check:
 		issued, ok := sh.board.sequencer(name.path, a.variant)
 		if !ok {
@@ -161,6 +119,25 @@ func (sh *Shard) perform(a arrival) {
 	t.excused = t.err != nil && s.excused()
 	sh.meter.record(t)
 }
+
+// performHit is perform for a read that the cache can answer. For any other it
+// does nothing, and returns false.
+func (sh *Shard) performHit(a arrival) bool {
+	t := timing{op: a.stream.Op, due: a.due, began: history.Now()}
+	if _, err := a.session.read(ended, a.stream.target(a.item)); err != nil {
+		return false
+	}
+	sh.meter.record(t)
+	a.session.busy.Done()
+	return true
+}
+
+// ended is a context that has.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
 
 func (s *session) alter(stream *stream, item int) (history.Change, error) {
 	change := history.Change{Path: stream.paths[item]}

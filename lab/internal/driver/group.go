@@ -37,6 +37,10 @@ func (s *stream) target(item int) target {
 	return target{path: s.paths[item], dir: s.Op == workload.List, deletable: s.deletable}
 }
 
+func (s *stream) cached() bool {
+	return s.Op == workload.Read || s.Op == workload.List || s.Op == workload.Leader
+}
+
 // newGroups deals the seats of all groups to the shards, and returns this one's.
 func (d *driver) newGroups() (groups []*group) {
 	hands, _ := d.w.Deal(d.Shards)

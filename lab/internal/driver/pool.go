@@ -1,54 +1,36 @@
 package driver
 
-import (
-	"sync"
-	"time"
-
-	"github.com/tallowmere/bastion/lab/internal/history"
-)
+import "sync"
 
 // Bounds of a pool. An arrival that finds every worker blocked waits in the
 // backlog, where it costs a hundredth of a goroutine and its wait shows as lag.
 const (
-	// maxReaders is lower because when reads outrun the cell, as they do from
-	// empty caches, more at once would only queue for Go's scheduler.
-	maxReaders = 2_000
 	maxWorkers = 100_000
-	maxIdle    = 64
+	maxIdle    = 256
 	maxBacklog = 20_000_000
 )
 
 // A pool runs arrivals without making one wait for another that blocks, up to a limit.
 //
-// Most arrivals are cache hits, which take far less time than waking a thread.
-// So only one worker is being woken at a time, for each submit. One that takes
-// an arrival and leaves others behind wakes the next, in case it is about to
-// block, but only if they have waited for as long as the pool's patience.
+// Only one worker is being woken at a time. One that takes an arrival and
+// leaves others behind wakes the next.
 type pool struct {
-	run      func(arrival)
-	limit    int // of workers
-	patience time.Duration
+	run func(arrival)
 
 	mu            sync.Mutex
 	wake          sync.Cond
 	backlog       []arrival
+	running       int
 	workers, idle int
 	waking        bool
 	closed        bool
 	working       sync.WaitGroup
 }
 
-func newPool(limit int, patience time.Duration, run func(arrival)) *pool {
-	p := &pool{run: run, limit: limit, patience: patience}
+func newPool(run func(arrival)) *pool {
+	p := &pool{run: run}
 	p.wake.L = &p.mu
 	return p
-}
-
-// widen raises the limit of workers.
-func (p *pool) widen(limit int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.limit = limit
 }
 
 // submit queues arrivals, or returns false if there is no room.
@@ -63,11 +45,13 @@ func (p *pool) submit(arrivals []arrival) bool {
 	return true
 }
 
-// quiet reports whether every arrival has been taken.
-func (p *pool) quiet() bool {
+func (p *pool) quiet() bool { return true }
+
+// load returns how many arrivals have been submitted and have not ended.
+func (p *pool) load() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.backlog) == 0
+	return len(p.backlog) + p.running
 }
 
 func (p *pool) rouse() {
@@ -77,7 +61,7 @@ func (p *pool) rouse() {
 		p.waking = true
 		p.idle--
 		p.wake.Signal()
-	case p.workers < p.limit:
+	case p.workers < maxWorkers:
 		p.waking = true
 		p.workers++
 		p.working.Go(p.work)
@@ -92,12 +76,12 @@ func (p *pool) work() {
 		for len(p.backlog) > 0 {
 			a := p.backlog[0]
 			p.backlog = p.backlog[1:]
-			if history.Now().Sub(a.due) >= p.patience {
-				p.rouse()
-			}
+			p.running++
+			p.rouse()
 			p.mu.Unlock()
 			p.run(a)
 			p.mu.Lock()
+			p.running--
 		}
 		if p.closed || p.idle >= maxIdle {
 			p.workers--

@@ -38,9 +38,8 @@ type session struct {
 	watching sync.WaitGroup
 	silenced atomic.Bool // ever
 
-	placesRead atomic.Uint64
-	mu         sync.Mutex
-	cached     map[string]struct{} // all it has read; nil unless it may be silenced
+	mu     sync.Mutex
+	cached map[string]struct{} // all it has read; nil unless it may be silenced
 }
 
 // open opens a session in a seat, with its ephemeral file. It is not yet
@@ -77,17 +76,6 @@ func (s *session) begin() {
 		s.busy.Go(s.campaign)
 	}
 	s.group.add(s)
-}
-
-// firstRead reports whether this may be the first read of a place in a working
-// set. To look up every name that is read would cost more than the reads do.
-func (s *session) firstRead(stream *stream, place int32) bool {
-	const places = 8 // for each of as many streams
-	if place < 0 || place >= places || stream.index >= places {
-		return true
-	}
-	bit := uint64(1) << (stream.index*places + int(place))
-	return s.placesRead.Or(bit)&bit == 0
 }
 
 // noteCached notes what the cache may hold from now on.

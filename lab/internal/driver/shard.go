@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/workload"
@@ -143,21 +145,30 @@ func (sh *Shard) play(ctx context.Context) error {
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })
 	}
-	readers, workers := newPool(maxReaders, readPatience, sh.perform), newPool(maxWorkers, 0, sh.perform)
-	if sh.System.Traits().Peer {
-		// A peer's stall is long enough for misses to take every reader, and hits would wait behind them.
-		defer time.AfterFunc(sh.begin.Sub(history.Now()), func() { readers.widen(maxWorkers) }).Stop()
-	}
-	if err := sh.dispatch(ctx, readers, workers); err != nil {
+	fillers, workers := newPool(sh.perform), newPool(sh.perform)
+	reads, others := sh.sources()
+	dispatchers, dispatching := errgroup.WithContext(ctx)
+	dispatchers.Go(func() error { return dispatch(dispatching, others, workers, nap) })
+	dispatchers.Go(func() error { return dispatch(dispatching, reads, sh.newReader(fillers), napUnseen) })
+	if err := dispatchers.Wait(); err != nil {
 		return err
 	}
 	sleepUntil(ctx, sh.end)
 	stop()
 	players.Wait()
-	readers.close()
+	fillers.close()
 	workers.close()
 	sh.background.Wait()
 	return ctx.Err()
+}
+
+func (sh *Shard) newReader(fillers *pool) *reader {
+	r := &reader{hit: sh.performHit, fillers: fillers, unlimited: history.Never}
+	if sh.System.Traits().Peer {
+		// A peer's stall is long enough for the misses of one server to take every place.
+		r.unlimited = sh.begin
+	}
+	return r
 }
 
 // measure takes the figures that are read at the edges of the timed part.

@@ -125,6 +125,9 @@ func (c *Cache) get(ctx context.Context, name Name) (state State, err error) {
 		c.stats.Hits++
 		return e.state, nil
 	}
+	if ctx.Err() != nil {
+		return State{}, ctx.Err()
+	}
 	c.stats.Misses++
 	for !e.valid && e.loading && err == nil {
 		changed := e.next()

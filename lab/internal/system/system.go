@@ -52,6 +52,9 @@ type Timeouts struct {
 }
 
 // A Session is one client. It is safe for concurrent use.
+//
+// Given a context that has ended, Read and List answer from the cache, or else
+// fail at once and ask nothing.
 type Session interface {
 	Read(ctx context.Context, path string) (File, error)  // through the cache
 	Fetch(ctx context.Context, path string) (File, error) // past it
