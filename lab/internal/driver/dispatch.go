@@ -5,10 +5,10 @@ import (
 	"errors"
 	"runtime"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/lab/internal/history"
 )
 
@@ -68,12 +68,11 @@ func nap(d time.Duration) {
 // napUnseen does not tell Go, if Go can spare the thread. Told, it wakes its
 // monitor after each nap, and that then looks about every 20 µs.
 func napUnseen(d time.Duration) {
-	if !threadToSpare {
+	if threadToSpare {
+		clock.Doze(d)
+	} else {
 		nap(d)
-		return
 	}
-	spec := unix.NsecToTimespec(int64(d))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0) // as above
 }
 
 var threadToSpare = runtime.GOMAXPROCS(0) >= 4
