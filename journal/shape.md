@@ -17,7 +17,8 @@ lock grant and a failover. A cache hit and a grant read straight. The rest did n
 | Five kinds of test each found ports in their own way. | `testcell.ReservePorts` |
 
 Reading also found two [bugs](bugs.md): a guard that HTTP dropped, and a wrong exit status.
-`deadcode` (from `golang.org/x/tools`) found nothing in `internal/` or `cmd/` that only tests reach, the tests' own packages aside.
+Little was dead. `deadcode` found nothing, since it takes a method to be live if reflection could reach it. A count of each name's uses outside
+tests found three functions and five fields, which have gone, or gone to the tests.
 
 ## Left as it was
 

@@ -163,7 +163,7 @@ func TestRestartRecallsThatAnEarlierChangeCommitted(t *testing.T) {
 	c.crash(c.replicas...)
 	r.start()
 	c.run(time.Millisecond)
-	if got := len(r.status().Members); got != 4 {
+	if got := len(r.node.Position().Members()); got != 4 {
 		c.fail("with two removals in its log it would campaign among %d members, want 4", got)
 	}
 }

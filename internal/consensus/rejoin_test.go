@@ -201,7 +201,7 @@ func TestDeposedMasterProvesNobody(t *testing.T) {
 	c.run(10 * time.Millisecond)
 	rest[0].restartWith(old)
 	c.split(deposed, rest[0])
-	c.await("it follows the deposed master", func() bool { return rest[0].status().Master == deposed.name })
+	c.await("it follows the deposed master", func() bool { return rest[0].node.knownMaster(rest[0].clock()) == deposed.name })
 	c.never("it was proven", rest[0].proven)
 }
 

@@ -18,32 +18,18 @@ const (
 	Unproven  Role = "unproven"
 )
 
-// Status describes a replica, for operators and for finding the master.
+// Status describes a replica for operators.
 type Status struct {
-	Role   Role
-	Term   uint64
-	Master string // the master of Term, if lately heard from; otherwise empty
-
-	Commit, Applied uint64
-	LogBytes        int      // in memory
-	Members         []Member // none while the disk is empty
-
+	Role          Role
+	Term, Applied uint64
+	LogBytes      int // in memory
 	// Detail says what the replica is waiting for, if anything.
 	Detail string
 }
 
 // Status returns the replica's view of the cell.
 func (n *Node) Status(now clock.Instant) Status {
-	s := Status{
-		Role:     Follower,
-		Term:     n.term,
-		Master:   n.Master(now),
-		Commit:   n.commit,
-		Applied:  n.position.Index,
-		LogBytes: n.tail.bytes(),
-		Members:  n.position.Members(),
-		Detail:   n.detail(now),
-	}
+	s := Status{Role: Follower, Term: n.term, Applied: n.position.Index, LogBytes: n.tail.bytes(), Detail: n.detail(now)}
 	switch {
 	case n.master != nil:
 		s.Role = Master
@@ -55,8 +41,8 @@ func (n *Node) Status(now clock.Instant) Status {
 	return s
 }
 
-// Master returns the name of the master, as in Status but cheaply.
-func (n *Node) Master(now clock.Instant) string {
+// knownMaster returns the name of this term's master, if it has been heard from lately.
+func (n *Node) knownMaster(now clock.Instant) string {
 	f := n.following
 	if n.master != nil || f.term == n.term && f.heard != 0 && now.Sub(f.heard) < n.cfg.ElectionTimeout {
 		return f.name
@@ -80,7 +66,7 @@ func (n *Node) Spare(now clock.Instant) int {
 }
 
 func (n *Node) detail(now clock.Instant) string {
-	master, members := n.Master(now), n.position.members
+	master, members := n.knownMaster(now), n.position.members
 	switch {
 	case n.master != nil:
 		return n.masterDetail(now)

@@ -8,18 +8,17 @@ import (
 
 // Vitals are a snapshot of a node, for metrics.
 type Vitals struct {
-	Term, Applied uint64
-	Offices       uint64 // times that it has become master
-	Master        bool   // whether it is now
-	Size          state.Size
-	Tally         master.Tally // of all its times in office
-	Backlog       master.Backlog
+	Term    uint64
+	Offices uint64 // times that it has become master
+	Master  bool   // whether it is now
+	Size    state.Size
+	Tally   master.Tally // of all its times in office
+	Backlog master.Backlog
 }
 
 // Vitals takes constant time.
 func (n *Node) Vitals(now clock.Instant) Vitals {
-	cs := n.consensus.Status(now)
-	v := Vitals{Term: cs.Term, Applied: cs.Applied, Offices: n.offices, Size: n.state.Size(), Tally: n.tally}
+	v := Vitals{Term: n.consensus.Status(now).Term, Offices: n.offices, Size: n.state.Size(), Tally: n.tally}
 	if n.master != nil {
 		v.Master, v.Backlog = true, n.master.Backlog()
 	}

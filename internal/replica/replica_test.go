@@ -136,13 +136,15 @@ func tamper(t *testing.T, cell *testcell.Cell) bool {
 	store, err := dir.OpenStore(0)
 	must(t, err)
 	var forged []storage.Record
-	at, err := store.Load(func(key, value []byte) error {
+	view, err := store.View()
+	must(t, err)
+	err = view.Scan(func(key, value []byte) error {
 		if wrong := strings.Replace(string(value), "true", "fake", 1); wrong != string(value) {
 			forged = append(forged, storage.Record{Key: slices.Clone(key), Value: []byte(wrong)})
 		}
 		return nil
 	})
-	must(t, errors.Join(err, store.Save(at.Data, at.Index, forged), store.Close(), dir.Close()))
+	must(t, errors.Join(err, view.Close(), store.Save(view.Data, view.Index, forged), store.Close(), dir.Close()))
 	return len(forged) > 0
 }
 

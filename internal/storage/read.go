@@ -50,8 +50,9 @@ func (db *database) get(key string) ([]byte, error) {
 	return value, db.fail(closer.Close())
 }
 
-// LoadSpread is Load for the records before the key spread. Meanwhile several
-// goroutines pass the others to rest, in no order. It must not run beside a Save or an Install.
+// LoadSpread visits the records before the key spread, as View.Scan does, and returns
+// their position. Meanwhile several goroutines pass the others to rest, in no order.
+// It must not run beside a Save or an Install.
 func (s *Store) LoadSpread(spread string, visit, rest func(key, value []byte) error) (at Position, err error) {
 	boundary := append([]byte{recordPrefix}, spread...)
 	errs := make([]error, spreadWays+1)

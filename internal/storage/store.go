@@ -45,7 +45,7 @@ type Store struct {
 	lastID   atomic.Uint64  // of the newest store-N folder
 	removals sync.WaitGroup // of folders that are no longer wanted
 
-	writing sync.Mutex // held throughout Save, Sync, Install and Close, which may wait for the disk
+	writing sync.Mutex // held throughout Save, Install and Close, which may wait for the disk
 	mu      sync.Mutex // held briefly; both are needed to change the fields below
 	live    *database
 	closed  bool
@@ -82,7 +82,7 @@ func createStore(root folder, opts Options) error {
 
 // OpenStore opens the Store. logBase is the recovered Log's BaseIndex: a Store
 // that has not reached it has lost data, and like a corrupt one gives ErrDamaged.
-// Most of the Store is not read, and so not checked, until Load.
+// Most of the Store is not read, and so not checked, until LoadSpread.
 func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 	if d.unusable != nil {
 		return nil, d.unusable
@@ -154,27 +154,8 @@ func (s *Store) Durable() uint64 {
 // Flush starts to make all earlier Saves durable, and returns at once.
 func (s *Store) Flush() { s.current().requestFlush() }
 
-// Sync makes all earlier Saves durable, and waits for that.
-func (s *Store) Sync() error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	return s.live.sync()
-}
-
 // Err returns the failure that has stopped the Store, if any.
 func (s *Store) Err() error { return s.current().err() }
-
-// Load visits every record, as View.Scan does, and returns their position.
-func (s *Store) Load(visit func(key, value []byte) error) (Position, error) {
-	view, err := s.View()
-	if err != nil {
-		return Position{}, err
-	}
-	if err := view.Scan(visit); err != nil {
-		return Position{}, errors.Join(err, view.Close())
-	}
-	return view.Position, view.Close()
-}
 
 // View returns the Store as of the latest Save, durable or not.
 func (s *Store) View() (*View, error) {

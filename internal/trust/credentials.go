@@ -63,9 +63,6 @@ func (c *Credentials) reload() error {
 	return nil
 }
 
-// Identity returns who the credentials say that this process is.
-func (c *Credentials) Identity() Identity { return c.self }
-
 // Expires returns when they will be of no more use, unless they are renewed.
 func (c *Credentials) Expires() time.Time {
 	b, _ := c.current()
