@@ -51,6 +51,7 @@ type Proxy struct {
 	mu         sync.Mutex
 	relay      *relay.Relay
 	out        wire.Outbox
+	pacer      wire.Pacer    // for answers to reads
 	cell       string        // its name, once known
 	replicas   []*pb.Address // as last heard
 	clients    map[relay.ClientID]*wire.Conn
@@ -211,6 +212,8 @@ func origin(nc net.Conn) netip.AddrPort {
 func (p *Proxy) step(f func()) {
 	p.mu.Lock()
 	f()
+	p.pacer.Release(clock.Now(), &p.out)
+	p.relay.HoldReads(p.pacer.Full())
 	p.relay.Flush()
 	out := p.out.Take()
 	p.mu.Unlock()
@@ -247,7 +250,11 @@ func (p *Proxy) turnOutSquatters() {
 type outbox struct{ p *Proxy }
 
 func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
-	o.p.out.Send(o.p.clients[id], f, urgent)
+	if len(f.Replies) > 0 && f.Replies[0].Answer != nil {
+		o.p.pacer.Send(&o.p.out, o.p.clients[id], f)
+	} else {
+		o.p.out.Send(o.p.clients[id], f, urgent)
+	}
 }
 
 func (o outbox) ToReplica(name string, batch *pb.Uplink) {

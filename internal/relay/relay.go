@@ -35,6 +35,7 @@ type Relay struct {
 	master  string // the linked replica that claims the highest epoch, if any
 	epoch   uint64
 	outage  bool // other proxies have no master either
+	jammed  bool // answers are waiting for the network
 	pending pending
 	shelf   shelf
 	vitals  Vitals
@@ -55,6 +56,10 @@ func (r *Relay) Master() string { return r.master }
 
 // SetOutage says whether the other proxies that were last asked had no master.
 func (r *Relay) SetOutage(outage bool) { r.outage = outage }
+
+// HoldReads says whether answers come faster than they can be sent on. If so
+// the reads wait here, where clients take turns, and cost the master nothing.
+func (r *Relay) HoldReads(jammed bool) { r.jammed = jammed }
 
 // FromReplica takes a batch from a replica. A master that has since been
 // replaced checked its lease before it sent, so its word on leases is passed on too.

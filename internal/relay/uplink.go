@@ -123,7 +123,7 @@ func (r *Relay) Flush() {
 	for p.promptOut < window && len(p.turns[kindPrompt]) > 0 {
 		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.promptOut)
 	}
-	for p.readsOut < window && len(p.turns[kindFetch])+len(p.turns[kindFill])+len(p.forgets) > 0 {
+	for !r.jammed && p.readsOut < window && len(p.turns[kindFetch])+len(p.turns[kindFill])+len(p.forgets) > 0 {
 		r.sendCalls(&pb.Uplink{Reads: true, Calls: r.takeReads(), Forgets: p.forgets}, &p.readsOut)
 		p.forgets = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -81,6 +82,30 @@ func (s *socket) backlogged() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.unsent) > 0
+}
+
+// underway is Conn.underway. If bytes wait in the kernel and none is on the
+// network, it is the peer that is not reading, and the link has nothing to bear.
+func (s *socket) underway(writing bool) bool {
+	info := s.info()
+	return info != nil && time.Duration(info.Min_rtt)*time.Microsecond < distant && (info.Unacked > 0 || writing && info.Notsent_bytes == 0)
+}
+
+// info returns nil if the socket is closed.
+func (s *socket) info() (info *unix.TCPInfo) {
+	ask := func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = got
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.polled != nil {
+		ask(uintptr(s.polled.fd))
+	} else {
+		_ = s.raw.Control(ask) // it fails only if closed
+	}
+	return info
 }
 
 // drain waits until the kernel has taken all that was written.

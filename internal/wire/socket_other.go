@@ -16,9 +16,10 @@ type (
 	loop   struct{}
 )
 
-func (*socket) neverBlock(int)   {}
-func (*socket) backlogged() bool { return false }
-func (*socket) drain() error     { return nil }
+func (*socket) neverBlock(int)     {}
+func (*socket) backlogged() bool   { return false }
+func (*socket) underway(bool) bool { return false }
+func (*socket) drain() error       { return nil }
 
 func newLoop(func()) (*loop, error) { return nil, nil }
 func (*loop) close()                {}
