@@ -106,6 +106,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 		CacheBytes: o.cacheBytes,
 		Rand:       rand.New(rand.NewChaCha8(seed)),
 		Notify:     c.notify,
+		Unread:     func() bool { return c.conn.Unread() },
 	})
 	c.hatch = c.forward
 	c.timer = time.AfterFunc(time.Hour, c.tick)

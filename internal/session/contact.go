@@ -15,7 +15,8 @@ import (
 //     says for much longer than a failover takes that it has no master, for then
 //     it may be cut off; and even then stay longer if others have none either.
 //   - This machine is overloaded, and the answer is here unread. Our own timers
-//     are then late too, and we allow the proxy several times as much.
+//     are then late too, and we allow the proxy several times as much. But
+//     timers can be prompt while sockets wait, so we also look before we leave.
 const (
 	pingAfter  = 400 * time.Millisecond
 	pingAgain  = 2 * time.Second // after a pong
@@ -68,6 +69,14 @@ func (s *Session) Connected(now clock.Instant) {
 
 // Disconnected notes the end of the connection. The session goes on (L4).
 func (s *Session) Disconnected() { s.contact.up = false }
+
+func (s *Session) mustLeave() bool {
+	c := &s.contact
+	if s.now >= c.leaveAt() && c.pingedAt != 0 && s.cfg.Unread != nil && s.cfg.Unread() {
+		c.pinged(s.now) // the pong may be among those bytes
+	}
+	return s.now >= c.leaveAt()
+}
 
 // Flush hands over what is to be sent. Urgent frames may overtake others (L5).
 func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {

@@ -59,6 +59,21 @@ func TestWhenAClientLeavesItsProxy(t *testing.T) {
 	}
 }
 
+func TestAClientDoesNotLeaveForAPongThatItHasYetToRead(t *testing.T) {
+	for _, unread := range []bool{false, true} {
+		began := clock.Instant(1)
+		s := New(began, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}, Unread: func() bool { return unread }})
+		s.Connected(began)
+		now := s.Deadline()
+		for !s.Tick(now) {
+			now = s.Deadline()
+		}
+		if stayed := now.Sub(began); (stayed > renewWithin) != unread || stayed > steadfast*renewWithin {
+			t.Errorf("with bytes unread %v, it left after %v", unread, stayed)
+		}
+	}
+}
+
 // A master that falls behind must not be given more to do, or it never catches up.
 func TestASlowMasterIsSentNoMoreKeepAlives(t *testing.T) {
 	const long = 20 * time.Second

@@ -39,6 +39,8 @@ type Config struct {
 	Rand       *rand.Rand // for the nonce and for jitter
 	// Notify is called at each change of state and each renewal.
 	Notify func(State)
+	// Unread, unless nil, reports whether the connection has bytes that Receive is yet to be given.
+	Unread func() bool
 }
 
 // Stats counts what the cache has done.
@@ -225,7 +227,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 	if !s.contact.up {
 		return false
 	}
-	if s.now >= s.contact.leaveAt() {
+	if s.mustLeave() {
 		s.contact.leave()
 		return true
 	}

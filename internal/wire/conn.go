@@ -200,6 +200,9 @@ func (c *Conn) Receive(m Decoder) error {
 	return nil
 }
 
+// Unread reports whether the kernel is known to hold bytes that Receive has yet to take.
+func (c *Conn) Unread() bool { return c.socket != nil && c.socket.unread() }
+
 // A Decoder is what a frame is read into: a message.
 type Decoder interface{ UnmarshalVT([]byte) error }
 

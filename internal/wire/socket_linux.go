@@ -86,26 +86,32 @@ func (s *socket) backlogged() bool {
 
 // underway is Conn.underway. If bytes wait in the kernel and none is on the
 // network, it is the peer that is not reading, and the link has nothing to bear.
-func (s *socket) underway(writing bool) bool {
-	info := s.info()
-	return info != nil && time.Duration(info.Min_rtt)*time.Microsecond < distant && (info.Unacked > 0 || writing && info.Notsent_bytes == 0)
+func (s *socket) underway(writing bool) (yes bool) {
+	s.inspect(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		nearby := err == nil && time.Duration(info.Min_rtt)*time.Microsecond < distant
+		yes = nearby && (info.Unacked > 0 || writing && info.Notsent_bytes == 0)
+	})
+	return yes
 }
 
-// info returns nil if the socket is closed.
-func (s *socket) info() (info *unix.TCPInfo) {
-	ask := func(fd uintptr) {
-		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = got
-		}
-	}
+func (s *socket) unread() (yes bool) {
+	s.inspect(func(fd int) {
+		n, err := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		yes = err == nil && n > 0
+	})
+	return yes
+}
+
+// inspect calls ask with the descriptor. If that is closed it passes -1, or does not call.
+func (s *socket) inspect(ask func(fd int)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.polled != nil {
-		ask(uintptr(s.polled.fd))
+		ask(s.polled.fd)
 	} else {
-		_ = s.raw.Control(ask) // it fails only if closed
+		_ = s.raw.Control(func(fd uintptr) { ask(int(fd)) }) // it fails only if closed
 	}
-	return info
 }
 
 // drain waits until the kernel has taken all that was written.

@@ -19,6 +19,7 @@ type (
 func (*socket) neverBlock(int)     {}
 func (*socket) backlogged() bool   { return false }
 func (*socket) underway(bool) bool { return false }
+func (*socket) unread() bool       { return false }
 func (*socket) drain() error       { return nil }
 
 func newLoop(func()) (*loop, error) { return nil, nil }
