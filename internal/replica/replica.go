@@ -47,8 +47,8 @@ const (
 	// While they are behind they get so many turns to the others' one. A single batch
 	// of changes can outlast a turn, and bring on far more acknowledgements than it.
 	maxLeaseTurns = 4
-	// A pass of the loop that takes this long leaves it to another goroutine to
-	// write to the proxies. After a shorter one, waking a thread costs more than it saves.
+	// If a pass of the loop takes this long, and more is waiting, another goroutine
+	// writes to the proxies. Otherwise waking a thread costs more than it saves.
 	longPass = 250 * time.Microsecond
 )
 
@@ -166,23 +166,14 @@ func (r *Replica) loop() {
 			alarmAt = at
 			alarm.Reset(at.Sub(now))
 		}
-		if r.flush(clock.Now().Sub(began)); !more {
-			select {
-			case in := <-r.urgent:
-				in(clock.Now())
-			case in := <-r.leases:
-				in(clock.Now())
-			case in := <-r.calls:
-				in(clock.Now())
-			case in := <-r.reads:
-				in(clock.Now())
-			case <-ticker.C:
-				r.tick()
-			case <-alarm.C:
-			case <-r.ctx.Done():
-			}
+		r.flush(clock.Now().Sub(began))
+		var first input
+		if !more {
+			first = r.await(ticker, alarm)
 		}
-		began = clock.Now()
+		if began = clock.Now(); first != nil {
+			first(began)
+		}
 		for n := len(r.urgent); n > 0; n-- {
 			in := <-r.urgent
 			in(clock.Now())
@@ -190,16 +181,32 @@ func (r *Replica) loop() {
 		r.takeTurns()
 		select {
 		case <-ticker.C:
-			r.tick()
+			r.tick(clock.Now())
 		default:
 		}
 	}
 }
 
+// await returns the next input, or nil if there is only something to settle.
+func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer) (in input) {
+	select {
+	case in = <-r.urgent:
+	case in = <-r.leases:
+	case in = <-r.calls:
+	case in = <-r.reads:
+	case <-ticker.C:
+		in = r.tick
+	case <-alarm.C:
+	case <-r.ctx.Done():
+	}
+	return in
+}
+
 // flush writes what a pass of the loop has sent.
 func (r *Replica) flush(pass time.Duration) {
 	r.toPeers.Flush()
-	if pass < longPass || r.toProxies.Empty() {
+	waiting := len(r.urgent) + len(r.leases) + len(r.calls) + len(r.reads)
+	if pass < longPass || waiting == 0 || r.toProxies.Empty() {
 		r.toProxies.Flush()
 		return
 	}
@@ -224,8 +231,7 @@ func takeTurn(queue chan input, turn time.Duration) {
 	}
 }
 
-func (r *Replica) tick() {
-	now := clock.Now()
+func (r *Replica) tick(now clock.Instant) {
 	r.node.Tick(now)
 	if now >= r.refreshAt {
 		r.refresh(now)
