@@ -457,6 +457,7 @@ type RegisterRecord struct {
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	SweepFrom     uint64                 `protobuf:"varint,2,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	Swept         uint64                 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`
+	Ahead         uint32                 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +509,13 @@ func (x *RegisterRecord) GetSweepFrom() uint64 {
 func (x *RegisterRecord) GetSwept() uint64 {
 	if x != nil {
 		return x.Swept
+	}
+	return 0
+}
+
+func (x *RegisterRecord) GetAhead() uint32 {
+	if x != nil {
+		return x.Ahead
 	}
 	return 0
 }
@@ -905,12 +913,13 @@ const file_log_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
-	"\aevicted\x18\x04 \x01(\bR\aevicted\"[\n" +
+	"\aevicted\x18\x04 \x01(\bR\aevicted\"q\n" +
 	"\x0eRegisterRecord\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\x02 \x01(\x04R\tsweepFrom\x12\x14\n" +
-	"\x05swept\x18\x03 \x01(\x04R\x05swept\"Z\n" +
+	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12\x14\n" +
+	"\x05ahead\x18\x04 \x01(\rR\x05ahead\"Z\n" +
 	"\fRegisterPage\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +

@@ -43,6 +43,7 @@ type register struct {
 	first, last uint64 // the pages that are needed
 	sweepFrom   uint64 // the page at which the sweep began
 	swept       uint64 // the ID of the last session that it noted; 0 if none has begun
+	ahead       int    // its work beyond its pace, since a session is noted all at once
 
 	// As of the last take:
 	changed  bool
@@ -74,15 +75,17 @@ func (s *State) sweep(b *pb.Batch) {
 	if r.changed = true; r.swept == 0 {
 		r.sweepFrom = r.last
 	}
-	work := 2*(len(b.Gained)+len(b.Lost)+len(b.Commands)) + sweepNotes
+	if r.ahead -= 2*(len(b.Gained)+len(b.Lost)+len(b.Commands)) + sweepNotes; r.ahead >= 0 {
+		return
+	}
 	s.sessions.byID.AscendGreaterOrEqual(numbered{id: r.swept + 1}, func(next numbered) bool {
 		sess := s.sessions.bySlot[next.slot]
 		s.noteAfresh(sess)
-		r.swept, work = sess.ID, work-1-len(sess.interests)
-		return work > 0
+		r.swept, r.ahead = sess.ID, r.ahead+1+len(sess.interests)
+		return r.ahead < 0
 	})
-	if work > 0 {
-		r.first, r.swept = r.sweepFrom, 0
+	if r.ahead < 0 { // it ran out of sessions
+		r.first, r.swept, r.ahead = r.sweepFrom, 0, 0
 	}
 }
 
@@ -106,7 +109,8 @@ func (r *register) changes() (records []changedRecord) {
 	if !r.changed {
 		return nil
 	}
-	records = append(records, changedRecord{key: registerKey, value: &pb.RegisterRecord{First: r.first, SweepFrom: r.sweepFrom, Swept: r.swept}})
+	bounds := &pb.RegisterRecord{First: r.first, SweepFrom: r.sweepFrom, Swept: r.swept, Ahead: uint32(r.ahead)}
+	records = append(records, changedRecord{key: registerKey, value: bounds})
 	for page := r.oldFirst; page < r.first; page++ {
 		records = append(records, changedRecord{key: pageKey(page)})
 	}
@@ -129,7 +133,7 @@ func (s *State) restoreInterests(key string, value []byte) error {
 	var saved pb.RegisterRecord
 	err := saved.UnmarshalVT(value)
 	r := &s.register
-	r.first, r.oldFirst, r.sweepFrom, r.swept = saved.First, saved.First, saved.SweepFrom, saved.Swept
+	r.first, r.oldFirst, r.sweepFrom, r.swept, r.ahead = saved.First, saved.First, saved.SweepFrom, saved.Swept, int(saved.Ahead)
 	return err
 }
 

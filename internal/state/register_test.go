@@ -62,6 +62,33 @@ func TestRegisterIsWholeBoundedAndTheSameOnEveryReplica(t *testing.T) {
 	}
 }
 
+func TestSweepRestsAfterALargeSession(t *testing.T) {
+	const sessions, interests = 3, 1000
+	s := New()
+	open := func() uint64 {
+		return s.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened.Token
+	}
+	var tokens []uint64
+	for range 3 * sessions {
+		b := &pb.Batch{}
+		tokens = append(tokens, open())
+		for i := range interests {
+			b.Gained = append(b.Gained, &pb.Interest{Session: tokens[len(tokens)-1], Name: fmt.Sprint("/", i), Number: 1})
+		}
+		s.Apply(0, b)
+	}
+	for _, token := range tokens[sessions:] {
+		s.Apply(0, &pb.Batch{Commands: []*pb.Command{{Session: token, Expire: true}}})
+	}
+	entries := 0
+	for ; s.register.first == 0; entries++ {
+		s.Apply(0, &pb.Batch{})
+	}
+	if entries < (sessions-1)*interests/sweepNotes {
+		t.Fatalf("%d entries swept %d sessions of %d interests", entries, sessions, interests)
+	}
+}
+
 func TestInterestOfAnEarlierReleaseMovesIntoTheRegister(t *testing.T) {
 	p := newPlayer(1)
 	token := p.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened.Token
