@@ -37,13 +37,15 @@ type cell struct {
 	disk         map[string][]byte
 	log          [][]byte
 	largestEntry int // in commands
-	term         uint64
+	index, term  uint64
+	waits        master.Waits
 	leases       *pb.Leases
 	master       *master.Master // nil while there is none
 	relay        *relay.Relay
 
 	logHeld, stalled bool
 	storeHeld        bool
+	skipping         bool           // the next master does not see the entries that are applied
 	fetches          []*state.Fetch // read, and not yet reported
 	uplinks, sent    []*pb.Uplink   // on their way; ever
 	clients          []*client
@@ -146,7 +148,8 @@ func (c *cell) elect(bequest *pb.Bequest) {
 		}
 	}
 	c.term++
-	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, c.leases, bequest)
+	c.note(nil)
+	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, c.leases, bequest, &c.waits)
 	c.master.LinkUp(c.now, link)
 	c.relay.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
 }
@@ -275,5 +278,12 @@ func (c *cell) apply(entry []byte) []state.Outcome {
 		c.t.Fatal(err)
 	}
 	c.largestEntry = max(c.largestEntry, len(batch.Commands))
+	defer c.note(batch)
 	return c.state.Apply(c.term, batch)
+}
+
+func (c *cell) note(batch *pb.Batch) {
+	if c.index++; !c.skipping {
+		c.waits.Note(c.now, c.index, c.term, batch, c.state)
+	}
 }

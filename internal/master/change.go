@@ -64,7 +64,7 @@ func (m *Master) prepare(ch *change, touches []string) {
 		}
 		c := m.contested[name]
 		if c == nil {
-			c = &contest{round: m.invalidate(name)}
+			c = &contest{round: m.invalidate(name, clock.Never)}
 			m.contested[name] = c
 		}
 		c.changes++

@@ -35,6 +35,7 @@ type Master struct {
 	contested map[string]*contest // by name
 	rounds    []*round            // open, or closed since the last Tick
 	lastRound uint64
+	inherited inherited
 	crowds    crowds
 	fetches   fetches
 
@@ -63,8 +64,8 @@ type request struct{ session, id uint64 }
 
 // New takes over at now, which must be after the L1 wait, and will grant the
 // given leases. The bequest is nil unless this is a planned handover. It does
-// no work for each session or file (F1).
-func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequest *pb.Bequest) *Master {
+// no work for each session or file (F1), but for those that changes were waiting for (F5).
+func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequest *pb.Bequest, waits *Waits) *Master {
 	m := &Master{
 		epoch: epoch, state: st, now: now,
 		listings:  map[answerKey]*pb.Answer{},
@@ -78,6 +79,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 	}
 	m.inheritLeases(want, bequest)
 	m.inheritDelays()
+	m.inheritWaits(waits)
 	return m
 }
 
@@ -169,6 +171,7 @@ func (m *Master) call(l *link, call *pb.Call) {
 func (m *Master) Tick(now clock.Instant) {
 	m.now = now
 	m.outwaitCachers()
+	m.endInheritedWaits()
 	m.tickCrowds()
 	m.endDelays()
 	m.expireSessions()

@@ -30,6 +30,8 @@ type round struct {
 	told    int  // cachers, from the first
 	paced   bool // they are a crowd
 	began   clock.Instant
+
+	declared bool // to the log (F5)
 }
 
 type cacher struct {
@@ -51,11 +53,12 @@ func (d debt) due(now clock.Instant) bool {
 	return d.at < len(d.round.cachers) && now < d.round.cachers[d.at].until
 }
 
-// invalidate starts a round, or returns nil if no cache can hold the name.
-func (m *Master) invalidate(name string) *round {
+// invalidate starts a round, or returns nil if no cache can hold the name. It
+// waits for nobody past goneBy, when all copies are known to have gone.
+func (m *Master) invalidate(name string, goneBy clock.Instant) *round {
 	var cachers []cacher
 	for sess := range m.state.Cachers(name) {
-		if until := m.cacheUntil(sess); m.now < until {
+		if until := min(m.cacheUntil(sess), goneBy); m.now < until {
 			cachers = append(cachers, cacher{sess, until})
 		}
 	}
@@ -178,6 +181,7 @@ func (m *Master) advance(r *round) {
 func (m *Master) outwaitCachers() {
 	for _, r := range m.rounds {
 		m.advance(r)
+		m.declareWait(r)
 	}
 	m.rounds = slices.DeleteFunc(m.rounds, func(r *round) bool { return !r.open() })
 }

@@ -73,6 +73,8 @@ func (c *cell) run(words []string) {
 		c.leases = &pb.Leases{Session: c.leases.Session, Cache: int64(c.duration(args[0])), Grace: c.leases.Grace}
 	case "hold-log", "resume-log":
 		c.logHeld = words[0] == "hold-log"
+	case "skip-entries", "note-entries":
+		c.skipping = words[0] == "skip-entries"
 	case "spill":
 		c.save()
 	case "hold-store", "resume-store":

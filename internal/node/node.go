@@ -62,7 +62,8 @@ type Node struct {
 	consensus *consensus.Node
 	state     *state.State
 	master    *master.Master // nil unless in office
-	ticked    bool           // since the last Settle
+	waits     master.Waits
+	ticked    bool // since the last Settle
 
 	rhythm   rhythm
 	audits   audits
@@ -182,10 +183,12 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		n.leaveOffice(now) // a successor's entry must not meet our bookkeeping
 	}
 	if n.rhythm.beat(now); e.Data == nil {
+		n.waits.Note(now, e.Index, e.Term, nil, n.state)
 		return
 	}
 	batch := n.batchOf(e)
 	outcomes := n.state.Apply(e.Term, batch)
+	n.waits.Note(now, e.Index, e.Term, batch, n.state)
 	if n.master != nil {
 		n.master.Applied(now, outcomes)
 		for i := range outcomes {

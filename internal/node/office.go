@@ -25,7 +25,7 @@ func (n *Node) takeOffice(now clock.Instant) {
 	if n.master != nil || !m.Holds(now) {
 		return
 	}
-	n.master = master.New(now, n.state.Epoch(m.Term), n.state, n.cfg.Leases, n.bequest(now, m.Note))
+	n.master = master.New(now, n.state.Epoch(m.Term), n.state, n.cfg.Leases, n.bequest(now, m.Note), &n.waits)
 	n.master.CountIn(&n.tally)
 	n.offices++
 	n.reportAt = now // which announces it (F3)

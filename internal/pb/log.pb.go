@@ -31,6 +31,7 @@ type Batch struct {
 	Gained        []*Interest            `protobuf:"bytes,3,rep,name=gained,proto3" json:"gained,omitempty"`
 	Lost          []*Interest            `protobuf:"bytes,4,rep,name=lost,proto3" json:"lost,omitempty"`
 	Audit         *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
+	Waiting       []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +97,13 @@ func (x *Batch) GetLost() []*Interest {
 func (x *Batch) GetAudit() *Audit {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *Batch) GetWaiting() []string {
+	if x != nil {
+		return x.Waiting
 	}
 	return nil
 }
@@ -879,13 +887,14 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xcf\x01\n" +
+	"link.proto\x1a\rrequest.proto\"\xe9\x01\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12,\n" +
 	"\x06gained\x18\x03 \x03(\v2\x14.bastion.v1.InterestR\x06gained\x12(\n" +
 	"\x04lost\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x04lost\x12'\n" +
-	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\"#\n" +
+	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\x12\x18\n" +
+	"\awaiting\x18\x06 \x03(\tR\awaiting\"#\n" +
 	"\x05Audit\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
 	"\aBequest\x12\x14\n" +

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,7 +34,8 @@ type ledger struct {
 	names   []string // that clients read
 	history map[string][]period
 	results map[request]result
-	changed uint64 // the last index that had a command
+	changed uint64            // the last index that had a command
+	waiting map[string]uint64 // by name, the term that declared a wait that no change has ended
 
 	state   *state.State
 	records store
@@ -61,7 +63,7 @@ const (
 func newLedger(w *world) *ledger {
 	l := &ledger{
 		world: w, model: newModel(), names: namesOf(allPaths[:w.settings.paths]),
-		history: map[string][]period{}, results: map[request]result{},
+		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
 		state: state.NewWith(w.settings.room), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{},
 	}
@@ -114,6 +116,7 @@ func (l *ledger) checkCopies(r *replica, e *raftpb.Entry) {
 }
 
 func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
+	l.followWaits(e.GetTerm(), batch)
 	for i, outcome := range l.state.Apply(e.GetTerm(), batch) {
 		l.command(r, batch.Commands[i], outcome)
 	}
@@ -127,6 +130,22 @@ func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	if len(batch.Commands) > 0 {
 		l.changed = e.GetIndex()
 		l.publish(e.GetIndex())
+	}
+}
+
+// followWaits only counts paths: a wait that is cut too short shows as a stale cache (F5).
+func (l *ledger) followWaits(term uint64, batch *pb.Batch) {
+	for _, name := range batch.Waiting {
+		l.reach(WaitDeclared)
+		l.waiting[name] = cmp.Or(l.waiting[name], term)
+	}
+	for _, c := range batch.Commands {
+		for _, name := range c.Invalidated {
+			if since := l.waiting[name]; since != 0 && since < term {
+				l.reach(WaitInherited)
+			}
+			delete(l.waiting, name)
+		}
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	Revalidated             Path = "cached answer revalidated by version"
 	RevalidatedGood         Path = "revalidation found an entry good"
 	RevalidatedBad          Path = "revalidation found an entry not good"
+	WaitDeclared            Path = "wait for a cacher declared in the log"
+	WaitInherited           Path = "declared wait outlived its master"
 	InterestDropped         Path = "interest removed"
 	Redone                  Path = "change put off for a name not invalidated"
 	WatchFired              Path = "watch fired"

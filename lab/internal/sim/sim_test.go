@@ -14,6 +14,7 @@ var everyPath = []Path{
 	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
 	ReadFetched, FetchOvertaken, FetchInInstall, CrashInFetch,
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, RevalidatedGood, RevalidatedBad, InterestDropped, Redone, WatchFired,
+	WaitDeclared, WaitInherited,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	LeftSilentProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
 	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
