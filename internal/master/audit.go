@@ -10,6 +10,7 @@ import (
 const (
 	auditEvery    = 200 * time.Millisecond
 	auditSessions = 64
+	auditLanes    = 2048 // a session that has once been far behind has a thousand
 )
 
 // audit has the replicas compare the next part of their states.
@@ -19,9 +20,10 @@ func (m *Master) audit() {
 	}
 	m.auditAt = m.now.Add(auditEvery)
 	a, slots := &pb.Audit{}, m.state.Slots()
-	for range min(auditSessions, len(slots)) {
+	for left, lanes := min(auditSessions, len(slots)), 0; left > 0 && lanes < auditLanes; left-- {
 		if m.auditSlot = (m.auditSlot + 1) % len(slots); slots[m.auditSlot] != nil {
 			a.Sessions = append(a.Sessions, slots[m.auditSlot].Token)
+			lanes += slots[m.auditSlot].Lanes()
 		}
 	}
 	m.filling(a.SizeVT() + itemOverhead).batch.Audit = a

@@ -8,6 +8,7 @@ import (
 // A warmer adds standings, and their debts, to what a state.Warmer touches.
 type warmer struct {
 	state.Warmer
+	writes  state.WriteWarmer
 	touched int
 }
 
@@ -24,12 +25,14 @@ func (m *Master) warm(up *pb.Uplink) {
 		switch r := call.Request.GetRead(); {
 		case r == nil:
 			w.Sessions(call.Session)
+			w.writes.Add(call.Session, call.Request.GetChange())
 		case !isFirst(r):
 			w.Sessions(call.Session)
 			w.Names(r.Name)
 		}
 	}
 	m.warmStandings()
+	w.writes.Warm(m.state)
 }
 
 func (m *Master) warmReads(reads []read) {

@@ -173,6 +173,9 @@ func (sess *Session) Recall(c *pb.Command) *pb.Reply {
 	return nil
 }
 
+// Lanes returns the most changes that the session has had in flight.
+func (sess *Session) Lanes() int { return len(sess.lanes) }
+
 var unusedLane = &pb.Reply{Error: errSuperseded}
 
 func (s *State) remember(sess *Session, lane uint32, r *pb.Reply) {

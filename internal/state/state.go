@@ -37,7 +37,8 @@ type State struct {
 	dirty    map[string]struct{} // keys of the records changed since TakeChanges
 	register register            // interests, as they are saved
 
-	warmer Warmer
+	warmer      Warmer
+	writeWarmer WriteWarmer
 }
 
 // New returns the state before the first entry: an empty root directory, which
@@ -95,6 +96,9 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.changeInterests(b.Gained, s.gainInterest)
 	outcomes := make([]Outcome, len(b.Commands))
 	for i, c := range b.Commands {
+		if i%WarmPart == 0 {
+			s.warmCommands(b.Commands[i:min(i+WarmPart, len(b.Commands))])
+		}
 		if b.Epoch != s.Epoch(term) {
 			outcomes[i].Redo = true // its invalidations were another master's (C2)
 			continue

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// maxSpares bounds the files kept for reuse. It covers what one flush of the
-	// Store frees, so that under steady load no segment is created or removed.
-	maxSpares = 8
+	// maxSpares bounds the files kept for reuse. It covers what one compaction
+	// frees even at the peak, so that under steady load no segment is created or removed.
+	maxSpares = 16
 	// zeroingStep is how much of a new segment is written between syncs, and so
 	// the most that a sync of the Log can find queued ahead of it.
 	zeroingStep = 256 << 10
