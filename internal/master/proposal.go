@@ -23,6 +23,9 @@ const (
 	maxProposed = 2
 	// maxFull is the same for entries that can grow no more.
 	maxFull = 6
+	// maxBulky is for those that are mostly files' contents. They are little work to
+	// apply but slow to sync, and with fewer the disks would stand idle between syncs.
+	maxBulky = 16
 	// In a large cell entries also keep this far apart, unless they are full.
 	// Each costs every replica a sync and several wakings, whatever it carries.
 	gapPerSession = 200 * time.Nanosecond
@@ -37,11 +40,12 @@ const (
 
 // A proposal is one log entry, with those who wait for it.
 type proposal struct {
-	batch   pb.Batch
-	changes []*change // one for each of batch.Commands
-	reads   []read    // whose interests become batch.Gained
-	size    int
-	encoded int // bytes, once it is proposed
+	batch    pb.Batch
+	changes  []*change // one for each of batch.Commands
+	reads    []read    // whose interests become batch.Gained
+	size     int
+	contents int // of that size
+	encoded  int // bytes, once it is proposed
 }
 
 // filling returns the proposal that takes the next item, of the given size.
@@ -58,6 +62,17 @@ func (m *Master) include(ch *change) {
 	p := m.filling(ch.command.SizeVT() + itemOverhead*(1+m.state.Removals(ch.command)+m.state.Additions(ch.command)))
 	p.batch.Commands = append(p.batch.Commands, ch.command)
 	p.changes = append(p.changes, ch)
+	for _, op := range ch.command.Change.GetTxn().GetOps() {
+		p.contents += len(op.Contents)
+	}
+}
+
+// depth returns how many entries may be in flight, with this full one among them.
+func (p *proposal) depth() int {
+	if p.contents > p.size/2 {
+		return maxBulky
+	}
+	return maxFull
 }
 
 func (m *Master) includeInterest(r read) {
@@ -93,7 +108,7 @@ func (m *Master) forget(interests []*pb.Interest) {
 func (m *Master) ProposeAt() clock.Instant {
 	gap := min(time.Duration(m.state.SessionCount())*gapPerSession, maxGap)
 	switch {
-	case len(m.unproposed) > 1 && len(m.proposed) < maxFull:
+	case len(m.unproposed) > 1 && len(m.proposed) < m.unproposed[0].depth():
 		return 0
 	case len(m.unproposed) == 0 || len(m.proposed) >= maxProposed:
 		return clock.Never
