@@ -2,7 +2,6 @@ package driver
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"time"
 
@@ -18,46 +17,47 @@ import (
 const (
 	shortestNap = 250 * time.Microsecond
 	longestNap  = 100 * time.Millisecond
-	// maxBatch is of one stream. The rest of what is due is not yet drawn, so a
-	// driver that is behind holds nothing for it.
-	maxBatch = 64
 )
 
-var errOverwhelmed = errors.New("the driver's backlog of operations is full: the cell has stalled, or the scale is too large for this machine")
+// What is due but finds no room is not yet drawn. It is timed from when it was
+// due all the same, and a driver that is behind keeps nothing for it.
+const (
+	maxBatch = 64 // of one stream
+	maxHeld  = 16 << 10
+)
 
 // A sink takes arrivals from a dispatcher, and never waits for the cell.
 type sink interface {
-	// submit returns false if there is no room.
-	submit([]arrival) bool
-	// quiet reports whether it can do without another submit.
-	quiet() bool
+	// submit also gives those that it holds a turn, so it is called with none too.
+	submit([]arrival)
+	// holding returns how many arrivals it has yet to begin.
+	holding() int
 }
 
 // dispatch hands on every arrival when it is due, whatever has become of the
-// earlier ones.
-func dispatch(ctx context.Context, sources []source, to sink, nap func(time.Duration)) error {
+// earlier ones, unless the sink already holds maxHeld.
+func dispatch(ctx context.Context, sources []source, to sink, nap func(time.Duration)) {
 	var batch []arrival
 	for ctx.Err() == nil {
-		now, next := history.Now(), history.Never
+		now, next, room := history.Now(), history.Never, to.holding() < maxHeld
 		batch = batch[:0]
 		for _, src := range sources {
-			batch = src.draw(batch, now)
+			if room {
+				batch = src.draw(batch, now)
+			}
 			next = min(next, src.next)
 		}
-		if !to.submit(batch) {
-			return errOverwhelmed
-		}
-		if !to.quiet() {
-			next = min(next, now.Add(shortestNap))
-		}
-		if next == history.Never {
-			return nil
-		}
-		if next > now {
+		to.submit(batch)
+		switch {
+		case room && next <= now:
+		case next == history.Never && to.holding() == 0:
+			return
+		case to.holding() > 0:
+			nap(shortestNap)
+		default:
 			nap(min(max(next.Sub(history.Now()), shortestNap), longestNap))
 		}
 	}
-	return ctx.Err()
 }
 
 func nap(d time.Duration) {

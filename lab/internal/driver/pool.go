@@ -1,13 +1,19 @@
 package driver
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // Bounds of a pool. An arrival that finds every worker blocked waits in the
-// backlog, where it costs a hundredth of a goroutine and its wait shows as lag.
+// backlog, and its wait shows as lag.
 const (
 	maxWorkers = 100_000
 	maxIdle    = 256
-	maxBacklog = 20_000_000
+	// Past this many under way, a new arrival lets whatever else can run go first.
+	// A driver that is short of CPU would otherwise begin more than it finishes,
+	// until its renewals queued for seconds behind the replies.
+	crowded = 512
 )
 
 // A pool runs arrivals without making one wait for another that blocks, up to a limit.
@@ -33,19 +39,18 @@ func newPool(run func(arrival)) *pool {
 	return p
 }
 
-// submit queues arrivals, or returns false if there is no room.
-func (p *pool) submit(arrivals []arrival) bool {
+func (p *pool) submit(arrivals []arrival) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.backlog) >= maxBacklog {
-		return false
-	}
 	p.backlog = append(p.backlog, arrivals...)
 	p.rouse()
-	return true
 }
 
-func (p *pool) quiet() bool { return true }
+func (p *pool) holding() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.backlog)
+}
 
 // load returns how many arrivals have been submitted and have not ended.
 func (p *pool) load() int {
@@ -72,6 +77,11 @@ func (p *pool) work() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
+		if p.running > crowded {
+			p.mu.Unlock()
+			runtime.Gosched()
+			p.mu.Lock()
+		}
 		p.waking = false
 		for len(p.backlog) > 0 {
 			a := p.backlog[0]

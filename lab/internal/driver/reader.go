@@ -29,11 +29,12 @@ type reader struct {
 	fills  []arrival // only for its memory
 }
 
-func (r *reader) submit(arrivals []arrival) bool {
-	room := maxFills - r.fillers.load()
+func (r *reader) submit(arrivals []arrival) {
+	room := maxFills
 	if history.Now() >= r.unlimited {
-		room = maxBacklog
+		room = maxWorkers
 	}
+	room -= r.fillers.load()
 	r.fills = r.fills[:0]
 	for n := 0; n < maxRetries && len(r.missed) > 0 && len(r.fills) < room; n++ {
 		if a := r.missed[0]; !r.hit(a) {
@@ -50,7 +51,7 @@ func (r *reader) submit(arrivals []arrival) bool {
 			r.missed = append(r.missed, a)
 		}
 	}
-	return r.fillers.submit(r.fills) && len(r.missed) < maxBacklog
+	r.fillers.submit(r.fills)
 }
 
-func (r *reader) quiet() bool { return len(r.missed) == 0 }
+func (r *reader) holding() int { return len(r.missed) }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/workload"
@@ -147,12 +145,10 @@ func (sh *Shard) play(ctx context.Context) error {
 	}
 	fillers, workers := newPool(sh.perform), newPool(sh.perform)
 	reads, others := sh.sources()
-	dispatchers, dispatching := errgroup.WithContext(ctx)
-	dispatchers.Go(func() error { return dispatch(dispatching, others, workers, nap) })
-	dispatchers.Go(func() error { return dispatch(dispatching, reads, sh.newReader(fillers), napUnseen) })
-	if err := dispatchers.Wait(); err != nil {
-		return err
-	}
+	var dispatchers sync.WaitGroup
+	dispatchers.Go(func() { dispatch(ctx, others, workers, nap) })
+	dispatchers.Go(func() { dispatch(ctx, reads, sh.newReader(fillers), napUnseen) })
+	dispatchers.Wait()
 	sleepUntil(ctx, sh.end)
 	stop()
 	players.Wait()
