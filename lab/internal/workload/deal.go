@@ -47,7 +47,8 @@ func (g *Group) weight() float64 {
 	for _, s := range g.Ops {
 		rate += s.Rate
 	}
-	return max(float64(g.Sessions)/sessionsPerShard, rate/arrivalsPerShard, g.Rate(Write, CAS, Delete)/changesPerShard)
+	// KeepAlives and changes add up, since the same threads do both. Cache hits have their own.
+	return max(float64(g.Sessions)/sessionsPerShard+g.Rate(Write, CAS, Delete)/changesPerShard, rate/arrivalsPerShard)
 }
 
 // Rate returns how many operations of some kinds are due in a second.
