@@ -47,6 +47,8 @@ type Config struct {
 	OwnGroups bool
 	// Cores, if there are any, are all that the servers may use.
 	Cores Cores
+	// ProxyRank is that of the proxies. Replicas are always First.
+	ProxyRank Rank
 }
 
 // A Cell is a set of running servers.
@@ -80,7 +82,7 @@ func Start(cfg Config) (*Cell, error) {
 		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, ownGroup: cfg.OwnGroups, cores: cfg.Cores, failed: c.failed})
 	}
 	for _, node := range nodes("p", cfg.Proxies) {
-		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), cores: cfg.Cores, failed: c.failed})
+		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), cores: cfg.Cores, rank: cfg.ProxyRank, failed: c.failed})
 	}
 	for _, s := range c.Servers() {
 		if err := s.start(); err != nil {

@@ -19,6 +19,7 @@ type Server struct {
 	slowable  bool
 	ownGroup  bool
 	cores     Cores
+	rank      Rank
 	syncDelay atomic.Int64
 	failed    chan<- error
 
@@ -48,11 +49,13 @@ func (s *Server) start() error {
 	if s.ownGroup {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: groupOf(s.Addr.Addr()), NoSetGroups: true}
 	}
-	prepare := s.cores.Confine
-	if s.slowable {
-		prepare = func() error { return errors.Join(s.cores.Confine(), delaySyncs(&s.syncDelay, p.gone)) }
-	}
-	exited, err := Spawn(cmd, prepare)
+	exited, err := Spawn(cmd, func() error {
+		err := errors.Join(s.cores.Confine(), s.rank.Take())
+		if err == nil && s.slowable {
+			err = delaySyncs(&s.syncDelay, p.gone)
+		}
+		return err
+	})
 	if err != nil {
 		close(p.gone)
 		return fmt.Errorf("start %s: %w", s.Name, err)

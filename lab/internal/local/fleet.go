@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -63,6 +64,7 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 	first := r.cell.Replicas[0].Addr
 	board := fmt.Sprintf("%v:%d", first.Addr().Prev(), first.Port())
 	settings := r.driverRuntime()
+	prepare := func() error { return errors.Join(r.driverCores.Confine(), r.crowdRank().Take()) }
 	for i := 0; i < r.Shards && ctx.Err() == nil; i++ {
 		s := &shard{out: filepath.Join(r.dir, fmt.Sprintf("shard%d.part", i))}
 		s.cmd = cell.Command(slices.Concat(r.Shard, []string{
@@ -70,7 +72,7 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 			"--shard", fmt.Sprint(i), "--shards", fmt.Sprint(r.Shards), "--board", board, "--start", "-", "--out", s.out,
 		}))
 		s.cmd.Env = append(slices.Clone(settings), os.Environ()...)
-		if err := f.launch(s, r.driverCores, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
+		if err := f.launch(s, prepare, func(err error) { abort(fmt.Errorf("driver %d: %w", i, err)) }); err != nil {
 			return f, err
 		}
 	}
@@ -93,13 +95,13 @@ func (r *run) driverRuntime() []string {
 	return []string{threads, "GOGC=400"}
 }
 
-func (f *fleet) launch(s *shard, cores cell.Cores, fail func(error)) (err error) {
+func (f *fleet) launch(s *shard, prepare func() error, fail func(error)) (err error) {
 	if s.stdin, err = s.cmd.StdinPipe(); err != nil {
 		return err
 	}
 	bulletins, stdout := io.Pipe()
 	s.cmd.Stdout, s.cmd.Stderr = stdout, os.Stderr
-	exited, err := cell.Spawn(s.cmd, cores.Confine)
+	exited, err := cell.Spawn(s.cmd, prepare)
 	if err != nil {
 		return err
 	}

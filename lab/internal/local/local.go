@@ -128,7 +128,7 @@ func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *fig
 		r.w.Name, r.Scale, r.w.Sessions(), r.Shards, replicas, r.Proxies)
 	r.cell, err = cell.Start(cell.Config{
 		Commands: r.System, Dir: r.dir, Replicas: replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.SlowDisk),
-		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork(), Cores: r.serverCores,
+		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork(), Cores: r.serverCores, ProxyRank: r.crowdRank(),
 	})
 	if err != nil {
 		return nil, nil, err

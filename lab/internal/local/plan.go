@@ -31,6 +31,8 @@ const (
 	// those of a process wait for its garbage to be collected.
 	peerSessionsPerShard = 4_000
 	maxShards            = 200
+	// sessionsPerCore is about what fills a core, from cold, with clients and proxies together.
+	sessionsPerCore = 3_000
 )
 
 // connectionsPerProcess leaves a process some descriptors for other things.
@@ -67,6 +69,16 @@ func (r *run) plan() (err error) {
 		return fmt.Errorf("cannot run %d proxies and %d drivers on one machine: lower the scale, or run shards on several", r.Proxies, r.Shards)
 	}
 	return nil
+}
+
+// crowdRank is the rank of drivers and proxies, whatever the system. Real
+// replicas have machines of their own. Here, once the sessions can fill every
+// core, a master that merely took its turn would be deposed for its silence.
+func (r *run) crowdRank() cell.Rank {
+	if r.w.Sessions() > sessionsPerCore*runtime.NumCPU() {
+		return cell.Second
+	}
+	return cell.First
 }
 
 // connections returns the most that the drivers may have open. That of a
