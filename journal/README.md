@@ -36,6 +36,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [full-size](full-size.md) | the bottlenecks, in order |
 | [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md), [crowds](crowds.md) | the next four: CPU, empty caches, too much work, and fan-out |
 | [million](million.md) | a million sessions, on separate machines and on shared connections: the bottlenecks, in order |
+| [fill](fill.md) | what one cache entry costs the master and the stores |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
 | [separate-machines](separate-machines.md) | the main job over a network |

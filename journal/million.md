@@ -102,6 +102,8 @@ arithmetic that cannot triple the rate. To do that, interests must be applied of
 touch the same thing but a topic's list. Until then, **start a fleet of a million over three minutes or more**. Nobody has yet seen a million
 with full caches on real connections.
 
+That was then. [fill.md](fill.md) has what we did next.
+
 ## On shared connections
 
 **Every figure in this part is from shared connections**: five real replicas, and 67 links of about 15,000 sessions each, as
