@@ -244,3 +244,17 @@
 - Cause: `ErrOverloaded` came after the table of exit statuses, and what is not in that table is blamed on the input.
 - Found by: reading.
 - Fix: it exits 3. Test: `TestShedChangeIsNotBadUsage`.
+
+## A proxy overran its own link in a cold start
+
+- Symptom: tens of thousands of clients left healthy proxies while caches filled, and writes waited for them.
+- Cause: thousands of connections each sent a large answer at once. The link dropped packets, and pongs, renewals and invalidations waited behind those.
+- Found by: capping the proxies' links, and having each client that left report on its socket: [the runs](separate-machines.md#why-clients-left-their-proxies).
+- Fix: large answers share one window. 10,837 departures became 8. Test: `TestPacerHoldsLargeFramesUntilOthersHaveArrived`.
+
+## A client left a proxy whose answer was in its own socket
+
+- Symptom: on starved client machines, 409 of 424 clients that left for want of a pong had bytes unread.
+- Cause: the library knew of its own overload only by late timers, and sockets can wait far longer than timers do.
+- Found by: the same reports.
+- Fix: it asks the kernel before it leaves, on Linux. Test: `TestAClientDoesNotLeaveForAPongThatItHasYetToRead`.

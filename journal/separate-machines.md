@@ -3,6 +3,70 @@
 On loopback bytes are free, and a killed process closes its connections. Does the main job hold with real links, and a
 master that simply vanishes? The targets: no violation, no lost session, and without packet loss a worst second of 1 s or less.
 
+## Why clients left their proxies
+
+The runs [below](#since-proxies-keep-bytes) had a storm of reconnections in the cold start, and lost a session in it. **A proxy was overrunning its own
+link.** It now paces its large answers, and the storm is gone; but on starved machines caches fill more slowly.
+
+We built a copy in which a client that leaves says why, with its socket's `TCP_INFO`, and a proxy says how long its batches wait. Every machine also
+timed bare UDP round trips. The cell was three eighths of the full one, with the same load on each machine: scale 0.375, three proxies, 38 client machines,
+no faults. Each row below is one run.
+
+On quiet machines nobody left at all. With each proxy's link capped at 300 Mbit/s the storm came back:
+
+| 33,750 sessions, capped | clients that left | least lease left to one, s | segments sent again, most in a second | a change at the master, ms: worst second's mean | caches full, s |
+|---|---|---|---|---|---|
+| as it was | 10,837 | 5.1 | 39,208 | 46 | 14 |
+| clients allow a pong 10 s more | 1,117 | **1.8** | 41,142 | 81 | 15 |
+| the proxy paces | **8** | 8.7 | 4,049 | 11 | 12 |
+
+All 10,837 left for want of a pong. The proxy's kernel had acknowledged the ping in 9,257 cases, and its 10 ms tick was never over 30 ms apart. So the pong
+was in the kernel, behind a lost segment. Eleven thousand connections may each send ten segments unasked, and TCP does nothing about their sum: a proxy
+offered about 65 MiB/s to a link of 36, and nearly a fifth of the UDP probes were lost. The proxy's link to the master shares that queue, so its
+batches of reads took 200 to 300 ms where they take 10. That is one way for one proxy's reads to fall far behind.
+
+**Our guess, that clients were too hasty, was wrong.** Patient ones sat through TCP's doubling timeouts until their leases had nearly run out, and
+held up writes meanwhile. To leave was the right thing to do. The session that was lost had that patience if it had moved twice, so this fits
+[the mend that we made by reading](bugs.md). But no session was lost in any of these runs, so that one is **still not traced**.
+
+The mend is `wire/pacer.go`. Answers of 4 KiB or more share a window of 1 MiB that the kernel has not yet seen acknowledged. All else passes them, and
+while 8 MiB wait the proxy sends the master no more reads. We chose a fixed window over a rate steered by loss or delay, since a starved host
+shows both when the link is not to blame. We tried no other size.
+
+### Starved machines
+
+Next, with no cap, a real-time busy loop took 40% of every core of the proxies and clients, in random bursts of 10 ms on average.
+
+| 33,750 sessions, starved | clients that left | of those, with bytes unread in their own socket | caches full, s | steady p99, ms |
+|---|---|---|---|---|
+| not starved, nor paced | 0 | | 3 | 16 |
+| not paced | 424 | 409 | 4 | 134 |
+| paced | 23 | 23 | **8** | 137 |
+
+That is a second cause. The library took prompt timers as proof that it was not itself overloaded, but at the median they were 38 ms late, while
+the newest unread bytes had waited 236 ms, and some 1.2 s. A client now looks in its socket before it leaves.
+
+It also shows how a steady p99 of 160 ms can come about with nothing wrong in the cell. A change still took about 5 ms at the master. The rest was on the
+way: a bare round trip's p99 went from 4 ms to 56 between client and proxy, and from 5 to 43 between proxy and replica. We changed nothing for that.
+
+### At full size, with both mends
+
+At `461e28b`, with the counters, on the machines and with the faults described below. Hosts withheld up to 20% of a proxy and 23% of a client.
+
+| checked | violations | sessions lost | clients that left | worst second, ms | at the three faults | longest gap | steady p99 | read p99 | `held.max_ms` | hit ratio |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 41.6 M | 0 | 0 | 0 | 384 | 318, 345, 335 | 246 | **187** | 9.8 | 5,342 | 0.985 |
+
+The master sent 74 MiB/s in the warm-up, and 37, 38, 57 and 39 in the four periods below. Replicas used 13 to 17% of their cores, proxies 19 to 26%, and clients 21 to 61%.
+Clocks were set beforehand, and it was merged with 18 ms. An ordinary second's p99 was about 50 ms, and a change took 7 at the master. The worst second came as
+the cut healed, with a burst of 100,000 reads. **We did not trace** that, nor the other few seconds that make the steady p99.
+
+**The price.** Five proxies had no queue of reads after 2 s, but the slowest had one for 19 s of the warm-up's 20. In a warm-up without pacing on the same machines that was
+12 s, and 145 clients left. Which proxy is slow differs from run to run. Its waiting clients ping about once a second each, and that may be a quarter of its packets: the next thing to cut.
+
+A run with 1% loss **has no result**: we gave one shard its start too late, so it could not be merged. In the other hundred, 9 clients left a proxy and none reported an error.
+One of the small runs was spoiled by a like mistake. These are all the runs made.
+
 ## Since proxies keep bytes
 
 **No run had a violation, and the worst second met its target in all three runs without loss. But run 1 lost one session of 90,000**,
@@ -43,7 +107,9 @@ The master's process took 1.2 to 1.8 cores and at most 2.5 GiB; the median proxy
 | 3 | 15 16 18 18 10 (0 to 3) | 23 23 23 25 25 24 18 23 (0 to 33) | 20, 44, 59 (0 to 36) |
 | 4 | 16 15 17 18 7 (0 to 4) | 24 23 24 26 25 24 20 24 (0 to 33) | 22, 45, 61 (0 to 41) |
 
-### A cold start still makes a storm
+### A cold start still made a storm
+
+This is what we knew at the time. The guess in it [proved wrong](#why-clients-left-their-proxies).
 
 The changes no longer wait for the caches, but the clients move. By a few seconds after the warm-up, proxies had taken 63,000, 18,000, 37,000 and 43,000 new
 connections in runs 1 to 4, with no proxy at fault. Proxies send up to 88 MiB/s then, on machines that lost up to 3 of their 8 cores to their hosts.
