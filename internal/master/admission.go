@@ -11,14 +11,16 @@ import (
 // step keeps the queue of the next one short, so overload piles up at the
 // proxies, where clients take turns and it costs the master nothing.
 //
+//	client   session/shed.go     does not send what a proxy would only shed
 //	proxy    relay/admission.go  sheds what is over its bounds, or has no hope of its deadline
+//	         Relay.HoldReads     passes on no reads while their answers cannot leave
 //	link     welcome             gives proxies no more credit while entries wait for the log
 //	arrival  admit               refuses a change past the turn's effort (effort.go),
 //	                             its principal's rate (rate.go) or the room below
 //	log      share.go            lets a session have only so much in the log at once
 //
 // The master's errOverloaded promises nothing, and the library asks again. Only
-// a proxy's shedding is a certain no (P8).
+// shedding is a certain no (P8).
 
 const (
 	// Clients' changes are refused while this much is accepted and not applied.

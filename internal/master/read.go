@@ -52,8 +52,7 @@ func (m *Master) read(r read) {
 		return
 	}
 	wanted := r.Interest != 0
-	cacheable := wanted && found.HasInterest(sess, r.Interest) && // C1
-		contest == nil // C3
+	cacheable := mayCache(sess, r.Interest, found, contest)
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4).
 	noNews := r.Wait && found.Version() == r.Known
@@ -79,6 +78,12 @@ func (m *Master) read(r read) {
 		return
 	}
 	m.answer(r, found, cacheable)
+}
+
+// mayCache is the one place where leave to cache is given, to a session that has the right to read.
+func mayCache(sess *state.Session, interest uint64, found state.Lookup, c *contest) bool {
+	return interest != 0 && found.HasInterest(sess, interest) && // C1
+		c == nil // C3, A2
 }
 
 // answer sends a proxy no bytes that it or its client has, and each distinct

@@ -28,8 +28,5 @@ func (m *Master) revalidate(from caller, sess *state.Session, entries []*pb.Reva
 func (m *Master) stillGood(sess *state.Session, e *pb.Revalidate_Entry) bool {
 	found := m.state.Lookup(e.Name)
 	contest, err := m.permitRead(sess, e.Name, found)
-	return err == nil && // A1
-		contest == nil && // C3, A2
-		found.HasInterest(sess, e.Interest) && // C1
-		found.Version() == e.Version
+	return err == nil && mayCache(sess, e.Interest, found, contest) && found.Version() == e.Version
 }

@@ -118,8 +118,8 @@ func (s *Session) read(e *entry, r *pb.Read, known *Answer, w *window, done func
 	c.done = func(reply *pb.Reply, err error) {
 		e.reading--
 		a, err := newAnswer(r, known, reply, err)
-		if err == nil && reply.Answer.Cacheable && c.doubt == s.cache.doubtOf(e) { // C4
-			s.keep(e, a)
+		if err == nil && reply.Answer.Cacheable {
+			s.keep(e, a, c.doubt)
 		}
 		done(a, err)
 	}
@@ -157,11 +157,15 @@ func (s *Session) entry(name string) *entry {
 	return e
 }
 
-func (s *Session) keep(e *entry, a *Answer) {
+// keep caches an answer, given the entry's doubt from before it was asked for.
+func (s *Session) keep(e *entry, a *Answer, doubt uint64) {
+	if doubt != s.cache.doubtOf(e) {
+		return // an invalidation may have overtaken it (C4)
+	}
 	if a.statOnly && s.cache.good(e) {
 		return // what we have says as much or more
 	}
-	e.answer, e.readAt, e.changed = a, s.cache.doubtOf(e), false
+	e.answer, e.readAt, e.changed = a, doubt, false
 	s.resize(e, a.SizeVT()+64*len(a.Entries))
 	s.evict()
 }

@@ -106,9 +106,7 @@ func (s *Session) judge(sus *suspect, good bool) {
 		e.changed = e.changed || s.state == Safe // jeopardy says nothing of the entry
 		return
 	}
-	if sus.doubt == s.cache.doubtOf(e) { // C4
-		s.keep(e, sus.answer)
-	}
+	s.keep(e, sus.answer, sus.doubt)
 	for _, c := range sus.reads {
 		if c.request.Read.StatOnly || !sus.answer.statOnly {
 			s.finish(c, &pb.Reply{Answer: sus.answer.Answer}, nil)

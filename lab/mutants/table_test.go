@@ -58,7 +58,7 @@ var table = []mutant{
 		in("master/lease.go", "gap > stall {", "gap > stall && false {")},
 
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
-		in("master/read.go", "cacheable := wanted && found.HasInterest(sess, r.Interest) &&", "cacheable := wanted &&")},
+		in("master/read.go", "interest != 0 && found.HasInterest(sess, interest) &&", "interest != 0 &&")},
 	{"C1", "a removal removes any interest", catcher{"state", "TestRemovalSparesALaterInterest"},
 		in("state/interest.go", "ok && sess.interests[i].number <= in.Number {", "ok {")},
 
@@ -74,10 +74,10 @@ var table = []mutant{
 		in("state/state.go", "if b.Epoch != s.Epoch(term) {", "if false {")},
 
 	{"C3", "a name is cacheable while a change to it is on its way", script("cache_interest"),
-		in("master/read.go", "contest == nil // C3", "true // C3")},
+		in("master/read.go", "c == nil // C3", "true // C3")},
 
 	{"C4", "a client keeps an answer that an invalidation overtook", script("cache_overtaken"),
-		in("session/cache.go", " && c.doubt == s.cache.doubtOf(e) {", " && c.doubt != 0 {")},
+		in("session/cache.go", "s.keep(e, a, c.doubt)", "s.keep(e, a, s.cache.doubtOf(e))")},
 
 	{"C5", "renewals carry no invalidations", script("cache_lost_invalidation"),
 		in("master/lease.go", "if len(owed) > 0 {", "if false {")},
@@ -95,13 +95,13 @@ var table = []mutant{
 	{"C8", "an entry is good though its name has gone", script("cache_revalidate"),
 		in("master/revalidate.go", "found.Version() == e.Version", "found.Version() <= e.Version")},
 	{"C8", "an entry is good while a change to it is on its way", script("cache_revalidate"),
-		in("master/revalidate.go", "contest == nil &&", "(contest == nil || true) &&")},
+		in("master/revalidate.go", "mayCache(sess, e.Interest, found, contest)", "(contest == nil || true) && mayCache(sess, e.Interest, found, nil)")},
 	{"C8", "an entry is good though the right to it is lost", script("acl_revoke_lapsed"),
 		in("master/revalidate.go", "err == nil &&", "(err == nil || true) &&")},
 	{"C8", "an entry is good without its interest", catcher{"master", "TestEntryIsGoodOnlyWithItsInterest"},
-		in("master/revalidate.go", "found.HasInterest(sess, e.Interest) &&", "")},
+		in("master/revalidate.go", "mayCache(sess, e.Interest, found, contest)", "contest == nil")},
 	{"C8", "a client keeps a verdict that was overtaken", catcher{"session", "TestOvertakenRevalidationIsNotKept"},
-		in("session/revalidate.go", "if sus.doubt == s.cache.doubtOf(e) {", "if true {")},
+		in("session/revalidate.go", "s.keep(e, sus.answer, sus.doubt)", "s.keep(e, sus.answer, s.cache.doubtOf(e))")},
 	{"C8", "a verdict answers reads that began after it was asked for", catcher{"session", "TestRevalidationAnswersNoLaterRead"},
 		in("session/revalidate.go", "range sus.reads {", "range func() []*Call { if e.queued == nil { return sus.reads }; return append(sus.reads, e.queued.reads...) }() {")},
 
