@@ -1,0 +1,86 @@
+package master
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// A session begins and ends by a log entry (L4). lease.go has what keeps it alive in between.
+
+const (
+	// stall is a gap between Ticks, or a wait in a queue, in which KeepAlives may have piled up unread.
+	stall = 250 * time.Millisecond
+	// sweepTicks is how many Ticks it takes to look at every session.
+	sweepTicks = 50
+	// When sessions die in droves, these leave time and room for clients' changes.
+	maxExpiring = 4096
+	expiryWork  = 1500 // sessions, and things that they leave, for each Tick
+)
+
+func (m *Master) open(from caller, o *pb.Open) {
+	if o.Principal == nil {
+		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
+		return
+	}
+	ch := &change{command: &pb.Command{Open: o}, caller: from}
+	if !m.charge(ch) {
+		from.fail(errOverloaded)
+		return
+	}
+	m.accept(ch)
+}
+
+func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
+	st := m.standing(sess)
+	st.route = by.link
+	m.extend(st)
+	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: m.leases.granted}})
+}
+
+// ended tells a client of its session's end, now that the log has it (L4).
+func (m *Master) ended(sess *state.Session) {
+	old := *m.standing(sess)
+	*m.standing(sess) = standing{}
+	if old.expiring {
+		m.leases.expiring--
+	}
+	if old.reachable() {
+		out := old.route.urgentBatch()
+		out.Ended = append(out.Ended, sess.Token)
+	}
+	for _, d := range old.debts {
+		m.settle(d) // it dropped its cache before it closed (L4)
+	}
+}
+
+// Lagged notes that KeepAlives may have gone unread for so long. Silence counts
+// against a client only if we were listening (L5).
+func (m *Master) Lagged(now clock.Instant, gap time.Duration) {
+	if ls := &m.leases; gap > stall {
+		ls.amnesty = max(ls.amnesty, now.Add(min(8*gap, time.Duration(ls.granted.Session))))
+	}
+}
+
+func (m *Master) expireSessions() {
+	ls := &m.leases
+	m.Lagged(m.now, m.now.Sub(ls.lastTick))
+	ls.lastTick = m.now
+
+	slots, work := m.state.Slots(), 0
+	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && ls.expiring < maxExpiring && work < expiryWork; n-- {
+		ls.sweep = (ls.sweep + 1) % len(slots)
+		// The standings lie in order, and nearly always say enough. The sessions are all over the heap.
+		sess, st := slots[ls.sweep], ls.bySlot.at(ls.sweep)
+		if sess == nil || st.expiring || m.now < st.sessionUntil || m.now < m.sessionUntil(sess) {
+			continue
+		}
+		st.expiring = true
+		ls.expiring++
+		expire := &pb.Command{Session: sess.Token, Expire: true}
+		work += 1 + m.state.Removals(expire)
+		m.accept(&change{command: expire})
+	}
+}

@@ -1,0 +1,101 @@
+package proxy
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/relay"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// silence frees the descriptor of a client whose machine has vanished.
+// One that was only frozen connects again, and loses nothing by it.
+const silence = 2 * time.Minute
+
+// Welcome implements wire.Service. Any caller may learn the cell's addresses.
+func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w := &pb.Welcome{Cell: p.cell, Replicas: p.replicas, Adrift: p.relay.Master() == "", Error: wire.CheckCell(p.cell, hello)}
+	switch {
+	case w.Error != nil:
+	case hello.Role != pb.Hello_CLIENT:
+		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
+	case p.relay.Draining():
+		w.Error = errDraining
+	case p.cell == "":
+		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
+	case len(p.clients) >= wire.MaxClients():
+		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", len(p.clients))
+	}
+	p.relay.Direct(w)
+	return w
+}
+
+// Serve implements wire.Service.
+func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
+	conn := wire.NewConn(nc, wire.ClientLimits)
+	var id relay.ClientID
+	p.step(func() {
+		p.lastClient++
+		id, p.clients[p.lastClient] = p.lastClient, conn
+		p.relay.Connect(id, hello.Principal, hello.Session)
+		p.relay.Locate(id, origin(nc))
+	})
+	p.poller.Adopt(conn, silence, func(frame []byte) error { return p.take(id, frame) }, func(err error) {
+		p.part(id, conn, err)
+		done()
+	})
+}
+
+func (p *Proxy) take(id relay.ClientID, frame []byte) error {
+	f, err := pb.DecodeClientFrame(frame)
+	if err != nil {
+		return err
+	}
+	now := clock.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.relay.FromClient(now, id, f)
+	return nil
+}
+
+// part forgets a client, and tells it why if the fault was its own.
+func (p *Proxy) part(id relay.ClientID, conn *wire.Conn, why error) {
+	if errors.Is(why, wire.ErrMalformed) {
+		p.settle()
+		conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", why)}}})
+	}
+	p.step(func() {
+		p.relay.Disconnect(id)
+		delete(p.clients, id)
+	})
+	conn.Close()
+}
+
+// origin returns where a client has connected from. One within the process has no address.
+func origin(nc net.Conn) netip.AddrPort {
+	addr, _ := nc.RemoteAddr().(*net.TCPAddr)
+	return addr.AddrPort()
+}
+
+// turnOutSquatters makes room, whenever the proxy is nearly full.
+func (p *Proxy) turnOutSquatters() {
+	for clock.Sleep(p.ctx, time.Second) {
+		var conns []*wire.Conn
+		p.mu.Lock()
+		if len(p.clients) > wire.MaxClients()*7/8 {
+			for _, id := range p.relay.Squatters() {
+				conns = append(conns, p.clients[id])
+			}
+		}
+		p.mu.Unlock()
+		for _, conn := range conns {
+			conn.Hangup()
+		}
+	}
+}
