@@ -9,6 +9,8 @@ lock grant and a failover. A cache hit and a grant read straight. The rest did n
 | A write went from `change.go` to `round.go` to `share.go` to `proposal.go`, and back through `share.go`. | Its whole way is in `change.go`. `share.go` keeps accounts, and calls nothing of the master's. |
 | `node.serving`, the one check of the master lease, also dropped a deposed master. | `node/office.go`: the check changes nothing, and office is left at the two places where consensus can take it away. |
 | That the newest stamp marks the live connection was argued three times. | `pb.Supersedes` |
+| A read and a revalidation each tested C1 and C3 in the master, and C4 in the client. | `master.mayCache`, `session.keep` |
+| The replica's loop, `state.Apply`, a client's leases and the end of a session were each in the middle of a longer file. | A file each. |
 | A proxy copied each reply field by field, so a new field would have been lost without a sound. | `Reply.For`, with a test that walks the schema. |
 | The relay had the time as a field and as an argument, where zero meant "do not probe". | The field. |
 | In the master, `log` was the operators' logbook, and not the log. | `logbook` |
@@ -19,6 +21,9 @@ lock grant and a failover. A cache hit and a grant read straight. The rest did n
 Reading also found two [bugs](bugs.md): a guard that HTTP dropped, and a wrong exit status.
 Little was dead. `deadcode` found nothing, since it takes a method to be live if reflection could reach it. A count of each name's uses outside
 tests found three functions and five fields, which have gone, or gone to the tests.
+
+We also looked for flaky tests. The main module's tests passed eight times of eight under `-race`, on a busy machine: six times on two cores, and
+twice on sixteen with `CI=true`.
 
 ## Left as it was
 
