@@ -7,6 +7,9 @@ package wire
 //
 // So all of a proxy's large frames share one window, as if they were one
 // connection's. What does not fit waits here, where other frames can pass it.
+//
+// A connection has one place in the queue, and at its turn all its frames go.
+// So however much a client asks for, it delays the others by only one share.
 
 import (
 	"time"
@@ -34,17 +37,13 @@ const (
 // A Pacer sends large frames to many connections, no faster than they arrive.
 // The zero Pacer is empty. It is not safe for concurrent use.
 type Pacer struct {
-	held      []heldFrame
+	turns     []*Conn // those for which frames are held
+	held      map[*Conn][]frame
 	heldBytes int
 
 	flights  map[*Conn]flight
 	flying   int // bytes in all of them
 	lookedAt clock.Instant
-}
-
-type heldFrame struct {
-	frame
-	to *Conn
 }
 
 // A flight is what one connection has of the window.
@@ -60,7 +59,13 @@ func (p *Pacer) Send(out *Outbox, c *Conn, m pb.Message) {
 		out.Send(c, m, false)
 		return
 	}
-	p.held, p.heldBytes = append(p.held, heldFrame{frame{m, size}, c}), p.heldBytes+size
+	if p.held == nil {
+		p.held, p.flights = map[*Conn][]frame{}, map[*Conn]flight{}
+	}
+	if p.held[c] == nil {
+		p.turns = append(p.turns, c)
+	}
+	p.held[c], p.heldBytes = append(p.held[c], frame{m, size}), p.heldBytes+size
 }
 
 // Full reports whether the caller should stop asking for more to send. That is what bounds a Pacer.
@@ -68,18 +73,19 @@ func (p *Pacer) Full() bool { return p.heldBytes > paceBacklog }
 
 // Release sends what the window has room for. Call it often.
 func (p *Pacer) Release(now clock.Instant, out *Outbox) {
-	for len(p.held) > 0 && p.hasRoom(now) {
-		f := p.held[0]
-		p.held[0], p.held, p.heldBytes = heldFrame{}, p.held[1:], p.heldBytes-f.size
-		out.Send(f.to, f.message, false)
-		p.charge(now, f.to, f.size)
+	for len(p.turns) > 0 && p.hasRoom(now) {
+		c := p.turns[0]
+		p.turns[0], p.turns = nil, p.turns[1:]
+		for _, f := range p.held[c] {
+			p.heldBytes -= f.size
+			out.Send(c, f.message, false)
+			p.charge(now, c, f.size)
+		}
+		delete(p.held, c)
 	}
 }
 
 func (p *Pacer) charge(now clock.Instant, c *Conn, size int) {
-	if p.flights == nil {
-		p.flights = map[*Conn]flight{}
-	}
 	before := p.flights[c].bytes
 	after := min(before+size, paceShare)
 	p.flights[c], p.flying = flight{after, now}, p.flying+after-before

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func TestPacerHoldsLargeFramesUntilOthersHaveArrived(t *testing.T) {
 			t.Fatalf("%d frames are underway, want %d", len(out.conns), shares)
 		}
 	}
-	p.Send(out, p.held[0].to, &pb.Answer{Version: 7})
+	p.Send(out, p.turns[0], &pb.Answer{Version: 7})
 	out.Flush()
 	if small := new(pb.Answer); far[shares].Receive(small) != nil || small.Version != 7 {
 		t.Fatal("a small frame did not pass the large one")
@@ -76,9 +77,27 @@ func TestPacerDoesNotWaitLongForFramesThatNeverArrive(t *testing.T) {
 func TestOneConnectionCannotTakeTheWindow(t *testing.T) {
 	p, out, _ := paced(t, 1, pb.MaxFile)
 	for range 2 * shares {
-		p.Send(out, p.held[0].to, p.held[0].message)
+		p.Send(out, p.turns[0], p.held[p.turns[0]][0].message)
 	}
 	if p.Release(clock.Instant(time.Second), out); len(p.held) > 0 {
-		t.Errorf("%d frames are held for it", len(p.held))
+		t.Errorf("%d bytes are held for it", p.heldBytes)
+	}
+}
+
+// One write can answer all of a client's watches at once, and a proxy deals them to its connections in turn.
+func TestAFewConnectionsCannotKeepAnotherWaitingForLong(t *testing.T) {
+	const watches = 100
+	p, out, _ := paced(t, 2*shares+1, paceShare)
+	greedy, other, answer := p.turns[:2*shares], p.turns[2*shares], p.held[p.turns[0]][0].message
+	*p = Pacer{}
+	for i := range len(greedy) * watches {
+		p.Send(out, greedy[i%len(greedy)], answer)
+	}
+	p.Send(out, other, answer)
+	for window := range 3 {
+		p.Release(clock.Instant(window)*clock.Instant(paceLongest), out)
+	}
+	if p.Full() || !slices.Contains(out.conns, other) {
+		t.Errorf("after three windows it still waits, behind %d bytes", p.heldBytes)
 	}
 }
