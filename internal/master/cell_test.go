@@ -37,6 +37,7 @@ type cell struct {
 	disk         map[string][]byte
 	log          [][]byte
 	largestEntry int // in commands
+	commands     int // in all entries
 	index, term  uint64
 	waits        master.Waits
 	leases       *pb.Leases
@@ -278,6 +279,7 @@ func (c *cell) apply(entry []byte) []state.Outcome {
 		c.t.Fatal(err)
 	}
 	c.largestEntry = max(c.largestEntry, len(batch.Commands))
+	c.commands += len(batch.Commands)
 	defer c.note(batch)
 	return c.state.Apply(c.term, batch)
 }

@@ -98,8 +98,10 @@ func (m *Master) forget(interests []*pb.Interest) {
 		return
 	}
 	for _, in := range interests {
-		p := m.filling(len(in.Name) + interestOverhead)
-		p.batch.Lost = append(p.batch.Lost, in)
+		if m.state.Session(in.Session) != nil {
+			p := m.filling(len(in.Name) + interestOverhead)
+			p.batch.Lost = append(p.batch.Lost, in)
+		}
 	}
 }
 

@@ -14,7 +14,8 @@ import (
 // of it may be in another proxy, and take effect after its client was told that
 // it had not (P8). So the refusal goes through the log in its place, and into
 // its lane (Q2). Lest refusals be a flood in their turn, they have a rate too.
-// Past that the client is told to ask again, which promises nothing.
+// Past that the client is told to ask again, which promises nothing. So it is
+// for deletions and releases that would do nothing, since none may be refused.
 const (
 	refusalsPerSecond = 100
 	// burst is how much of its rate a principal can save up.
@@ -27,7 +28,7 @@ type rates struct {
 	sweepAt     clock.Instant
 }
 
-type rate struct{ writes, refusals pace }
+type rate struct{ writes, refusals, futile pace }
 
 // A pace is the time by which all that it has admitted will have been paid for.
 type pace struct{ paidAt clock.Instant }
@@ -45,16 +46,30 @@ func (p *pace) admits(now clock.Instant, perSecond uint64) bool {
 // It reports false if there is no room even for that.
 func (m *Master) ration(sess *state.Session, c *pb.Command) bool {
 	limit := m.state.Quota(sess).GetWrites()
-	if limit == 0 || !rationed(c.Change) {
+	if limit == 0 {
 		return true
 	}
-	r := m.rates.byPrincipal[sess.Principal()]
-	ok := r.writes.admits(m.now, limit)
-	if !ok && r.refusals.admits(m.now, refusalsPerSecond) {
-		ok, c.Change, c.Refusal = true, &pb.Change{Lane: c.Change.Lane}, state.OverQuota(sess.Principal(), limit, "writes a second")
+	r, ok := m.rates.byPrincipal[sess.Principal()], true
+	switch {
+	case !rationed(c.Change):
+		ok = !m.futile(sess, c) || r.futile.admits(m.now, refusalsPerSecond)
+	case r.writes.admits(m.now, limit):
+	case r.refusals.admits(m.now, refusalsPerSecond):
+		c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane}, state.OverQuota(sess.Principal(), limit, "writes a second")
+	default:
+		ok = false
 	}
 	m.rates.byPrincipal[sess.Principal()] = r
 	return ok
+}
+
+// futile reports whether a change that is not rationed is likely to have no effect.
+func (m *Master) futile(sess *state.Session, c *pb.Command) bool {
+	if c.Change.Txn == nil {
+		return !c.Change.Close && sess.Claim(c.Change.Release) == nil
+	}
+	forestalled := func(op *pb.Op) bool { return op.Kind == pb.Op_DELETE && m.contested[op.Path] != nil }
+	return slices.ContainsFunc(c.Change.Txn.Ops, forestalled) || len(m.state.Touches(c)) == 0
 }
 
 // rationed is false of a change that only deletes, releases or closes (Q1).
@@ -76,6 +91,8 @@ func rationed(c *pb.Change) bool {
 func (m *Master) forgetRates() {
 	if m.now >= m.rates.sweepAt {
 		m.rates.sweepAt = m.now.Add(10 * burst)
-		maps.DeleteFunc(m.rates.byPrincipal, func(_ string, r rate) bool { return max(r.writes.paidAt, r.refusals.paidAt) <= m.now })
+		maps.DeleteFunc(m.rates.byPrincipal, func(_ string, r rate) bool {
+			return max(r.writes.paidAt, r.refusals.paidAt, r.futile.paidAt) <= m.now
+		})
 	}
 }

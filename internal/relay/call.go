@@ -25,6 +25,9 @@ func (r *Relay) call(c *client, request *pb.Request) {
 	if request.Open != nil {
 		request.Open.Principal = c.who
 	}
+	if request.Read != nil && r.now >= c.settledUntil {
+		request.Read.First = false // the master would log it without asking if there is a session
+	}
 	size := request.SizeVT()
 	r.vitals.Requests++
 	r.vitals.RequestBytes += uint64(size)
