@@ -52,7 +52,7 @@ func (r *Relay) follow() {
 		return
 	}
 	r.master, r.epoch, r.outage = master, epoch, false
-	r.pending, r.shelf = pending{}, shelf{}
+	r.pending, r.shelf = pending{began: r.now}, shelf{}
 	if master == "" {
 		return
 	}

@@ -22,9 +22,9 @@ func (c *client) settle(now clock.Instant, leases *pb.Leases) {
 }
 
 // Squatters returns, in order, the connections that serve no live session.
-// Without a master nobody can prove to have one, and it returns none.
+// Nobody can prove to have one until a master has had time to renew it, and so long it returns none.
 func (r *Relay) Squatters() (ids []ClientID) {
-	if r.master == "" {
+	if r.master == "" || r.now.Sub(r.pending.began) <= timeToSettle {
 		return nil
 	}
 	for id, c := range r.clients {

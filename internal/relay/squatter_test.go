@@ -35,4 +35,9 @@ func TestSquattersAreThoseWithNoLiveSessionOfTheirOwn(t *testing.T) {
 	want(time.Minute, silent, unanswered, renewed, replaced, replacing, opened)
 	w.LinkDown("r1")
 	want(time.Hour)
+
+	// No lease has outlasted the outage, and the next master has yet to renew any.
+	w.announce("r2", 2)
+	want(time.Hour + time.Second)
+	want(time.Hour+5*time.Second, silent, unanswered, renewed, replaced, replacing, opened)
 }

@@ -22,6 +22,7 @@ const (
 
 // pending is what has yet to go to the present master.
 type pending struct {
+	began   clock.Instant // when we turned to it
 	takenAt clock.Instant // when it last gave credit
 
 	keepAlives []*client
