@@ -460,6 +460,7 @@ type ServerFrame struct {
 	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // all of them, when they have changed since the Welcome
 	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
 	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"` // with adrift: nor are the other proxies that it has asked, so moving will not help
+	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`    // many of the proxy's clients find it slow, so give it longer to answer a ping
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +554,13 @@ func (x *ServerFrame) GetMove() *Move {
 func (x *ServerFrame) GetOutage() bool {
 	if x != nil {
 		return x.Outage
+	}
+	return false
+}
+
+func (x *ServerFrame) GetBusy() bool {
+	if x != nil {
+		return x.Busy
 	}
 	return false
 }
@@ -832,7 +840,7 @@ const file_frame_proto_rawDesc = "" +
 	"keep_alive\x18\x02 \x01(\x03R\tkeepAlive\x12#\n" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
-	"\x04ping\x18\x05 \x01(\bR\x04ping\"\xda\x02\n" +
+	"\x04ping\x18\x05 \x01(\bR\x04ping\"\xee\x02\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -842,7 +850,9 @@ const file_frame_proto_rawDesc = "" +
 	"\x06adrift\x18\a \x01(\bR\x06adrift\x12/\n" +
 	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12$\n" +
 	"\x04move\x18\b \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
-	"\x06outage\x18\t \x01(\bR\x06outage\"\x82\x01\n" +
+	"\x06outage\x18\t \x01(\bR\x06outage\x12\x12\n" +
+	"\x04busy\x18\n" +
+	" \x01(\bR\x04busy\"\x82\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

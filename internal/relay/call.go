@@ -82,5 +82,5 @@ func (r *Relay) reply(c *client, id uint64, reply *pb.Reply) {
 // send gives a client a reply that others may share.
 func (r *Relay) send(c *client, id uint64, shared *pb.Reply) {
 	r.vitals.countReply(shared)
-	r.out.ToClient(c.id, &pb.ServerFrame{Replies: []*pb.Reply{shared.For(id)}}, false)
+	r.out.ToClient(c.id, &pb.ServerFrame{Replies: []*pb.Reply{shared.For(id)}, Busy: r.busy()}, false)
 }

@@ -24,6 +24,8 @@ type client struct {
 	unrenewed       bool  // which has not been answered
 	keepAliveQueued bool
 
+	pingedIn clock.Instant // the end of the last period in which it did
+
 	owes int // invalidations passed to it, less acknowledgements passed on
 }
 
@@ -49,7 +51,8 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	r.now = now
 	c := r.clients[id]
 	if f.Ping {
-		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Adrift: r.master == "", Outage: r.master == "" && r.outage}, true)
+		r.countPing(c)
+		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Busy: r.busy(), Adrift: r.master == "", Outage: r.master == "" && r.outage}, true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
 		if c.stamp == 0 {

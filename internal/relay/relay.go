@@ -36,6 +36,7 @@ type Relay struct {
 	epoch   uint64
 	outage  bool // other proxies have no master either
 	jammed  bool // answers are waiting for the network
+	pings   pings
 	pending pending
 	shelf   shelf
 	vitals  Vitals
@@ -96,10 +97,10 @@ func (r *Relay) dealLeases(d *pb.Downlink) {
 		}
 	}
 	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
-		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}})
+		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}, Busy: r.busy()})
 	}
 	for _, sr := range d.Renewals {
-		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal})
+		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal, Busy: r.busy()})
 	}
 }
 

@@ -19,6 +19,7 @@ type wires struct {
 	up      []*pb.Uplink
 	refused map[ClientID]int
 	answers []*pb.Answer
+	last    *pb.ServerFrame
 }
 
 func newWires(clients int) *wires {
@@ -33,6 +34,7 @@ func newWires(clients int) *wires {
 func (w *wires) ToReplica(_ string, batch *pb.Uplink) { w.up = append(w.up, batch) }
 
 func (w *wires) ToClient(id ClientID, f *pb.ServerFrame, _ bool) {
+	w.last = f
 	if len(f.Replies) > 0 && f.Replies[0].Error.GetCode() == pb.Code_OVERLOADED {
 		w.refused[id]++
 	} else if len(f.Replies) > 0 {

@@ -7,13 +7,15 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// Silence has three causes, and a fleet that moves for the wrong one is a storm
+// Silence has four causes, and a fleet that moves for the wrong one is a storm
 // that keeps itself going.
 //
 //   - The proxy is dead or hung: it does not answer a ping. Leave at once.
 //   - The master is slow, or being replaced. The proxy answers. Stay, unless it
 //     says for much longer than a failover takes that it has no master, for then
 //     it may be cut off; and even then stay longer if others have none either.
+//   - The proxy's link is full, and the pong is stuck in it. The proxy says that it
+//     is busy in the frames that get through, and we allow it some seconds more.
 //   - This machine is overloaded, and the answer is here unread. Our own timers
 //     are then late too, and we allow the proxy several times as much. But
 //     timers can be prompt while sockets wait, so we also look before we leave.
@@ -37,7 +39,7 @@ const (
 type contact struct {
 	up       bool
 	moves    int           // since a renewal last came promptly
-	lag      time.Duration // the latest that a Tick has been, since then
+	lag      time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
 	adrift   bool          // so the last pong said
 	patience time.Duration // renewWithin, with this connection's jitter
 
@@ -141,6 +143,9 @@ func (c *contact) pinged(now clock.Instant) { c.quietUntil, c.pingedAt = 0, now 
 
 // heard notes a frame, after which answers may still be owed.
 func (c *contact) heard(now clock.Instant, f *pb.ServerFrame, owed bool) {
+	if f.Busy {
+		c.lag = maxLag
+	}
 	c.quietUntil, c.pingedAt = 0, 0
 	switch {
 	case !owed && c.askedSince == 0:

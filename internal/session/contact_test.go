@@ -130,3 +130,40 @@ func TestAClientTriesAnotherProxyBeforeItsLeaseEnds(t *testing.T) {
 		t.Errorf("having had its try, it left the next proxy after only %v", second)
 	}
 }
+
+// idle opens a session whose proxy answers, with frames that say busy or not, until it hangs
+// after the given number of them. It returns how long after the last the client leaves.
+func idle(cfg Config, busy bool, frames int) time.Duration {
+	now := clock.Instant(1)
+	cfg.Rand, cfg.Notify = rand.New(rand.NewPCG(1, 1)), func(State) {}
+	s := New(now, cfg)
+	s.Connected(now)
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
+	heard := now
+	for now = s.Deadline(); !s.Tick(now); now = s.Deadline() {
+		answer := &pb.ServerFrame{Busy: busy}
+		s.Flush(func(f *pb.ClientFrame, _ bool) {
+			if answer.Pong = f.Ping; f.KeepAlive != 0 {
+				answer.Renewal = &pb.Renewal{KeepAlive: f.KeepAlive, Leases: leases}
+			}
+		})
+		if frames--; frames >= 0 {
+			s.Receive(now, answer)
+			heard = now
+		}
+	}
+	return now.Sub(heard)
+}
+
+func TestWhenAnIdleClientLeavesAHungProxy(t *testing.T) {
+	const ms = time.Millisecond
+	for frames := 2; frames < 6; frames++ {
+		if got := idle(Config{}, false, frames); got != 3200*ms {
+			t.Errorf("it left after %v", got)
+		}
+		if got := idle(Config{}, true, frames); got < 5000*ms || got > 8000*ms {
+			t.Errorf("it left one that was busy after %v", got)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package relay
+
+import (
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestProxyIsBusyWhileManyClientsPingIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		clients, each int
+		master, busy  bool
+	}{
+		"many":               {busyAtLeast, 1, true, true},
+		"a few, often":       {busyAtLeast - 1, 100, true, false},
+		"many, for a master": {busyAtLeast, 1, false, false},
+	} {
+		w := newWires(100)
+		if c.master {
+			w.announce("r1", 1)
+		}
+		for i := range c.clients * c.each {
+			w.FromClient(1, ClientID(i%c.clients), &pb.ClientFrame{Ping: true})
+		}
+		if w.last.Busy != c.busy {
+			t.Errorf("%s: the last pong is %v", name, w.last)
+		}
+		if w.FromClient(w.now.Add(busyFor), 0, &pb.ClientFrame{Ping: true}); w.last.Busy {
+			t.Errorf("%s: it stays busy", name)
+		}
+	}
+}
