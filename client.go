@@ -39,6 +39,7 @@ type options struct {
 	principal   *pb.Principal
 	credentials *trust.Credentials
 	placement   Placement
+	vigilant    bool
 }
 
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
@@ -58,6 +59,10 @@ func WithPrincipal(name string, admin bool) Option {
 
 // WithCacheSize bounds the cache, watched names aside. The default is 64 MiB.
 func WithCacheSize(bytes int) Option { return func(o *options) { o.cacheBytes = bytes } }
+
+// WithVigilance makes a client leave a hung proxy within 2 s even when it is idle,
+// and not within 3.2 s. It then pings between KeepAlives, which doubles its idle traffic.
+func WithVigilance() Option { return func(o *options) { o.vigilant = true } }
 
 func newOptions(opts []Option) options {
 	o := options{dial: wire.DialerFrom(nil), cacheBytes: 64 << 20}
@@ -104,6 +109,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	c := &Client{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), timerAt: clock.Never}
 	c.session = session.New(clock.Now(), session.Config{
 		CacheBytes: o.cacheBytes,
+		Vigilant:   o.vigilant,
 		Rand:       rand.New(rand.NewChaCha8(seed)),
 		Notify:     c.notify,
 		Unread:     func() bool { return c.conn.Unread() },

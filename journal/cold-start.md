@@ -25,7 +25,7 @@ one, and there are four batches in flight: 30,000 clients re-reading a file cost
 **Reads of one name in one client wait for the first.** They cannot simply share its answer, which may be from before they began.
 They take it as a cache hit if it was kept, and otherwise ask for themselves.
 
-**After a lapse, one miss revalidates 16 other entries in the same frame.** A miss costs the machine about 100 µs, nearly all of it in
+**After a lapse, one miss revalidates 16 other entries in the same frame** ([since replaced](lapse.md)). A miss costs the machine about 100 µs, nearly all of it in
 sockets and wakings, and few at the master. To revalidate everything at the lapse would be simpler, but a client with 50,000
 entries would then send them all, wanted or not.
 

@@ -66,4 +66,4 @@ The story goes on in [wakings](wakings.md), [cold-start](cold-start.md) and [ove
   every half millisecond.
 - **A mass expiry** of 50,000 loses no session, but delays changes by up to 6 s. Slowing it from 10,000 to 2,000 a second only
   made that last longer. We suspect the watchers' re-reads of whole listings; sending differences would avoid them.
-- **After a restart of the whole cell** every cache is void, and is revalidated one read at a time.
+- **After a restart of the whole cell** every cache is void, and was revalidated one read at a time. It is now done [in batches](lapse.md).

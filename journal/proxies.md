@@ -36,7 +36,8 @@ Later it was paused. No call failed, and the slowest read took 1,260 ms, but the
 
 The aim is to leave a hung proxy within 2 s. A client that sends anything does so in 1.2 s. An idle one sends a KeepAlive every 2 s,
 so it can take 3.2 s. To make that 2 s, it would have to speak every 0.8 s: two and a half times the frames that are already the
-proxies' main cost. TCP's own keepalives do not help, since the kernel answers them for a stopped process. We kept the traffic as it was.
+proxies' main cost. TCP's own keepalives do not help, since the kernel answers them for a stopped process. We kept the traffic as it was,
+and [later](lapse.md#leaving-a-hung-proxy) made it a choice.
 
 ## Fault tests
 

@@ -379,7 +379,8 @@ type ClientFrame struct {
 	KeepAlive     int64     `protobuf:"varint,2,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
 	Acks          []*Ack    `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
 	Forgets       []*Forget `protobuf:"bytes,4,rep,name=forgets,proto3" json:"forgets,omitempty"`
-	Ping          bool      `protobuf:"varint,5,opt,name=ping,proto3" json:"ping,omitempty"` // the proxy itself answers
+	Ping          bool      `protobuf:"varint,5,opt,name=ping,proto3" json:"ping,omitempty"`       // the proxy itself answers
+	Routine       bool      `protobuf:"varint,6,opt,name=routine,proto3" json:"routine,omitempty"` // with ping: no answer is overdue, so it is no sign that the proxy is busy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +446,13 @@ func (x *ClientFrame) GetForgets() []*Forget {
 func (x *ClientFrame) GetPing() bool {
 	if x != nil {
 		return x.Ping
+	}
+	return false
+}
+
+func (x *ClientFrame) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
 	}
 	return false
 }
@@ -833,14 +841,15 @@ const file_frame_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xc4\x01\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xde\x01\n" +
 	"\vClientFrame\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.bastion.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x02 \x01(\x03R\tkeepAlive\x12#\n" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
-	"\x04ping\x18\x05 \x01(\bR\x04ping\"\xee\x02\n" +
+	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x18\n" +
+	"\aroutine\x18\x06 \x01(\bR\aroutine\"\xee\x02\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +

@@ -8,19 +8,20 @@ import (
 
 func TestProxyIsBusyWhileManyClientsPingIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		clients, each int
-		master, busy  bool
+		clients, each         int
+		routine, master, busy bool
 	}{
-		"many":               {busyAtLeast, 1, true, true},
-		"a few, often":       {busyAtLeast - 1, 100, true, false},
-		"many, for a master": {busyAtLeast, 1, false, false},
+		"many":                    {busyAtLeast, 1, false, true, true},
+		"many, as they always do": {busyAtLeast, 1, true, true, false},
+		"a few, often":            {busyAtLeast - 1, 100, false, true, false},
+		"many, for a master":      {busyAtLeast, 1, false, false, false},
 	} {
 		w := newWires(100)
 		if c.master {
 			w.announce("r1", 1)
 		}
 		for i := range c.clients * c.each {
-			w.FromClient(1, ClientID(i%c.clients), &pb.ClientFrame{Ping: true})
+			w.FromClient(1, ClientID(i%c.clients), &pb.ClientFrame{Ping: true, Routine: c.routine})
 		}
 		if w.last.Busy != c.busy {
 			t.Errorf("%s: the last pong is %v", name, w.last)

@@ -50,8 +50,10 @@ func (r *Relay) Disconnect(id ClientID) {
 func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 	r.now = now
 	c := r.clients[id]
-	if f.Ping {
+	if f.Ping && !f.Routine {
 		r.countPing(c)
+	}
+	if f.Ping {
 		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Busy: r.busy(), Adrift: r.master == "", Outage: r.master == "" && r.outage}, true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {

@@ -23,6 +23,7 @@ const (
 	pingAfter  = 400 * time.Millisecond
 	pingAgain  = 2 * time.Second // after a pong
 	pongWithin = 800 * time.Millisecond
+	pingIdle   = 1100 * time.Millisecond // if vigilant, though no answer is due
 
 	// How long a KeepAlive may go unanswered: at most this, and at least half.
 	renewWithin = 3 * time.Second
@@ -38,6 +39,8 @@ const (
 // contact judges whether the connection is worth keeping.
 type contact struct {
 	up       bool
+	vigilant bool
+	heardAt  clock.Instant
 	moves    int           // since a renewal last came promptly
 	lag      time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
 	adrift   bool          // so the last pong said
@@ -57,7 +60,7 @@ type contact struct {
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
 	old := s.contact
-	s.contact = contact{up: true, moves: old.moves, lag: old.lag, patience: s.jitter(renewWithin)}
+	s.contact = contact{up: true, vigilant: s.cfg.Vigilant, moves: old.moves, lag: old.lag, patience: s.jitter(renewWithin)}
 	if s.now < old.lastChance {
 		s.contact.lastChance = old.lastChance
 	}
@@ -143,7 +146,7 @@ func (c *contact) pinged(now clock.Instant) { c.quietUntil, c.pingedAt = 0, now 
 
 // heard notes a frame, after which answers may still be owed.
 func (c *contact) heard(now clock.Instant, f *pb.ServerFrame, owed bool) {
-	if f.Busy {
+	if c.heardAt = now; f.Busy {
 		c.lag = maxLag
 	}
 	c.quietUntil, c.pingedAt = 0, 0
@@ -157,7 +160,12 @@ func (c *contact) heard(now clock.Instant, f *pb.ServerFrame, owed bool) {
 	}
 }
 
-func (c *contact) pingAt() clock.Instant { return after(c.quietUntil, 0) }
+func (c *contact) pingAt() clock.Instant {
+	if c.vigilant && c.pingedAt == 0 {
+		return min(after(c.quietUntil, 0), after(c.heardAt, pingIdle))
+	}
+	return after(c.quietUntil, 0)
+}
 
 func (c *contact) leaveAt() clock.Instant {
 	patience, slack := c.patience, lagFactor*c.lag

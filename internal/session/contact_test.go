@@ -144,6 +144,7 @@ func idle(cfg Config, busy bool, frames int) time.Duration {
 	for now = s.Deadline(); !s.Tick(now); now = s.Deadline() {
 		answer := &pb.ServerFrame{Busy: busy}
 		s.Flush(func(f *pb.ClientFrame, _ bool) {
+			answer.Busy = busy || f.Ping && !f.Routine // as it would be with a fleet of these
 			if answer.Pong = f.Ping; f.KeepAlive != 0 {
 				answer.Renewal = &pb.Renewal{KeepAlive: f.KeepAlive, Leases: leases}
 			}
@@ -161,6 +162,9 @@ func TestWhenAnIdleClientLeavesAHungProxy(t *testing.T) {
 	for frames := 2; frames < 6; frames++ {
 		if got := idle(Config{}, false, frames); got != 3200*ms {
 			t.Errorf("it left after %v", got)
+		}
+		if got := idle(Config{Vigilant: true}, false, frames); got != 1900*ms {
+			t.Errorf("vigilant, it left after %v", got)
 		}
 		if got := idle(Config{}, true, frames); got < 5000*ms || got > 8000*ms {
 			t.Errorf("it left one that was busy after %v", got)

@@ -39,6 +39,8 @@ type Config struct {
 	Rand       *rand.Rand // for the nonce and for jitter
 	// Notify is called at each change of state and each renewal.
 	Notify func(State)
+	// Vigilant has it ping a silent proxy even when no answer is due.
+	Vigilant bool
 	// Unread, unless nil, reports whether the connection has bytes that Receive is yet to be given.
 	Unread func() bool
 }
@@ -150,6 +152,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 		return true
 	}
 	if s.now >= s.contact.pingAt() {
+		s.frame().Routine = s.now < after(s.contact.quietUntil, 0)
 		s.contact.pinged(s.now)
 		s.frame().Ping = true // with no KeepAlive: a slow master must not be sent more for being slow
 	}
