@@ -74,7 +74,8 @@ Four holes were found on paper, and each has a mutant:
 The script `failover_wait` shows 4.5 s in all where it was 7 s. We did not measure it under load.
 
 `bastion-lab sim --seeds 1-20000` with both changes found no violation. 8,142 seeds had a batch found good, 5,071 one with an entry
-that was not, and 3,117 a declared wait that outlived its master.
+that was not, and 3,117 a declared wait that outlived its master. Of the 17 mutants of C8, F4 and F5, all of which directed tests catch,
+it catches 11 within 1,500 seeds. It misses two of C8 and four of F5, so its silence says less about those.
 
 ## Leaving a hung proxy
 
