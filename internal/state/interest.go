@@ -164,6 +164,12 @@ func (s *State) loseInterest(in *pb.Interest) {
 	}
 }
 
+func (s *State) dropInterests(sess *Session) {
+	for i := len(sess.interests) - 1; i >= 0; i-- {
+		s.dropInterest(sess, i)
+	}
+}
+
 func (s *State) dropInterest(sess *Session, i int) {
 	in := sess.interests[i]
 	t := s.topic(in)

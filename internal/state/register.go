@@ -27,6 +27,9 @@ const (
 	pageNotes = 64
 	// A sweep makes two notes for each of an entry's own, and so many more.
 	sweepNotes = 16
+	// allNames is noted as lost when a session ends. A client that chooses its
+	// nonces can give a later session the same token, and so the same notes.
+	allNames = ""
 )
 
 // registerKey is that of the register's bounds, and begins those of its pages.
@@ -152,6 +155,8 @@ func (s *State) restorePage(page string, value []byte) error {
 	for i, name := range p.Names {
 		switch sess := s.Session(p.Sessions[i]); {
 		case sess == nil:
+		case name == allNames:
+			s.dropInterests(sess)
 		case p.Numbers[i] != 0:
 			s.addInterest(sess, name, p.Numbers[i], true) // whatever the quota is now
 		default:

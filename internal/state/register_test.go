@@ -89,6 +89,28 @@ func TestSweepRestsAfterALargeSession(t *testing.T) {
 	}
 }
 
+// A client chooses its nonces, and it took 23 minutes of one core to find two that give one token.
+func TestSessionInheritsNoInterestFromAnEndedOneWithItsToken(t *testing.T) {
+	p := newPlayer(1)
+	openAs := func(id, nonce uint64) uint64 {
+		p.revision = id - 1
+		open := &pb.Open{Nonce: nonce, Principal: &pb.Principal{Name: "mallory"}}
+		return p.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: open}}})[0].Opened.Token
+	}
+	token := openAs(28, 0x63ad2b724bd65dd6)
+	p.Apply(0, &pb.Batch{
+		Gained:   []*pb.Interest{{Session: token, Name: "/old", Number: 1}},
+		Commands: []*pb.Command{{Session: token, Expire: true}},
+	})
+	if openAs(32, 0x296338a43325c1c8) != token {
+		t.Fatal("the nonces no longer collide")
+	}
+	p.Apply(0, &pb.Batch{Gained: []*pb.Interest{{Session: token, Name: "/new", Number: 1}}})
+	if restarted := p.reload(t); auditAll(restarted) != auditAll(p.State) {
+		t.Error("a replica that restarts differs from the others, and would stop")
+	}
+}
+
 func TestInterestOfAnEarlierReleaseMovesIntoTheRegister(t *testing.T) {
 	p := newPlayer(1)
 	token := p.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened.Token

@@ -145,9 +145,10 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 			s.withdraw(c, out)
 		}
 	}
-	for i := len(sess.interests) - 1; i >= 0; i-- {
-		s.dropInterest(sess, i)
+	if len(sess.interests) > 0 {
+		s.register.note(sess.Token, allNames, 0)
 	}
+	s.dropInterests(sess)
 	s.disenrol(sess)
 	s.sessions.remove(sess)
 	s.dirty[sessionKey(sess.Token)] = struct{}{}
