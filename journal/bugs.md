@@ -258,3 +258,34 @@
 - Cause: the library knew of its own overload only by late timers, and sockets can wait far longer than timers do.
 - Found by: the same reports.
 - Fix: it asks the kernel before it leaves, on Linux. Test: `TestAClientDoesNotLeaveForAPongThatItHasYetToRead`.
+
+## A client could make every replica that restarted stop
+
+- Symptom: a state read back from disk had an interest that the others had not, so the next audit would stop that replica. A snapshot has the same records.
+- Cause: the register's notes name a session by its token, and loading passed over those whose token was of no open session. But a token is
+  64 bits of a hash of the client's own nonce and the session's ID. A birthday search found two nonces that give one token, in 14 billion hashes and 23 minutes of one core.
+  The second session was loaded with the first's interests.
+- Found by: reading, in a review of security.
+- Fix: the end of a session that has interests is noted too. Test: `TestSessionInheritsNoInterestFromAnEndedOneWithItsToken`.
+
+## Sixteen connections could hold up all of a proxy's reads
+
+- Symptom: with 100 large answers for each, which one write to a watched file can bring, 197 MiB were still ahead of another client's answer after three windows.
+  While over 8 MiB wait, the proxy passes on no reads at all.
+- Cause: the pacer kept frames in order of arrival, and each window let only eight go.
+- Found by: reading.
+- Fix: a connection has one place in the queue. Test: `TestAFewConnectionsCannotKeepAnotherWaitingForLong`.
+
+## The log took work that no quota could stop
+
+- Symptom: a connection with no session had its first reads and its Forgets logged. A principal with a quota of 10 writes a second had 500 of 500
+  deletions of nothing logged at once, and as many releases of nothing.
+- Found by: reading.
+- Fix: a proxy does not believe `first` until the connection's session has a lease; asking the master would undo what `first` saves. The master drops Forgets of no session,
+  and slows futile deletions and releases to 100 a second. Tests: `TestNothingIsLoggedForAConnectionWithNoSession`, `TestFloodOfFutileChangesStaysOutOfTheLog`.
+
+## After an outage, a nearly full proxy could hang up on all its clients
+
+- Symptom: between hearing of a new master and its first renewals, every connection counted as a squatter, if the outage had outlasted the session lease.
+- Found by: reading.
+- Fix: none counts until the master has been followed for two seconds. Test: `TestSquattersAreThoseWithNoLiveSessionOfTheirOwn`.

@@ -20,3 +20,28 @@ func TestEntryIsGoodOnlyWithItsInterest(t *testing.T) {
 		t.Errorf("for its interest, a later one and none, the master said %v", good)
 	}
 }
+
+// A first read commits its interest before it is refused.
+func TestAnInterestInAForbiddenFileTellsNothing(t *testing.T) {
+	c := newCell(t)
+	c.script("open root\nroot write /f one\nas mallory m\nm read /f\nm list /")
+	m := c.client("m").session
+	sess := c.state.Session(pb.Token(m.Secret(), c.client("m").who))
+	var guesses []*pb.Revalidate_Entry
+	for _, name := range []string{"/f", "//"} {
+		if !c.state.Lookup(name).HasInterest(sess, 1) {
+			t.Fatalf("it has no interest in %s", name)
+		}
+		guesses = append(guesses, &pb.Revalidate_Entry{Name: name, Version: c.state.Lookup(name).Version(), Interest: 1})
+	}
+	var good []bool
+	m.Query(c.now, &pb.Request{Revalidate: &pb.Revalidate{Entries: guesses}}, func(r *pb.Reply, _ error) {
+		good = r.GetRevalidated().GetGood()
+	})
+	if c.settle(); !slices.Equal(good, []bool{false, false}) {
+		t.Errorf("of its right guesses the master said %v", good)
+	}
+	if c.script("root write /f two\nroot delete /f"); m.Stats().Invalidations > 0 {
+		t.Error("it was told of a change")
+	}
+}
