@@ -43,6 +43,7 @@ type cell struct {
 	leases       *pb.Leases
 	master       *master.Master // nil while there is none
 	relay        *relay.Relay
+	cacheBytes   int // of each client that is opened
 
 	logHeld, stalled bool
 	storeHeld        bool
@@ -75,7 +76,7 @@ type client struct {
 }
 
 func newCell(t testing.TB) *cell {
-	c := &cell{t: t, now: 1, state: state.NewWith(state.Room{}), disk: map[string][]byte{}}
+	c := &cell{t: t, now: 1, state: state.NewWith(state.Room{}), disk: map[string][]byte{}, cacheBytes: 1 << 20}
 	c.leases = &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	c.relay = relay.New(c)
 	c.elect(nil)
@@ -158,7 +159,7 @@ func (c *cell) elect(bequest *pb.Bequest) {
 func (c *cell) open(name string, who *pb.Principal) {
 	cl := &client{name: name, who: who, claims: map[string]*session.Claim{}, grants: map[string]*pb.Sequencer{}, state: session.Safe}
 	cl.session = session.New(c.now, session.Config{
-		CacheBytes: 1 << 20,
+		CacheBytes: c.cacheBytes,
 		Rand:       rand.New(rand.NewPCG(uint64(len(c.clients)), 1)),
 		Notify: func(s session.State) {
 			if s != cl.state {

@@ -149,3 +149,18 @@ func TestJeopardyFailsTheReadsThatWaitForRevalidation(t *testing.T) {
 	c.read("/f", new([]uint64))
 	c.asks(t, 1)
 }
+
+func TestRevalidatedEntryCanStillBeDropped(t *testing.T) {
+	c := open(1 << 20)
+	c.fill("/f")
+	c.lapse()
+	c.read("/f", new([]uint64))
+	c.judge(c.asks(t, 1), true)
+	for range 4 { // until it has long been void and unread
+		c.lapse()
+		c.renew()
+	}
+	if _, forgets := c.sent(); len(forgets) != 1 {
+		t.Errorf("it gave up %v", forgets)
+	}
+}
