@@ -28,11 +28,12 @@ const (
 // A setup says what kind of cell a test needs.
 type setup struct {
 	lease, grace time.Duration
-	size         int  // 0 means five
-	cuttable     bool // whether cell.net stands between the replicas
-	tls          bool // whether everybody has a certificate
-	spills       bool // whether replicas have next to no memory for contents
-	roams        bool // whether clients may be moved between proxies
+	cache        time.Duration // 0 means cacheLease
+	size         int           // 0 means five
+	cuttable     bool          // whether cell.net stands between the replicas
+	tls          bool          // whether everybody has a certificate
+	spills       bool          // whether replicas have next to no memory for contents
+	roams        bool          // whether clients may be moved between proxies
 }
 
 const cacheLease = time.Second
@@ -124,7 +125,7 @@ func (c *cell) members() string {
 
 func (c *cell) configure(r *process) {
 	r.args = slices.Concat([]string{"serve"}, c.identity(r), []string{
-		"--http", r.http, "--election-timeout", "500ms", "--cache-lease", cacheLease.String(),
+		"--http", r.http, "--election-timeout", "500ms", "--cache-lease", cmp.Or(c.cache, cacheLease).String(),
 		"--session-lease", c.lease.String(), "--grace", c.grace.String(),
 	}, c.certsFlag(r.name))
 	if c.spills {
@@ -261,6 +262,12 @@ func eachLoss(t *testing.T, s setup, test func(context.Context, *testing.T, *cel
 			test(ctx, t, startCell(t, s), l)
 		})
 	}
+}
+
+// restart kills every replica at once, and starts them again.
+func (c *cell) restart() {
+	kill(c.replicas...)
+	start(c.replicas...)
 }
 
 // failOver loses the master, and brings it back once another has taken its place.

@@ -32,7 +32,11 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := buildAndRun(m); err != nil {
+	run := func() error { return buildAndRun(m) }
+	if cell := os.Getenv(cacherOf); cell != "" {
+		run = func() error { return answerFromCache(cell) }
+	}
+	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

@@ -36,6 +36,29 @@ func TestLoadBesideChangesThatAreShed(t *testing.T) {
 	t.Logf("%d changes were shed", shed.Load())
 }
 
+// A proxy that hangs with changes in hand may pass them on when it wakes, to a
+// cell that has restarted, long after their clients were refused elsewhere.
+func TestLoadBesideChangesThatAreShedAndReplayed(t *testing.T) {
+	parallel(t)
+	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 3, roams: true})
+	proxies := []*process{c.addProxy(), c.addProxy()}
+	var shed atomic.Int64
+	l := startLoad(c, func(l *load) { l.hurry(&shed) })
+	for _, hung := range proxies {
+		hung.pause()
+		before := shed.Load()
+		eventually(t, "changes are shed", func() bool {
+			c.stallMaster()
+			return shed.Load() > before
+		})
+		c.restart()
+		c.settle()
+		hung.resume()
+	}
+	l.finish()
+	t.Logf("%d changes were shed", shed.Load())
+}
+
 // stallMaster freezes the master for a moment, so that queues form at the proxies.
 func (c *cell) stallMaster() {
 	master := c.master()
