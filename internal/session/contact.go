@@ -18,7 +18,7 @@ import (
 //     is busy in the frames that get through, and we allow it some seconds more.
 //   - This machine is overloaded, and the answer is here unread. Our own timers
 //     are then late too, and we allow the proxy several times as much. But
-//     timers can be prompt while sockets wait, so we also look before we leave.
+//     timers can be prompt while sockets wait, so we also look before we ping or leave.
 const (
 	pingAfter  = 400 * time.Millisecond
 	pingAgain  = 2 * time.Second // after a pong
@@ -77,11 +77,23 @@ func (s *Session) Disconnected() { s.contact.up = false }
 
 func (s *Session) mustLeave() bool {
 	c := &s.contact
-	if s.now >= c.leaveAt() && c.pingedAt != 0 && s.cfg.Unread != nil && s.cfg.Unread() {
+	if s.now >= c.leaveAt() && c.pingedAt != 0 && s.unread() {
 		c.pinged(s.now) // the pong may be among those bytes
 	}
 	return s.now >= c.leaveAt()
 }
+
+// mustPing is false while an answer may be here unread: to ask again would
+// double the traffic of a machine that is already behind with it.
+func (s *Session) mustPing() bool {
+	c := &s.contact
+	if s.now >= after(c.quietUntil, 0) && s.unread() {
+		c.quietUntil = s.now.Add(pingAfter)
+	}
+	return s.now >= c.pingAt()
+}
+
+func (s *Session) unread() bool { return s.cfg.Unread != nil && s.cfg.Unread() }
 
 // Flush hands over what is to be sent. Urgent frames may overtake others (L5).
 func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {

@@ -74,6 +74,20 @@ func TestAClientDoesNotLeaveForAPongThatItHasYetToRead(t *testing.T) {
 	}
 }
 
+func TestAClientDoesNotPingWhileItHasBytesToRead(t *testing.T) {
+	for _, unread := range []bool{false, true} {
+		s := New(1, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}, Unread: func() bool { return unread }})
+		s.Connected(1)
+		pinged := false
+		for !s.Tick(s.Deadline()) {
+			s.Flush(func(f *pb.ClientFrame, _ bool) { pinged = pinged || f.Ping })
+		}
+		if pinged == unread {
+			t.Errorf("with bytes unread %v, pinged is %v", unread, pinged)
+		}
+	}
+}
+
 // A master that falls behind must not be given more to do, or it never catches up.
 func TestASlowMasterIsSentNoMoreKeepAlives(t *testing.T) {
 	const long = 20 * time.Second

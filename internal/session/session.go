@@ -151,7 +151,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 		s.contact.leave()
 		return true
 	}
-	if s.now >= s.contact.pingAt() {
+	if s.mustPing() {
 		s.frame().Routine = s.now < after(s.contact.quietUntil, 0)
 		s.contact.pinged(s.now)
 		s.frame().Ping = true // with no KeepAlive: a slow master must not be sent more for being slow
