@@ -65,3 +65,42 @@ change to shedding; each was run once. At `cfab664` the new tests alone also pas
 Three failures were the tests' own. Sessions that are no administrators' could not read the file by which each shows that it lives.
 Pausing the followers for 300 ms had nothing shed in 90 s, so the test now pauses the master. And on two cores the old ledger met
 `ErrOverloaded`, which it had never heard of: see [test-review.md](test-review.md).
+
+## 2027-01-04, at the round's end: today's rules, and separate machines
+
+A third person, who had written none of Bastion, listed the promises again. Nothing checked these from outside: that a cache survives a lapse, and
+still misses no write, deletion or revocation (C8); a write held across failovers by a cacher that wakes at any moment (F5); that interests outlive
+restarts and snapshots; a shed change in the hands of a hung proxy; and anything at all on separate machines. Again the checks came first, and the
+servers' code was opened only to break it.
+
+| broken on purpose, one run each | caught by |
+|---|---|
+| an entry is good at any version; though its name has gone; though the right to it is lost | `TestCacheSurvivesALapse` |
+| a client keeps a verdict that was overtaken; an entry is good while a change is on its way | `TestWritesOvertakeRevalidation` |
+| a declared wait is taken to be over; a change in the log does not end it | `TestLoadOfWritesHeldAcrossFailovers` |
+| saved interests are not restored | `TestInterestsOutliveEveryReplicasMemory` |
+| an inherited name is cacheable until its change comes again | **nothing here**; the script `failover_wait_in_vain` is its catcher |
+
+One failure was the tests' own: the lapse test never gave its reader the right to read.
+
+### The witnesses
+
+Code: `lab/promises/witness`. The machines' clocks had differed by up to 130 ms. To allow for that would excuse any stale read shorter than it, which is most. Passing
+what each client knows to all the others would be exact, but needs a channel that partitions cut. So each witness bounds one timekeeper's clock from both sides,
+by round trips, and the judge uses only the order that those bounds prove. A witness that is cut off loses 1 ms of precision a second, each way.
+
+Every answer names its version, so no search for an order is needed, and the whole record is judged.
+
+Three witnesses on loopback, for 46 s of kills, pauses, an emptied disk and frozen clients, against a program broken in one place:
+
+| broken on purpose | times that rules were broken |
+|---|---|
+| a change does not wait for its cachers | P4 20 |
+| a cache hit does not look at the clock | P5 987, P4 4 |
+| a shared claim is admitted beside an exclusive one | P2 699, P3 453, P6 194 |
+| one stale sequencer in 16 passes | P3 82, P2 30 |
+| sessions expire 4 s early, with no grace | P6 511, P2 2 |
+| results are not remembered | P8 88 |
+| a watch does not ask again after a bad revalidation | P9 5 |
+| a snapshot loses one name in 100 | none: the replica's own audit stopped it 29 entries later, and no client was told anything wrong |
+| the same, with that audit off, and no restart of the whole cell | P1 5, P7 6 |
