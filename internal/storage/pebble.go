@@ -20,6 +20,10 @@ const (
 	writeBackPause = 8 * time.Millisecond
 )
 
+// Files are kept this small, and one a second is deleted. Where a disk is told
+// of freed blocks at once, the Log's syncs wait a millisecond for every 5 MiB.
+const fileBytes = 16 << 20
+
 // pebbleOptions tunes Pebble for a database that is written all the time and
 // read from end to end or by key. journal/storage.md has the measurements.
 func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
@@ -38,7 +42,7 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 
 		BytesPerSync:           writeBackStep,
-		TargetByteDeletionRate: 64 << 20,
+		TargetByteDeletionRate: fileBytes,
 		MaxManifestFileSize:    8 << 20,
 
 		Logger: pebbleLogger{opts.Logger, fuse},
@@ -48,7 +52,9 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
-	o.TargetFileSizes[0] = 16 << 20
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = fileBytes
+	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
