@@ -26,7 +26,8 @@ var scenes = map[string]struct{ before, after string }{
 	"Replace a replica": {after: `
 		bastion handover r6; [[ $(bastion status) != *r5* ]]
 		refused --certs certs/r5;` + holderIsWell},
-	"Renew certificates": {after: `
+	"Renew certificates": {`
+		until (( $(cat machines/*/log | grep -c reloaded) >= 6 )); do sleep 0.1; done # r5's revocation; two changes in a second are one reload`, `
 		until (( $(cat machines/*/log | grep -c reloaded) >= 12 )); do sleep 0.1; done;` + holderIsWell},
 	"Revoke a certificate": {`bastion certs issue intern; bastion status --certs certs/intern`, `refused --certs certs/intern`},
 	"Replace the authority": {after: `
