@@ -22,8 +22,8 @@ Reading also found two [bugs](bugs.md): a guard that HTTP dropped, and a wrong e
 Little was dead. `deadcode` found nothing, since it takes a method to be live if reflection could reach it. A count of each name's uses outside
 tests found three functions and five fields, which have gone, or gone to the tests.
 
-We also looked for flaky tests. The main module's tests passed eight times of eight under `-race`, on a busy machine: six times on two cores, and
-twice on sixteen with `CI=true`.
+We also looked for flaky tests. The main module's tests passed ten times of ten under `-race`, on a busy machine: seven times on two cores, and
+three times on sixteen with `CI=true`. So did five or six shuffled runs, on two cores, of `cmd/bastion` and 17 other packages.
 
 ## Left as it was
 
