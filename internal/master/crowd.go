@@ -18,6 +18,11 @@ const (
 	// acknowledgements share a queue with KeepAlives, and must not hold those up.
 	crowdAtOnce = 8 * crowdPerLink
 
+	// More cachers than a throng are left to their next renewals, which come evenly
+	// and are sent anyway. To tell them takes a second or so even then, and can
+	// fill a proxy's link until TCP's repeats keep it full (journal/million.md).
+	throng = 1 << 18
+
 	// Crowds may take a frame for each session every second, and save up for
 	// three. So a change to a name that the whole fleet watches goes at full
 	// speed, and a client that keeps making such changes slows only itself.
@@ -26,6 +31,8 @@ const (
 )
 
 type crowds struct {
+	throng int // as above; a test has no room for so many
+
 	telling []*round // with cachers who have yet to be told
 	waking  []read   // watchers whose contest is over
 
@@ -34,12 +41,14 @@ type crowds struct {
 	ticked         clock.Instant
 }
 
-// tell starts to tell a round's cachers.
+// tell starts to tell a round's cachers, unless they are more than a throng.
 func (m *Master) tell(r *round) {
-	if r.paced = len(r.cachers) > crowd; r.paced {
-		m.crowds.telling = append(m.crowds.telling, r)
-	} else {
+	switch n := len(r.cachers); {
+	case n <= crowd:
 		m.tellSome(r, crowd)
+	case n <= m.crowds.throng:
+		r.paced = true
+		m.crowds.telling = append(m.crowds.telling, r)
 	}
 }
 

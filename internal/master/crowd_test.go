@@ -72,6 +72,19 @@ func TestCrowdIsToldNoFasterThanItAcknowledges(t *testing.T) {
 	}
 }
 
+func TestThrongIsToldByItsRenewalsAlone(t *testing.T) {
+	c := newCrowded(t, 300)
+	c.master.SetThrong(len(c.seen) - 1)
+	revision := c.write("/f")
+	if *revision != 0 {
+		t.Fatal("the change did not wait for the renewals")
+	}
+	// Sooner than any cache lease lapses, so they have all acknowledged.
+	if c.advance(pb.DefaultCacheLease * 3 / 4); c.current(*revision) != len(c.seen) {
+		t.Fatalf("%d watchers have the change", c.current(*revision))
+	}
+}
+
 func TestWriterWhoKeepsRousingACrowdSlowsOnlyItself(t *testing.T) {
 	c := newCrowded(t, 1500)
 	revision, writes := c.write("/f"), 1

@@ -74,6 +74,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		changes:   map[request]*change{},
 		shares:    shares{bySession: map[uint64]*share{}},
 		awaited:   map[request]caller{},
+		crowds:    crowds{throng: throng},
 		logbook:   newLogbook(now),
 		rates:     rates{byPrincipal: map[string]rate{}},
 	}
