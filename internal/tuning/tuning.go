@@ -19,10 +19,7 @@ const (
 	// than this, Go spends more on waking and spinning them than they save.
 	maxThreads = 8
 
-	// Garbage may pile up to this share of the live heap. Go's default, as much
-	// again, is more than a quiet server needs.
-	garbagePercent = 25
-	// Or to what is made in this long, so that a busy one is seldom collecting.
+	// Garbage may pile up to what is made in this long, so that a busy server is seldom collecting.
 	garbageTime = 10 * time.Second
 	// That allowance shrinks only this slowly. Memory that Go gives back to the
 	// system and then wants again has lost its huge pages.
@@ -32,14 +29,17 @@ const (
 	tuneEvery = 250 * time.Millisecond
 )
 
-// A Heap says how much of a server's heap gets huge pages, and the most
-// garbage that it may keep for being busy.
-type Heap struct{ huge, maxGarbage uint64 }
+// A Heap is how one kind of server uses memory.
+type Heap struct {
+	huge       uint64 // so much of it gets huge pages
+	percent    int    // of what is live may always be garbage besides
+	maxGarbage uint64 // and up to this much for being busy
+}
 
-// The heaps of the two kinds of server.
+// The heaps of the two kinds of server. A replica's is too large for Go's usual 100%.
 var (
-	Replica = Heap{16 << 30, 1 << 30}
-	Proxy   = Heap{1 << 30, minGarbage}
+	Replica = Heap{huge: 16 << 30, percent: 25, maxGarbage: 1 << 30}
+	Proxy   = Heap{huge: 1 << 30, percent: 100, maxGarbage: minGarbage}
 )
 
 // Start tunes the process until ctx ends, in whatever GOMAXPROCS and GOGC have
@@ -51,11 +51,11 @@ func Start(ctx context.Context, kind Heap) {
 	}
 	go lullMonitor(ctx)
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, kind.maxGarbage)
+		go paceCollector(ctx, kind)
 	}
 }
 
-func paceCollector(ctx context.Context, maxGarbage uint64) {
+func paceCollector(ctx context.Context, kind Heap) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var made, lately uint64 // in all, and in about the last garbageTime
 	var garbage uint64
@@ -66,8 +66,8 @@ func paceCollector(ctx context.Context, maxGarbage uint64) {
 		made = heap[2].Value.Uint64()
 		// A small heap is cheap to collect, and fresh pages for much more garbage would cost more.
 		wanted := min(lately, live+live/2)
-		garbage = min(max(wanted, minGarbage, garbage-garbage/uint64(garbageMemory/tuneEvery)), maxGarbage)
-		if percent := max(garbagePercent, int(100*garbage/live)); percent*4 > last*5 || percent*5 < last*4 { // each setting stops the world
+		garbage = min(max(wanted, minGarbage, garbage-garbage/uint64(garbageMemory/tuneEvery)), kind.maxGarbage)
+		if percent := max(kind.percent, int(100*garbage/live)); percent*4 > last*5 || percent*5 < last*4 { // each setting stops the world
 			debug.SetGCPercent(percent)
 			last = percent
 		}
