@@ -3,7 +3,7 @@
 ## The problem
 
 A first read is decided, its interest goes through the log, and it is decided again and answered. The master's one loop did
-[60,000 to 100,000 a second](million.md#what-is-left-one-loop-fills-every-cache) on separate machines, and a million sessions need 183,000.
+[60,000 to 100,000 a second](million.md#4-one-loop-fills-every-cache) on separate machines, and a million sessions need 183,000.
 We aimed at a third of the loop's time for each. **We got to 43%**, and to 39% of the cell's CPU.
 
 All figures are from 16 cores of a virtual machine (Intel Xeon) that was very busy with other work, so before and after were run
@@ -20,7 +20,7 @@ that a process used, divided by the entries filled, so it includes KeepAlives an
 | of that, its store | 3.0 (2.7 to 3.1) | 0.5 (0.5 to 0.6) |
 | entries filled in the 6 s, millions | 1.2 (0.7 to 1.4) | 2.4 (2.3 to 3.4) |
 
-All twelve million took 85 s before, in one run, and 29 s after, in each of two. **It has not been run again on separate machines.**
+All twelve million took 85 s before, in one run, and 29 s after, in each of two. On separate machines, beside the writes, it came to [130,000 a second](million.md#4-one-loop-fills-every-cache).
 
 ## 1. The store cost more than the loop
 

@@ -7,9 +7,10 @@ First on separate machines, each session on its own connection; then the earlier
 The targets, for `million.yaml` at scale 1: no violation or lost session through the loss of the master and of a proxy, and a worst
 second of 2 s or less.
 
-**They are met at scale 0.5, and missed at scale 1**, in one checked run of each. A million sessions open, are renewed, and come through
-both faults with no needless election. But the master fills caches at a third of the rate that the 60 s warm-up needs, so reads were
-100 s behind throughout; the worst second was 3.1 s; and 9,494 sessions were lost while the run wound up.
+**They are met at scale 0.5. At scale 1 no one run has met them all.** The last two, [F and G](#4-one-loop-fills-every-cache), had no violation, lost session
+or failed operation. F came through both faults, but one write to a popular file made its worst second 2.4 s. G, with a mend for that, had 1.3 s.
+But a needless election in its warm-up had moved the mastership, so **the replica that lost power in G was a follower**.
+In both, caches were not full until 25 to 30 s into the timed part, and reads were far behind.
 
 Virtual machines on AMD EPYC: five replicas of 8 cores, 60 proxies of 3, and 62 or 64 drivers of 4 (shard 0 had 8), one process on each.
 Traffic goes through tunnels that use the machines' own cores. A round trip took 2 ms when quiet and up to 100 ms on a busy machine.
@@ -25,6 +26,8 @@ they were merged with 100 and 130 ms.
 | C | 1 | after 2 | Held, but changes took up to 27 s, and some 24,000 sessions expired. Two drivers had stalled, one with 2.3 cores withheld. Stopped, unchecked. Those two machines drove no more. |
 | D | 1 | after 3, on `8c91e66`; replicas had `GOGC=100` | below |
 | E | 0.5 | `cfe7ff9` | below |
+| F | 1 | `a897260` | [under 4](#4-one-loop-fills-every-cache) |
+| G | 1 | `16d338f`, with the mend of 5, which became `ee4ce60` | the same |
 
 | | D: 1,000,000 | E: 500,000 |
 |---|---|---|
@@ -90,19 +93,83 @@ A swap begins with a read. In run C that waited behind up to 17,000 others at a 
 proxy. A read that fills no cache now has its own queue at the proxy, and the more proxies there are, the smaller their batches of reads.
 The median swap in D took 447 ms. **That helps changes, and does nothing for the caches.**
 
-### What is left: one loop fills every cache
+### 4. One loop fills every cache
 
 Eleven million entries in 60 s is 183,000 a second. Beside 500,000 KeepAlives and 5,400 changes a second, the loop did about 60,000 in D's
 warm-up, and 90,000 to 105,000 once the changes stopped. Of its time in D, reads and their interests took about half, KeepAlives and
 acknowledgements a sixth, and writing to sockets a ninth. A new entry costs it some 6 µs, again mostly in misses: the name is looked up in two of Go's maps,
 when the read comes and again when its interest is applied. Sockets, which we suspected, are not the limit; nor were the bytes.
 
-Next we would make one flat table of names, that leads to both node and topic, and carry the result from the read to its answer. By
-arithmetic that cannot triple the rate. To do that, interests must be applied off the loop, sharded by session, since no two sessions'
-touch the same thing but a topic's list. Until then, **start a fleet of a million over three minutes or more**. Nobody has yet seen a million
-with full caches on real connections.
+We thought that interests would have to be applied off the loop. [fill.md](fill.md) has what we did instead. Then we ran it twice more,
+on one set of new machines of the same sizes, with 63 drivers beside shard 0. Servers had their defaults. Clocks were merged with 24 and 29 ms.
 
-That was then. [fill.md](fill.md) has what we did next.
+| | F | G |
+|---|---|---|
+| lost power at 15 s | the master | **a follower** |
+| operations checked, violations | 556 M, 0 | 557 M, 0 |
+| sessions lost, operations failed | 0, 0 | 0, 0 |
+| needless elections | 0 | **1**, in the warm-up |
+| worst second, ms | **2,432** | 1,331 |
+| the same within 5 s of the replica's loss, and of the proxy's | 1,007, 1,105 | 321, 1,331 |
+| the same after the write of 5, below | **2,432** | 735 |
+| longest gap, ms | 284 | 185 |
+| steady p99, ms | 580 | 342 |
+| a write's median, ms | 61 | 48 |
+| longest hold by a silent cacher, ms | 4,685 | 3,978 |
+| a read's median and p99, from when it was due | **30 s, 61 s** | **27 s, 63 s** |
+| hit ratio | 0.98 | 0.98 |
+| entries filled a second, in the warm-up | 129,000 | 134,000 |
+| caches full (12.9 million interests), after the warm-up began | 90 s | 85 s |
+
+Filling is twice as fast as in D, and **still short of 183,000**. Drivers work off the reads that fell due meanwhile, and that backlog is the reads' median.
+So **start a fleet of a million over 90 s or more**.
+
+G's cores, counted as above; F's were much the same. Followers are the range, and proxies and drivers the median.
+
+| | cores | resident, MiB | sent, MiB/s |
+|---|---|---|---|
+| master: the warm-up's first 55 s | 3.1 (4.6) | 3,769 | 148; busiest second 319 |
+| master: 32 to 44 s, caches full | 2.2 (3.9); in F, 2.6 (4.1) | 4,111 | 47 |
+| master: the last 12 s, while a restarted replica catches up | 2.4 (3.9) | 4,163 | 91 |
+| follower: the warm-up | 0.8 to 1.3 (1.4 to 2.1) | 3,427 to 3,610 | 7 |
+| follower: caches full | 0.8 to 1.0 (1.5 to 1.8) | 3,696 to 3,825 | 7 |
+| the restarted replica, at its largest | | 5,281 | |
+| proxy of 16,700: the warm-up | 0.33 (1.8) | 219 | 8.4 |
+| proxy: caches full | 0.33 (1.7); the most, 0.41 | 221; the largest ever, 289 | 6.0 |
+| driver: the last 12 s | 1.4 (2.7) | 2,413 | 1.3 |
+
+The restarted replica needed a snapshot, and was proven 48 s after it started, in both runs.
+
+In profiles of 10 s from G, the master's loop was **96% busy while filling**: 3.9 s applying entries and answering their reads, and 3.8 s on what proxies
+sent: KeepAlives, acknowledgements and calls. The collector took another 9.1 s on other cores. With caches full, and a popular write among
+those seconds, the loop was **81% busy**. So a million is about all that one cell of these machines will carry.
+
+### 5. A popular write filled two proxies' links, and TCP kept them full
+
+F's worst seconds, 51 to 59, followed neither fault, but a write to a name that some 570,000 sessions cached. Each proxy sent 9,500 invalidations in about a second,
+and their clients began to read the name. The hosts of two proxies were withholding half a core, and those two could send no more than about 45,000 packets a second.
+We take it that their queues passed TCP's 200 ms, for they then repeated 10,000 to 15,000 segments a second, which kept the queues full. Drivers' bare UDP round trips rose to 3 s.
+It ended after 8 s, when most of their clients had left. Two proxies have 3% of the writers, and so they were the p99.
+
+The master's window on invalidations did not help: it is for all links together, and forgets the silent in a tenth of a second. We weighed, on paper:
+
+| | |
+|---|---|
+| A window for each proxy, clocked by its clients' acknowledgements | It adapts to a slow link, but changes every publish of the main job, and we had one run in which to tune it. |
+| More proxies | It would probably do, and mends nothing. |
+| **Above 262,144 cachers, send no invalidations: renewals carry them anyway (C5)** | Chosen: `throng` in `master/crowd.go`. They then cost no packets of their own, and come evenly. Such a write waits for a round of KeepAlives, 2 s. |
+
+In G the same write, at the same second, brought those two proxies to 30,000 packets a second and 100 repeats, and nobody left. **That does not prove the mend.** Their hosts
+withheld only an eighth of a core that time, and G also had the rule that [a busy proxy says so](../docs/proxies.md). A proxy that was well in both runs peaked at 33,000 packets in F and 29,000 in G.
+
+### What is left: a round begins in one step
+
+G's needless election came 56 s into the warm-up, as the master began a round for some 300,000 cachers. No replica's machine stalled then. We take it that the loop, already
+full, missed its heartbeats for 200 ms: it visits every cacher before it does anything else, and that took 0.3 to 0.5 s for each million in the profiles. F met the same write
+with no election, and both runs met larger ones later, so **the cause is likely, and not shown**. No session was lost by it.
+
+The mend is to enrol a round's cachers a part at a time, and to let a renewal enrol its own session if the round has not reached it. That touches C2 and C5, and we had no run left
+to try it in. Until then a cell of this size should have a longer `--election-timeout`; we have not tried one.
 
 ## On shared connections
 
