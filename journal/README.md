@@ -38,6 +38,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [lapse](lapse.md) | caches after a lapse, waits across a failover, and proxies that are hung or only busy |
 | [million](million.md) | a million sessions, on separate machines and on shared connections: the bottlenecks, in order |
 | [fill](fill.md) | what one cache entry costs the master and the stores |
+| [peak](peak.md) | the most writes a second: fresh pages, Saves, the loop, and the depth of the log |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
 | [separate-machines](separate-machines.md) | the main job over a network |

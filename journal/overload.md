@@ -30,4 +30,37 @@ The same offer was then completed, at 74,000 to 76,000 a second while it caught 
 P8 needs care here. A refusal is certain only if the call was sent once and no master has had it. The proxy knows the one and the
 library the other; in any other case the call is sent again, as before.
 
+## Twice the peak, really offered
+
+The lab's one offering process had fallen 21 s behind, so none of this had been shown at twice the peak. It now has several, counts only the
+writes that it began on time, and can hold the cell to cores of its own. These runs are on 8 cores of a Xeon that others were using, 3 of them for the cell:
+
+    taskset -c 0-7 bin/bastion-lab overload --server-cores 3 --trial 10s --peak 70000
+
+A search found a peak of only 20,312 there, for one stall fails a trial, and at twice that nearly everything was simply completed (39,770). That proves
+nothing. So we offered about twice the **most that those cores complete at any wait**, which is 72,000 to 86,000.
+
+| | wanted | begun on time | completed | refused | their p50, p99 ms | timed out |
+|---|---:|---:|---:|---:|---|---:|
+| only proxies shed | 80,000 | 79,978 | 53,812 | 26,172 | 9.6, 554 | 0 |
+| | 160,000 | 13,357 | 53,011 | 31,858 | 532, 996 | 75,160 |
+| the library does too | 80,000 | 79,170 | 72,257 | 7,782 | 0.9, 89 | 0 |
+| | 160,000 | 159,967 | 76,128 | 83,872 | 0.9, 67 | 0 |
+| | 140,000 | 139,970 | 86,145 | 53,825 | 0.7, 31 | 0 |
+| | 140,000 | 139,967 | 77,279 | 62,700 | 0.7, 35 | 0 |
+
+No run lost a session, or had an election or a violation. Waits count from when a write was due, and the p99 of refusals is about that of the offerers' own lag.
+
+**What broke was the cost of a refusal**, and at the clients more than at the proxies: each was encoded, sent, decoded and answered, and the offerers
+had no CPU left to begin the next on time. So after one of its changes is shed, a session lets its queue grow no longer for 100 ms, and itself refuses those with as little
+patience (`session/shed.go`). They were never sent, so P8 is easy. Callers with no deadline, or far more time, or few changes in flight, are not affected.
+
+A modest bystander's p99 was 150 to 250 ms meanwhile. It has its turn at the proxy at once, but then stands in the master's queue and the log's.
+
+## Connections that serve no session
+
+A holder of one certificate could keep a proxy full for good, and no quota counted that. A limit for each principal has no safe default, for a whole fleet may
+be one principal. To make room at the cost of whoever has most would let an attacker put such a fleet out. So a proxy that is seven eighths full hangs up
+on connections that are not a live session's one (`relay/squatter.go`), and the quota of sessions bounds the rest. With room to spare it does nothing new.
+
 [docs/capacity.md](../docs/capacity.md) has the figures.
