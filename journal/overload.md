@@ -49,13 +49,27 @@ nothing. So we offered about twice the **most that those cores complete at any w
 | | 140,000 | 139,970 | 86,145 | 53,825 | 0.7, 31 | 0 |
 | | 140,000 | 139,967 | 77,279 | 62,700 | 0.7, 35 | 0 |
 
-No run lost a session, or had an election or a violation. Waits count from when a write was due, and the p99 of refusals is about that of the offerers' own lag.
+No run lost a session or had an election. Waits count from when a write was due, and the p99 of refusals is about that of the offerers' own lag.
 
 **What broke was the cost of a refusal**, and at the clients more than at the proxies: each was encoded, sent, decoded and answered, and the offerers
 had no CPU left to begin the next on time. So after one of its changes is shed, a session lets its queue grow no longer for 100 ms, and itself refuses those with as little
 patience (`session/shed.go`). They were never sent, so P8 is easy. Callers with no deadline, or far more time, or few changes in flight, are not affected.
 
 A modest bystander's p99 was 150 to 250 ms meanwhile. It has its turn at the proxy at once, but then stands in the master's queue and the log's.
+
+## Neighbours again
+
+Three runs in a row of `bastion-lab neighbours --trial 8s` at `a897260`, on 16 cores of that Xeon. The p99 of the rest in ms, alone and beside:
+
+| | | | | ratios |
+|---|---|---|---|---|
+| flood | 9.5, 8.5 | 9.9, 10.3 | 3.1, 9.0 | 0.89, 1.04, **2.85** |
+| bulk | 5.8, 8.3 | 13.5, 15.0 | 28.3, 4.7 | 1.44, 1.12, 0.17 |
+| fanout | 15.0, 19.2 | 11.6, 37.8 | 8.1, 15.3 | 1.28, **3.25**, 1.90 |
+
+The same load alone ranged from 3 to 28 ms, so a ratio says as much about the moment as about the neighbour. Beside a flood it was 8 to 10 ms each time,
+and so **on a quiet machine a flood probably does double it**. When others' work had left no core idle, fanout's ratio was 7, and on 8 cores 11: the budget for
+crowds assumes CPU to spare. Three runs at `--scale 0.25` on 8 cores gave 1.1 to 1.9 (flood), 1.9 to 9.6 (bulk) and 0.9 to 3.3 (fanout).
 
 ## Connections that serve no session
 

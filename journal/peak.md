@@ -20,7 +20,7 @@ So five replicas on this one disk end near 170,000 to 220,000, whatever else is 
    Two thirds of that was the lab's: its drivers never collected garbage. At 50,000 a second on 8 cores the p99 was 3,622 ms so, and 36 ms with `GOGC=400`,
    which a run of 500 sessions or fewer now gets, whichever the system. The rest was replicas growing to 1.4 GB round 0.3 GB of live data. Garbage is
    now held to one and a half times the live heap, and they reach 0.8 to 1.1 GB.
-2. **Saves** took a follower nearly as much CPU as applying did (0.44 and 0.48 s in 4), since hot files went to the store ten times a second. A Save is now put off,
+2. **Saves** took a follower nearly as much CPU as its loop did (0.44 and 0.48 s in 4), since hot files went to the store ten times a second. A Save is now put off,
    for up to a second, while most changes are to records that are dirty already (`state.Rewriting`). Saves then took 0.54 s against 3.48 in 20.
 3. **The loop.** A write looked its path up eight times, was hashed twice and decoded again from its own entry. Now a draft is a slice that
    remembers what it found (`state/edits.go`), and the master applies the batch that it proposed. Lanes and nodes are warmed as reads' are.
@@ -30,7 +30,7 @@ So five replicas on this one disk end near 170,000 to 220,000, whatever else is 
 
 ## Where it stands
 
-On 16 cores, **130,000 a second passed in two trials of five**, with p99s of 56 and 93 ms, every answer checked; the others had 143, 1,330 and 2,512.
+On 16 cores, **130,000 a second passed in two trials of five**, with p99s of 56 and 93 ms and no violation; the others had 143, 1,330 and 2,512.
 100,000 had 24 ms, in one. The cell and its drivers need 12 to 14 of those cores, so whatever else runs decides the trial, and a
 backlog from the warm-up outlasts it. Three whole searches there, beside others' tests, found 92,754, 57,433 and 25,751.
 **There has been no search on a quiet machine, nor one beside the peers**, whose drivers gain from the first change too.

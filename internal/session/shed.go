@@ -1,7 +1,7 @@
 package session
 
 // A change that a proxy sheds has been encoded, sent, decoded and answered, which
-// costs its client as much as to make it. So once one has been shed, the session
+// costs its client as much as one that is made. So once one has been shed, the session
 // keeps its queue from growing for a while, and itself turns away those that
 // would be shed too. They are never sent, so they certainly have no effect (P8).
 
