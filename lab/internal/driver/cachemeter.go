@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
@@ -13,7 +14,12 @@ type cacheMeter struct {
 	mu   sync.Mutex
 	open map[system.Session]struct{}
 	gone system.Stats
+
+	recounted atomic.Uint64
 }
+
+// recount turns a hit that a session has counted into a miss.
+func (m *cacheMeter) recount() { m.recounted.Add(1) }
 
 func (m *cacheMeter) add(s system.Session) {
 	m.mu.Lock()
@@ -40,9 +46,10 @@ func (m *cacheMeter) sessions() []system.Session {
 func (m *cacheMeter) sum() system.Stats {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	sum := m.gone
+	sum, recounted := m.gone, m.recounted.Load()
 	for s := range m.open {
 		sum.Add(s.Stats())
 	}
+	sum.Hits, sum.Misses = sum.Hits-recounted, sum.Misses+recounted
 	return sum
 }

@@ -19,9 +19,11 @@ const (
 // for a whole slice of time, its KeepAlives would wait for them all.
 //
 // Misses wait their turn, still timed from when they were due. By then the
-// cache may have been filled by another, so it is tried again.
+// cache may have been filled by another, so it is tried again; but it counts as
+// the miss that it was, or holding it back would flatter the cache.
 type reader struct {
 	hit       func(arrival) bool // does it, if it is one
+	recount   func()             // turns a hit into a miss
 	fillers   *pool
 	unlimited history.Time // from then on maxFills does not apply
 
@@ -37,7 +39,9 @@ func (r *reader) submit(arrivals []arrival) {
 	room -= r.fillers.load()
 	r.fills = r.fills[:0]
 	for n := 0; n < maxRetries && len(r.missed) > 0 && len(r.fills) < room; n++ {
-		if a := r.missed[0]; !r.hit(a) {
+		if a := r.missed[0]; r.hit(a) {
+			r.recount()
+		} else {
 			r.fills = append(r.fills, a)
 		}
 		r.missed = r.missed[1:]

@@ -13,11 +13,12 @@ func TestMissesWaitTheirTurnAndHitsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const names, cachedName = 2 * maxFills, -1
 		var cache sync.Map
-		var hits, fills atomic.Int64
+		var hits, recounted, fills atomic.Int64
 		answer := make(chan struct{})
 		cache.Store(cachedName, true)
 		r := &reader{
 			unlimited: history.Never,
+			recount:   func() { recounted.Add(1) },
 			hit: func(a arrival) bool {
 				_, ok := cache.Load(a.item)
 				if ok {
@@ -44,6 +45,9 @@ func TestMissesWaitTheirTurnAndHitsDoNot(t *testing.T) {
 		}
 		if r.fillers.close(); fills.Load() != names || hits.Load() != 2*names+1 {
 			t.Errorf("in the end: %d fills and %d hits, want one fill for each of %d names, and the rest hits", fills.Load(), hits.Load(), names)
+		}
+		if left := hits.Load() - recounted.Load(); left != 1 {
+			t.Errorf("%d count as hits, but only one was cached when it was due", left)
 		}
 	})
 }
