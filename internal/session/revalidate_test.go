@@ -54,6 +54,9 @@ func TestALapseCostsCallsForBatchesNotForReads(t *testing.T) {
 	}
 	c.renew()
 	for _, batch := range []int{1, pb.MaxRevalidate} {
+		if c.caches(name(wanted - 1)) {
+			t.Fatal("an entry answers before its verdict")
+		}
 		c.judge(c.asks(t, batch), true)
 	}
 	if more, _ := c.sent(); len(more) > 0 || len(seen) != 3*wanted || !c.caches(name(wanted)) || !c.caches(name(entries-1)) {
