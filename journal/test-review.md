@@ -95,3 +95,21 @@ are held to having had no effect, as they are for `ErrUnavailable`.
 That change (`cfab664`) has now been read, though not run, by someone who did not write it: **as strict as before.** Only the commits with a deadline
 of under 3 ms may get `ErrOverloaded`; from the rest, which have the round's long deadline, it still fails the test. Their receipts are kept, and
 `judgeOnce` fails one whose file exists or that moved the counter. It excuses only `ErrUnknownOutcome`, as it did, and a shed commit's error is not that.
+
+## A fourth review: the changes since `ffda4ee`
+
+By someone who wrote neither the code nor those changes. The mendings are the reviewer's, and nobody else has read them.
+
+| change | verdict |
+|---|---|
+| the patches for C1, C3, C4, F4 and S1, and the dropped write of the sabotage | **As strict.** Each was run, and its catcher fails for the rule's own reason. The other old patches only follow their lines to new files. |
+| scripts `cache_dead_cacher`, `acl_revoke_list` | **As strict.** Two reads are now hits, of the current value, after a revalidation. The scripts still catch the mutant for L2, and the three for A2 that were tried. |
+| `TestOneMissAfterALapseRevalidatesOthers`, replaced | **Was too lax.** Its successor never looked that an entry does not answer *before* its verdict. Now it does. |
+| the token table's test, now the index's | **Stricter.** The same comparison with a map, and now keys share hashes. |
+| `expect.Eventually` in `trust`; blocks of ports | **As strict.** The same minute of patience. Two retries of a cell's start have gone. |
+| the runbook's "Renew certificates" | **The test was wrong, and is as strict.** A server reads its directory at most once a second and compares contents, so a revocation and a renewal can be one reload, but neither can be lost. All 12 are still demanded. The failure was explained by reading, not reproduced. |
+| drivers: one that is behind draws no more | **Sound**, but it had no test. `TestADriverThatIsBehindOffersEverythingAsItWasDue` is one. |
+| drivers: hits are done by the dispatcher | They are timed from when they were due, and checked, as before. But **`cache_hit_ratio` was too kind**: a miss that waited for one of the 256 places (there were 2,000) counted as a hit if the cache was filled meanwhile, and a peer's never wait. Now it is a miss. Earlier ratios can be too high if a run had a stall or a late cold start; no wait was affected. |
+| drivers and proxies give way to replicas | **Alike for peers**, whose servers never give way. It, and the limit on misses, were not in [lab.md](../docs/lab.md); now they are. |
+| `overload`, `peak` | **Stricter.** `offered_per_s` was the wish, and is now what was begun on time. `peak`'s judge is untouched. Both have cheaper drivers, so some of a gain over earlier figures is the lab's. |
+| the simulator's oracles, `lab/promises`, `lab/security` | They only gain checks. |
