@@ -155,3 +155,19 @@ func TestAuditsAgreeWhereverContentsAre(t *testing.T) {
 		t.Error("a bit that flips in memory goes unseen")
 	}
 }
+
+func TestOnlyManyWritesToFewFilesAreRewriting(t *testing.T) {
+	const writes = 2000
+	for files, want := range map[int]bool{10: true, writes: false} {
+		s := newShelf()
+		for i := range writes {
+			s.write(fmt.Sprint("/", i%files), fmt.Sprint(large, i))
+		}
+		if s.Rewriting() != want {
+			t.Errorf("%d files: Rewriting is %v", files, !want)
+		}
+		if s.save(); s.Rewriting() || string(s.disk[contentsKey("/9")]) != fmt.Sprint(large, writes-files+9) {
+			t.Errorf("%d files: after a save Rewriting is %v, and the store has %q", files, s.Rewriting(), s.disk[contentsKey("/9")])
+		}
+	}
+}
