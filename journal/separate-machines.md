@@ -3,6 +3,47 @@
 On loopback bytes are free, and a killed process closes its connections. Does the main job hold with real links, and a
 master that simply vanishes? The targets: no violation, no lost session, and without packet loss a worst second of 1 s or less.
 
+## With clients that stay
+
+**No run had a violation, a lost session or a failed operation, and the worst second met its target in each, even with 1% packet loss.**
+These are the first runs without counters since [the mends below](#why-clients-left-their-proxies).
+
+At `73a2210`, scale 1, with the defaults, in the clear. The machines, commands and faults are [as before](#how-they-were-made), on new machines of the same sizes.
+Each run began from a copy of the same freshly set-up disks. Clocks were set beforehand, and the runs were merged with 16, 15 and 23 ms.
+We meant to make three runs without loss, and had machine time for two. These are all the runs made.
+
+| run | loss | checked | violations, lost, failed | worst second, ms | at the three faults | longest gap | steady p99 | read p99 | `held.max_ms` | hit ratio |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | | 41.7 M | 0 | 647 | 342, 358, 647 | 317 | 184 | 12 | 4,526 | 0.982 |
+| 2 | | 41.7 M | 0 | 422 | 367, 384, 422 | 245 | 105 | 13 | 4,533 | 0.982 |
+| 3 | 1% | 41.6 M | 0 | 546 | 388, 354, 546 | 132 | 247 | 12 | 4,533 | 0.982 |
+
+The logs show that each fault met the master, and that there were three elections and no more once the sessions were open. The replica that lost power was
+proven again within 3 s of being started. **There was no storm**: by 5 s after the warm-up proxies had taken 684, 690 and 688 new connections, at the pace at which
+the workload itself replaces clients. It had been 18,000 to 63,000.
+
+What the master's machine sent, in MiB/s. The later periods include replicas catching up.
+
+| run | warm-up | 0-14 s | 17-34 s | 37-54 s | 57-75 s | busiest second |
+|---|---|---|---|---|---|---|
+| 1 | 73 | 37 | 37 | 39 | 38 | 156 |
+| 2 | 72 | 38 | 37 | 41 | 38 | 186 |
+| 3 | 73 | 38 | 38 | 56 | 39 | 230 |
+
+Percent of each machine's cores over the timed part, kernel and tunnels included, and in brackets what its host withheld besides.
+No replica's process passed 2.6 GiB, and no proxy's 250 MiB.
+
+| run | r0 to r4 | proxies | shard 0 | clients: least, median, most |
+|---|---|---|---|---|
+| 1 | 24 17 20 11 10 (0 to 15) | 26 25 27 22 24 24 24 25 (0 to 14) | 23 (15) | 32, 46, 57 (0 to 31) |
+| 2 | 18 17 18 9 17 (0 to 8) | 27 24 26 22 21 22 25 24 (0 to 12) | 21 (12) | 29, 46, 57 (0 to 35) |
+| 3 | 17 17 16 15 11 (0 to 4) | 25 25 28 23 23 25 23 25 (0 to 14) | 21 (9) | 28, 46, 59 (0 to 32) |
+
+**The steady p99 is still far above that of one machine.** Without loss an ordinary second's p99 was 30 to 60 ms, and a bare round trip's about 10. A few seconds
+make the rest, and the same ones in both runs: at 1 s (247 and 282 ms), at 29 s (391 and 343) and at 66 s (168 and 138). In run 1 each came with a burst of reads, and
+with segments sent again by proxies and clients alike. We take them for writes to popular names, but **did not trace them**. With loss nearly every second's p99 is
+230 to 270 ms, about one retransmission timeout of TCP. In run 1 the cold start's reads went on for 17 s of the warm-up's 20, so there is little to spare.
+
 ## Why clients left their proxies
 
 The runs [below](#since-proxies-keep-bytes) had a storm of reconnections in the cold start, and lost a session in it. **A proxy was overrunning its own
