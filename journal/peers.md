@@ -4,7 +4,8 @@ A comparison is worth nothing if the peer loses because of how we hold it. The r
 from limits that the workload would hit; clients do what a careful user would; and where there is a choice, the peer gets
 the cheaper one. The code is in `lab/internal/peer`.
 
-Numbers below are single runs on 6 cores of a busy 32-core VM. They guided the harness and are not results.
+Unless they say otherwise, numbers below are single runs on 6 cores of a busy 32-core VM. They guided the harness and are not results,
+which are [at the end](#the-comparison-twice).
 
 ## Both
 
@@ -115,7 +116,7 @@ readers after the warm-up, and a driver for each 4,000 sessions; idle clients kn
 Tuned, the worst second was 2.3 s small and 8.9 s large. Every new leader writes a snapshot before it serves (about 0.4 s small,
 1.1 to 1.4 s large), but that does not explain all of the 8.9 s, and the rest may be our clients' reconnections.
 
-| on the EPYC machine | Bastion | etcd | ZooKeeper |
+| then, on the EPYC machine | Bastion | etcd | ZooKeeper |
 |---|---|---|---|
 | `peak`: `writes_per_s` | 73,605 | 28,270 | 47,674 |
 | the search took, s | 114 | 154 | 148 |
@@ -133,3 +134,28 @@ Wrong guesses, and what is still open:
   setting above). **Do not quote the tuned peers above scale 0.15.**
 - In overloaded large runs ZooKeeper's longest pause for garbage was 427 ms with G1 and 19 ms with Shenandoah. Neither run was
   healthy, so G1 stays.
+
+## The comparison, twice
+
+One run each on the 32-core EPYC machine, the main job at scale 0.15: at `8c91e66`, and then at `d048c27`, which is
+[the published one](../docs/comparison/comparison.md). Between them Bastion changed, and so did the drivers, for all systems: [the dispatcher now does cache hits itself](triple.md).
+
+| | Bastion | etcd | ZooKeeper | etcd, tuned | ZooKeeper, tuned |
+|---|---|---|---|---|---|
+| `worst_second_p99_ms` | 224; 224 | 1,636; 1,552 | 13,816; 13,787 | 481; 441 | 3,069; 3,121 |
+| `steady_p99_ms` | 8.0; 7.1 | 116; 105 | 7,082; 7,031 | 30.6; 87.9 | 124; 13.0 |
+| `calm_p99_ms` | 8.1; 7.0 | 13.2; 14.8 | 12.2; 8.8 | 13.1; 13.2 | 4.8; 6.7 |
+| `server_cpu_s` | 167; 150 | 632; 617 | 328; 319 | 629; 615 | 415; 415 |
+| `server_rss_mib` | 5,621; 7,768 | 5,266; 5,889 | 17,957; 18,579 | 5,750; 5,173 | 19,088; 21,195 |
+| `sessions_lost` | 0; 0 | 1,152; 483 | 0; 0 | 0; 484 | 0; 0 |
+| `fanout`: `last_watcher_ms` | 230; 187 | 227; 230 | 434; 449 | | |
+| `fanout`: `driver_lag_p99_ms` | 53; 883 | 11; 3.6 | 7.3; 4.8 | | |
+| `fanout`: `sessions_lost` | 0; 0 | 788; 4,436 | 0; 0 | | |
+| `peak`: `writes_per_s` | 83,707; 134,754 | 28,270; 28,270 | 41,835; 41,835 | | |
+
+- The new drivers did not cost the peers: untuned, their worst seconds and CPU repeat to about 5%, and their searches end on the same steps.
+- The first time, Bastion missed three targets: CPU (0.51 of ZooKeeper's), the last watcher (level with etcd's) and the peak (2.0 times).
+  The second time it met them, with 0.47, 0.81 and 3.2, and took more memory. Against the 47,674 that ZooKeeper reached once, above, the peak would be 2.8 times.
+- Tuned etcd's losing no session the first time was luck. The tuned peers' `steady_p99_ms` does not repeat, so one run's is not worth quoting alone.
+- Two things in `fanout` got worse and are not explained: Bastion's driver's lag, and etcd's lost sessions. All of etcd's watchers
+  counted at every publish, and closing its sessions took over 40 s, so they may be lost in our wind-up.
