@@ -7,10 +7,10 @@ First on separate machines, each session on its own connection; then the earlier
 The targets, for `million.yaml` at scale 1: no violation or lost session through the loss of the master and of a proxy, and a worst
 second of 2 s or less.
 
-**They are met at scale 0.5. At scale 1 no one run has met them all.** The last two, [F and G](#4-one-loop-fills-every-cache), had no violation, lost session
-or failed operation. F came through both faults, but one write to a popular file made its worst second 2.4 s. G, with a mend for that, had 1.3 s.
-But a needless election in its warm-up had moved the mastership, so **the replica that lost power in G was a follower**.
-In both, caches were not full until 25 to 30 s into the timed part, and reads were far behind.
+**The last run, [H](#run-h-the-master-and-a-proxy), met them at scale 1: nothing lost, and a worst second of 1.2 s. It is the only one that has**, and scale 0.5 met them once.
+The two before it, [F and G](#4-one-loop-fills-every-cache), also had no violation, lost session or failed operation. F came through both faults, but one write to a popular
+file made its worst second 2.4 s. G, with a mend for that, had 1.3 s; but a needless election had moved the mastership, so the replica that lost power was a follower.
+**That election's cause is not mended.** In all three, caches were not full until 25 to 30 s into the timed part, and **reads were far behind**.
 
 Virtual machines on AMD EPYC: five replicas of 8 cores, 60 proxies of 3, and 62 or 64 drivers of 4 (shard 0 had 8), one process on each.
 Traffic goes through tunnels that use the machines' own cores. A round trip took 2 ms when quiet and up to 100 ms on a busy machine.
@@ -28,6 +28,7 @@ they were merged with 100 and 130 ms.
 | E | 0.5 | `cfe7ff9` | below |
 | F | 1 | `a897260` | [under 4](#4-one-loop-fills-every-cache) |
 | G | 1 | `16d338f`, with the mend of 5, which became `ee4ce60` | the same |
+| H | 1 | `d048c27` | [below](#run-h-the-master-and-a-proxy) |
 
 | | D: 1,000,000 | E: 500,000 |
 |---|---|---|
@@ -170,6 +171,47 @@ with no election, and both runs met larger ones later, so **the cause is likely,
 
 The mend is to enrol a round's cachers a part at a time, and to let a renewal enrol its own session if the round has not reached it. That touches C2 and C5, and we had no run left
 to try it in. Until then a cell of this size should have a longer `--election-timeout`; we have not tried one.
+
+### Run H: the master and a proxy
+
+G had not tested a failover, so we made one more run, on new machines of the same sizes, with the defaults. The servers were all but the same as in G.
+To be sure of the victim we called `bastion handover r0` before the warm-up, and about 9 and 4 s before the fault. Each time r0 was master already, and the logs
+show r1 elected at 15.0 s: the only election once the sessions began to open. Clocks were merged with 37 ms.
+
+| | H |
+|---|---|
+| lost power | the master at 15 s, and a proxy at 45 s |
+| operations checked, violations | 556 M, 0 |
+| sessions lost, operations failed | 0, 0 |
+| needless elections | 0 |
+| worst second, ms | 1,216 |
+| the same within 5 s of the master's loss, and of the proxy's | 757, 1,216 |
+| the same after the write of 5 | 896 |
+| longest gap, ms | 294 |
+| steady p99, ms | 488 |
+| a write's median, ms | 92 |
+| longest hold by a silent cacher, ms | 4,701 |
+| a read's median and p99, from when it was due | **22 s, 59 s** |
+| hit ratio | 0.97; a miss that waited in a driver now always counts as one |
+| entries filled a second, in the warm-up | 150,000 |
+| caches full, after the warm-up began | 85 s |
+
+So the master was lost while caches were still filling, and the worst second is of changes: it does not show the reads' backlog.
+
+| | cores | resident, MiB | sent, MiB/s |
+|---|---|---|---|
+| master: the warm-up's first 55 s | 2.9 (4.3) | 3,983 | 163; busiest second 330 |
+| master: 32 to 44 s, caches full | 2.6 (4.5) | 3,794 | 47 |
+| master: the last 12 s, while a restarted replica catches up | 2.8 (5.0) | 3,933; the largest ever, 4,387 | 77 |
+| follower: the warm-up | 1.2 to 1.3 (2.0) | 3,503 to 3,605 | 7 |
+| follower: caches full | 0.6 to 0.9 (1.2 to 1.6) | 3,651 to 3,833 | 7 |
+| the restarted replica, at its largest | | 5,169 | |
+| proxy of 16,700: the warm-up | 0.35 (1.8) | 240 | 9.4 |
+| proxy: caches full | 0.32 (1.7); the most, 0.39 | 217; the largest ever, 258 | 6.3 |
+| driver: the last 12 s | 1.4 (2.7) | 2,384 | 1.3 |
+
+Hosts withheld up to a quarter of a proxy or a driver, and 6% of a replica. The restarted replica took 24 s to begin listening, and 62 s more to get a snapshot and be
+proven: **the cell had four voters for the rest of the timed part**. One run does not show that G's needless election is rare: of these three runs, one had it.
 
 ## On shared connections
 
