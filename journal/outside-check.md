@@ -104,3 +104,46 @@ Three witnesses on loopback, for 46 s of kills, pauses, an emptied disk and froz
 | a watch does not ask again after a bad revalidation | P9 5 |
 | a snapshot loses one name in 100 | none: the replica's own audit stopped it 29 entries later, and no client was told anything wrong |
 | the same, with that audit off, and no restart of the whole cell | P1 5, P7 6 |
+
+### On fifteen machines, at `d048c27`
+
+Five replicas of 4 cores, three proxies, six witnesses and a timekeeper of 2, all virtual, about 2 ms apart; TLS and default leases. One run, of
+`bastion-witness record --of 6 --until 400s --ballast 16384`, then an audit under each replica. Witnesses 0 and 1 were left alone.
+
+| from second | what was done |
+|---|---|
+| 10 | one witness frozen and one cut off, for 20 s each |
+| 34 | 2% of packets lost for 56 s; a follower destroyed, and replaced by an empty machine, which is later made master |
+| 100 | the master's power cut, with a witness frozen; the master paused, with a witness cut off |
+| 131 | with a witness frozen, the master's power cut, and its successor killed a second or so later |
+| 153 | the master cut off with a proxy and a witness; made mute; made deaf; left with one follower |
+| 215 | the power of the master and a follower cut; the follower comes back with its disk of 80 s before |
+| 233 | the power of all five cut, for 6 s |
+| 252 | a witness frozen for 25 s and another cut off for 24, while the master is paused and then all five lose power for 15 s |
+| 296 | all five paused for 6 s; then their disks held to 4 MiB/s for 10 s |
+| 325 | a proxy's power cut; another hung for 10 s; a witness made deaf; all three proxies killed |
+| 363 | for 20 s, 5% of packets lost, 5% reordered and 2% doubled; a witness frozen for 17 s |
+
+**No rule was broken, and each of the 24 was tested.** The records have 3,014,263 events: 1,146,927 cache hits, 12,048 grants, 26,030 stale sequencers refused,
+58,581 reads tried after a cache lease had lapsed, and 264 entries of the ledger shed. All five replicas had the same 100,600 files. There were 19 changes of master under
+load, six of them our handovers, and no server panicked. A cache hit's bounds were 2.3 to 2.7 ms apart at the median, so staleness much shorter than that could pass.
+
+69 sessions expired: all 23 of a witness, on each of the three occasions on which one was silent for over 12 s under a settled master. Those that were silent for 25 s across failovers kept theirs.
+
+After the first restart of the whole cell, other writes were acknowledged within 2 s, but the ledger's not for 5 s. We guess that its sessions were working off the
+hundreds of commits that they had given up on meanwhile, and did not look further.
+
+Not reached from outside: clocks that differ in rate; a client that is killed (on separate machines); more than some 140 sessions there, and so nothing that only
+crowds bring about, such as invalidation by renewals; revocation on separate machines.
+
+### On one machine, at `d048c27`: one failure, and it is the system's
+
+`go test -count=1 ./promises`, once, on 16 shared cores: 67 tests of 68 passed, in 109 s. **`TestFlippedBitInAnyOneFileIsRepaired` failed**, and was neither rerun nor changed.
+
+The bit fell in the Bloom filter of one of the store's tables. A start checks every record by scanning, and a scan does not read filters. So the replica started, and the
+first look-up by key, the scrub's, found the damage. It then stopped, saying "start it again, and it will repair itself", and the test, which wants repair unattended, waited in vain.
+
+By hand, a bit flipped in the filter block stopped the replica three times in three; one in a data block was repaired at the start, as it should be. A second start repaired
+it each time, and made master it served every file rightly. So no wrong answer was seen, and under `deploy/`'s unit, which restarts it, the cost is a second or two. Without a
+supervisor it stays down. The filter is 197 bytes of a table of 3,406, and this run flipped a table three times, so the test can be expected to fail now and then until a start
+checks filters too. They came in with `a9fcead`.
