@@ -36,6 +36,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [full-size](full-size.md) | the bottlenecks, in order |
 | [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md), [crowds](crowds.md) | the next four: CPU, empty caches, too much work, and fan-out |
 | [lapse](lapse.md) | caches after a lapse, waits across a failover, and proxies that are hung or only busy |
+| [stalls](stalls.md) | the last milliseconds of the steady p99: stacks, deleted files, and what was only noise |
 | [triple](triple.md) | three times the main job on one machine: the tries, and why it misses |
 | [million](million.md) | a million sessions, on separate machines and on shared connections: the bottlenecks, in order |
 | [fill](fill.md) | what one cache entry costs the master and the stores |

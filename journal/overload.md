@@ -71,6 +71,9 @@ The same load alone ranged from 3 to 28 ms, so a ratio says as much about the mo
 and so **on a quiet machine a flood probably does double it**. When others' work had left no core idle, fanout's ratio was 7, and on 8 cores 11: the budget for
 crowds assumes CPU to spare. Three runs at `--scale 0.25` on 8 cores gave 1.1 to 1.9 (flood), 1.9 to 9.6 (bulk) and 0.9 to 3.3 (fanout).
 
+Two more runs at `d048c27`, on all 32 cores and nearly quiet: flood 4.3 and 8.9 ms (**2.05**), then 4.6 and 7.5 (1.63); bulk 1.08 and 1.15; fanout 1.72 and 1.87.
+So a flood is at the limit, and not safely under it.
+
 ## Connections that serve no session
 
 A holder of one certificate could keep a proxy full for good, and no quota counted that. A limit for each principal has no safe default, for a whole fleet may

@@ -75,6 +75,11 @@ proxy has the bytes. `lab/security` caught each; that of the server's role only 
 One more pair at `17ca9f0`, with the host quieter, had no such overrun: 279 ms against 267, and **a steady p99 of 25.8 against 10.5**, with
 599 s of CPU against 488. We have not yet profiled that. An earlier pair at scale 0.05, on a busy machine, gave 224 against 230 ms, and 12.9 against 40.5.
 
+**Then we profiled it, and the cipher was not the cost**: sealing and opening are 2 to 3% of a proxy's CPU. But its live heap is 200 MiB in TLS, against 75, and its garbage was
+capped at 64 MiB. So it collected every 3.5 s for 35 ms, where in the clear it does every 6 s for 15. A proxy may now keep as much garbage as it has live heap, which in TLS costs it
+about 150 MiB more. Three runs at `d048c27`, between runs in the clear, had a steady p99 of 9.9, 6.8 and 6.9 ms, against a median of 6.9. Much else had changed too
+([stalls.md](stalls.md)), and we did not measure this change alone.
+
 ## A new operator's trial
 
 Somebody who had not read the code followed [the runbook](../docs/runbook.md) at `3c308c3`, on eight virtual machines of one core: five
