@@ -289,3 +289,11 @@
 - Symptom: between hearing of a new master and its first renewals, every connection counted as a squatter, if the outage had outlasted the session lease.
 - Found by: reading.
 - Fix: none counts until the master has been followed for two seconds. Test: `TestSquattersAreThoseWithNoLiveSessionOfTheirOwn`.
+
+## Damage in a table's filter was found only after the replica had started
+
+- Symptom: `TestFlippedBitInAnyOneFileIsRepaired` failed at `d048c27`. The replica started, and then stopped, asking to be started again; a second start repaired it.
+  It gave no wrong answer, but without a supervisor it stayed down.
+- Cause: a start checks the store by scanning it, and a scan reads no Bloom filter. The first look-up by key did.
+- Found by: the check from outside, whose test picks the bit at random.
+- Fix: opening a store checks every block of every table. Test: `TestAStoreThatLoadsCanBeReadByKey`, which flips every sixteenth byte. The outside test is unchanged.

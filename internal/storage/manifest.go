@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // checkManifest looks for the damage that Pebble would not notice, or not
@@ -12,6 +15,7 @@ import (
 func checkManifest(dir folder, o *pebble.Options) error {
 	o = o.Clone()
 	o.ReadOnly = true
+	o.EnsureDefaults()
 	db, err := pebble.Open(dir.path, o)
 	if err != nil {
 		return err
@@ -29,5 +33,27 @@ func checkManifest(dir folder, o *pebble.Options) error {
 	if slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.LargestSeqNum >= next }) {
 		return damaged("the manifest has lost its end")
 	}
+	for _, table := range tables {
+		if err := checkTable(dir, table, o); err != nil {
+			return err
+		}
+	}
 	return checkBlobsExist(dir, tables)
+}
+
+// checkTable reads every block. Loading does not, for a scan has no use for a filter.
+func checkTable(dir folder, table pebble.SSTableInfo, o *pebble.Options) error {
+	file, err := dir.fs.Open(dir.join(fmt.Sprintf("%06d.sst", uint64(table.BackingSSTNum))))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	r, err := sstable.NewReader(context.Background(), readable, o.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(r.ValidateBlockChecksums(), r.Close())
 }

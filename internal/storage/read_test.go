@@ -108,3 +108,30 @@ func TestDamagedValueIsFoundByEveryKindOfRead(t *testing.T) {
 		}
 	}
 }
+
+// A scan reads no filter. Damage there once let a replica start, only to stop at its first Get.
+func TestAStoreThatLoadsCanBeReadByKey(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	s := openTestStore(mem)
+	var records []Record
+	for i := range 30 {
+		records = append(records, Record{Key: fmt.Append(nil, "k", i), Value: []byte("v")})
+	}
+	// Two tables, since Pebble skips the filters of its last level, and one may be moved there.
+	check(errors.Join(s.Save(nil, 1, records), s.Sync(), s.Save(nil, 2, records[:20]), s.Close()))
+	for _, file := range filesIn(afterPowerCut(mem), storeName(1)) {
+		for at := 0; strings.HasSuffix(file, ".sst") && at < len(readFile(mem, file)); at += 16 {
+			fs := afterPowerCut(mem)
+			flipBit(fs, file, at)
+			s, err := must(OpenDir(testPath, testID, testOptions(fs))).OpenStore(0)
+			if err != nil {
+				continue
+			}
+			_, loadErr := s.Load(func(_, _ []byte) error { return nil })
+			_, err = s.Get("k1")
+			if _ = s.Close(); loadErr == nil && err != nil {
+				t.Fatalf("with byte %d of %s flipped the store loaded, and then: %v", at, file, err)
+			}
+		}
+	}
+}
