@@ -113,3 +113,17 @@ By someone who wrote neither the code nor those changes. The mendings are the re
 | drivers and proxies give way to replicas | **Alike for peers**, whose servers never give way. It, and the limit on misses, were not in [lab.md](../docs/lab.md); now they are. |
 | `overload`, `peak` | **Stricter.** `offered_per_s` was the wish, and is now what was begun on time. `peak`'s judge is untouched. Both have cheaper drivers, so some of a gain over earlier figures is the lab's. |
 | the simulator's oracles, `lab/promises`, `lab/security` | They only gain checks. |
+
+## A fifth review, and a start from nothing
+
+At `d048c27`, by someone who wrote none of it.
+
+| change | verdict |
+|---|---|
+| `TestNoCacheIsEverStale`: `g.sent = slices.Clone(g.uplinks)`, after seed 412 failed | **The test was wrong, and is as strict.** Its replay threw away batches on a link that stayed up. A real link cannot: a full queue ends the connection, and the proxy then resets its window and sends every call again. The old line was never committed; with `g.sent = nil` in its place, seeds 412 and 2663 of 3,000 leave reads unanswered. Each had lost exactly four batches of reads, which is the proxy's whole window. As committed, with `-seeds 3000`, all pass. No check or random draw depends on the line. |
+| `28a9070`: a miss that waited counts as a miss | **Sound, and stricter.** A try that fails counts as nothing, for Bastion or a peer, so each read counts once. Without the recount its test fails. The subtraction in `cacheMeter.sum` has no test, and was only read. |
+| `5653c3e`: no entry answers before its verdict | **Stricter.** With the cache's check of an entry taken out, the test fails at the new line. |
+
+In a fresh clone with empty Go caches, as `nobody`, under `taskset` on two cores of a busy 32-core machine, both passed at the first try:
+`make demo` in 4 min 1 s, over half of it downloading and building, with 827,535 operations checked and no violation; and then `make test` in 11 min 15 s.
+The slowest package, `lab/promises`, took 424 s of the 600 that `go test` allows, so a much slower machine will need `TESTFLAGS=-timeout=30m`.

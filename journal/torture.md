@@ -47,5 +47,6 @@ The first eight runs, of three or four minutes, found one bug (`bugs.md`, the to
 | 6013ec3 | 6, 7, 11, 13 | 6m | 2,074 | 1,749,796 | 0 |
 | 7f49847 | 8, 15, 17 | 4m | 1,027 | 877,635 | 0 |
 | c1ada3d | 101 to 104 | 4m | 1,279 | 1,079,324 | 0 |
+| d048c27 | 301 to 304 | 4m | 1,360 | 1,163,115 | 0 |
 
-The slowest recovery in a lull took 4.4 s. With the shipped leases (seeds 6 and 8) no running client lost its session.
+The slowest recovery in a lull took 4.4 s. With the shipped leases (seeds 6, 8, 302 and 304) no running client lost its session.
