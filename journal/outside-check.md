@@ -147,3 +147,27 @@ By hand, a bit flipped in the filter block stopped the replica three times in th
 it each time, and made master it served every file rightly. So no wrong answer was seen, and under `deploy/`'s unit, which restarts it, the cost is a second or two. Without a
 supervisor it stays down. The filter is 197 bytes of a table of 3,406, and this run flipped a table three times, so the test can be expected to fail now and then until a start
 checks filters too. They came in with `a9fcead`.
+
+## 2027-01-04, after the last fix: the check repeated, at `1ac7475`
+
+A start now checks every block of every table. A fourth person, who had written none of Bastion, repeated the check with no code or test changed. Each run was
+made once, and **nothing failed**.
+
+| on one machine, 30 shared cores | result |
+|---|---|
+| `go test -count=1 ./promises` | 68 tests of 68, in 79 s |
+| `go test -count=10 -run TestFlippedBitInAnyOneFileIsRepaired ./promises` | 10 of 10 |
+| `bastion-lab torture --duration 4m --seed 311` | 391 faults, 285,177 operations checked, no violation |
+| the same, `--seed 312` | 258 faults, 246,866 operations checked, no violation |
+| `bastion-lab sim --seeds 900001-910000` | 350,126 faults, 2,791,148 answers checked, no violation |
+
+Those ten passes prove little about filters: only 16 of their 300 flips fell in a table at all. So a throwaway copy of the test flipped a bit at each of 40 evenly
+spaced places in a table of some 2,800 bytes, one for each restart. The replica came back unattended from all 40. With the fix taken out it stopped at the 25th,
+asking to be started again, as it had before.
+
+**On fifteen machines**, of the same sizes, with the same 400 s of load and the faults of the table above: **no rule was broken, and each of the 24 was tested.** The records have
+3,064,008 events: 1,178,522 cache hits, 12,480 grants, 26,660 stale sequencers refused, 53,042 reads tried after a cache lease had lapsed, and 187 entries of the
+ledger shed. All five replicas had the same 99,396 files, and no server panicked. Again 69 sessions expired, 23 at each of three witnesses that we had silenced for over 12 s.
+
+There were 19 changes of master under load, five of them our handovers. Two things were not planned. At second 134 two successors were killed, not one, which left no majority for
+about 6 s. And at second 58, with one replica destroyed and 2% of packets being lost, the master left office for want of answers; another was elected 0.2 s later.
