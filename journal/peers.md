@@ -157,5 +157,8 @@ One run each on the 32-core EPYC machine, the main job at scale 0.15: at `8c91e6
 - The first time, Bastion missed three targets: CPU (0.51 of ZooKeeper's), the last watcher (level with etcd's) and the peak (2.0 times).
   The second time it met them, with 0.47, 0.81 and 3.2, and took more memory. Against the 47,674 that ZooKeeper reached once, above, the peak would be 2.8 times.
 - Tuned etcd's losing no session the first time was luck. The tuned peers' `steady_p99_ms` does not repeat, so one run's is not worth quoting alone.
-- Two things in `fanout` got worse and are not explained: Bastion's driver's lag, and etcd's lost sessions. All of etcd's watchers
+- Bastion's driver's lag in `fanout` is mostly the frozen cacher, whose file nobody can cache while its write is held. Run alternately, three times
+  each, it was 927 to 949 ms with the `freeze_clients` event and 39 to 47 without. Why it grew from 53 we have not shown; a driver now has 256 misses
+  in flight where it had 2,000. The runs with the event had a `last_watcher_ms` of 285, 185 and 204; in the first, the cores waited 37 s for the host, against 2.
+- etcd's lost sessions in `fanout` are not explained. All its watchers
   counted at every publish, and closing its sessions took over 40 s, so they may be lost in our wind-up.
