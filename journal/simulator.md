@@ -67,5 +67,5 @@ snapshot and its log (2,712), and a master still in office after its successor h
 Again after the first speed work, at `8df1119`, with `--seeds 100001-200000`: no violation in 341 simulated hours, with
 3,480,981 faults and 27,517,618 answers checked. ([test-review.md](test-review.md) tells of an earlier try of those seeds.)
 
-On the final code, `d048c27`, with seeds 800001 to 890000, none used before: no violation in 306 simulated hours, with
+At `d048c27`, with seeds 800001 to 890000, none used before: no violation in 306 simulated hours, with
 3,125,916 faults and 25,284,728 answers checked. It took 8 min 11 s on 22 cores of the same busy machine.

@@ -48,5 +48,6 @@ The first eight runs, of three or four minutes, found one bug (`bugs.md`, the to
 | 7f49847 | 8, 15, 17 | 4m | 1,027 | 877,635 | 0 |
 | c1ada3d | 101 to 104 | 4m | 1,279 | 1,079,324 | 0 |
 | d048c27 | 301 to 304 | 4m | 1,360 | 1,163,115 | 0 |
+| 1ac7475 | 305 to 308 | 4m | 1,325 | 1,106,078 | 0 |
 
-The slowest recovery in a lull took 4.4 s. With the shipped leases (seeds 6, 8, 302 and 304) no running client lost its session.
+The slowest recovery in a lull took 4.4 s. With the shipped leases (the even seeds, 6, 8 and 302 to 308) no running client lost its session.
