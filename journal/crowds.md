@@ -34,5 +34,5 @@ That share fell to an eighth, and the publishes were no faster that we could tel
 
 ## Left
 
-[docs/performance.md](../docs/performance.md) has the present figures, which still miss all three targets. The clients and the cell share 32 cores here;
+[docs/performance.md](../docs/performance.md) has the present figures, which are now within a tenth of all three targets, and meet one. The clients and the cell share 32 cores here;
 on separate machines the clients' two thirds would be elsewhere, and `fanout` has not been run there.
