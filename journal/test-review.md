@@ -126,7 +126,7 @@ At `d048c27`, by someone who wrote none of it.
 
 In a fresh clone with empty Go caches, as `nobody`, under `taskset` on two cores of a busy 32-core machine, both passed at the first try:
 `make demo` in 4 min 1 s, over half of it downloading and building, with 827,535 operations checked and no violation; and then `make test` in 11 min 15 s.
-The slowest package, `lab/promises`, took 424 s of the 600 that `go test` allows, so a much slower machine will need `TESTFLAGS=-timeout=30m`.
+The slowest package, `lab/promises`, took 424 s of the 600 that `go test` allows, so `make test` now allows 30 minutes.
 
 That was before `1ac7475`, whose new test, `TestAStoreThatLoadsCanBeReadByKey`, panicked in 31 of 100 runs on two cores: `000008.sst is missing`.
 **The test is wrong.** It lists the tables that survive a power cut, but takes their lengths from the live disk, where a compaction may have

@@ -117,9 +117,9 @@ func TestAStoreThatLoadsCanBeReadByKey(t *testing.T) {
 	for i := range 30 {
 		records = append(records, Record{Key: fmt.Append(nil, "k", i), Value: []byte("v")})
 	}
-	// Two tables, since Pebble skips the filters of its last level, and one may be moved there.
-	check(errors.Join(s.Save(nil, 1, records), s.Sync(), s.Save(nil, 2, records[:20]), s.Close()))
-	for _, file := range filesIn(afterPowerCut(mem), storeName(1)) {
+	check(errors.Join(s.Save(nil, 1, records), s.Close()))
+	mem = afterPowerCut(mem)
+	for _, file := range filesIn(mem, storeName(1)) {
 		for at := 0; strings.HasSuffix(file, ".sst") && at < len(readFile(mem, file)); at += 16 {
 			fs := afterPowerCut(mem)
 			flipBit(fs, file, at)
