@@ -130,4 +130,30 @@ The slowest package, `lab/promises`, took 424 s of the 600 that `go test` allows
 
 That was before `1ac7475`, whose new test, `TestAStoreThatLoadsCanBeReadByKey`, panicked in 31 of 100 runs on two cores: `000008.sst is missing`.
 **The test is wrong.** It lists the tables that survive a power cut, but takes their lengths from the live disk, where a compaction may have
-deleted them without a sync. With the lengths taken from `afterPowerCut(mem)` too it passed 100 of 100, in 28 of which the two listings differed.
+deleted them without a sync.
+
+## A sixth review
+
+At `3040ff5`, by someone who wrote none of it. That commit gives the test one table and one image of the disk.
+
+**It is free of races, and stricter about the bug that it is for, but weaker in one way.** On two cores it passed 200 of 200 runs, and 120 of 120
+with `-race`. Nothing writes to the image, and one table is never due for compaction: there was none in 30 runs that idled for 200 ms before closing.
+
+| runs that fail, with `checkManifest` checking | the old test, with its panic mended | the new test |
+|---|---|---|
+| no table (`d048c27`) | 42 of 100 | 2,200 of 2,200 |
+| only the first table | 29 of 100 | **0 of 100** |
+| only the last table | 0 of 100 | 0 of 100 |
+
+A version that takes the first disk image to hold two tables, and gets a key from each, failed 100 of 100 in all three rows, and passed 100 of 100 on the real code.
+
+**`-timeout=30m` loosens no fault test.** It bounds a whole package, and no test reads it. Each test's own deadlines stand, and a hang still fails, later.
+
+**In a fresh clone `make test` failed**, after 12 min 36 s, with empty Go caches, as `nobody`, on two cores of a busy 32-core machine. It was not run again.
+All passed but `TestZooKeeper`, which runs no Bastion server and is skipped where ZooKeeper is missing: `a watcher was never told: {AckMs:473.393 LastWatcherMs:1e+09 Watchers:2}`.
+**The cause is not proven**, for the test keeps no history. The publish was acknowledged at 0.57 s, just after a replica was due to be wiped at 0.5 s. Reading shows two ways to miss it:
+
+- The driver's `watch.settle` waits only until a watcher agrees with its own session's cache. A peer's cache may lag, so a watcher that is cut off
+  agrees at once, is given none of its 15 s to catch up, and may be closed before it has read the new version.
+- On reconnecting, ZooKeeper's Go library starts to send and receive before it reads `lastZxid` to renew its watches. A reply in between would
+  move that past the publish, and the watch would not fire.
