@@ -24,3 +24,6 @@ We could also have cut a file down in steps before deleting it, which would work
 
 Five runs at `d048c27`, with the machine otherwise idle: 6.9, 6.6, 6.6, 7.1 and 107 ms. That commit also has [cheaper cache entries](fill.md), [a cheaper loop](peak.md)
 and [cheaper drivers](triple.md), and **none of these changes was measured alone**. We do not know what stalled the fifth run; the probe was not running.
+
+**A likely price.** In [half an hour](../docs/performance.md#half-an-hour-without-faults) a replica's disk now reached 4.7 to 6.2 GiB, where it had been 2.9 to 5.1. Since the change to
+files was never shown to help, the next step is to run both ways on an idle machine, and to take it out unless it does.
