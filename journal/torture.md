@@ -11,8 +11,22 @@ generation differ, that it happened twice. The price is that no change in a run 
 
 I expected revisions, which fix the order of changes, to be enough. They were not: judging the first 30 s run (66,926 operations)
 had not finished after two minutes. Porcupine tries operations in order of call, so a write that waits out a cache lease is tried,
-with subsets of its watch events, ahead of each read that still saw the old value. `judge/narrow.go` moves each call up past what
-must precede it. A four-minute run (424,543 operations) is now judged in under ten seconds, on a shared 32-core machine.
+with subsets of its watch events, ahead of each read that still saw the old value. So we moved each call up past what
+must precede it (`judge/narrow.go`, last in `51958ac`). A four-minute run (424,543 operations) was then judged in under ten seconds, on a shared 32-core machine.
+
+**That mended the cases that we had met, and not the cause.** `TestTorture` later failed in CI with a search that did not end in 30 s. A history with no order
+would look just the same, so we could not dismiss it. CI keeps no history, so we ran its command 160 times, eight at once on ten cores, and kept all of them. One failed alike.
+
+Porcupine follows any wrong guess with every subset of the reads that are open. But a move that only looks can always be placed as soon as it fits, so there is nothing to
+guess about it. `judge/order.go` searches in that way, and Porcupine, held to the order found, confirms it against the true times.
+
+| | narrowed calls | reads placed at once |
+|---|---|---|
+| the median room | 22 ms | 19 ms |
+| the slowest room | over 30 s; 5.1 s among the first 343 | 0.3 s |
+| the room of 5,388 operations that had failed | no verdict | has an order; 0.1 s, or 0.7 s under the race detector |
+
+All 1,376 rooms have an order. We take CI's failure for the same, though its history is lost. The limit of 30 s stands.
 
 ## Can it fail?
 

@@ -1,6 +1,6 @@
 // Package judge checks a torture run's history against the promises.
 //
-// Most of the work is one question, which Porcupine answers for each room: is
+// Most of the work is one question, which is asked of each room: is
 // there an order of the operations, each taking effect between its call and
 // its return, in which a plain model of files and a lock gives the answers that
 // the clients got? The end of a session is put to it as operations that may

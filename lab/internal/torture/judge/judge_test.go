@@ -257,19 +257,37 @@ func TestAFailingRoomIsDrawnAndNotCounted(t *testing.T) {
 	}
 }
 
-// Sixty checks at once have more orders than can be tried, and none will do.
+// Sixty releases at once have more orders than can be tried, and none will do.
 func TestASearchThatTimesOutIsNoPass(t *testing.T) {
 	s := newStory(true)
-	for range 60 {
-		s.add(record.Check, 1, 5, 9).Outcome = record.Stale
+	for grant := range uint64(60) {
+		s.add(record.Acquire, 1, 2, 10+grant).Shared = true
+		s.add(record.Release, 3, 6, 10+grant)
 	}
-	s.add(record.Check, 2, 3, 9)
+	s.add(record.Check, 4, 5, 9)
 	if found := s.judge(t, 50*time.Millisecond).Violations; len(found) != 1 || found[0].Promise != "unfinished" {
 		t.Errorf("found %v", found)
 	}
 }
 
-// Without narrow, this search would not end.
+// A write that is tried too soon must not be followed by every subset of the
+// checks that are open, whether or not the history has an order.
+func TestOpenReadsAreCheap(t *testing.T) {
+	for _, bad := range []bool{false, true} {
+		s := newStory(bad)
+		s.write(1, 6, 10)
+		for range 60 {
+			s.add(record.Check, 2, 5, 9).Outcome = record.Stale
+		}
+		s.add(record.Read, either(s, 3, 7), 8, 0).Outcome = record.NotFound
+		found := s.judge(t, time.Minute).Violations
+		if len(found) != either(s, 0, 1) || bad && found[0].Promise != "P4" {
+			t.Errorf("bad %v: found %v", bad, found)
+		}
+	}
+}
+
+// Each write could be tried, with every subset of its events, before each read.
 func TestWritesThatWaitLongAreCheap(t *testing.T) {
 	s := newStory(false)
 	s.write(1, 2, 10)

@@ -44,14 +44,15 @@ func (t *trial) linearize(rooms []*room, opts Options) {
 
 // search returns nil if the room's history is linearizable.
 func (t *trial) search(r *room, opts Options) *record.Violation {
-	ops := r.operations()
-	result, info := porcupine.CheckOperationsVerbose(model, ops, opts.Patience)
-	switch result {
-	case porcupine.Ok:
-		return nil
-	case porcupine.Unknown:
-		what := fmt.Sprintf("no order of events for room %s's %d operations was found in %v", r.name, len(ops), opts.Patience)
+	order, sure := findOrder(r.moves, opts.Patience)
+	if !sure {
+		what := fmt.Sprintf("no order of events for room %s's %d operations was found in %v", r.name, len(r.moves), opts.Patience)
 		return &record.Violation{Promise: "unfinished", What: what}
+	}
+	model := heldTo(order)
+	result, info := porcupine.CheckOperationsVerbose(model, r.operations(), 0)
+	if result == porcupine.Ok {
+		return nil
 	}
 	stuck := firstUnexplained(r.moves, info)
 	v := &record.Violation{Promise: promiseAtStake(stuck), What: "no order of events explains " + stuck.Describe()}
@@ -65,20 +66,40 @@ func (t *trial) search(r *room, opts Options) *record.Violation {
 	return v
 }
 
-// operations puts the moves in order of call, each on the first row of the page that is free.
+// heldTo returns the model as Porcupine wants it, allowing no order but one.
+func heldTo(order []*move) porcupine.Model {
+	type progress struct {
+		state
+		made int
+	}
+	return porcupine.Model{
+		Init: func() any { return progress{state: emptyRoom} },
+		Step: func(before, input, _ any) (bool, any) {
+			p, m := before.(progress), input.(*move)
+			if p.made == len(order) || m != order[p.made] || !p.step(m) {
+				return false, nil
+			}
+			return true, progress{p.state, p.made + 1}
+		},
+		Equal:             func(a, b any) bool { return a.(progress).made == b.(progress).made },
+		DescribeOperation: func(input, _ any) string { return input.(*move).String() },
+		DescribeState:     func(p any) string { return p.(progress).String() },
+	}
+}
+
+// operations puts each move on the first row of the page that is free.
 func (r *room) operations() []porcupine.Operation {
-	slices.SortStableFunc(r.moves, func(a, b *move) int { return cmp.Compare(a.earliest, b.earliest) })
 	var busyUntil []history.Time
 	ops := make([]porcupine.Operation, len(r.moves))
 	for i, m := range r.moves {
 		end := m.Return.Add(history.LocalClockError)
-		row := slices.IndexFunc(busyUntil, func(t history.Time) bool { return t < m.earliest })
+		row := slices.IndexFunc(busyUntil, func(t history.Time) bool { return t < m.Call })
 		if row < 0 {
 			row, busyUntil = len(busyUntil), append(busyUntil, 0)
 		}
 		busyUntil[row] = end
 		ops[i] = porcupine.Operation{
-			ClientId: row, Input: m, Call: int64(m.earliest), Return: int64(end),
+			ClientId: row, Input: m, Call: int64(m.Call), Return: int64(end),
 			Metadata: fmt.Sprintf("session %d, %v to %v", m.Session, m.Call, m.Return),
 		}
 	}

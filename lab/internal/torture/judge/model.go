@@ -5,30 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/anishathalye/porcupine"
-
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
-// model is a room as a single server with no caches would keep it. It shares
-// no code with the cell.
-var model = porcupine.Model{
-	Init: func() any { return state{tree: tree{listingUnseen: true}} },
-	Step: func(before, input, _ any) (bool, any) {
-		s := before.(state)
-		if !s.step(input.(*move)) {
-			return false, nil
-		}
-		return true, s
-	},
-	Equal: func(a, b any) bool {
-		x, y := a.(state), b.(state)
-		return x.tree == y.tree && slices.Equal(x.holders, y.holders)
-	},
-	DescribeOperation: func(input, _ any) string { return input.(*move).String() },
-	DescribeState:     func(s any) string { return s.(state).String() },
-}
-
+// A state is a room as a single server with no caches would keep it. The model
+// shares no code with the cell.
 type state struct {
 	tree
 	holders []holder // shared between states, so never changed in place
@@ -49,6 +30,12 @@ type file struct{ instance, generation, sum, owner uint64 }
 type holder struct {
 	number uint64
 	shared bool
+}
+
+var emptyRoom = state{tree: tree{listingUnseen: true}}
+
+func (s *state) equal(other state) bool {
+	return s.tree == other.tree && slices.Equal(s.holders, other.holders)
 }
 
 // step makes a move, and reports whether its outcome is the right one.

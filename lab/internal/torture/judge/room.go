@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -10,8 +11,7 @@ import (
 // A room is the part of a history that one search covers.
 type room struct {
 	name   string
-	moves  []*move
-	drawn  []*move               // the changes and grants among them, in order of revision
+	moves  []*move               // in order of call
 	claims []*record.Op          // every Acquire, whatever came of it
 	ends   map[uint64]*record.Op // the Release or Lapse of each grant
 	// letGo is when each grant's holder first asked to release it or to close.
@@ -24,8 +24,6 @@ type move struct {
 	// after is the revision that the room drew last before this one. The
 	// revisions fix the order of changes, so the search need not guess it.
 	after uint64
-	// earliest is no sooner than Call: see narrow.go.
-	earliest history.Time
 }
 
 func (t *trial) newRoom(name string, ops []*record.Op) *room {
@@ -45,8 +43,7 @@ func (t *trial) newRoom(name string, ops []*record.Op) *room {
 	var after uint64
 	var ephemeral *record.Op // the change that made the one that is there
 	for _, op := range inOrderOfRevision(ops) {
-		m := &move{Op: op, after: after}
-		r.moves, r.drawn = append(r.moves, m), append(r.drawn, m)
+		r.moves = append(r.moves, &move{Op: op, after: after})
 		after = op.Revision
 		if op.Kind == record.Acquire {
 			r.endGrant(op, releases[op.Revision], t.sessions[op.Session])
@@ -60,7 +57,7 @@ func (t *trial) newRoom(name string, ops []*record.Op) *room {
 		}
 	}
 	t.vanish(r, ephemeral)
-	r.narrow()
+	slices.SortStableFunc(r.moves, func(a, b *move) int { return cmp.Compare(a.Call, b.Call) })
 	return r
 }
 
