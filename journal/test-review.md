@@ -157,3 +157,31 @@ All passed but `TestZooKeeper`, which runs no Bastion server and is skipped wher
   agrees at once, is given none of its 15 s to catch up, and may be closed before it has read the new version.
 - On reconnecting, ZooKeeper's Go library starts to send and receive before it reads `lastZxid` to renew its watches. A reply in between would
   move that past the publish, and the watch would not fire.
+
+## A seventh review
+
+At `43311a7`, by someone who wrote none of it. That commit replaces torture's search, after `TestTorture` ran out of patience.
+
+**The test was wrong.** A checker written for this review, with a model of its own, accepts the order found for all 1,391 rooms of 160 kept histories,
+among them the room of 5,388 operations on which the old search had not ended.
+
+**The new search is exact.** It agreed with unaided Porcupine on all of 350,931 small random histories, of which 90,467 have no order. A move that changes nothing
+where it first fits can change nothing later, since a listing's version only rises. It is still exponential in the releases that are open at once, but with an impossible read
+put at the end of each real room, so that everything must be tried, the slowest took 0.7 s. `TestTortureOfAnotherCellDrawsTwoHolders` passed 20 of 20.
+
+**But the judge at that commit is weaker in one way: a watcher may go back to "absent".** An event may take effect at any time since its watch began, and
+`checkWatchers` skips absences, which have no version. Only `narrow.go` had put one after the watcher's previous event, so it was a check as well as a shortcut.
+Real rooms were each corrupted once, with the old search given 1 s:
+
+| corruption, and new judge | rooms | both refute | only the old | only the new | both pass | the old did not end |
+|---|---|---|---|---|---|---|
+| 13 kinds, `43311a7` | 536 | 173 | **9**, all false absences | 0 | 273 | 81 |
+| an event made an absence, `43311a7` | 448 | 15 | **153** | 0 | 193 | 87 |
+| 13 kinds, with the rule below | 526 | 214 | 0 | 8 | 229 | 75 |
+| an event made an absence, with the rule below | 485 | 163 | 0 | 92 | 144 | 86 |
+
+The rule tried was that a file's event fits only once the room has reached the highest revision that its watcher was told before. With it the judge is stricter than the
+old one, and all 1,391 rooms still pass. Where both searches refuted a room they always blamed the same promise, and in the first row the same operation in 151 of 167.
+
+Both panic while drawing a room with a move that returns before its call, as when a session is granted a lock after its close was confirmed. That is no pass, but the verdict is lost.
+No real room had such a move.
