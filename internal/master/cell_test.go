@@ -41,6 +41,7 @@ type cell struct {
 	index, term  uint64
 	waits        master.Waits
 	leases       *pb.Leases
+	musterPart   int
 	master       *master.Master // nil while there is none
 	relay        *relay.Relay
 	cacheBytes   int // of each client that is opened
@@ -151,7 +152,7 @@ func (c *cell) elect(bequest *pb.Bequest) {
 	}
 	c.term++
 	c.note(nil)
-	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, c.leases, bequest, &c.waits)
+	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, master.Config{Leases: c.leases, MusterPart: c.musterPart}, bequest, &c.waits)
 	c.master.LinkUp(c.now, link)
 	c.relay.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
 }

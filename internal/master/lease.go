@@ -127,6 +127,7 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 	if pb.Supersedes(stamp, st.stamp) {
 		st.route, st.stamp = from, stamp
 	}
+	m.enlistOutOfTurn(sess)
 	owed, ok := m.owed(st)
 	if st.expiring || sess.Evicted || !ok {
 		return

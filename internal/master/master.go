@@ -15,6 +15,8 @@
 package master
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
@@ -36,6 +38,7 @@ type Master struct {
 	rounds    []*round            // open, or closed since the last Tick
 	lastRound uint64
 	inherited inherited
+	musters   musters
 	crowds    crowds
 	fetches   fetches
 
@@ -62,10 +65,16 @@ type Master struct {
 // A request names one request of one session.
 type request struct{ session, id uint64 }
 
-// New takes over at now, which must be after the L1 wait, and will grant the
-// given leases. The bequest is nil unless this is a planned handover. It does
-// no work for each session or file (F1), but for those that changes were waiting for (F5).
-func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequest *pb.Bequest, waits *Waits) *Master {
+// Config is what a master starts with.
+type Config struct {
+	Leases     *pb.Leases // to grant
+	MusterPart int        // cachers to enlist in one step; zero, unless a test has too few for the default
+}
+
+// New takes over at now, which must be after the L1 wait. The bequest is nil
+// unless this is a planned handover. It does no work for each session or file
+// (F1), but for those that changes were waiting for (F5).
+func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *pb.Bequest, waits *Waits) *Master {
 	m := &Master{
 		epoch: epoch, state: st, now: now,
 		listings:  map[answerKey]*pb.Answer{},
@@ -74,11 +83,12 @@ func New(now clock.Instant, epoch uint64, st *state.State, want *pb.Leases, bequ
 		changes:   map[request]*change{},
 		shares:    shares{bySession: map[uint64]*share{}},
 		awaited:   map[request]caller{},
+		musters:   musters{part: cmp.Or(cfg.MusterPart, defaultMusterPart)},
 		crowds:    crowds{throng: throng},
 		logbook:   newLogbook(now),
 		rates:     rates{byPrincipal: map[string]rate{}},
 	}
-	m.inheritLeases(want, bequest)
+	m.inheritLeases(cfg.Leases, bequest)
 	m.inheritDelays()
 	m.inheritWaits(waits)
 	return m
@@ -171,6 +181,7 @@ func (m *Master) call(l *link, call *pb.Call) {
 // Tick does what has fallen due. Call it every few milliseconds.
 func (m *Master) Tick(now clock.Instant) {
 	m.now = now
+	m.tickMusters()
 	m.outwaitCachers()
 	m.endInheritedWaits()
 	m.tickCrowds()

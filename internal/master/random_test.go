@@ -42,19 +42,22 @@ type watched struct {
 
 func TestNoCacheIsEverStale(t *testing.T) {
 	for seed := range *seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			g := newGame(t, seed)
-			for range 400 {
-				g.move()
-				g.wait(g.rand.IntN(3) * g.rand.IntN(8))
-			}
-			g.end()
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { newGame(t, seed, 0).playOut() })
+		t.Run(fmt.Sprint(seed, "-mustered"), func(t *testing.T) { newGame(t, seed, 1+int(seed%2)).playOut() })
 	}
 }
 
-func newGame(t *testing.T, seed uint64) *game {
+func (g *game) playOut() {
+	for range 400 {
+		g.move()
+		g.wait(g.rand.IntN(3) * g.rand.IntN(8))
+	}
+	g.end()
+}
+
+func newGame(t *testing.T, seed uint64, musterPart int) *game {
 	g := &game{cell: newCell(t), rand: rand.New(rand.NewPCG(seed, 0))}
+	g.musterPart = musterPart
 	g.cacheBytes = pick(g, 700, 1<<20) // two entries, or all
 	// Sessions come into jeopardy, and after a handover a shorter cache lease is soon committed.
 	g.leases = &pb.Leases{Session: int64(2 * time.Second), Cache: int64(400 * time.Millisecond), Grace: int64(pb.DefaultGrace)}

@@ -24,8 +24,9 @@ const maxBroadcast = 1 << 18
 type round struct {
 	invalidation *pb.Invalidation
 	// cachers is cut short as those at its end are done with, so the round is
-	// open exactly while any are left.
+	// open exactly while any are left, or have yet to be enlisted.
 	cachers []cacher
+	muster  *muster // nil once all are
 	blocks  []*change
 	told    int  // cachers, from the first
 	paced   bool // they are a crowd
@@ -45,7 +46,7 @@ type debt struct {
 	at    int
 }
 
-func (r *round) open() bool { return r != nil && len(r.cachers) > 0 }
+func (r *round) open() bool { return r != nil && (len(r.cachers) > 0 || r.muster != nil) }
 
 func (d debt) compare(round uint64) int { return cmp.Compare(d.round.invalidation.Round, round) }
 
@@ -56,26 +57,48 @@ func (d debt) due(now clock.Instant) bool {
 // invalidate starts a round, or returns nil if no cache can hold the name. It
 // waits for nobody past goneBy, when all copies are known to have gone.
 func (m *Master) invalidate(name string, goneBy clock.Instant) *round {
+	switch most := m.state.MostCachers(name); {
+	case most == 0:
+		return nil
+	case most > m.musters.part:
+		return m.startMuster(name, goneBy, most)
+	}
 	var cachers []cacher
 	for sess := range m.state.Cachers(name) {
-		if until := min(m.cacheUntil(sess), goneBy); m.now < until {
-			cachers = append(cachers, cacher{sess, until})
+		if c, ok := m.cacher(sess, goneBy); ok {
+			cachers = append(cachers, c)
 		}
 	}
 	if len(cachers) == 0 {
 		return nil
 	}
-	m.lastRound++
-	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name, All: state.IsLoss(name)}, cachers: cachers, began: m.now}
+	r := m.newRound(name, cachers)
 	m.logbook.Invalidations += uint64(len(cachers))
-	m.rounds = append(m.rounds, r)
 	for i, c := range cachers {
 		st := m.standing(c.session)
 		st.debts = append(st.debts, debt{r, i})
 	}
+	m.announce(r)
+	return r
+}
+
+// cacher returns a session as a round would wait for it, and whether it need.
+func (m *Master) cacher(sess *state.Session, goneBy clock.Instant) (cacher, bool) {
+	until := min(m.cacheUntil(sess), goneBy)
+	return cacher{sess, until}, m.now < until
+}
+
+func (m *Master) newRound(name string, cachers []cacher) *round {
+	m.lastRound++
+	r := &round{invalidation: &pb.Invalidation{Epoch: m.epoch, Round: m.lastRound, Name: name, All: state.IsLoss(name)}, cachers: cachers, began: m.now}
+	m.rounds = append(m.rounds, r)
+	return r
+}
+
+// announce takes a round that has all its cachers.
+func (m *Master) announce(r *round) {
 	m.tell(r)
 	m.broadcast(r, m.links...)
-	return r
 }
 
 // tellSome sends up to so many more of a round's invalidations, and returns how many.
@@ -105,6 +128,9 @@ func (l *link) invalidate(r *round, sess *state.Session) {
 // too many it leaves them to their next renewals, which carry the round (C5):
 // this one name then waits, rather than every link.
 func (m *Master) broadcast(r *round, to ...*link) {
+	if len(r.cachers) > m.crowds.throng {
+		return // even to look for them would take too long
+	}
 	var lost []uint64
 	for _, c := range r.cachers {
 		if m.now < c.until && !m.standing(c.session).reachable() {
@@ -159,17 +185,21 @@ func (m *Master) settle(d debt) {
 // advance drops the cachers that are done with, and after the last of them
 // lets the round's changes go on.
 func (m *Master) advance(r *round) {
-	if !r.open() {
+	if !r.open() || r.muster != nil {
 		return
 	}
 	last := r.cachers[len(r.cachers)-1]
-	for r.open() && m.now >= r.cachers[len(r.cachers)-1].until {
+	for len(r.cachers) > 0 && m.now >= r.cachers[len(r.cachers)-1].until {
 		r.cachers = r.cachers[:len(r.cachers)-1]
 	}
 	if r.open() {
 		return
 	}
 	m.countRound(r, last)
+	m.release(r)
+}
+
+func (m *Master) release(r *round) {
 	for _, ch := range r.blocks {
 		if ch.blocked--; ch.blocked == 0 {
 			m.enqueue(ch)

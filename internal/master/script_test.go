@@ -71,6 +71,8 @@ func (c *cell) run(words []string) {
 		c.elect(bequest)
 	case "cache-lease": // for the next master
 		c.leases = &pb.Leases{Session: c.leases.Session, Cache: int64(c.duration(args[0])), Grace: c.leases.Grace}
+	case "muster-singly": // for the next master
+		c.musterPart = 1
 	case "hold-log", "resume-log":
 		c.logHeld = words[0] == "hold-log"
 	case "skip-entries", "note-entries":

@@ -42,6 +42,7 @@ func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
 
 // ended tells a client of its session's end, now that the log has it (L4).
 func (m *Master) ended(sess *state.Session) {
+	m.strikeOff(sess)
 	old := *m.standing(sess)
 	*m.standing(sess) = standing{}
 	if old.expiring {

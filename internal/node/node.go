@@ -28,6 +28,8 @@ type Config struct {
 	Consensus consensus.Config
 	Leases    *pb.Leases
 	Seeds     []*pb.Address // the replicas, until the log says who they are
+
+	MusterPart int // see master.Config
 }
 
 // Effects is what a Node asks of its caller. No method may block or call back.

@@ -25,7 +25,8 @@ func (n *Node) takeOffice(now clock.Instant) {
 	if n.master != nil || !m.Holds(now) {
 		return
 	}
-	n.master = master.New(now, n.state.Epoch(m.Term), n.state, n.cfg.Leases, n.bequest(now, m.Note), &n.waits)
+	cfg := master.Config{Leases: n.cfg.Leases, MusterPart: n.cfg.MusterPart}
+	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.bequest(now, m.Note), &n.waits)
 	n.master.CountIn(&n.tally)
 	n.offices++
 	n.reportAt = now // which announces it (F3)

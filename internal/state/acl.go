@@ -80,11 +80,7 @@ func (s *State) Cachers(of string) iter.Seq[*Session] {
 	if principal, ok := loser(of); ok {
 		return s.cachersAmong(principal)
 	}
-	path, _ := name.Parse(of)
-	readers := pb.Everyone
-	if n := s.tree.nodes[path]; n != nil {
-		readers = n.acl.GetRead()
-	}
+	readers := s.readers(of)
 	return func(yield func(*Session) bool) {
 		for sess := range s.Interested(of) {
 			if s.allows(sess, readers) && !yield(sess) {
@@ -92,6 +88,15 @@ func (s *State) Cachers(of string) iter.Seq[*Session] {
 			}
 		}
 	}
+}
+
+// readers returns the ACL name of those who may read a name.
+func (s *State) readers(of string) string {
+	path, _ := name.Parse(of)
+	if n := s.tree.nodes[path]; n != nil {
+		return n.acl.GetRead()
+	}
+	return pb.Everyone
 }
 
 // permit refuses an operation on a node that is there. Creation is link's to refuse.

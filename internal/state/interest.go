@@ -102,12 +102,8 @@ const manySessions = 2048
 // ordered returns distinct slots, all below the limit, in order. For half a
 // million, a sort would take longer than the visit.
 func ordered(slots []int32, limit int) []int32 {
-	set := make([]uint64, limit/64+1)
-	for _, slot := range slots {
-		set[slot/64] |= 1 << (slot % 64)
-	}
 	out := make([]int32, 0, len(slots))
-	for i, word := range set {
+	for i, word := range newSlotSet(slots, limit) {
 		for ; word != 0; word &= word - 1 {
 			out = append(out, int32(i*64+bits.TrailingZeros64(word)))
 		}

@@ -108,18 +108,24 @@ func loser(name string) (principal string, isLoss bool) {
 
 // cachersAmong yields a principal's sessions, or everyone's, that may cache something thanks to a list.
 func (s *State) cachersAmong(principal string) iter.Seq[*Session] {
-	sessions := s.Slots()
-	if principal != pb.Everyone {
-		sessions = nil
-		if a := s.accounts[principal]; a != nil {
-			sessions = a.sessions
-		}
-	}
 	return func(yield func(*Session) bool) {
-		for _, sess := range sessions {
-			if sess != nil && !sess.Admin() && len(sess.interests) > 0 && !yield(sess) {
+		for _, sess := range s.sessionsOf(principal) {
+			if sess != nil && sess.cachesByList() && !yield(sess) {
 				return
 			}
 		}
 	}
 }
+
+// sessionsOf returns a principal's sessions, or everyone's, among which may be nils.
+func (s *State) sessionsOf(principal string) []*Session {
+	if principal == pb.Everyone {
+		return s.Slots()
+	}
+	if a := s.accounts[principal]; a != nil {
+		return a.sessions
+	}
+	return nil
+}
+
+func (sess *Session) cachesByList() bool { return !sess.Admin() && len(sess.interests) > 0 }

@@ -64,6 +64,12 @@ var table = []mutant{
 
 	{"C2", "a change does not wait for its cachers", script("cache_dead_cacher"),
 		in("master/change.go", "if c.round.open() {", "if false {")},
+	{"C2", "a change does not wait for cachers that have yet to be enlisted", script("cache_muster"),
+		in("master/round.go", "len(r.cachers) > 0 || r.muster != nil", "len(r.cachers) > 0")},
+	{"C2", "a round gives one cacher's place to another", script("cache_muster"),
+		in("master/round.go", "!r.open() || r.muster != nil {", "len(r.cachers) == 0 {")},
+	{"C2", "a muster ends with its first part", script("cache_muster"),
+		in("master/muster.go", "; !r.muster.Done() {", "; false {")},
 	{"C2", "a change may touch names that were not invalidated", script("cache_put_becomes_create"),
 		in("state/apply.go", "slices.BinarySearch(c.Invalidated, name); !ok {", "slices.BinarySearch(c.Invalidated, name); !ok && false {")},
 	{"C2", "listings are not invalidated", script("cache"),
@@ -81,6 +87,8 @@ var table = []mutant{
 
 	{"C5", "renewals carry no invalidations", script("cache_lost_invalidation"),
 		in("master/lease.go", "if len(owed) > 0 {", "if false {")},
+	{"C5", "a session is renewed before it is enlisted", script("cache_muster"),
+		in("master/lease.go", "m.enlistOutOfTurn(sess)", "")},
 	{"C5", "a client ignores those that a renewal carries", script("cache_lost_invalidation"),
 		in("session/lease.go", "range r.Owed {", "range r.Owed[:0] {")},
 
@@ -137,6 +145,8 @@ var table = []mutant{
 		in("master/access.go", "c := m.contested[name]; c != nil ||", "c := m.contested[name]; c != nil && c.changes == 0 { return nil, err } else if c != nil ||")},
 	{"F5", "a wait is declared that no change in the log need end", script("failover_wait_in_vain"),
 		in("master/wait.go", " || len(r.blocks) == 0", " || !r.open()")},
+	{"F5", "a muster waits a whole lease again", script("failover_wait_muster"),
+		in("master/muster.go", "m.state.Muster(name), goneBy}", "m.state.Muster(name), clock.Never}")},
 	{"F5", "a loss is declared", script("failover_wait_loss"),
 		in("master/wait.go", " || r.invalidation.All", "")},
 
@@ -163,6 +173,8 @@ var table = []mutant{
 		in("master/access.go", "m.contested[state.Loss(list, sess.Principal())], ", "")},
 	{"A2", "anybody caches while the wildcard is", script("acl_revoke_list"),
 		in("master/access.go", ", m.contested[state.Loss(list, pb.Everyone)]", "")},
+	{"A2", "a muster passes over those who lose the wildcard", script("acl_revoke_muster"),
+		in("state/muster.go", "principal == pb.Everyone || ", "principal != pb.Everyone && ")},
 	{"A2", "a client acknowledges a loss and keeps its cache", script("acl_revoke_list"),
 		in("session/cache.go", "s.distrustAll() // A2", "")},
 	{"A2", "those who have lost the right are told of changes", script("acl_revoke_node"),

@@ -91,6 +91,8 @@ func (r *replica) start() {
 		Consensus: consensus.Config{Name: r.name, Seed: r.rand.Uint64(), ElectionTimeout: t.election, LogBytes: t.logBytes},
 		Leases:    t.leases(),
 		Seeds:     r.seeds,
+
+		MusterPart: r.settings.musterPart,
 	}, found, r.state, r)
 	must(err)
 	r.node.LinkUp(r.clockAt(r.now), probeLink)

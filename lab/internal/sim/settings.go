@@ -12,6 +12,9 @@ const (
 	µs = time.Microsecond
 )
 
+// In every so many seeds, a round of invalidation enlists only one cacher at each tick.
+const musteredEvery = 4
+
 // settings are what one seed keeps from start to end. Leases are far shorter
 // than a real cell's, so that many run out in a few seconds.
 type settings struct {
@@ -25,6 +28,8 @@ type settings struct {
 	tick          time.Duration
 
 	room state.Room // so little that most reads of contents must fetch
+
+	musterPart int // see musteredEvery
 
 	paths int           // how many of allPaths are used
 	think time.Duration // between a client's operations

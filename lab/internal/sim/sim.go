@@ -96,6 +96,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 func (w *world) build() {
 	w.settings = drawSettings(w.dice)
 	w.settings.guarded = w.seed%guardedEvery == 0
+	if w.seed%musteredEvery == 0 {
+		w.settings.musterPart = 1
+	}
 	w.note("settings: %+v", w.settings)
 	w.ledger = newLedger(w)
 	w.net.world = w
