@@ -39,6 +39,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [stalls](stalls.md) | the last milliseconds of the steady p99: stacks, deleted files, and what was only noise |
 | [triple](triple.md) | three times the main job on one machine: the tries, and why it misses |
 | [million](million.md) | a million sessions, on separate machines and on shared connections: the bottlenecks, in order |
+| [muster](muster.md) | the longest step in a write to a name that a million cache |
 | [fill](fill.md) | what one cache entry costs the master and the stores |
 | [peak](peak.md) | the most writes a second: fresh pages, Saves, the loop, and the depth of the log |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |

@@ -10,7 +10,7 @@ second of 2 s or less.
 **The last run, [H](#run-h-the-master-and-a-proxy), met them at scale 1: nothing lost, and a worst second of 1.2 s. It is the only one that has**, and scale 0.5 met them once.
 The two before it, [F and G](#4-one-loop-fills-every-cache), also had no violation, lost session or failed operation. F came through both faults, but one write to a popular
 file made its worst second 2.4 s. G, with a mend for that, had 1.3 s; but a needless election had moved the mastership, so the replica that lost power was a follower.
-**That election's cause is not mended.** In all three, caches were not full until 25 to 30 s into the timed part, and **reads were far behind**.
+**That election's likely cause is [mended](muster.md), but we have not run this since.** In all three, caches were not full until 25 to 30 s into the timed part, and **reads were far behind**.
 
 Virtual machines on AMD EPYC: five replicas of 8 cores, 60 proxies of 3, and 62 or 64 drivers of 4 (shard 0 had 8), one process on each.
 Traffic goes through tunnels that use the machines' own cores. A round trip took 2 ms when quiet and up to 100 ms on a busy machine.
@@ -163,14 +163,14 @@ The master's window on invalidations did not help: it is for all links together,
 In G the same write, at the same second, brought those two proxies to 30,000 packets a second and 100 repeats, and nobody left. **That does not prove the mend.** Their hosts
 withheld only an eighth of a core that time, and G also had the rule that [a busy proxy says so](../docs/proxies.md). A proxy that was well in both runs peaked at 33,000 packets in F and 29,000 in G.
 
-### What is left: a round begins in one step
+### What was left: a round began in one step
 
 G's needless election came 56 s into the warm-up, as the master began a round for some 300,000 cachers. No replica's machine stalled then. We take it that the loop, already
 full, missed its heartbeats for 200 ms: it visits every cacher before it does anything else, and that took 0.3 to 0.5 s for each million in the profiles. F met the same write
 with no election, and both runs met larger ones later, so **the cause is likely, and not shown**. No session was lost by it.
 
 The mend is to enrol a round's cachers a part at a time, and to let a renewal enrol its own session if the round has not reached it. That touches C2 and C5, and we had no run left
-to try it in. Until then a cell of this size should have a longer `--election-timeout`; we have not tried one.
+to try it in. [It was built later](muster.md), and measured only on the master's core. A cell of this size may still want a longer `--election-timeout`; we have not tried one.
 
 ### Run H: the master and a proxy
 
@@ -284,4 +284,4 @@ rest of the loop, which writes to 67 sockets, takes many times that, so that the
 The master's one loop is 70 to 85% busy at a million. In run 3 it spent, of each second, 210 ms on KeepAlives and acknowledgements, as much
 writing to sockets, 140 ms on the log and 140 ms on calls. That is why the steady p99 is many times that of a small fleet. Proxies send
 KeepAlives every 10 ms, so 6,700 small batches a second each get their own write; fewer and larger is the thing to try.
-A round is still begun in one step, however many cache the name: the longest turn of calls in run 3 took 74 ms.
+A round was still begun in one step, however many cached the name ([no longer](muster.md)): the longest turn of calls in run 3 took 74 ms.
