@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"net/netip"
 	"os"
 	"testing"
 
@@ -74,4 +76,41 @@ func TestCallersLeaveAReplicaDescriptorsOfItsOwn(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestOneAddressCannotTakeEveryPlace(t *testing.T) {
+	const places = 4096
+	proxy, admin := servers[1], holder("admin")
+	for port, addr := range map[string]string{"frames": proxy.Addr, "http": proxy.HTTP} {
+		t.Run(port, func(t *testing.T) {
+			crowd, to := boundSockets(t, places+1), netip.MustParseAddrPort(addr)
+			for _, socket := range crowd {
+				if err := unix.Connect(socket, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			must(admin.dial(within(t), addr)).Close()
+			if _, _, err := unix.Recvfrom(crowd[0], make([]byte, 1), unix.MSG_DONTWAIT); !errors.Is(err, unix.EAGAIN) {
+				t.Errorf("another caller got in only once the crowd had been given up: %v", err)
+			}
+		})
+	}
+}
+
+// boundSockets have ports at an address of their own, and have yet to connect. To find
+// so many ports can take longer than a server waits for the first of them to speak.
+func boundSockets(t *testing.T, n int) (sockets []int) {
+	from := [4]byte{127, 1, byte(rand.N(256)), 2} // an earlier crowd keeps its ports for a minute
+	for range n {
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err == nil {
+			t.Cleanup(func() { unix.Close(socket) })
+			err = unix.Bind(socket, &unix.SockaddrInet4{Addr: from})
+		}
+		if err != nil {
+			t.Skipf("this machine cannot hold the crowd: %v", err)
+		}
+		sockets = append(sockets, socket)
+	}
+	return sockets
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,32 +16,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
-
-func TestOneAddressCannotTakeEveryPlace(t *testing.T) {
-	const places = 4096
-	hog := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	proxy := servers[1]
-	for port, addr := range map[string]string{"frames": proxy.Addr, "http": proxy.HTTP} {
-		t.Run(port, func(t *testing.T) {
-			var first net.Conn
-			for range places + 1 {
-				nc, err := hog.DialContext(within(t), "tcp", addr)
-				if err != nil {
-					t.Skipf("this machine cannot hold the crowd: %v", err)
-				}
-				defer nc.Close()
-				if first == nil {
-					first = nc
-				}
-			}
-			must(holder("admin").dial(within(t), addr)).Close()
-			first.SetReadDeadline(time.Now().Add(time.Millisecond))
-			if _, err := first.Read(make([]byte, 1)); !os.IsTimeout(err) {
-				t.Errorf("another caller got in only once the crowd had been given up: %v", err)
-			}
-		})
-	}
-}
 
 func TestOnePrincipalCannotFillAGateway(t *testing.T) {
 	const places, poll = 4096, "/bastion.v1.Bastion/Poll"
