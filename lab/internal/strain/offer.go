@@ -102,7 +102,7 @@ func (o offer) play(ctx context.Context, sessions []system.Session, t *tally) {
 	law, data, dice := workload.NewLaw(keys, skew, 0), incompressible(size), rand.New(rand.NewPCG(1, o.Seed))
 	idle := make(chan write)
 	var callers sync.WaitGroup
-	for due := range arrivals(ctx, dice, o.PerS, o.End) {
+	for due := range arrivals(ctx, dice, o.PerS, o.Begin, o.End) {
 		w := write{sessions[dice.IntN(len(sessions))], file(law.Draw(dice)), due}
 		select {
 		case idle <- w:
@@ -128,9 +128,11 @@ func (o offer) try(w write, data []byte, t *tally) {
 }
 
 // arrivals yields the times of a Poisson process, each when it has come or as soon after as it can.
-func arrivals(ctx context.Context, dice *rand.Rand, rate float64, end time.Time) iter.Seq[time.Time] {
+// It starts now; or at begin if that has passed, so that lateness shows as lag and not as writes never due.
+func arrivals(ctx context.Context, dice *rand.Rand, rate float64, begin, end time.Time) iter.Seq[time.Time] {
 	return func(yield func(time.Time) bool) {
-		for due := time.Now(); due.Before(end) && ctx.Err() == nil && yield(due); time.Sleep(time.Until(due)) {
+		due := time.Now().Add(min(0, time.Until(begin)))
+		for ; due.Before(end) && ctx.Err() == nil && yield(due); time.Sleep(time.Until(due)) {
 			due = due.Add(time.Duration(dice.ExpFloat64() / rate * float64(time.Second)))
 		}
 	}
