@@ -27,6 +27,7 @@ import (
 
 const (
 	defaultElectionTimeout = time.Second
+	operatorPatience       = 5 * time.Second
 	// founderMark tells a founder's empty disk from one that has been wiped.
 	founderMark = "founder"
 	// Ports above the clients'.
@@ -98,6 +99,9 @@ func Serve(data, addr string, others, flags []string) error {
 			fmt.Fprintln(os.Stderr, "replacing the member:", err)
 			time.Sleep(time.Second / 2)
 		}
+		for _, other := range others {
+			catchUp(other) // etcd asks one of them who the members are, and exits if that one is behind
+		}
 		flags = append(flags, "--initial-cluster-state", "existing")
 	}
 	etcdmain.Main(append([]string{"etcd"}, flags...))
@@ -111,7 +115,7 @@ func replaceMember(through, raftURL string) error {
 		return err
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), operatorPatience)
 	defer cancel()
 	cluster := pb.NewClusterClient(conn)
 	list, err := cluster.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
@@ -127,6 +131,18 @@ func replaceMember(through, raftURL string) error {
 	}
 	_, err = cluster.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{raftURL}})
 	return err
+}
+
+// catchUp waits until a member has applied all that is committed, unless it is down.
+func catchUp(member string) {
+	conn, err := connect(member)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), operatorPatience)
+	defer cancel()
+	_, _ = pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 }
 
 func connect(addr string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
