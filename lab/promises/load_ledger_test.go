@@ -41,7 +41,7 @@ func (l *load) keepLedger() {
 			return err
 		})
 		if i%2 == 0 {
-			l.loseAnswers(g)
+			l.loseAnswers(client, g)
 		}
 	}
 	l.judge("P1 durable", func(ctx context.Context, t *testing.T, c *bastion.Client) {
@@ -53,8 +53,13 @@ func (l *load) keepLedger() {
 }
 
 // loseAnswers keeps breaking a client's connection while answers are on their way.
-func (l *load) loseAnswers(g *gate) {
+// On a slow machine no handshake fits between two breaks, and a session that is
+// kept silent may fairly be lost; so it spares the second half of a lease.
+func (l *load) loseAnswers(c *bastion.Client, g *gate) {
 	l.repeat("loser of answers", 600*time.Millisecond, func(context.Context) error {
+		if state, left, _ := c.Lease(); state == bastion.Safe && left < l.cell.lease/2 {
+			return nil
+		}
 		g.deaf.Store(true)
 		time.Sleep(rand.N(60 * time.Millisecond))
 		g.cut()

@@ -74,7 +74,7 @@ func (l *load) hurry(shed *atomic.Int64) {
 	for i := range l.doors {
 		g := newGate(l.t)
 		client, serial := l.dial(g.option()), 0
-		l.loseAnswers(g)
+		l.loseAnswers(client, g)
 		l.repeat("hurried client", 100*time.Millisecond, func(ctx context.Context) error {
 			var burst sync.WaitGroup
 			errs := make([]error, 40)
