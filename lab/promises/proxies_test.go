@@ -181,8 +181,12 @@ func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 	const balancer = "balancer:1"
 	var behind atomic.Pointer[process]
 	behind.Store(leaving)
+	var attempts record[context.Context]
+	timedOut := func(attempt context.Context) bool { return errors.Is(attempt.Err(), context.DeadlineExceeded) }
 	w := c.crowd(ctx, 10, balancer, roaming, bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr != balancer {
+		if addr == balancer {
+			attempts.add(ctx)
+		} else if addr != c.replicas[0].addr || !attempts.has(timedOut) { // the replica is a last resort
 			t.Errorf("a client went round the balancer, to %s", addr)
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", behind.Load().addr)
