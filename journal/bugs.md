@@ -297,3 +297,10 @@
 - Cause: a start checks the store by scanning it, and a scan reads no Bloom filter. The first look-up by key did.
 - Found by: the check from outside, whose test picks the bit at random.
 - Fix: opening a store checks every block of every table. Test: `TestAStoreThatLoadsCanBeReadByKey`, which flips every sixteenth byte. The outside test is unchanged.
+
+## `bastion lock` could lose a signal as its command started
+
+- Symptom: a SIGUSR1 or SIGUSR2 that came in the command's first milliseconds had no effect.
+- Cause: until its exec the command's process is the launcher, a Go program, whose runtime catches those and does nothing.
+- Found by: reading.
+- Fix: the guardian holds signals until the exec. Test: `TestSignalDuringTheLaunchReachesTheCommand`.

@@ -70,9 +70,15 @@ func (g *guardian) run(argv []string) report {
 	g.link.send(report{Started: g.group})
 	launcher.send(order{})
 
-	status := g.watch(orders)
+	var failed report
+	launched := make(chan struct{})
+	go func() {
+		defer close(launched)
+		failed = <-receive[report](launcher) // an exec closes the link
+	}()
+	status := g.watch(orders, launched)
 	g.group.exterminate()
-	if failed, ok := <-receive[report](launcher); ok {
+	if <-launched; failed.Failure != "" {
 		return failed
 	}
 	return report{Status: status}
@@ -100,7 +106,9 @@ func (g *guardian) start(argv []string) (*link, error) {
 }
 
 // watch obeys orders and the clock until the command itself has ended.
-func (g *guardian) watch(orders <-chan order) int {
+// Signals are held until launched is closed, or the launcher's runtime would swallow some.
+func (g *guardian) watch(orders <-chan order, launched <-chan struct{}) int {
+	var held []syscall.Signal // each once
 	exited := make(chan int, 1)
 	go func() { exited <- g.reap() }()
 	for {
@@ -108,6 +116,11 @@ func (g *guardian) watch(orders <-chan order) int {
 		case status := <-exited:
 			return status
 		case <-time.After(g.enforce()):
+		case <-launched:
+			launched = nil
+			for _, sig := range held {
+				g.group.signal(sig)
+			}
 		case o, ok := <-orders:
 			switch {
 			case !ok:
@@ -115,10 +128,12 @@ func (g *guardian) watch(orders <-chan order) int {
 				return <-exited
 			case o.Signal == syscall.SIGCONT:
 				g.paused.Store(true) // enforce continues it, if it may run
-			case o.Signal != 0:
-				g.group.signal(o.Signal)
-			default:
+			case o.Signal == 0:
 				g.until = o.Until
+			case launched == nil:
+				g.group.signal(o.Signal)
+			case !slices.Contains(held, o.Signal):
+				held = append(held, o.Signal)
 			}
 		}
 	}
