@@ -18,6 +18,7 @@ const silence = 2 * time.Minute
 
 // Welcome implements wire.Service. Any caller may learn the cell's addresses.
 func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
+	maxClients := wire.MaxClients() // a system call, since the limit may change
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w := &pb.Welcome{Cell: p.cell, Replicas: p.replicas, Adrift: p.relay.Master() == "", Error: wire.CheckCell(p.cell, hello)}
@@ -29,7 +30,7 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = errDraining
 	case p.cell == "":
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
-	case len(p.clients) >= wire.MaxClients():
+	case len(p.clients) >= maxClients:
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", len(p.clients))
 	}
 	p.relay.Direct(w)
