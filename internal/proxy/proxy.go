@@ -125,7 +125,7 @@ func (p *Proxy) Ready() error {
 	return nil
 }
 
-// Close drains the proxy and stops it.
+// Close drains the proxy and stops it. A caller of Embed must first end the connections that it handed over.
 func (p *Proxy) Close() error {
 	p.Drain()
 	p.stop()

@@ -164,8 +164,8 @@ func (r *Replica) Abort() error {
 
 func (r *Replica) shutDown() {
 	<-r.ctx.Done()
+	r.running.Wait()    // and so for its clients' connections, which the proxy polls
 	_ = r.proxy.Close() // it cannot fail
-	r.running.Wait()
 	r.peers.Wait()
 	if len(r.staged) > 0 {
 		(<-r.staged).Discard()
