@@ -10,6 +10,7 @@ package storage
 import (
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,6 +65,11 @@ func (fs fusedFS) Unwrap() vfs.FS { return fs.FS }
 func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if fs.fuse.err() != nil {
 		time.Sleep(retryBrake)
+	}
+	// Pebble trusts the disk to keep new names in order. If it kept a marker and
+	// not the manifest that this names, a mere power cut would look like damage.
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		fs.fuse.guard(folder{fs.FS, fs.PathDir(name)}.sync)
 	}
 	file := vfs.NewMemFile(nil) // stands in if the fuse blows, and so is never written
 	fs.fuse.guard(func() error {
