@@ -304,3 +304,18 @@
 - Cause: until its exec the command's process is the launcher, a Go program, whose runtime catches those and does nothing.
 - Found by: reading.
 - Fix: the guardian holds signals until the exec. Test: `TestSignalDuringTheLaunchReachesTheCommand`.
+
+## An earlier release took a later one's directory for its own
+
+- Symptom: the program at the `baseline` tag, started on the directory of a later one that had been killed, became master and said that an acknowledged file did not exist.
+- Cause: entries and records had gained meanings, and the format's number had stayed 1. Only a record with an unknown key was refused, and a log has none.
+- Found by: trying it. The other way round, every file and generation and a held lock were read correctly; the old clients were told that their sessions had expired.
+- Fix: the format is 2, and a directory of format 1 is relabelled before its log is opened. Test: `TestEarlierFormatIsReadAndRaised`.
+
+## A power cut while the store opened could look like damage
+
+- Symptom: the next start could not find the manifest, and so would set the data aside and catch up from the others.
+- Cause: Pebble makes a manifest, then a marker that names it, and only then syncs their folder. A disk may keep the second name and lose the first.
+  It was seen only on the tests' disk, which does.
+- Found by: `TestEarlierFormatIsReadAndRaised`, which cuts the power at every sync of a start, in 20 runs of 100.
+- Fix: the folder is synced before a marker is made. Test: `TestManifestIsDurableBeforeAMarkerNamesIt`.

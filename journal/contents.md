@@ -124,7 +124,7 @@ the rest, those for a version that the client or its proxy has need no bytes.
 The cache is 256 MiB (`--contents-cache`). We chose that and did not measure others: the experiment did well with 32.
 
 **An older store loads as it is,** and each file moves apart when it is next written. An older release refuses the new records by their keys,
-so the format's number is the same. Audits needed more care. They hash a file alike wherever it is, and move their replicated cursor
+so the format's number stayed the same, [which was wrong](bugs.md). Audits needed more care. They hash a file alike wherever it is, and move their replicated cursor
 just as before, since a log may be replayed by a later release. The hash itself had to change, so digests have a new field: with the old one, the first
 replica to be upgraded would have been outvoted, and set its data aside. No cell of mixed releases was run.
 

@@ -12,8 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion covers everything in a data directory.
-const formatVersion = 1
+// formatVersion covers everything in a data directory, down to what an entry means. It must rise
+// whenever an earlier release would misread something. Format 1 had no principals, no
+// register of interests and no contents apart from their nodes, and can still be read.
+const formatVersion = 2
 
 const (
 	identityName   = "BASTION"
@@ -74,6 +76,8 @@ type Dir struct {
 	opts  Options
 	lock  io.Closer
 	empty bool
+	// earlier says that it was found labelled with an earlier format.
+	earlier bool
 	// unusable is why the Log and Store cannot be opened, if they cannot.
 	unusable error
 }
@@ -116,7 +120,7 @@ func (d *Dir) inspect() error {
 	var label identityLabel
 	err = d.root.readLabel(identityName, &label)
 	if err == nil {
-		d.empty, d.unusable = false, nil
+		d.empty, d.unusable, d.earlier = false, nil, label.Format < formatVersion
 		return d.checkIdentity(label)
 	} else if !errors.Is(err, ErrDamaged) {
 		return err
@@ -215,6 +219,14 @@ func (d *Dir) draftIdentity() error {
 		return err
 	}
 	return d.root.sync()
+}
+
+// raiseFormat shuts out earlier releases, before this one writes what they would misread.
+func (d *Dir) raiseFormat() error {
+	if !d.earlier {
+		return nil
+	}
+	return inOrder(d.draftIdentity, func() error { return d.root.commitLabel(identityName) })
 }
 
 // eachContents visits the replica's data. The identity sorts first, so a

@@ -108,6 +108,26 @@ func TestQuarantineStartsAfreshAfterAnyLoss(t *testing.T) {
 	}
 }
 
+func TestEarlierFormatIsReadAndRaised(t *testing.T) {
+	disk := filledDisk()
+	root := folder{disk, testPath}
+	check(errors.Join(root.draftLabel(identityName, identityLabel{1, testID}), root.commitLabel(identityName)))
+	var survivors []*vfs.MemFS
+	disk.cutPowerAtEverySync(func(left *vfs.MemFS) { survivors = append(survivors, left) })
+	startsRaised := func(fs vfs.FS) {
+		entries, index, err := start(t, fs)
+		var label identityLabel
+		check(folder{fs, testPath}.readLabel(identityName, &label))
+		if entries != 1 || index != 1 || err != nil || label.Format == 1 {
+			t.Errorf("started with %d entries, index %d, %v, and left format %d", entries, index, err, label.Format)
+		}
+	}
+	startsRaised(disk)
+	for _, left := range survivors {
+		startsRaised(left)
+	}
+}
+
 // Quarantine ends by formatting, so this cuts the power at every step of both.
 func TestQuarantineIsAllOrNothing(t *testing.T) {
 	disk := filledDisk()

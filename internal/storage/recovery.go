@@ -34,7 +34,7 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 		return nil, nil, d.unusable
 	}
 	r := recovery{dir: d.root.sub(logName)}
-	if err := inOrder(r.list, r.replay, r.trim); err != nil {
+	if err := inOrder(d.raiseFormat, r.list, r.replay, r.trim); err != nil {
 		return nil, nil, fmt.Errorf("recover raft log: %w", err)
 	}
 	log, err := r.resume(d.opts)
