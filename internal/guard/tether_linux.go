@@ -11,8 +11,15 @@ import (
 // sharedClock goes on counting while the machine is suspended (L2).
 const sharedClock = unix.CLOCK_BOOTTIME
 
-// tripwireFloor keeps the inherited descriptor clear of those that scripts redirect.
-const tripwireFloor = 100
+// tripwireFloor keeps the inherited descriptor clear of those that scripts redirect, if the limit allows.
+func tripwireFloor() int {
+	const usual = 100
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return usual
+	}
+	return int(min(usual, limit.Cur/2))
+}
 
 // tether starts cmd so that the kernel kills its group when this process dies.
 //
@@ -29,7 +36,7 @@ func tether(cmd *exec.Cmd) error {
 		return err
 	}
 	defer unix.Close(pipe[0])
-	wire, err := unix.FcntlInt(uintptr(pipe[0]), unix.F_DUPFD, tripwireFloor)
+	wire, err := unix.FcntlInt(uintptr(pipe[0]), unix.F_DUPFD, tripwireFloor())
 	if err != nil {
 		return err
 	}
