@@ -16,6 +16,9 @@ import (
 
 func main() {
 	err := newRoot().Execute()
+	if errors.Is(err, syscall.EMFILE) {
+		err = fmt.Errorf("%w; raise the limit with 'ulimit -n', or a service's LimitNOFILE", err)
+	}
 	if err != nil && !errors.Is(err, errSilent) {
 		fmt.Fprintln(os.Stderr, "bastion:", err)
 	}
