@@ -48,7 +48,7 @@ type Options struct {
 	// FlushSize is how many saved bytes make the Store flush without being asked.
 	FlushSize int64
 	// InlineUpkeep makes Log.Sync itself prepare and remove segments, so that
-	// the Log starts no goroutine and a simulation replays exactly.
+	// the Log starts no goroutine and a test meets its disk in a fixed order.
 	InlineUpkeep bool
 }
 
