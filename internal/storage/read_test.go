@@ -2,8 +2,10 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -109,18 +111,37 @@ func TestDamagedValueIsFoundByEveryKindOfRead(t *testing.T) {
 	}
 }
 
+// storeOfTwoTables has the keys a0 to a29 in one table, and b0 to b29 in another.
+// It is the disk as it first held both, since a compaction may soon merge them.
+func storeOfTwoTables() *vfs.MemFS {
+	disk := newTestDisk(vfs.NewCrashableMem())
+	s := openTestStore(disk)
+	var images []*vfs.MemFS
+	disk.cutPowerAtEverySync(func(image *vfs.MemFS) { images = append(images, image) })
+	for table, prefix := range []string{"a", "b"} {
+		var records []Record
+		for i := range 30 {
+			records = append(records, Record{Key: fmt.Append(nil, prefix, i), Value: []byte("v")})
+		}
+		check(errors.Join(s.Save(nil, uint64(table+1), records), s.Sync()))
+	}
+	check(s.Close())
+	return images[slices.IndexFunc(images, func(image *vfs.MemFS) bool {
+		s := openTestStore(afterPowerCut(image))
+		defer func() { check(s.Close()) }()
+		return s.Durable() == 2
+	})]
+}
+
 // A scan reads no filter. Damage there once let a replica start, only to stop at its first Get.
 func TestAStoreThatLoadsCanBeReadByKey(t *testing.T) {
-	mem := vfs.NewCrashableMem()
-	s := openTestStore(mem)
-	var records []Record
-	for i := range 30 {
-		records = append(records, Record{Key: fmt.Append(nil, "k", i), Value: []byte("v")})
+	mem := storeOfTwoTables()
+	tables := slices.DeleteFunc(filesIn(mem, storeName(1)), func(file string) bool { return !strings.HasSuffix(file, ".sst") })
+	if len(tables) != 2 {
+		t.Fatalf("the store was to have two tables, but has %v", tables)
 	}
-	check(errors.Join(s.Save(nil, 1, records), s.Close()))
-	mem = afterPowerCut(mem)
-	for _, file := range filesIn(mem, storeName(1)) {
-		for at := 0; strings.HasSuffix(file, ".sst") && at < len(readFile(mem, file)); at += 16 {
+	for _, file := range tables {
+		for at := 0; at < len(readFile(mem, file)); at += 16 {
 			fs := afterPowerCut(mem)
 			flipBit(fs, file, at)
 			s, err := must(OpenDir(testPath, testID, testOptions(fs))).OpenStore(0)
@@ -128,7 +149,9 @@ func TestAStoreThatLoadsCanBeReadByKey(t *testing.T) {
 				continue
 			}
 			_, loadErr := s.Load(func(_, _ []byte) error { return nil })
-			_, err = s.Get("k1")
+			_, firstErr := s.Get("a1")
+			_, secondErr := s.Get("b1")
+			err = cmp.Or(firstErr, secondErr)
 			if _ = s.Close(); loadErr == nil && err != nil {
 				t.Fatalf("with byte %d of %s flipped the store loaded, and then: %v", at, file, err)
 			}
