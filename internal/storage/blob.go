@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -58,15 +57,11 @@ func (fs blobCheckingFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error
 }
 
 func (fs blobCheckingFS) checkFooter(name string) error {
-	file, err := fs.FS.Open(name)
+	readable, err := openReadable(fs.FS, name)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }() // only read
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return err
-	}
+	defer func() { _ = readable.Close() }() // only read
 	_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
 	return err
 }

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // checkManifest looks for the damage that Pebble would not notice, or not
@@ -43,17 +45,26 @@ func checkManifest(dir folder, o *pebble.Options) error {
 
 // checkTable reads every block. Loading does not, for a scan has no use for a filter.
 func checkTable(dir folder, table pebble.SSTableInfo, o *pebble.Options) error {
-	file, err := dir.fs.Open(dir.join(fmt.Sprintf("%06d.sst", uint64(table.BackingSSTNum))))
+	readable, err := openReadable(dir.fs, dir.join(fmt.Sprintf("%06d.sst", uint64(table.BackingSSTNum))))
 	if err != nil {
 		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
 	}
 	r, err := sstable.NewReader(context.Background(), readable, o.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
 	return errors.Join(r.ValidateBlockChecksums(), r.Close())
+}
+
+// openReadable opens a file for Pebble's readers of tables and blobs.
+func openReadable(fs vfs.FS, name string) (objstorage.Readable, error) {
+	file, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return readable, nil
 }
