@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,10 +75,39 @@ func (w *watch) follow(events iter.Seq[system.File]) {
 	}
 }
 
+// latestWatched fetches each watched file once, and returns their versions, if
+// the system's caches may lag. A watcher that is cut off would agree with such a
+// cache at once, and so get no time to catch up. Any other cache speaks for itself.
+func (sh *Shard) latestWatched(ctx context.Context, sessions []*session) (map[string]uint64, error) {
+	if !sh.System.Traits().LaggingReads {
+		return nil, nil
+	}
+	var files []target
+	latest := map[string]uint64{}
+	for _, s := range sessions {
+		for _, w := range s.watches {
+			if _, listed := latest[w.path]; !listed && !w.dir {
+				files, latest[w.path] = append(files, w.target), 0
+			}
+		}
+	}
+	if err := sh.renewCrew(ctx); err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	return latest, inParallel(ctx, len(files), func(ctx context.Context, i int) error {
+		f, err := sh.crew.member(i).fetch(ctx, files[i])
+		mu.Lock()
+		defer mu.Unlock()
+		latest[files[i].path] = f.Version
+		return err
+	})
+}
+
 // settle records the watcher's last event as an answer to the question "what
 // is the state now?", asked at quiet (P9). It first waits, until catchUp after
-// that, for the event to agree with a read.
-func (w *watch) settle(ctx context.Context, quiet history.Time) error {
+// that, for the event to agree with a read, and that to be no older than latest.
+func (w *watch) settle(ctx context.Context, quiet history.Time, latest uint64) error {
 	s := w.session
 	call := history.Call{Session: s.id, Start: quiet}
 	for {
@@ -86,7 +116,7 @@ func (w *watch) settle(ctx context.Context, quiet history.Time) error {
 			return err
 		}
 		last := w.last.Load()
-		if (last == nil || last.Version != version) && history.Now() < quiet.Add(catchUp) {
+		if (last == nil || last.Version != version || version < latest) && history.Now() < quiet.Add(catchUp) {
 			sleep(ctx, 10*time.Millisecond)
 			continue
 		}

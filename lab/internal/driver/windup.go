@@ -24,11 +24,15 @@ func (sh *Shard) windUp(ctx context.Context) error {
 	for _, s := range sessions {
 		s.busy.Wait()
 	}
+	latest, err := sh.latestWatched(ctx, sessions)
+	if err != nil {
+		return while("reading the watched files", err)
+	}
 	var stored atomic.Int64
 	quiet := history.Now()
 	if err := inParallel(ctx, len(sessions), func(one context.Context, i int) error {
 		// One that has expired has no more to show; closing it will tell.
-		if err := sessions[i].readBack(one, quiet, &stored); sessions[i].conn.Err() == nil {
+		if err := sessions[i].readBack(one, quiet, latest, &stored); sessions[i].conn.Err() == nil {
 			return err
 		}
 		return nil
@@ -48,9 +52,9 @@ func (sh *Shard) windUp(ctx context.Context) error {
 	return sh.crew.close(ctx)
 }
 
-func (s *session) readBack(ctx context.Context, quiet history.Time, stored *atomic.Int64) error {
+func (s *session) readBack(ctx context.Context, quiet history.Time, latest map[string]uint64, stored *atomic.Int64) error {
 	for _, w := range s.watches {
-		if err := w.settle(ctx, quiet); err != nil {
+		if err := w.settle(ctx, quiet, latest[w.path]); err != nil {
 			return err
 		}
 	}
