@@ -31,6 +31,8 @@ type session struct {
 	tuned  bool
 	lease  time.Duration
 	claims atomic.Uint64
+	// anchored is set once the library holds a watch that will never fire.
+	anchored atomic.Bool
 
 	mu     sync.Mutex
 	peeked map[revision]int32 // the versions to swap on; it grows for one run
@@ -46,7 +48,7 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) 
 	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, timeout)
 	s.conn, _, err = zk.Connect(addrs, s.lease,
 		zk.WithHostProvider(hosts{s.Life}),
-		zk.WithDialer(func(string, string, time.Duration) (net.Conn, error) { return s.line.Dial(s.Context()) }),
+		zk.WithDialer(func(string, string, time.Duration) (net.Conn, error) { return s.connect() }),
 		zk.WithEventCallback(s.hear), zk.WithLogger(silent{}), zk.WithMaxBufferSize(maxPacket), zk.WithMaxConnBufferSize(maxPacket))
 	if err != nil {
 		return nil, err
@@ -56,7 +58,7 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) 
 		s.line.Hangup()
 		s.conn.Close()
 	})
-	if err := s.reach(ctx); err != nil {
+	if err := s.dropAnchor(ctx); err != nil {
 		s.Abandon()
 		return nil, err
 	}
