@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	benchScale  = flag.Float64("scale", 0.1, "BenchmarkTallowmere's share of 2 GB in each replica")
+	benchScale  = flag.Float64("scale", 0.1, "the benchmarks' share of 2 GB in each replica")
 	benchSteady = flag.Duration("steady", 20*time.Second, "how long each steady phase of BenchmarkTallowmere runs")
 )
 
@@ -69,12 +69,7 @@ func BenchmarkTallowmere(b *testing.B) {
 	store := replicas[0].store
 	b.Run("load", func(*testing.B) { must(store.Load(func(_, _ []byte) error { return nil })) })
 	b.Run("cold-load", func(b *testing.B) {
-		live := store.current().dir
-		for _, name := range must(live.fs.List(live.path)) {
-			if file, err := live.fs.Open(live.join(name)); err == nil { // a compaction may have removed it
-				check(errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
-			}
-		}
+		evict(store.current().dir)
 		b.ResetTimer()
 		must(store.Load(func(_, _ []byte) error { return nil }))
 	})
@@ -86,6 +81,30 @@ func BenchmarkTallowmere(b *testing.B) {
 		must(store.Stage(r, nil)).Discard()
 		check(errors.Join(<-sent, view.Close()))
 	})
+}
+
+// BenchmarkCheckAtStart times what OpenStore does before it trusts a full store. Use -benchtime 1x.
+func BenchmarkCheckAtStart(b *testing.B) {
+	r := startBenchReplica(b.TempDir())
+	r.bulkLoad()
+	r.close()
+	live := r.store.current()
+	o := pebbleOptions(r.store.opts, newFuse(), func() {})
+	b.Run("warm", func(*testing.B) { check(checkManifest(live.dir, o)) })
+	b.Run("cold", func(b *testing.B) {
+		evict(live.dir)
+		b.ResetTimer()
+		check(checkManifest(live.dir, o))
+	})
+}
+
+// evict takes a folder's files out of the kernel's cache.
+func evict(dir folder) {
+	for _, name := range must(dir.fs.List(dir.path)) {
+		if file, err := dir.fs.Open(dir.join(name)); err == nil { // a compaction may have removed it
+			check(errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		}
+	}
 }
 
 // reportSyncs gives how long a write waited to be synced, on a replica and on the third fastest.
