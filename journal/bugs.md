@@ -297,6 +297,8 @@
 - Cause: a start checks the store by scanning it, and a scan reads no Bloom filter. The first look-up by key did.
 - Found by: the check from outside, whose test picks the bit at random.
 - Fix: opening a store checks every block of every table. Test: `TestAStoreThatLoadsCanBeReadByKey`, which flips every sixteenth byte. The outside test is unchanged.
+- Cost: with 266 MiB of tables beside 1,918 MiB of blobs, on two cores, the whole check takes 0.1 s, or 0.18 s if the kernel has none of it cached; one scan takes 1.6 s or 2.1 s.
+  `go test ./internal/storage -run - -bench CheckAtStart -benchtime 1x -scale 1` times the check.
 
 ## `bastion lock` could lose a signal as its command started
 

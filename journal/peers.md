@@ -68,6 +68,8 @@ scale 0.03, with the defaults, ephemeral files began to go in the second in whic
 
 - The client is go-zookeeper/zk. A node has 1 s (tuned: 200 ms) to greet it; the library would wait 80 s on a paused
   one. It leaves a silent node after two thirds of the lease, as the library does; tuned, when a call has waited 200 ms.
+- On reconnecting, watches are set again before any other call, as in the Java client, or the library [can lose them](test-review.md#why-zookeepers-watcher-was-never-told).
+  For that each session keeps one more watch, on a name that never exists.
 - A watch only invalidates, and the next read or watcher fetches. Locks are the manual's recipe for shared locks, with
   Curator's way of finding a create whose answer was lost. Guarded writes are a `multi` with a check of the lock's node.
 - A check is `sync` and `exists`. That can be behind; a `multi` could not, but would cost a write.

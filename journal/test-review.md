@@ -158,6 +158,28 @@ All passed but `TestZooKeeper`, which runs no Bastion server and is skipped wher
 - On reconnecting, ZooKeeper's Go library starts to send and receive before it reads `lastZxid` to renew its watches. A reply in between would
   move that past the publish, and the watch would not fire.
 
+## Why ZooKeeper's watcher was never told
+
+Both ways are real, and both are the lab's. The test is unchanged. Each row is real ZooKeeper on two cores beside busy loops, with a publish just after a replica is wiped.
+
+| runs in which a watcher was never told | before | after |
+|---|---|---|
+| 30 idle watchers, and the run ends 0.4 s later | 5 of 5 | 0 of 5 |
+| 100 busy watchers, and the master is killed as they reconnect, six times over | 5 of 6 | 0 of 10 |
+| the test's workload with 40 watchers, and the library made to sleep 50 ms before it renews its watches | 3 of 3, with only `settle` mended | 0 of 3 |
+
+- **The library loses watches, more easily than we guessed.** The race for `lastZxid` never happened by itself in 8,565 reconnections. But in 8,249 of them the watches
+  went *behind* waiting calls. If one of those is answered and the connection then breaks, the next renewal starts from past the change, and the cache is stale for good.
+  Now the watches go first, as in the Java client (`rewatch.go`; `TestAChangeDuringAnAbsenceIsToldThoughTheNextServerFails`). A session with more than 128 KiB of
+  watched paths sends several packets, and only the first is sure to lead.
+- **`settle` trusted a lagging cache.** For a peer, each driver now fetches each watched file once, and its watchers have their 15 s to reach that version
+  (`TestAWatcherWhoseCacheLagsHasItsTimeToCatchUp`). A run of Bastion does nothing new. etcd, whose watchers reconnect at once, missed none in 5 runs of the first row.
+
+The one failure left no history, so which it was is inferred: the first, as that test's watchers make calls, and a wipe is followed by the master's death.
+Since then `TestZooKeeper` and `TestCompareWithEtcd` have each passed 12 of 12 on two busy cores. ZooKeeper's `stale_reads` from before may be too high.
+
+`TestAStoreThatLoadsCanBeReadByKey` now has two tables. On two cores it passed 200 of 200, and 100 of 100 with `-race`; it failed 100 of 100 in each of the sixth review's three rows.
+
 ## A seventh review
 
 At `43311a7`, by someone who wrote none of it. That commit replaces torture's search, after `TestTorture` ran out of patience.
