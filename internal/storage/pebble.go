@@ -20,10 +20,6 @@ const (
 	writeBackPause = 8 * time.Millisecond
 )
 
-// Files are kept this small, and one a second is deleted. Where a disk is told
-// of freed blocks at once, the Log's syncs wait a millisecond for every 5 MiB.
-const fileBytes = 16 << 20
-
 // pebbleOptions tunes Pebble for a database that is written all the time and
 // read from end to end or by key. journal/storage.md has the measurements.
 func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
@@ -42,7 +38,7 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 
 		BytesPerSync:           writeBackStep,
-		TargetByteDeletionRate: fileBytes,
+		TargetByteDeletionRate: 64 << 20,
 		MaxManifestFileSize:    8 << 20,
 
 		Logger: pebbleLogger{opts.Logger, fuse},
@@ -52,9 +48,7 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
-	for level := range o.TargetFileSizes {
-		o.TargetFileSizes[level] = fileBytes
-	}
+	o.TargetFileSizes[0] = 16 << 20
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
