@@ -204,6 +204,7 @@ Real rooms were each corrupted once, with the old search given 1 s:
 
 The rule tried was that a file's event fits only once the room has reached the highest revision that its watcher was told before. With it the judge is stricter than the
 old one, and all 1,391 rooms still pass. Where both searches refuted a room they always blamed the same promise, and in the first row the same operation in 151 of 167.
+(The judge now has that rule, as the reviewer wrote it, and a story for it: "a watcher goes back to an absence".)
 
 Both panic while drawing a room with a move that returns before its call, as when a session is granted a lock after its close was confirmed. That is no pass, but the verdict is lost.
 No real room had such a move.

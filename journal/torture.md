@@ -26,7 +26,8 @@ guess about it. `judge/order.go` searches in that way, and Porcupine, held to th
 | the slowest room | over 30 s; 5.1 s among the first 343 | 0.3 s |
 | the room of 5,388 operations that had failed | no verdict | has an order; 0.1 s, or 0.7 s under the race detector |
 
-All 1,376 rooms have an order. We take CI's failure for the same, though its history is lost. The limit of 30 s stands.
+All 1,391 rooms have an order. We take CI's failure for the same, though its history is lost. The limit of 30 s stands.
+We had taken the narrowing for a mere shortcut, but [a review](test-review.md#a-seventh-review) found that one of its rules was also a check, which is now back.
 
 ## Can it fail?
 

@@ -155,6 +155,12 @@ var stories = []struct {
 		s.read(1, 5, either[uint64](s, 10, 11), 10).Kind = record.FileEvent
 		s.read(1, 6, either[uint64](s, 11, 10), 10).Kind = record.FileEvent
 	}},
+	{"a watcher goes back to an absence", "P4", func(s *story) {
+		s.write(2, 3, 10)
+		s.write(4, 5, 11).Steps[0].Verb = either(s, record.Delete, record.Write)
+		s.read(1, 6, 10, 10).Kind = record.FileEvent
+		s.add(record.FileEvent, 1, 7, 0).Outcome = record.NotFound
+	}},
 	{"a read after an event is older than the event", "P4", func(s *story) {
 		s.write(1, 2, 10)
 		s.write(3, 9, 11)

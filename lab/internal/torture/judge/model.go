@@ -43,7 +43,8 @@ func (s *state) step(m *move) bool {
 	switch m.Kind {
 	case record.Read, record.Stat, record.Fetch, record.FileEvent:
 		f := s.files[m.File]
-		return m.Outcome == answer(f.generation != 0, record.NotFound) && f.generation == m.Revision && f.instance == m.Instance && f.sum == m.Sum
+		same := f.generation == m.Revision && f.instance == m.Instance && f.sum == m.Sum
+		return same && s.revision >= m.after && m.Outcome == answer(f.generation != 0, record.NotFound)
 	case record.List:
 		return m.Outcome == record.OK && m.Names == s.names() && s.seeListing(m.Revision)
 	case record.ListEvent:

@@ -23,12 +23,15 @@ type move struct {
 	*record.Op
 	// after is the revision that the room drew last before this one. The
 	// revisions fix the order of changes, so the search need not guess it.
+	// For a file's event it is the latest that the watcher had been told of, so
+	// that an absence, which has no version, cannot take it back.
 	after uint64
 }
 
 func (t *trial) newRoom(name string, ops []*record.Op) *room {
 	r := &room{name: name, ends: map[uint64]*record.Op{}, letGo: map[uint64]history.Time{}}
 	releases := map[uint64]*record.Op{}
+	told := map[watcher]uint64{}
 	for _, op := range ops {
 		if op.Kind == record.Acquire {
 			r.claims = append(r.claims, op)
@@ -36,6 +39,10 @@ func (t *trial) newRoom(name string, ops []*record.Op) *room {
 		switch {
 		case op.Kind == record.Release:
 			releases[op.Revision] = op
+		case op.Kind == record.FileEvent && tellsOfState(op.Outcome):
+			w := watcherOf(op)
+			r.moves = append(r.moves, &move{Op: op, after: told[w]})
+			told[w] = max(told[w], op.Revision)
 		case op.Kind != record.CatchUp && !drawsRevision(op) && tellsOfState(op.Outcome):
 			r.moves = append(r.moves, &move{Op: op})
 		}
