@@ -208,3 +208,24 @@ old one, and all 1,391 rooms still pass. Where both searches refuted a room they
 
 Both panic while drawing a room with a move that returns before its call, as when a session is granted a lock after its close was confirmed. That is no pass, but the verdict is lost.
 No real room had such a move.
+
+## An eighth review
+
+At `742c258`, by someone who wrote none of the changes since `51958ac`. It found no bug in the server.
+
+**`TestAStoreThatLoadsCanBeReadByKey` (`554a4ce`) is stricter than before, and has no race that we could find.** It damages two tables where it damaged one.
+Its disk is an image from before a compaction could merge them, and it fails if that has any other number. On two cores it passed 300 of 300, and 50 of 50 with `-race`.
+With `checkManifest` checking no table, only the first or only the last, it failed 50 of 50 each time, and always at the read by key.
+
+**The lab asks as much of Bastion as before (`700353c`, `d0b01c0`).** Only etcd and ZooKeeper have `LaggingReads`. For Bastion nothing is fetched, the version
+to wait for is 0, and `settle` decides as it did. Both changes favour the peer: its watchers get their time, and lose no watch to the library. ZooKeeper pays
+one more watch for each session, and after a reconnection its calls wait until the watches are written, though not answered. We read these and ran their own tests, but no real ZooKeeper.
+
+**A round that begins in parts (`40f3603`) waits for whom the old one did, and as long.** A copy of the master, not kept, listed each round's cachers the old way too.
+It enlisted none at the start and a part only at every sixth tick, so that more could happen meanwhile. `TestNoCacheIsEverStale` then played 20,000 seeds, with 682,140 such rounds.
+No cache was stale or forbidden, no round was left open, and every cacher was enlisted with the lease that it held at the start. The only ones left out
+had by then lapsed, ended, or lost their interest or their right to read. Without `enlistOutOfTurn` the comparison failed in the first seed.
+
+**The rest was read, and its tests run with `-race`.** The guardian holds back only signals that it passes on: the lease stops and kills the group by other paths.
+But a launcher that hangs before its exec can no longer be ended by a SIGTERM to `bastion lock`. Nothing that a stopping replica waits for needs its proxy closed first, and a replica
+never drained its clients. Every start raises the directory's format before it writes, and every Pebble that writes does so through the files that sync before a marker.
