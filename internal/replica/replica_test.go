@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 
@@ -78,7 +79,8 @@ func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
 }
 
 func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
-	ctx, cell, _ := start(t, replica.Config{})
+	// The newcomer must stay master, and with one replica away a hiccup in any other would unseat it.
+	ctx, cell, _ := start(t, replica.Config{ElectionTimeout: 3 * time.Second})
 	must(t, cell.Replicas[2].Close())
 	cfg, newcomer := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.PortsFor(t).Addr(0)}
 	cfg.Name, cfg.Dir, cfg.Members = newcomer.Name, t.TempDir(), append(slices.Clone(cfg.Members), newcomer)
