@@ -16,16 +16,13 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-// carry copies src to dst, and keeps what it has read for as long as held says.
+// carry copies src to dst, and keeps what it has read until await returns.
 // Bytes that were held arrive late, even if their sender has hung up meanwhile.
-func carry(dst, src net.Conn, held func() bool) {
+func carry(dst, src net.Conn, await func()) {
 	buf := make([]byte, 32<<10)
 	for {
 		n, err := src.Read(buf)
-		for held() {
-			time.Sleep(5 * time.Millisecond)
-		}
-		if err != nil {
+		if await(); err != nil {
 			src.Close()
 			dst.Close()
 			return
@@ -62,7 +59,7 @@ func (b *bundle) cut() {
 // they dial from. Clients pass freely.
 type network struct {
 	bundle
-	blocked sync.Map // of link
+	blocked sync.Map // from a link to a channel that is closed when it heals
 }
 
 type link struct{ from, to string }
@@ -88,22 +85,39 @@ func (n *network) attach(t *testing.T, r *process) {
 			}
 			n.add(near, far)
 			peer, _, _ := net.SplitHostPort(near.RemoteAddr().String())
-			go carry(far, near, func() bool { return n.holds(peer, r.host) })
-			go carry(near, far, func() bool { return n.holds(r.host, peer) })
+			go carry(far, near, func() { n.await(peer, r.host) })
+			go carry(near, far, func() { n.await(r.host, peer) })
 		}
 	}()
 }
 
-func (n *network) holds(from, to string) bool {
-	const client = "127.0.0.1"
-	_, mute := n.blocked.Load(link{from, everyone})
-	_, deaf := n.blocked.Load(link{everyone, to})
-	_, cut := n.blocked.Load(link{from, to})
-	return from != client && to != client && (mute || deaf || cut)
+// await returns once bytes may pass. It must not poll: replicas that are cut off keep
+// dialing, and on a slow machine their held connections would take all of its time.
+func (n *network) await(from, to string) {
+	for healed := n.obstacle(from, to); healed != nil; healed = n.obstacle(from, to) {
+		<-healed
+	}
 }
 
-func (n *network) block(from, to string) { n.blocked.Store(link{from, to}, true) }
-func (n *network) heal()                 { n.blocked.Clear() }
+func (n *network) obstacle(from, to string) chan struct{} {
+	const client = "127.0.0.1"
+	for _, l := range []link{{from, everyone}, {everyone, to}, {from, to}} {
+		if healed, ok := n.blocked.Load(l); ok && from != client && to != client {
+			return healed.(chan struct{})
+		}
+	}
+	return nil
+}
+
+func (n *network) block(from, to string) { n.blocked.LoadOrStore(link{from, to}, make(chan struct{})) }
+
+func (n *network) heal() {
+	for l := range n.blocked.Range {
+		if healed, ok := n.blocked.LoadAndDelete(l); ok {
+			close(healed.(chan struct{}))
+		}
+	}
+}
 
 func (n *network) isolate(r *process) {
 	n.block(r.host, everyone)
@@ -144,9 +158,17 @@ func (g *gate) dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	g.add(near, far)
-	go carry(far, near, g.mute.Load)
-	go carry(near, far, g.deaf.Load)
+	go carry(far, near, whileSet(&g.mute))
+	go carry(near, far, whileSet(&g.deaf))
 	return client, nil
+}
+
+func whileSet(held *atomic.Bool) func() {
+	return func() {
+		for held.Load() {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
 }
 
 // socketPair is net.Pipe with the buffers of a real socket.
