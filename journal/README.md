@@ -27,6 +27,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 |---|---|
 | [bugs](bugs.md) | every bug found, and what found it |
 | [checker](checker.md), [simulator](simulator.md), [torture](torture.md) | how each judges, and what each cannot see |
+| [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
 | [power-loss](power-loss.md) | on real machines |
 

@@ -1,0 +1,27 @@
+# Tests that failed now and then
+
+CI had failed twice, each time on something rare. So both modules were run over and over with `-race` on 14 cores, two to four suites at once,
+beside a process that wrote and synced up to 400 MiB every few seconds and another that started 100 spinning processes for up to 2 s in every ten.
+Tests that hold their cell in one process were also frozen whole, about once a second, for up to 0.6 or 1.2 s. No run showed a wrong answer.
+
+| what failed | cause | change |
+|---|---|---|
+| `TestOverloadCountsOnlyWhatIsAnsweredInTime`, 3 times | An offerer that had not opened its 256 sessions by the end of the trial offered nothing, and reported no lag. | In the lab: it offers all that was due, late. The test is as it was. |
+| `TestCompareWithEtcd`, twice | A wiped member asked another who the members were, before that one had applied its addition, and exited. The second time it stopped just after starting; we guess the same cause. | In the lab: it first has each other member catch up. The test is as it was. |
+| `lab/promises`, wholesale | A cut-off replica keeps dialing, and each held connection polled every 5 ms until the heal. Polling slowed the test's process, which carries the replicas' bytes, and so they dialed more. Once it ran out of descriptors. | They sleep until the heal. |
+| `TestLoadBesideEvictions`: a ledger's session expired | Its connection is broken about three times a second, whatever its state. A trace under load showed seconds on end in which no TLS handshake and renewal fitted between two breaks. A client that is kept silent may be expired. | The breaks spare the second half of a lease. They go on in jeopardy. |
+| `TestOneAddressCannotTakeEveryPlace` | To find 4,097 ports took up to 11 s, when an earlier crowd's were still taken, and the server gives a silent caller 5 s. To connect them takes 0.1 s. | The ports are found first, at an address of their own. It still fails if a room lets one caller fill it. |
+| `TestHiddenProxyDrainsThroughTheBalancer` | A client dialed the replica, which is its last resort by design. We infer that a dial through the balancer had timed out. | That is excused, for the replica alone, and only once such a dial has timed out. |
+| `TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile` | The newcomer lost office, and the test waited for it to be master. | Its cell has an election timeout of 3 s. It still fails with its bug put back. |
+
+After these changes the root module passed 5 runs of 5 and the lab 2 of 2, side by side and with both nuisances. That is less load than
+`lab/promises` had collapsed under, so how much more it now bears is not known.
+
+Each of the 91 mutants was also run against its catcher 100 times (10 for the one with a real cell), and was caught every time.
+
+## Left alone
+
+- With a load average above 300 on those cores, masters lose office unprovoked, and live sessions with brief leases run out. Then many tests of `lab/promises` fail,
+  by waiting in vain or on a lost session; `TestLoadThroughHandovers` and `TestLoadOfWitnesses` because the master that they chose has gone; and three times Porcupine
+  had no verdict in 90 s. Once `bastion dev` took over 10 s to start for `TestPages`. To excuse any of these would make the tests weaker.
+- In a process that is frozen every second, a test that waits for an expiry can wait in vain. That fits L5 and F2: after each stall or election the master starts its wait again.
