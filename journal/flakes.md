@@ -19,6 +19,9 @@ After these changes the root module passed 5 runs of 5 and the lab 2 of 2, side 
 
 Each of the 91 mutants was also run against its catcher 100 times (10 for the one with a real cell), and was caught every time.
 
+Later, in a fresh clone on two cores, `TestCacheSurvivesALapse/failover` waited in vain for a master. The logs show that it killed the second master of a cell of three
+in the moment when the first was starting again. One replica down and another unproven is where [the rejoin rule](rejoin.md#consequences) must wait. The test now lets the first be proven.
+
 ## Left alone
 
 - With a load average above 300 on those cores, masters lose office unprovoked, and live sessions with brief leases run out. Then many tests of `lab/promises` fail,

@@ -48,9 +48,12 @@ func (g *gate) metered(received *atomic.Int64) bastion.Option {
 func TestCacheSurvivesALapse(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*cell){
-		"alone":    func(*cell) {},
-		"failover": func(c *cell) { c.failOver(killed) },
-		"restart":  (*cell).restart,
+		"alone": func(*cell) {},
+		"failover": func(c *cell) {
+			c.settle() // a cell of three cannot spare its master until the last one is proven again
+			c.failOver(killed)
+		},
+		"restart": (*cell).restart,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx := parallel(t)
