@@ -54,16 +54,20 @@ func (l *load) keepLedger() {
 
 // loseAnswers keeps breaking a client's connection while answers are on their way.
 // On a slow machine no handshake fits between two breaks, and a session that is
-// kept silent may fairly be lost; so it spares the second half of a lease.
+// kept silent may fairly be lost. So in the second half of a lease the next break
+// waits until the new connection has carried an answer. It does not wait for a
+// renewal: a client that is slow to ask for one must still lose its session.
 func (l *load) loseAnswers(c *bastion.Client, g *gate) {
-	l.repeat("loser of answers", 600*time.Millisecond, func(context.Context) error {
-		if state, left, _ := c.Lease(); state == bastion.Safe && left < l.cell.lease/2 {
-			return nil
-		}
+	const longestRest = 600 * time.Millisecond
+	l.repeat("loser of answers", longestRest, func(ctx context.Context) error {
 		g.deaf.Store(true)
 		time.Sleep(rand.N(60 * time.Millisecond))
 		g.cut()
 		g.open()
+		if state, left, _ := c.Lease(); state == bastion.Safe && left < l.cell.lease/2 {
+			_, _ = c.Fetch(ctx, counter) // jeopardy ends the wait too
+			time.Sleep(longestRest / 2)  // a call may pass a KeepAlive that waits for its batch
+		}
 		return nil
 	})
 }
