@@ -136,9 +136,3 @@ func (r *record[T]) add(entry T) {
 	defer r.mu.Unlock()
 	r.entries = append(r.entries, entry)
 }
-
-func (r *record[T]) has(suits func(T) bool) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.entries, suits)
-}

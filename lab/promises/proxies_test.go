@@ -181,23 +181,27 @@ func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 	const balancer = "balancer:1"
 	var behind atomic.Pointer[process]
 	behind.Store(leaving)
-	var attempts record[context.Context]
-	timedOut := func(attempt context.Context) bool { return errors.Is(attempt.Err(), context.DeadlineExceeded) }
-	w := c.crowd(ctx, 10, balancer, roaming, bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr == balancer {
-			attempts.add(ctx)
-		} else if addr != c.replicas[0].addr || !attempts.has(timedOut) { // the replica is a last resort
-			t.Errorf("a client went round the balancer, to %s", addr)
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", behind.Load().addr)
-	}))
+	var crowds []*crowd
+	for range 10 {
+		previous := context.Background() // a client makes one attempt at a time
+		crowds = append(crowds, c.crowd(ctx, 1, balancer, roaming, bastion.WithDialer(func(attempt context.Context, addr string) (net.Conn, error) {
+			lastResort := addr == c.replicas[0].addr && errors.Is(previous.Err(), context.DeadlineExceeded)
+			if addr != balancer && !lastResort {
+				t.Errorf("a client went round the balancer, to %s", addr)
+			}
+			previous = attempt
+			return new(net.Dialer).DialContext(attempt, "tcp", behind.Load().addr)
+		})))
+	}
 	eventually(t, "the cell knows how uneven they are", func() bool {
 		return slices.ContainsFunc(status(c.replicas...).Proxies, func(p bastion.ProxyStatus) bool { return p.Clients == 10 && p.State == "hidden" })
 	})
 	behind.Store(staying)
 	leaving.terminate()
 	c.shares(10, staying)
-	w.goesOn(t)
+	for _, w := range crowds {
+		w.goesOn(t)
+	}
 }
 
 func TestProxyKnowsAnOutageFromBeingCutOff(t *testing.T) {
