@@ -16,6 +16,7 @@ Tests that hold their cell in one process were also frozen whole, about once a s
 
 After these changes the root module passed 5 runs of 5 and the lab 2 of 2, side by side and with both nuisances. That is less load than
 `lab/promises` had collapsed under, so how much more it now bears is not known.
+[A review](test-review.md#a-ninth-review) then made the changes to `TestLoadBesideEvictions` and `TestHiddenProxyDrainsThroughTheBalancer` stricter.
 
 Each of the 91 mutants was also run against its catcher 100 times (10 for the one with a real cell), and was caught every time.
 

@@ -171,3 +171,40 @@ ledger shed. All five replicas had the same 99,396 files, and no server panicked
 
 There were 19 changes of master under load, five of them our handovers. Two things were not planned. At second 134 two successors were killed, not one, which left no majority for
 about 6 s. And at second 58, with one replica destroyed and 2% of packets being lost, the master left office for want of answers; another was elected 0.2 s later.
+
+## 2027-01-05, on the final code: the check repeated, at `c15d743`
+
+A fifth person, who had written none of Bastion, listed the promises again. P1 to P9 are as they were, and so is what the security and access pages say.
+Each run below was made once, and **the system failed none**.
+
+| new since `1ac7475` | what checks it from outside |
+|---|---|
+| P4 and P9 hold when a round enlists over 32,768 cachers in parts | no kept test on real processes; the crowd below. For revocations, only scripts and the simulator. |
+| A directory of format 1 is read and raised, and an earlier release then leaves it untouched | no kept test; the upgrade below |
+| A power cut as the store opens is not taken for damage | the fifteen machines, in part |
+| `bastion lock` loses no signal as its command starts; a stopping replica closes its proxy last | nothing for the first; for the second, every test that stops a replica politely |
+
+| on one machine, 16 shared cores | result |
+|---|---|
+| `go test -count=1 ./promises ./security` | 68 tests of 68, and 24 of 24 |
+| `bastion-lab torture --duration 4m`, seeds 401 to 404 side by side | 1,328 faults, 1,115,173 operations checked, no violation |
+| `bastion-lab sim --seeds 1000001-1030000` | 1,045,685 faults, 8,398,447 answers checked, no violation |
+
+**A crowd.** A workload like `fanout` had 45,000 sessions cache and watch one file, 20 of them replaced each second. It was published 11 times in 110 s, while the master was
+killed twice, paused twice and isolated, a proxy was killed, 500 cachers were frozen four times and 300 crashed. Of 14,332,040 answers none was wrong, and no session was lost.
+Such a round is enlisted in a tick or so, which a fault will seldom hit. So it was run again with parts of 512: 15 rounds began, masters were lost in the middle of 4, and again nothing was wrong or lost.
+With only the first part enlisted, the lab reported stale reads at the first publish.
+
+**An upgrade.** Five replicas and a proxy of `51958ac`, in TLS, took 20,000 files and then the fleet's load. Each in turn was given the new program: three replicas
+were stopped and two killed, two of the five as master. Every file was read back under each new master, under an old one with new followers, and under all five after a restart of the cell.
+The load's 11 verdicts passed, and nobody set data aside or needed a snapshot. The old program then refused a raised directory, and changed no byte of it.
+
+**On fifteen machines**, with the same load and schedule as before: **no rule was broken, and each of the 24 was tested.** The records have 3,102,285 events: 1,204,322 cache hits,
+12,856 grants, 26,671 stale sequencers refused, 52,853 reads tried after a cache lease had lapsed, and 275 entries of the ledger shed. All five replicas had the same 100,259 files, and no server panicked.
+
+This time a replica's power was also cut 11 times in its first second: three times running at each of two, and once at all five together. Two of those were frozen first, just as their
+new marker appeared. None set its data aside. But these disks keep new names in order, so the bug of the marker could not have shown here; only the tests' disk shows it.
+
+There were 21 changes of master under load, seven of them our handovers. As last time one was not planned: at second 48, with a replica destroyed and 2% of packets
+being lost, the master left office, and another was elected 0.2 s later. 46 sessions expired, all those of the two witnesses that were silenced for 20 s. The one frozen
+for 17 s near the end kept its own, since one of the added cuts had begun a grace period.

@@ -229,3 +229,36 @@ had by then lapsed, ended, or lost their interest or their right to read. Withou
 **The rest was read, and its tests run with `-race`.** The guardian holds back only signals that it passes on: the lease stops and kills the group by other paths.
 But a launcher that hangs before its exec can no longer be ended by a SIGTERM to `bastion lock`. Nothing that a stopping replica waits for needs its proxy closed first, and a replica
 never drained its clients. Every start raises the directory's format before it writes, and every Pebble that writes does so through the files that sync before a marker.
+
+## A ninth review
+
+At `c15d743`, by someone who wrote none of the changes in [flakes.md](flakes.md). None of those failures left a sign of a fault in the system, though we had only their
+descriptions. **Two of the changed tests were weaker than they need be, and are replaced.**
+
+**The loser of answers (`7a40159`).** The first test was wrong: it fails a sound client whose handshakes are slow. But to spare half of every lease also spares a client that is slow to renew.
+Now, in that half, the next break waits only until the connection has carried an answer, and 0.3 s more.
+
+| `TestLoadBesideEvictions`, with | at first | at `7a40159` | now |
+|---|---|---|---|
+| handshakes that take 0.7 s, which should pass | fails | passes | passes 3 of 3 |
+| a client that sends no KeepAlive for 1 s after it reconnects, which should fail | fails | **passes** | fails 3 of 3 |
+
+Our own first draft broke the connection straight after that answer, and failed the first row. We had thought that a renewal would come first, but a KeepAlive waits at the proxy for a tick, and a call does not.
+
+**The balancer (`337bc72`).** The first test was wrong: after a timeout the replica is the client's last resort, by design. But one timeout excused all ten clients for good. Now it excuses that client's next dial.
+
+| `TestHiddenProxyDrainsThroughTheBalancer`, three runs each, with | at first | at `337bc72` | now |
+|---|---|---|---|
+| one dial that hangs during the drain, which should pass | fails | passes | passes |
+| one that hangs at the start, and clients that drain to the replica first, which should fail | fails | **passes** | fails |
+
+With both replacements, those two tests and the two of shedding each passed 20 of 20 with `-race`.
+
+| the rest | verdict |
+|---|---|
+| `5d77570`, a longer election timeout | As strict: it fails with its bug put back. The timeout could hide a returning replica that unseats the master. But with 200 ms for that replica alone the newcomer stayed in 8 runs of 8, and the old test passed 50 of 50. |
+| `5f0778a`, ports found first | Stricter: a failure to connect was a skip. It fails if one caller may fill a room. |
+| `6cae46f`, held connections sleep | The same bytes are held, until the same heal. Read only. |
+| `46cab9c`, a late offerer | The lab was wrong, and the test is unchanged. A punctual offerer does as before, and a late one offers more. Read only. |
+| `c5a4604`, a wiped member of etcd | It touches only etcd, and only after a wipe, whose return it can delay by 5 s for each member that hangs. Read only. |
+| `742c258`, a watcher's absence | It only adds a condition. Without that its story fails, and with it four runs of torture passed. |
