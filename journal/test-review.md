@@ -262,3 +262,4 @@ With both replacements, those two tests and the two of shedding each passed 20 o
 | `46cab9c`, a late offerer | The lab was wrong, and the test is unchanged. A punctual offerer does as before, and a late one offers more. Read only. |
 | `c5a4604`, a wiped member of etcd | It touches only etcd, and only after a wipe, whose return it can delay by 5 s for each member that hangs. Read only. |
 | `742c258`, a watcher's absence | It only adds a condition. Without that its story fails, and with it four runs of torture passed. |
+| `9ecbb5f`, the lapse test's second failover | The test was wrong: it waited for a master where the guarantees say that a cell must wait. Both failovers still fall in the lapse, and no check is changed. It passed 10 of 10. |
