@@ -164,3 +164,9 @@ One run each on the 32-core EPYC machine, the main job at scale 0.15: at `8c91e6
   in flight where it had 2,000. The runs with the event had a `last_watcher_ms` of 285, 185 and 204; in the first, the cores waited 37 s for the host, against 2.
 - etcd's lost sessions in `fanout` are not explained. All its watchers
   counted at every publish, and closing its sessions took over 40 s, so they may be lost in our wind-up.
+
+## A third time, at `c15d743`
+
+[docs/comparison](../docs/comparison/comparison.md) has this one. Our ZooKeeper client had been [losing watches](test-review.md) as it reconnected, and is mended. ZooKeeper's stale reads
+were 5,705, against 38,076 and 10,132 before, so some of those were probably our client's. It was also quicker than before without faults (a p99 of 4.8 ms, against 8.8 and our 7.4), and cheaper
+(275 s of CPU, against 319). So our CPU is again 0.51 of its own, a miss. The peak was 3.08 times, and the last watcher 0.83 of etcd's.
