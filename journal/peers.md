@@ -139,8 +139,8 @@ Wrong guesses, and what is still open:
 
 ## The comparison, twice
 
-One run each on the 32-core EPYC machine, the main job at scale 0.15: at `8c91e66`, and then at `d048c27`, which is
-[the published one](../docs/comparison/comparison.md). Between them Bastion changed, and so did the drivers, for all systems: [the dispatcher now does cache hits itself](triple.md).
+One run each on the 32-core EPYC machine, the main job at scale 0.15: at `8c91e66`, and then at `d048c27`.
+Between them Bastion changed, and so did the drivers, for all systems: [the dispatcher now does cache hits itself](triple.md).
 
 | | Bastion | etcd | ZooKeeper | etcd, tuned | ZooKeeper, tuned |
 |---|---|---|---|---|---|
