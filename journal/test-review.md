@@ -263,3 +263,19 @@ With both replacements, those two tests and the two of shedding each passed 20 o
 | `c5a4604`, a wiped member of etcd | It touches only etcd, and only after a wipe, whose return it can delay by 5 s for each member that hangs. Read only. |
 | `742c258`, a watcher's absence | It only adds a condition. Without that its story fails, and with it four runs of torture passed. |
 | `9ecbb5f`, the lapse test's second failover | The test was wrong: it waited for a master where the guarantees say that a cell must wait. Both failovers still fall in the lapse, and no check is changed. It passed 10 of 10. |
+
+## A tenth review
+
+**The lapse test was wrong, and not the cell (`9ecbb5f`).** We did not write the change. In a copy, not kept, the restarted replica was frozen for 12 s as it started.
+The old test then failed 3 of 3 with "gave up waiting until there is a master", and the new one passed 3 of 3, and 8 of 8 as it stands on two cores.
+In three more cells we let the wait last 30 s. Status named the killed master as the one awaited. Within 0.6 s of its start each cell was whole,
+unaided, with its last write, and passed the rest of the test. The new test still fails if an entry is good at any version, or though the right to it is lost.
+
+We then read the other tests that strike a replica, for the same race. A founder starts unproven too, and that is where it remains:
+
+| where | what we found |
+|---|---|
+| `internal/gateway` | Four tests kill the master of three without waiting for the founders to be proven. Three of them passed 780 runs in all on two crowded cores. But with one founder's proof put off for 5 s, `TestAWatchFollowsAFailover` and `TestATicketMakesAChangeHappenOnce` failed. With a wait for a whole cell in `newCell`, all four passed. |
+| `TestLoadThroughMastersInQuickSuccession` | Its cell of five would wait only if a replica stayed unproven through four failovers, until the last, beside a second. Read only. |
+| `TestEveryOperationAndEvent`, torture | They strike by the clock, but undo each fault by the clock too, so a wait ends. Read only. |
+| the rest | They wait for a whole cell first, or strike once, or bring all back before they need a master. Read only. |
