@@ -95,14 +95,9 @@ func (c *Cell) abort() (err error) {
 	return err
 }
 
-// awaitWhole waits until the cell could lose any replica.
 func (c *Cell) awaitWhole() bastion.Status {
 	c.t.Helper()
-	status, err := c.cell.Await(func(s bastion.Status) bool {
-		return s.Master != "" && !slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool {
-			return r.Name != s.Master && r.State != "follower"
-		})
-	})
+	status, err := c.cell.AwaitWhole()
 	c.must(err)
 	return status
 }

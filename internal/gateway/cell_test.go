@@ -52,6 +52,8 @@ func newCell(t testing.TB, replicas int, cfg replica.Config) *cell {
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Patience)
 	t.Cleanup(cancel)
 	c := &cell{TB: t, Cell: tc, ctx: ctx}
+	_, err = tc.AwaitWhole()
+	c.ok(err)
 	for _, r := range tc.Replicas {
 		c.gateways = append(c.gateways, c.startGateway(r, web.Config{Timeout: testcell.Patience}))
 	}

@@ -44,9 +44,7 @@ func start(t *testing.T, cfg replica.Config) (context.Context, *testcell.Cell, *
 
 func awaitWhole(t *testing.T, cell *testcell.Cell) {
 	t.Helper()
-	_, err := cell.Await(func(s bastion.Status) bool {
-		return s.Master != "" && !slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return r.State != "master" && r.State != "follower" })
-	})
+	_, err := cell.AwaitWhole()
 	must(t, err)
 }
 

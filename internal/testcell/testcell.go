@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,6 +83,13 @@ func (c *Cell) Await(ok func(bastion.Status) bool) (bastion.Status, error) {
 		}
 		clock.Sleep(ctx, 10*time.Millisecond)
 	}
+}
+
+// AwaitWhole waits until every replica is proven, so that the cell could lose any.
+func (c *Cell) AwaitWhole() (bastion.Status, error) {
+	return c.Await(func(s bastion.Status) bool {
+		return s.Master != "" && !slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return r.State != "master" && r.State != "follower" })
+	})
 }
 
 // Close stops the replicas and deletes their data.
