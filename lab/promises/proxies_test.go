@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -190,7 +191,14 @@ func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 				t.Errorf("a client went round the balancer, to %s", addr)
 			}
 			previous = attempt
-			return new(net.Dialer).DialContext(attempt, "tcp", behind.Load().addr)
+			if deadline, _ := attempt.Deadline(); time.Until(deadline) < time.Second/2 {
+				previous = context.Background() // an attempt that had no chance excuses nothing
+			}
+			conn, err := new(net.Dialer).DialContext(attempt, "tcp", behind.Load().addr)
+			if os.IsTimeout(err) {
+				<-attempt.Done() // the socket's deadline can fire before the context's
+			}
+			return conn, err
 		})))
 	}
 	eventually(t, "the cell knows how uneven they are", func() bool {
