@@ -279,3 +279,19 @@ We then read the other tests that strike a replica, for the same race. A founder
 | `TestLoadThroughMastersInQuickSuccession` | Its cell of five would wait only if a replica stayed unproven through four failovers, until the last, beside a second. Read only. |
 | `TestEveryOperationAndEvent`, torture | They strike by the clock, but undo each fault by the clock too, so a wait ends. Read only. |
 | the rest | They wait for a whole cell first, or strike once, or bring all back before they need a master. Read only. |
+
+## An eleventh review
+
+Of the ninth's two replacements, against the first tests (`51958ac`), by someone who wrote neither. We found no fault in the system. The four tests concerned each passed 9 of 9
+with `-race`, three of those on two cores. **The balancer's test was wrong in two ways, and is changed once more.**
+
+| `TestHiddenProxyDrainsThroughTheBalancer`, with | at first | at `10a621d` | now |
+|---|---|---|---|
+| clients that give the first address of a move no time, and so drain to the replica, which should fail | fails 3 of 3 | **passes** 3 of 3 | fails 3 of 3 |
+| each client's first connect of the drain hanging in the kernel, which should pass | not run | **fails** 36 of 40 | passes 40 of 40 |
+
+A client could earn its own excuse; now the attempt must have had half a second. And a socket's deadline can fire before its context's, which then read as cancelled; now the dialer waits for it.
+As it stands it passed 20 of 20 with `-race` on two cores. By our reading it can still fail a sound client whose new connection is silent for 1.2 s before its first renewal, as the first test could. We did not excuse that.
+
+**The loser of answers (`9de428c`) stands.** Its checks are the same, and its new wait is bounded by jeopardy and by the round's deadline. It is a little gentler, as it must be to allow a slow handshake:
+a client that sends no KeepAlive for 0.7 s after it reconnects failed the first test 2 of 2, and this one 1 of 2. With 2 s both failed 2 of 2. No document promises that 0.7 s.
