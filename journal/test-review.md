@@ -295,3 +295,12 @@ As it stands it passed 20 of 20 with `-race` on two cores. By our reading it can
 
 **The loser of answers (`9de428c`) stands.** Its checks are the same, and its new wait is bounded by jeopardy and by the round's deadline. It is a little gentler, as it must be to allow a slow handshake:
 a client that sends no KeepAlive for 0.7 s after it reconnects failed the first test 2 of 2, and this one 1 of 2. With 2 s both failed 2 of 2. No document promises that 0.7 s.
+
+## A twelfth review
+
+By someone who wrote neither change. **Both stand**, and we found no fault in the system.
+
+| change | verdict |
+|---|---|
+| `caf06b0`, the balancer's test | **Stricter than at `10a621d`.** Beside the first test (`51958ac`) it excuses only a client's next dial, to the replica, after an attempt of at least half a second has timed out. Clients that give the first address of a move no time fail it 3 of 3. Its new wait ends, since every attempt has a deadline of at most 8 s. `previous` needs no lock, since a move is ended before the next attempt begins. It passed 6 of 6 with `-race`. The eleventh's caveat remains. |
+| `9d061a0`, the gateway's tests wait for a whole cell | **As strict.** No check is changed, and no cell promises to outlive its master while a founder is unproven. The wait fails after a minute, and a silent member counts as not whole. `bastiontest` now shares the wait, which also accepts a deposed master that has yet to learn it; that is set-up, not a check. With `-race` the gateway's tests passed 3 of 3, and those of `bastiontest` 5 of 5. |
