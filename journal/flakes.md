@@ -23,6 +23,9 @@ Each of the 91 mutants was also run against its catcher 100 times (10 for the on
 Later, in a fresh clone on two cores, `TestCacheSurvivesALapse/failover` waited in vain for a master. The logs show that it killed the second master of a cell of three
 in the moment when the first was starting again. One replica down and another unproven is where [the rejoin rule](rejoin.md#consequences) must wait. The test now lets the first be proven.
 
+In one of five more such clones, `TestDevFindsItsDataAgain` found its directory "in use by another bastion dev". It had killed that one, and waited only for its children,
+which die with one thread of it, while its lock goes with the last. The test now waits for the process itself, and no longer takes a process for dead while it has a thread left.
+
 ## Left alone
 
 - With a load average above 300 on those cores, masters lose office unprovoked, and live sessions with brief leases run out. Then many tests of `lab/promises` fail,

@@ -68,6 +68,7 @@ func TestDevFindsItsDataAgain(t *testing.T) {
 
 	c.dev.signal(syscall.SIGKILL)
 	awaitAll(t, dead, c.pids()...)
+	c.dev.wantExit(-1)                  // they die with one of its threads, but its lock goes with the last
 	c.port = testcell.PortsFor(t).First // the whole cell moves
 	c.start()
 	c.wantWithinPorts()

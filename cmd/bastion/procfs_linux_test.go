@@ -18,8 +18,10 @@ const (
 func livenessOf(pid int) liveness {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	switch text := string(status); {
-	case err != nil, strings.Contains(text, "State:\tZ"), strings.Contains(text, "State:\tX"):
+	case err != nil, strings.Contains(text, "State:\tX"):
 		return dead
+	case strings.Contains(text, "State:\tZ") && strings.Contains(text, "Threads:\t1\n"):
+		return dead // the state is its first thread's, and its files stay open until the last has gone
 	case strings.Contains(text, "State:\tT"):
 		return stopped
 	}
