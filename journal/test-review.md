@@ -304,3 +304,14 @@ By someone who wrote neither change. **Both stand**, and we found no fault in th
 |---|---|
 | `caf06b0`, the balancer's test | **Stricter than at `10a621d`.** Beside the first test (`51958ac`) it excuses only a client's next dial, to the replica, after an attempt of at least half a second has timed out. Clients that give the first address of a move no time fail it 3 of 3. Its new wait ends, since every attempt has a deadline of at most 8 s. `previous` needs no lock, since a move is ended before the next attempt begins. It passed 6 of 6 with `-race`. The eleventh's caveat remains. |
 | `9d061a0`, the gateway's tests wait for a whole cell | **As strict.** No check is changed, and no cell promises to outlive its master while a founder is unproven. The wait fails after a minute, and a silent member counts as not whole. `bastiontest` now shares the wait, which also accepts a deposed master that has yet to learn it; that is set-up, not a check. With `-race` the gateway's tests passed 3 of 3, and those of `bastiontest` 5 of 5. |
+
+## A thirteenth review
+
+Of `b403d36`, by someone who did not write it. **It stands: `TestDevFindsItsDataAgain` was wrong, not `bastion dev`,** which must refuse a directory while another process holds its `flock`.
+The test had never waited for the one that it killed. It keeps every check, still starts the next only once, and now also demands death by a signal.
+
+`livenessOf` says `dead` later than it did, and never sooner. The only check that demands `dead` at once is of children that `dev` has reaped, and all the others wait.
+A dying process with threads left now reads as `running`, but the only wait for that is on `sh` and `sleep`, which have one thread each. So no test is weaker, and we see no new race.
+We killed a small program of nine threads 300 times: its `flock` was still held 266 times when the old rule first called it dead, and never by the new rule or after `wait`.
+
+On two cores the test passed 20 of 20, and each of the five tests of `bastion lock` that use `livenessOf` 4 of 4; and the same again with `-race`. We did not reproduce the failure itself.
