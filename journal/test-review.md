@@ -315,3 +315,8 @@ A dying process with threads left now reads as `running`, but the only wait for 
 We killed a small program of nine threads 300 times: its `flock` was still held 266 times when the old rule first called it dead, and never by the new rule or after `wait`.
 
 On two cores the test passed 20 of 20, and each of the five tests of `bastion lock` that use `livenessOf` 4 of 4; and the same again with `-race`. We did not reproduce the failure itself.
+
+## From nothing, at the end
+
+At `b403d36`, in two fresh clones with empty Go caches, as `nobody`, each held to two cores of a busy 32-core machine: `make demo` passed in 4 minutes, and then `make test` in 10.
+In two more, `make test` alone passed in 12. Of six such clones at earlier commits that night, two had failed, each on [a test that has since been mended](flakes.md).
