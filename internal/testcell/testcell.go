@@ -88,7 +88,10 @@ func (c *Cell) Await(ok func(bastion.Status) bool) (bastion.Status, error) {
 // AwaitWhole waits until every replica is proven, so that the cell could lose any.
 func (c *Cell) AwaitWhole() (bastion.Status, error) {
 	return c.Await(func(s bastion.Status) bool {
-		return s.Master != "" && !slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return r.State != "master" && r.State != "follower" })
+		return s.Master != "" && !slices.ContainsFunc(s.Replicas, func(r bastion.ReplicaStatus) bool {
+			isMaster := r.State == "master" && r.Name == s.Master // and not one that has yet to hear of its successor
+			return !isMaster && r.State != "follower"
+		})
 	})
 }
 
