@@ -80,6 +80,12 @@ groups:
         annotations:
           summary: "{{ $labels.job }} refuses requests ({{ $labels.code }}). 'bastion top' shows who asks most."
 
+      - alert: BastionDataSetAside
+        expr: bastion_replica_quarantine_bytes > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has set damaged data aside. Check its disk, and delete the copy once it is not needed."
+
       - alert: BastionProxyNearlyFull
         expr: bastion_proxy_connections > 0.9 * bastion_proxy_max_connections
         for: 10m

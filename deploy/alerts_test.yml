@@ -136,6 +136,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'bastion_replica_quarantine_bytes{job="c", instance="a"}', values: 0x30 5000x29}
+    alert_rule_test:
+      - {alertname: BastionDataSetAside, eval_time: 20m}
+      - alertname: BastionDataSetAside
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "a has set damaged data aside. Check its disk, and delete the copy once it is not needed."}
+
+  - interval: 1m
+    input_series:
       - {series: 'bastion_proxy_connections{job="c", instance="a"}', values: 15000x20 18000x39}
       - {series: 'bastion_proxy_max_connections{job="c", instance="a"}', values: 19000x60}
     alert_rule_test:

@@ -16,6 +16,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [tls](tls.md) | what a handshake costs, who may resume, and a first way of pacing that failed |
 | [audits](audits.md) | comparing replicas' states |
 | [storage](storage.md) | our own log, and Pebble |
+| [frame-secret](frame-secret.md) | telling the log's frames from a client's imitation, and keeping what is set aside |
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |
 | [recipes](recipes.md) | elections, groups and DNS, from what is cached |
 | [fencing](fencing.md) | what a guard can promise |

@@ -321,3 +321,11 @@
   It was seen only on the tests' disk, which does.
 - Found by: `TestEarlierFormatIsReadAndRaised`, which cuts the power at every sync of a start, in 20 runs of 100.
 - Fix: the folder is synced before a marker is made. Test: `TestManifestIsDurableBeforeAMarkerNamesIt`.
+
+## A client's bytes passed for the log's own
+
+- Symptom: after one file had been overwritten with imitations of frame heads, a clean restart made every replica set its data aside. A second quarantine then deleted the first.
+- Cause: recovery searches bytes that clients chose, and nothing in a frame's head was secret. See [frame-secret](frame-secret.md).
+- Why it was missed: every test wrote random bytes or zeros, which model a bad disk and not an adversary. The fuzzer accepted "damaged" as an answer to any input, and the simulator
+  does not run the real log. The tests of quarantine looked at the fresh directory, and never at whether the old data could still be read.
+- Fix: a secret in each frame, and numbered copies that are never deleted. Tests: `TestContentsInReusedSegmentsAreNotFrames`, `TestQuarantineKeepsEveryCopy`.

@@ -56,6 +56,9 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 		v := r.Vitals()
 		out.replica(v)
 		out.master(v)
+		if size, err := r.QuarantineBytes(); err == nil {
+			gauge(out, "replica_quarantine_bytes", "Data that this replica found damaged and set aside. Only an operator deletes it.", size)
+		}
 	}
 	status, _ := s.Status() // without one, there is no master to be known of
 	out.cell(status)

@@ -65,8 +65,11 @@ func TestBadContentsAreSetAsideAtTheStart(t *testing.T) {
 		t.Fatal("the contents are not in the store")
 	}
 	must(t, cell.Restart(2))
-	if cause, err := os.ReadFile(filepath.Join(cell.Configs[2].Dir, "quarantine", "CAUSE")); !strings.Contains(string(cause), "for at least one file") {
+	if cause, err := os.ReadFile(filepath.Join(cell.Configs[2].Dir, "quarantine", "1", "CAUSE")); !strings.Contains(string(cause), "for at least one file") {
 		t.Fatalf("set aside for %q, %v", cause, err)
+	}
+	if size, err := cell.Replicas[2].QuarantineBytes(); size < int64(len(trueContents)) {
+		t.Errorf("it reports %d bytes set aside, %v", size, err)
 	}
 	expectRepair(ctx, t, cell, c)
 }

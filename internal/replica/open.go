@@ -28,6 +28,7 @@ func lockDisk(cfg Config) (*disk, error) {
 // recover loads the disk. If it is damaged, recover sets it aside and starts
 // empty, to catch up from the other replicas (P7).
 func (d *disk) recover() (consensus.Disk, *state.State, error) {
+	defer d.warnOfQuarantine()
 	found, st, err := d.load()
 	if !errors.Is(err, storage.ErrDamaged) {
 		return found, st, err
@@ -39,6 +40,14 @@ func (d *disk) recover() (consensus.Disk, *state.State, error) {
 	found, st, err = d.load()
 	found.Damaged = true
 	return found, st, err
+}
+
+// warnOfQuarantine reminds the operator of the copies that were set aside, which nothing else removes.
+func (d *disk) warnOfQuarantine() {
+	if size, err := d.dir.QuarantineBytes(); err == nil && size > 0 {
+		d.logger.Warn("data that was set aside is kept for salvage; delete it once the cell is known to have lost nothing",
+			"path", d.dir.QuarantinePath(), "bytes", size)
+	}
 }
 
 func (d *disk) quarantine(cause error) error {

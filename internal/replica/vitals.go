@@ -24,3 +24,6 @@ func (r *Replica) Vitals() *Vitals { return r.vitals.Load() }
 
 // ProxyVitals describes the embedded proxy.
 func (r *Replica) ProxyVitals() relay.Vitals { return r.proxy.ProxyVitals() }
+
+// QuarantineBytes returns the room taken by data that this replica has set aside. It reads the disk.
+func (r *Replica) QuarantineBytes() (int64, error) { return r.disk.dir.QuarantineBytes() }

@@ -264,3 +264,17 @@ func (r *benchReplica) steady(withStore bool) {
 		}
 	}
 }
+
+// BenchmarkLogAppend times the framing of one entry, which is all that Append does short of the disk.
+func BenchmarkLogAppend(b *testing.B) {
+	for _, size := range []int{100, 64 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			l := &Log{outline: outline{segments: []segmentSpan{{id: 1}}}}
+			c := &change{entries: entriesOf(1, 1, make([]byte, size))}
+			for b.Loop() {
+				l.buf = l.buf[:0]
+				l.buffer(c)
+			}
+		})
+	}
+}

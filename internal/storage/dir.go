@@ -13,17 +13,16 @@ import (
 )
 
 // formatVersion covers everything in a data directory, down to what an entry means. It must rise
-// whenever an earlier release would misread something. Format 1 had no principals, no
-// register of interests and no contents apart from their nodes, and can still be read.
-const formatVersion = 2
+// whenever an earlier release would misread something. The log's frames had another layout
+// before format 3, so earlier directories are refused.
+const formatVersion = 3
 
 const (
-	identityName   = "BASTION"
-	lockName       = "LOCK"
-	logName        = "raft-log"
-	liveStoreName  = "STORE"
-	storePrefix    = "store-"
-	quarantineName = "quarantine"
+	identityName  = "BASTION"
+	lockName      = "LOCK"
+	logName       = "raft-log"
+	liveStoreName = "STORE"
+	storePrefix   = "store-"
 )
 
 // Identity says whose data a directory holds.
@@ -76,8 +75,6 @@ type Dir struct {
 	opts  Options
 	lock  io.Closer
 	empty bool
-	// earlier says that it was found labelled with an earlier format.
-	earlier bool
 	// unusable is why the Log and Store cannot be opened, if they cannot.
 	unusable error
 }
@@ -85,8 +82,8 @@ type Dir struct {
 var errUnformatted = errors.New("data directory is empty: format it first")
 
 // OpenDir locks the directory at path, creating it if need be. It fails with
-// ErrInUse, ErrForeign or ErrNewerFormat. A damaged directory does open, so that
-// it can be quarantined: OpenLog and OpenStore report the damage.
+// ErrInUse, ErrForeign, ErrOlderFormat or ErrNewerFormat. A damaged directory does open,
+// so that it can be quarantined: OpenLog and OpenStore report the damage.
 func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	opts = opts.withDefaults()
 	d := &Dir{root: folder{opts.FS, path}, id: id, opts: opts}
@@ -120,7 +117,7 @@ func (d *Dir) inspect() error {
 	var label identityLabel
 	err = d.root.readLabel(identityName, &label)
 	if err == nil {
-		d.empty, d.unusable, d.earlier = false, nil, label.Format < formatVersion
+		d.empty, d.unusable = false, nil
 		return d.checkIdentity(label)
 	} else if !errors.Is(err, ErrDamaged) {
 		return err
@@ -142,6 +139,10 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 	case label.Format > formatVersion:
 		return fmt.Errorf("%s was %w (format %d; this one reads %d): upgrade this program",
 			d.root.path, ErrNewerFormat, label.Format, formatVersion)
+	case label.Format < formatVersion:
+		return fmt.Errorf("%s was %w (format %d; this one reads %d), and has not been changed: "+
+			"run the cell with the program that wrote it, take a backup, and restore that with this program",
+			d.root.path, ErrOlderFormat, label.Format, formatVersion)
 	case label.Cell != d.id.Cell:
 		return fmt.Errorf("%w: %s belongs to cell %q, not %q; correct the cell's name or choose another directory",
 			ErrForeign, d.root.path, label.Cell, d.id.Cell)
@@ -168,16 +169,15 @@ func isStrange(name string) bool {
 func (d *Dir) Empty() bool { return d.empty }
 
 // Format gives an empty directory its identity, an empty Log and an empty Store.
-// After a crash the directory has all three or is still empty.
+// After a crash the directory has all three or is still empty. What an interrupted
+// Format or Quarantine has left in it is set aside, not deleted.
 func (d *Dir) Format() error {
 	if !d.empty {
 		return fmt.Errorf("%s already holds a replica's data; choose an empty directory", d.root.path)
 	}
 	err := inOrder(
 		d.draftIdentity,
-		func() error {
-			return d.eachContents(func(name string) error { return d.root.fs.RemoveAll(d.root.join(name)) })
-		},
+		d.setContentsAside,
 		func() error { return createLog(d.root.sub(logName)) },
 		func() error { return createStore(d.root, d.opts) },
 		func() error { return d.root.commitLabel(identityName) },
@@ -189,63 +189,11 @@ func (d *Dir) Format() error {
 	return nil
 }
 
-// Quarantine moves the directory's contents into its quarantine folder, in place
-// of any earlier ones and with a note of the cause, and formats it afresh. The
-// Log and Store must be closed. After a crash the directory is as it was, or empty.
-func (d *Dir) Quarantine(cause error) error {
-	aside := d.root.sub(quarantineName)
-	move := func(name string) error {
-		if err := d.root.fs.Rename(d.root.join(name), aside.join(name)); err != nil {
-			return err
-		}
-		return errors.Join(aside.sync(), d.root.sync())
-	}
-	err := inOrder(
-		func() error { return d.root.fs.RemoveAll(aside.path) },
-		aside.create,
-		func() error { return aside.write("CAUSE", []byte(cause.Error()+"\n")) },
-		d.draftIdentity,
-		func() error { return d.eachContents(move) },
-	)
-	if err != nil {
-		return fmt.Errorf("quarantine %s: %w", d.root.path, err)
-	}
-	d.empty, d.unusable = true, errUnformatted
-	return d.Format()
-}
-
 func (d *Dir) draftIdentity() error {
 	if err := d.root.draftLabel(identityName, identityLabel{formatVersion, d.id}); err != nil {
 		return err
 	}
 	return d.root.sync()
-}
-
-// raiseFormat shuts out earlier releases, before this one writes what they would misread.
-func (d *Dir) raiseFormat() error {
-	if !d.earlier {
-		return nil
-	}
-	return inOrder(d.draftIdentity, func() error { return d.root.commitLabel(identityName) })
-}
-
-// eachContents visits the replica's data. The identity sorts first, so a
-// directory that is being taken apart never passes for a whole one.
-func (d *Dir) eachContents(visit func(name string) error) error {
-	names, err := d.root.fs.List(d.root.path)
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		if !isContents(name) {
-			continue
-		}
-		if err := visit(name); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Close unlocks the directory. Close the Log and Store first.

@@ -5,10 +5,12 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func TestOpenDirRefuses(t *testing.T) {
@@ -99,32 +101,41 @@ func TestQuarantineStartsAfreshAfterAnyLoss(t *testing.T) {
 		if entries, index, err := start(t, fs); entries != 0 || index != 0 || err != nil {
 			t.Errorf("loss %d: restarted with %d entries, index %d, %v", i, entries, index, err)
 		}
-		if note := readFile(fs, path.Join(testPath, quarantineName, "CAUSE")); string(note) != cause.Error()+"\n" {
+		aside := path.Join(quarantineName, strconv.Itoa(i+1))
+		if note := readFile(fs, path.Join(testPath, aside, causeName)); string(note) != cause.Error()+"\n" {
 			t.Errorf("loss %d: the note says %q", i, note)
 		}
-		if kept := filesIn(fs, quarantineName); len(kept) < 4 || len(kept) > 5 {
+		if kept := filesIn(fs, aside); len(kept) < 4 || len(kept) > 5 {
 			t.Errorf("loss %d: quarantine holds %v", i, kept)
 		}
 	}
 }
 
-func TestEarlierFormatIsReadAndRaised(t *testing.T) {
+func TestOlderFormatIsRefusedUntouched(t *testing.T) {
 	disk := filledDisk()
 	root := folder{disk, testPath}
-	check(errors.Join(root.draftLabel(identityName, identityLabel{1, testID}), root.commitLabel(identityName)))
+	check(errors.Join(root.draftLabel(identityName, identityLabel{2, testID}), root.commitLabel(identityName)))
+	disk.beforeChange(func(op errorfs.Op) error {
+		t.Errorf("changed %s", op.Path)
+		return nil
+	})
+	if _, err := OpenDir(testPath, testID, testOptions(disk)); !errors.Is(err, ErrOlderFormat) || !strings.Contains(err.Error(), "backup") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestStartSurvivesPowerCutAtEverySync(t *testing.T) {
+	disk := filledDisk()
 	var survivors []*vfs.MemFS
 	disk.cutPowerAtEverySync(func(left *vfs.MemFS) { survivors = append(survivors, left) })
-	startsRaised := func(fs vfs.FS) {
-		entries, index, err := start(t, fs)
-		var label identityLabel
-		check(folder{fs, testPath}.readLabel(identityName, &label))
-		if entries != 1 || index != 1 || err != nil || label.Format == 1 {
-			t.Errorf("started with %d entries, index %d, %v, and left format %d", entries, index, err, label.Format)
+	startsWhole := func(fs vfs.FS) {
+		if entries, index, err := start(t, fs); entries != 1 || index != 1 || err != nil {
+			t.Errorf("started with %d entries, index %d, %v", entries, index, err)
 		}
 	}
-	startsRaised(disk)
+	startsWhole(disk)
 	for _, left := range survivors {
-		startsRaised(left)
+		startsWhole(left)
 	}
 }
 
@@ -135,9 +146,65 @@ func TestQuarantineIsAllOrNothing(t *testing.T) {
 	var survivors []*vfs.MemFS
 	disk.cutPowerAtEverySync(func(left *vfs.MemFS) { survivors = append(survivors, left) })
 	check(d.Quarantine(ErrDamaged))
-	for _, left := range survivors {
-		if entries, index, err := start(t, left); uint64(entries) != index || err != nil {
-			t.Fatalf("restarted with %d entries, index %d, %v", entries, index, err)
+	for i, left := range survivors {
+		entries, index, err := start(t, left)
+		if uint64(entries) != index || err != nil {
+			t.Fatalf("cut %d: restarted with %d entries, index %d, %v", i, entries, index, err)
+		}
+		if entries == 0 && wholeCopies(left) == 0 {
+			t.Fatalf("cut %d: the data is neither in use nor set aside", i)
 		}
 	}
+}
+
+func TestQuarantineKeepsEveryCopy(t *testing.T) {
+	disk := filledDisk()
+	d := must(OpenDir(testPath, testID, testOptions(disk)))
+	var room int64
+	for i := range 12 {
+		check(d.Quarantine(ErrDamaged))
+		before := room
+		room = must(d.QuarantineBytes())
+		if copies := filesIn(disk, quarantineName); len(copies) != i+1 || room <= before {
+			t.Fatalf("after %d times the quarantine holds %v, in %d bytes", i+1, copies, room)
+		}
+	}
+	if wholeCopies(disk) != 1 {
+		t.Error("the first copy has not been kept whole")
+	}
+}
+
+func TestQuarantineOnAFullDiskLosesNothing(t *testing.T) {
+	for n := 0; ; n++ {
+		disk := filledDisk()
+		d := must(OpenDir(testPath, testID, testOptions(disk)))
+		failed := disk.failAt(n, true)
+		_ = d.Quarantine(ErrDamaged) // what it leaves is checked below
+		if !failed() {
+			return
+		}
+		disk.beforeChange(nil)
+		check(d.Close())
+		if entries, _, err := start(t, disk); err != nil || entries+wholeCopies(disk) != 1 {
+			t.Fatalf("change %d failed: restarted with %d entries and %d copies, %v", n, entries, wholeCopies(disk), err)
+		}
+	}
+}
+
+// wholeCopies counts the copies in the quarantine folder that hold all that filledDisk wrote.
+func wholeCopies(fs vfs.FS) (copies int) {
+	quarantine := folder{fs, testPath}.sub(quarantineName)
+	for _, name := range must(quarantine.list()) {
+		d := &Dir{root: quarantine.sub(name), opts: testOptions(fs).withDefaults()}
+		l, got, err := d.OpenLog()
+		if err != nil {
+			continue
+		}
+		if s, err := d.OpenStore(1); err == nil {
+			copies += len(got.Entries)
+			check(s.Close())
+		}
+		check(l.Close())
+	}
+	return copies
 }

@@ -11,7 +11,7 @@
 //	raft-log/    the Log's segments
 //	STORE        names the live store-N
 //	store-N/     a Pebble database: the Store, or a snapshot being staged
-//	quarantine/  the last contents that were found damaged
+//	quarantine/  a numbered copy of the contents for each time that they were found damaged
 //
 // The Store must never be behind the start of the Log, so callers keep two rules:
 //
@@ -43,6 +43,9 @@ var (
 
 	// ErrNewerFormat means that a later release wrote the directory or snapshot.
 	ErrNewerFormat = errors.New("written by a newer release of Bastion")
+
+	// ErrOlderFormat means that the directory was written in a format that is no longer read.
+	ErrOlderFormat = errors.New("written by an older release of Bastion")
 
 	// ErrBadSnapshot means that a snapshot stream is corrupt or cut short. It
 	// says nothing against the reader's own disk.

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -43,6 +44,16 @@ func (f folder) create() error {
 		return err
 	}
 	return parent.sync()
+}
+
+// list returns the names in the folder, sorted. A folder that does not exist has none.
+func (f folder) list() ([]string, error) {
+	names, err := f.fs.List(f.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
 }
 
 // sync makes the folder's list of names durable.

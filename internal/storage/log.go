@@ -37,6 +37,7 @@ const (
 // that error, since what a failed write or sync left on disk is unknown.
 // A Log is not safe for concurrent use.
 type Log struct {
+	secret      logSecret
 	outline     outline
 	upkeep      *upkeep
 	segmentSize int64
@@ -53,7 +54,7 @@ type Log struct {
 // createLog makes an empty Log.
 func createLog(dir folder) error {
 	const first segmentID = 1
-	frame := first.appendFrame(nil, 0, 0, &change{flags: setsStart, start: logStart{segment: first}})
+	frame := newLogSecret().tag(first).appendFrame(nil, 0, 0, &change{flags: setsStart, start: logStart{segment: first}})
 	return inOrder(dir.create, func() error { return dir.write(first.name(), frame) }, dir.sync)
 }
 
@@ -155,7 +156,7 @@ func (l *Log) Close() error {
 func (l *Log) size() int64 { return l.written + int64(len(l.buf)) }
 
 func (l *Log) buffer(c *change) {
-	l.buf = l.outline.current().id.appendFrame(l.buf, l.size(), l.synced, c)
+	l.buf = l.secret.tag(l.outline.current().id).appendFrame(l.buf, l.size(), l.synced, c)
 }
 
 func (l *Log) record(c *change) error {

@@ -298,7 +298,7 @@ func TestLogCutsAndReportsTornTail(t *testing.T) {
 		fs := afterPowerCut(disk.mem)
 		flipBit(fs, file, offset)
 		expectTorn(fs, offset)
-		if offset >= whole+4 { // less than a tag leaves no trace
+		if offset >= whole+lengthAt { // less than a tag leaves no trace
 			fs = afterPowerCut(disk.mem)
 			writeFile(fs, file, readFile(fs, file)[:offset])
 			expectTorn(fs, offset)
@@ -350,13 +350,14 @@ func TestLogSyncDoesNotWaitForUpkeep(t *testing.T) {
 // The input is tried both as a segment and, to get past the checksums, as a frame's payload.
 func FuzzSegment(f *testing.F) {
 	const id segmentID = 1
-	opening := id.appendFrame(nil, 0, 0, &change{flags: setsStart, start: logStart{segment: id}})
+	tag := logSecret(0xba57109c).tag(id)
+	opening := tag.appendFrame(nil, 0, 0, &change{flags: setsStart, start: logStart{segment: id}})
 	c := &change{flags: setsHard | setsMeta, meta: []byte("m"), entries: []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("x")}}}
 	f.Add(c.appendTo(nil))
-	f.Add(id.appendFrame(slices.Clone(opening), int64(len(opening)), 0, c))
+	f.Add(tag.appendFrame(slices.Clone(opening), int64(len(opening)), 0, c))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		framed := slices.Concat(opening, make([]byte, frameHeadLen), input)
-		id.sealFrame(framed[len(opening):], int64(len(opening)), 0)
+		tag.sealFrame(framed[len(opening):], int64(len(opening)), 0)
 		for _, segment := range [][]byte{input, framed} {
 			fs := newLogDisk().mem
 			writeFile(fs, fs.PathJoin(testPath, logName, id.name()), segment)

@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,7 +33,7 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 		return nil, nil, d.unusable
 	}
 	r := recovery{dir: d.root.sub(logName)}
-	if err := inOrder(d.raiseFormat, r.list, r.replay, r.trim); err != nil {
+	if err := inOrder(r.list, r.readSecret, r.replay, r.trim); err != nil {
 		return nil, nil, fmt.Errorf("recover raft log: %w", err)
 	}
 	log, err := r.resume(d.opts)
@@ -55,6 +54,7 @@ func (d *Dir) OpenLog() (*Log, *Recovered, error) {
 type recovery struct {
 	dir            folder
 	oldest, newest segmentID // of the files present, used or spare
+	secret         logSecret
 	outline        outline
 	entries        []*raftpb.Entry // consecutive
 	end            int64           // of the last good frame in the current segment
@@ -62,8 +62,8 @@ type recovery struct {
 }
 
 func (r *recovery) list() error {
-	names, err := r.dir.fs.List(r.dir.path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	names, err := r.dir.list()
+	if err != nil {
 		return err
 	}
 	var ids []segmentID
@@ -79,9 +79,22 @@ func (r *recovery) list() error {
 	return nil
 }
 
+// readSecret learns the secret from the oldest file, which is never a spare.
+func (r *recovery) readSecret() error {
+	data, err := r.dir.read(r.oldest.name())
+	if err != nil {
+		return err
+	}
+	var ok bool
+	if r.secret, ok = readLogSecret(r.oldest, data); !ok {
+		return damaged("%s is corrupt at offset 0", r.dir.join(r.oldest.name()))
+	}
+	return nil
+}
+
 func (r *recovery) read(id segmentID) (segmentImage, error) {
 	data, err := r.dir.read(id.name())
-	return segmentImage{id, data}, err
+	return segmentImage{id, r.secret.tag(id), data}, err
 }
 
 // replay follows the chain of segments to its end.
@@ -192,7 +205,7 @@ func (r *recovery) resume(opts Options) (*Log, error) {
 		return nil, errors.Join(err, next.Close())
 	}
 	// For the same reason nothing in this one counts as synced yet.
-	l := &Log{outline: r.outline, upkeep: upkeep, segmentSize: opts.SegmentSize, file: file, written: r.end}
+	l := &Log{secret: r.secret, outline: r.outline, upkeep: upkeep, segmentSize: opts.SegmentSize, file: file, written: r.end}
 	if err := l.commit(next); err != nil {
 		return nil, errors.Join(err, l.file.Close())
 	}

@@ -2,29 +2,44 @@ package storage
 
 // A segment is a file of frames, each holding one change to the Log:
 //
-//	tag      4 bytes  from the segment's number; lets recovery search for frames
+//	tag      8 bytes  the Log's secret XOR the segment's number; lets recovery search for frames
 //	length   4        of the payload
 //	synced   8        how much of this segment was durable when the frame was written
 //	sum      4        CRC-32C of the payload
-//	headSum  4        CRC-32C of length, synced and sum, the segment's number and the frame's offset
+//	headSum  4        CRC-32C of the four fields above and the frame's offset
 //	payload
 //
 // Files are reused without being cleared, because overwriting syncs faster than
-// growing. What an earlier life left behind fails headSum, as does a frame that
-// the disk wrote in the wrong place.
+// growing. The frames that an earlier use left behind have another tag, and a
+// frame that the disk wrote in the wrong place fails headSum.
 //
 // A power cut may keep any subset of the blocks written since the last sync, so
 // a good frame after a bad one does not prove damage. A good frame whose synced
 // lies beyond the bad one does.
+//
+// To find such a frame, recovery has to search bytes that clients chose: the
+// payloads of broken frames, and whatever a reused file still holds. Anybody can
+// compute a checksum, so it is the secret that tells a frame from an imitation.
+// The secret is drawn when the Log is created and is never sent or logged.
+// Recovery reads it from the first frame of a file, where no payload ever lies.
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"iter"
 )
 
-const frameHeadLen = 24
+// These are the offsets of the fields in a frame's head, after the tag.
+const (
+	lengthAt     = 8
+	syncedAt     = 12
+	sumAt        = 20
+	headSumAt    = 24
+	frameHeadLen = 28
+)
 
 var le = binary.LittleEndian
 
@@ -38,48 +53,69 @@ func parseSegmentName(name string) (id segmentID, ok bool) {
 	return id, err == nil && id.name() == name
 }
 
-// tag is scrambled so as not to resemble zeros or small numbers.
-func (id segmentID) tag() uint32 { return uint32(id) ^ 0xba57109c }
+// A logSecret is a random number that belongs to one Log.
+type logSecret uint64
 
-func (id segmentID) headSum(head []byte, offset int64) uint32 {
-	var covered [32]byte
-	le.PutUint64(covered[0:], uint64(id))
-	le.PutUint64(covered[8:], uint64(offset))
-	copy(covered[16:], head[4:20])
+func newLogSecret() logSecret {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // it never fails
+	return logSecret(le.Uint64(b[:]))
+}
+
+// readLogSecret returns the secret of the Log that wrote data as segment id. It
+// reports false if the head of the first frame is broken.
+func readLogSecret(id segmentID, data []byte) (logSecret, bool) {
+	if len(data) < frameHeadLen {
+		return 0, false
+	}
+	tag := frameTag(le.Uint64(data))
+	return logSecret(tag) ^ logSecret(id), le.Uint32(data[headSumAt:]) == tag.headSum(data, 0)
+}
+
+// A frameTag begins every frame of one segment of one Log.
+type frameTag uint64
+
+func (s logSecret) tag(id segmentID) frameTag { return frameTag(s) ^ frameTag(id) }
+
+func (tag frameTag) headSum(head []byte, offset int64) uint32 {
+	var covered [headSumAt + 8]byte
+	le.PutUint64(covered[:], uint64(tag))
+	copy(covered[lengthAt:], head[lengthAt:headSumAt])
+	le.PutUint64(covered[headSumAt:], uint64(offset))
 	return crc32.Checksum(covered[:], castagnoli)
 }
 
 // appendFrame appends c to buf as a frame that will lie at offset.
-func (id segmentID) appendFrame(buf []byte, offset, synced int64, c *change) []byte {
+func (tag frameTag) appendFrame(buf []byte, offset, synced int64, c *change) []byte {
 	start := len(buf)
 	buf = c.appendTo(append(buf, make([]byte, frameHeadLen)...))
-	id.sealFrame(buf[start:], offset, synced)
+	tag.sealFrame(buf[start:], offset, synced)
 	return buf
 }
 
 // sealFrame fills in the head of a frame whose payload is in place.
-func (id segmentID) sealFrame(frame []byte, offset, synced int64) {
+func (tag frameTag) sealFrame(frame []byte, offset, synced int64) {
 	head, payload := frame[:frameHeadLen], frame[frameHeadLen:]
-	le.PutUint32(head[0:], id.tag())
-	le.PutUint32(head[4:], uint32(len(payload)))
-	le.PutUint64(head[8:], uint64(synced))
-	le.PutUint32(head[16:], crc32.Checksum(payload, castagnoli))
-	le.PutUint32(head[20:], id.headSum(head, offset))
+	le.PutUint64(head, uint64(tag))
+	le.PutUint32(head[lengthAt:], uint32(len(payload)))
+	le.PutUint64(head[syncedAt:], uint64(synced))
+	le.PutUint32(head[sumAt:], crc32.Checksum(payload, castagnoli))
+	le.PutUint32(head[headSumAt:], tag.headSum(head, offset))
 }
 
 // A segmentImage is a segment read into memory.
 type segmentImage struct {
 	id   segmentID
+	tag  frameTag
 	data []byte
 }
 
 // head reports which of the two marks of a frame's head are present at offset.
 func (s segmentImage) head(offset int64) (tagged, summed bool) {
 	head := s.data[offset:]
-	if len(head) < frameHeadLen {
-		return len(head) >= 4 && le.Uint32(head) == s.id.tag(), false
-	}
-	return le.Uint32(head) == s.id.tag(), le.Uint32(head[20:]) == s.id.headSum(head, offset)
+	tagged = len(head) >= lengthAt && frameTag(le.Uint64(head)) == s.tag
+	summed = len(head) >= frameHeadLen && le.Uint32(head[headSumAt:]) == s.tag.headSum(head, offset)
+	return tagged, summed
 }
 
 // frame returns the payload of the frame at offset, if a whole one is there.
@@ -88,11 +124,28 @@ func (s segmentImage) frame(offset int64) (payload []byte, ok bool) {
 		return nil, false
 	}
 	head, rest := s.data[offset:], s.data[offset+frameHeadLen:]
-	length := int64(le.Uint32(head[4:]))
+	length := int64(le.Uint32(head[lengthAt:]))
 	if length > int64(len(rest)) {
 		return nil, false
 	}
-	return rest[:length], crc32.Checksum(rest[:length], castagnoli) == le.Uint32(head[16:])
+	return rest[:length], crc32.Checksum(rest[:length], castagnoli) == le.Uint32(head[sumAt:])
+}
+
+// heads searches from an offset for the sound heads of frames, and yields their offsets.
+func (s segmentImage) heads(from int64) iter.Seq[int64] {
+	tag := le.AppendUint64(nil, uint64(s.tag))
+	return func(yield func(int64) bool) {
+		for offset := from; ; offset++ {
+			skip := bytes.Index(s.data[offset:], tag)
+			if skip < 0 {
+				return
+			}
+			offset += int64(skip)
+			if _, summed := s.head(offset); summed && !yield(offset) {
+				return
+			}
+		}
+	}
 }
 
 // remains searches from offset for signs of frames. It reports whether there are
@@ -100,15 +153,8 @@ func (s segmentImage) frame(offset int64) (payload []byte, ok bool) {
 func (s segmentImage) remains(offset int64) (found bool, synced int64) {
 	tagged, summed := s.head(offset)
 	found = tagged || summed
-	tag := le.AppendUint32(nil, s.id.tag())
-	for ; ; offset++ {
-		skip := bytes.Index(s.data[offset:], tag)
-		if skip < 0 {
-			return found, synced
-		}
-		offset += int64(skip)
-		if _, summed := s.head(offset); summed {
-			found, synced = true, max(synced, int64(le.Uint64(s.data[offset+8:])))
-		}
+	for at := range s.heads(offset) {
+		found, synced = true, max(synced, int64(le.Uint64(s.data[at+syncedAt:])))
 	}
+	return found, synced
 }

@@ -205,6 +205,11 @@ var table = []mutant{
 	{"S1", "contents leave memory before they are saved", catcher{"state", "TestContentsSpillOnlyOnceSaved"},
 		in("state/contents.go", "path, old, n := e.path, e.old, e.next", "path, old, n := e.path, e.old, e.next; if n.isApart() { s.contents.saving = append(s.contents.saving, resident{path, n.generation, n.size()}) }")},
 
+	{"S2", "every log has the same secret", catcher{"storage", "TestContentsInReusedSegmentsAreNotFrames"},
+		in("storage/segment.go", "return logSecret(le.Uint64(b[:]))", "return 0xba57109c")},
+	{"S2", "setting data aside deletes the earlier copies", catcher{"storage", "TestQuarantineKeepsEveryCopy"},
+		in("storage/quarantine.go", "\t\tincoming.create,\n", "func() error { return d.root.fs.RemoveAll(d.QuarantinePath()) }, incoming.create,\n")},
+
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
 		in("consensus/restart.go", "if disk.lost() {", "if n.standing = proven; disk.lost() {")},
 	{"rejoin", "a replica with a damaged disk does not count as lost", catcher{"consensus", "TestDamageIsRememberedUntilMended"},
