@@ -13,6 +13,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [acls](acls.md) | revocation is invalidation; who pays for a file |
 | [proxies](proxies.md) | proxies spread the clients, and a client moves only once it has arrived |
 | [gateway](gateway.md) | gRPC and JSON, without trusting a gateway with time |
+| [tickets](tickets.md) | a ticket serves one change, and a release may arrive first |
 | [tls](tls.md) | what a handshake costs, who may resume, and a first way of pacing that failed |
 | [audits](audits.md) | comparing replicas' states |
 | [storage](storage.md) | our own log, and Pebble |

@@ -329,3 +329,12 @@
 - Why it was missed: every test wrote random bytes or zeros, which model a bad disk and not an adversary. The fuzzer accepted "damaged" as an answer to any input, and the simulator
   does not run the real log. The tests of quarantine looked at the fresh directory, and never at whether the old data could still be read.
 - Fix: a secret in each frame, and numbered copies that are never deleted. Tests: `TestContentsInReusedSegmentsAreNotFrames`, `TestQuarantineKeepsEveryCopy`.
+
+## The gateway gave one change another's result, and a release could be lost
+
+- Symptom: a write was acknowledged and never made; a repeated `Acquire` was refused while its session held the lock; a lock stayed held after its `Release`. See [tickets](tickets.md).
+- Cause: the cell knew a change by its number alone, `create` was a second change outside the ticket, and a release of nothing left no trace.
+- Found by: an independent review.
+- Why the checks missed it: the simulator and torture use the Go client, which numbers its changes correctly and cancels in the right lane. The gateway's own
+  tests under faults were correct callers too, and nothing changed the tree between a call and its repeat. The first case was known, and had been written down as a price.
+- Fix: fingerprints, `create` within the `Acquire`, and remembered cancellations. Tests: `internal/gateway/ticket_test.go`, and four mutants.

@@ -29,7 +29,7 @@ pooled: one is a pipe within the process, and its cost is lost in the noise. Thr
 **The caller numbers its changes.** A gateway cannot: the repeat may go to another. A free-form key, as HTTP APIs have, would need
 new replicated state and a rule for forgetting it. A ticket is the [lanes](lanes.md) that the cell has already, and for a caller that
 does one thing at a time it is a counter. The price is that a number used twice gets the first result. We refuse that where the
-reply is plainly another change's, and cannot where both are writes.
+reply is plainly another change's, and cannot where both are writes. (That was later [mended](tickets.md).)
 
 **A broken `Acquire` leaves its claim.** To withdraw it would be tidy, but a gateway cannot tell a caller that gave up from one that
 is calling again elsewhere, and may by now have been granted the lock there.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/wire"
 )
@@ -22,7 +21,6 @@ const askAgain = 500 * time.Millisecond
 var (
 	errNoMaster  = fmt.Errorf("%w: this gateway is in touch with no master; try another", bastion.ErrUnavailable)
 	errNoSession = pb.Errorf(pb.Code_INVALID, "give the secret of a session, from Open")
-	errNoNumber  = pb.Errorf(pb.Code_INVALID, "give the ticket a number: 1 for a session's first change, and higher for each one after")
 )
 
 // An exchange is one question put to the proxy in the name of a caller's session.
@@ -105,33 +103,4 @@ func (s service) request(ctx context.Context, session uint64, r *pb.Request) (*p
 		return nil, err
 	}
 	return reply, reply.Error.Err()
-}
-
-// change makes a change under the caller's own ticket, which is all that the
-// cell needs to do it at most once (P8).
-func (s service) change(ctx context.Context, t *api.Ticket, c *pb.Change) (*pb.Reply, error) {
-	switch {
-	case t.GetSession() == 0:
-		return nil, errNoSession
-	case t.Number == 0:
-		return nil, errNoNumber
-	}
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	c.Lane = t.Lane
-	reply, err := s.request(ctx, t.Session, &pb.Request{Id: t.Number, Change: c})
-	if errors.Is(err, bastion.ErrUnavailable) {
-		return nil, unsettled(err)
-	}
-	return reply, err
-}
-
-// unsettled is the error of a call that has a ticket and no answer.
-func unsettled(cause error) error {
-	return fmt.Errorf("%w (%w); call again with the same ticket", bastion.ErrUnknownOutcome, cause)
-}
-
-// errReused is for a reply that plainly belongs to another change than the one sent.
-func errReused(t *api.Ticket) error {
-	return pb.Errorf(pb.Code_INVALID, "number %d belongs to an earlier change of this session; give each change a higher one", t.Number)
 }

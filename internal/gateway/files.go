@@ -105,15 +105,10 @@ func (s service) commit(ctx context.Context, t *api.Ticket, ifHeld string, ops .
 		return &api.Committed{Revision: reply.GetRevision()}, err
 	}
 	reply, err := s.change(ctx, t, change)
-	switch {
-	case errors.Is(err, bastion.ErrExpired): // and what it remembered of an earlier attempt has gone with it
+	if errors.Is(err, bastion.ErrExpired) { // and what it remembered of an earlier attempt has gone with it
 		return nil, fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, err)
-	case err != nil:
-		return nil, err
-	case reply.Revision == 0:
-		return nil, errReused(t)
 	}
-	return &api.Committed{Revision: reply.Revision}, nil
+	return &api.Committed{Revision: reply.GetRevision()}, err
 }
 
 // guard makes a Txn depend on a sequencer, if one is given (P3).

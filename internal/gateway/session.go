@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -72,7 +71,7 @@ func lease(l *pb.Leases) *api.Lease {
 }
 
 func (s service) Close(ctx context.Context, r *api.SessionRequest) (*api.Done, error) {
-	last := &api.Ticket{Session: r.Session, Number: math.MaxUint64}
+	last := &api.Ticket{Session: r.Session, Number: closeNumber}
 	if _, err := s.change(ctx, last, &pb.Change{Close: true}); err != nil && !errors.Is(err, bastion.ErrExpired) {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 	}
 	key := request{c.Session, c.Request}
 	if ch := m.changes[key]; ch != nil {
-		ch.caller = ch.caller.yield(from)
+		ch.repeat(from, c.Change)
 		return
 	}
 	ch := &change{command: c, caller: from}
@@ -46,6 +46,18 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 	}
 	m.changes[key] = ch
 	m.accept(ch)
+}
+
+// repeat takes a request that has the number of a change on its way. If it is
+// the same change, its caller is the one to get the reply. If not, the caller
+// must ask again, and then the state will decide between the two.
+func (ch *change) repeat(from caller, c *pb.Change) {
+	first := ch.command.Change
+	if c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() {
+		from.fail(errOverloaded)
+		return
+	}
+	ch.caller = ch.caller.yield(from)
 }
 
 // accept starts a change on its way. The master's own start here: nothing refuses them.

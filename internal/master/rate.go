@@ -55,7 +55,7 @@ func (m *Master) ration(sess *state.Session, c *pb.Command) bool {
 		ok = !m.futile(sess, c) || r.futile.admits(m.now, refusalsPerSecond)
 	case r.writes.admits(m.now, limit):
 	case r.refusals.admits(m.now, refusalsPerSecond):
-		c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane}, state.OverQuota(sess.Principal(), limit, "writes a second")
+		c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, state.OverQuota(sess.Principal(), limit, "writes a second")
 	default:
 		ok = false
 	}

@@ -91,6 +91,8 @@ func (c *Change) validate() *Error {
 	switch {
 	case !exactlyOne(c.Txn != nil, c.Acquire != nil, c.Release != 0, c.Close, c.Quota != nil):
 		return Errorf(Code_INVALID, "a change must do exactly one thing")
+	case c.Cancel && c.Release == 0:
+		return Errorf(Code_INVALID, "only a release can cancel a claim")
 	case c.Lane >= MaxLanes:
 		return Errorf(Code_INVALID, "lane %d is not below %d", c.Lane, MaxLanes)
 	case c.Quota != nil:

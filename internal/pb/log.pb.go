@@ -204,7 +204,7 @@ type Command struct {
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	Request       uint64                 `protobuf:"varint,2,opt,name=request,proto3" json:"request,omitempty"`
 	Invalidated   []string               `protobuf:"bytes,3,rep,name=invalidated,proto3" json:"invalidated,omitempty"` // the only names that it may touch
-	Refusal       *Error                 `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`        // the result of a change that is over its rate, of which only the lane is left
+	Refusal       *Error                 `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`        // the result of a change that is over its rate, of which only the lane and fingerprint are left
 	Change        *Change                `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	Open          *Open                  `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
 	Expire        bool                   `protobuf:"varint,6,opt,name=expire,proto3" json:"expire,omitempty"`
@@ -397,6 +397,7 @@ type SessionRecord struct {
 	Lanes         []*Reply               `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Principal     *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	Evicted       bool                   `protobuf:"varint,4,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Cancelled     []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"` // claims that were released before they were made, in rising order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *SessionRecord) GetEvicted() bool {
 		return x.Evicted
 	}
 	return false
+}
+
+func (x *SessionRecord) GetCancelled() []uint64 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
 }
 
 // Interests are saved as a register of their gains and losses: see state/register.go.
@@ -917,12 +925,13 @@ const file_log_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x16\n" +
 	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
-	"\aaudited\x18\x04 \x01(\tR\aaudited\"\x97\x01\n" +
+	"\aaudited\x18\x04 \x01(\tR\aaudited\"\xb5\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
-	"\aevicted\x18\x04 \x01(\bR\aevicted\"q\n" +
+	"\aevicted\x18\x04 \x01(\bR\aevicted\x12\x1c\n" +
+	"\tcancelled\x18( \x03(\x04R\tcancelled\"q\n" +
 	"\x0eRegisterRecord\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1d\n" +
 	"\n" +

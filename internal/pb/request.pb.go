@@ -386,6 +386,7 @@ type Reply struct {
 	Findings      *Findings              `protobuf:"bytes,9,opt,name=findings,proto3" json:"findings,omitempty"`
 	Usage         []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
 	Revalidated   *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the Change whose result this is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +496,13 @@ func (x *Reply) GetRevalidated() *Revalidated {
 		return x.Revalidated
 	}
 	return nil
+}
+
+func (x *Reply) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
 }
 
 type Error struct {
@@ -1295,15 +1303,21 @@ func (x *DirEntry) GetEphemeral() bool {
 
 // A Change takes effect at most once. The cell remembers the last request of
 // each of a session's lanes, repeats its result if asked again, and refuses
-// any earlier one. Exactly one field other than lane is set.
+// any earlier one. Exactly one of the fields from txn to quota is set.
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lane          uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
-	Txn           *Txn                   `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
-	Acquire       *Acquire               `protobuf:"bytes,3,opt,name=acquire,proto3" json:"acquire,omitempty"`
-	Release       uint64                 `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"` // a claim, held or waiting: the id of its Acquire
-	Close         bool                   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
-	Quota         *Quota                 `protobuf:"bytes,6,opt,name=quota,proto3" json:"quota,omitempty"` // replaces its principal's; for administrators
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lane    uint32                 `protobuf:"varint,1,opt,name=lane,proto3" json:"lane,omitempty"`
+	Txn     *Txn                   `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
+	Acquire *Acquire               `protobuf:"bytes,3,opt,name=acquire,proto3" json:"acquire,omitempty"`
+	Release uint64                 `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"` // a claim, held or waiting: the id of its Acquire
+	Close   bool                   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
+	Quota   *Quota                 `protobuf:"bytes,6,opt,name=quota,proto3" json:"quota,omitempty"` // replaces its principal's; for administrators
+	// An optional hash of the rest of the change. With it the cell can tell a repeat
+	// from another change that has the same id and lane, and refuses that as INVALID.
+	Fingerprint uint64 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// With release: if there is no such claim yet, refuse its Acquire should that
+	// arrive later, in whatever lane.
+	Cancel        bool `protobuf:"varint,41,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1392,20 @@ func (x *Change) GetQuota() *Quota {
 		return x.Quota
 	}
 	return nil
+}
+
+func (x *Change) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Change) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
 }
 
 // A Txn does all of its operations, in order, or none.
@@ -1548,6 +1576,7 @@ type Acquire struct {
 	Wait          bool                   `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`                            // queue if busy; Await then tells of the grant
 	LockDelay     int64                  `protobuf:"varint,4,opt,name=lock_delay,json=lockDelay,proto3" json:"lock_delay,omitempty"` // nanoseconds
 	IfInstance    uint64                 `protobuf:"varint,5,opt,name=if_instance,json=ifInstance,proto3" json:"if_instance,omitempty"`
+	Create        bool                   `protobuf:"varint,40,opt,name=create,proto3" json:"create,omitempty"` // first make an empty file, and its parents, if there is no node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1615,6 +1644,13 @@ func (x *Acquire) GetIfInstance() uint64 {
 		return x.IfInstance
 	}
 	return 0
+}
+
+func (x *Acquire) GetCreate() bool {
+	if x != nil {
+		return x.Create
+	}
+	return false
 }
 
 // Await is answered when a queued claim is granted or withdrawn. One whose
@@ -2450,7 +2486,7 @@ const file_request_proto_rawDesc = "" +
 	"\bpatience\x18\v \x01(\x03R\bpatience\x126\n" +
 	"\n" +
 	"revalidate\x18\f \x01(\v2\x16.bastion.v1.RevalidateR\n" +
-	"revalidate\"\xd1\x03\n" +
+	"revalidate\"\xf3\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2463,7 +2499,8 @@ const file_request_proto_rawDesc = "" +
 	"\bfindings\x18\t \x01(\v2\x14.bastion.v1.FindingsR\bfindings\x12'\n" +
 	"\x05usage\x18\n" +
 	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
-	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\"[\n" +
+	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12 \n" +
+	"\vfingerprint\x18( \x01(\x06R\vfingerprint\"[\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -2532,14 +2569,16 @@ const file_request_proto_rawDesc = "" +
 	"\bDirEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\bR\x03dir\x12\x1c\n" +
-	"\tephemeral\x18\x03 \x01(\bR\tephemeral\"\xc7\x01\n" +
+	"\tephemeral\x18\x03 \x01(\bR\tephemeral\"\x81\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04lane\x18\x01 \x01(\rR\x04lane\x12!\n" +
 	"\x03txn\x18\x02 \x01(\v2\x0f.bastion.v1.TxnR\x03txn\x12-\n" +
 	"\aacquire\x18\x03 \x01(\v2\x13.bastion.v1.AcquireR\aacquire\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\x04R\arelease\x12\x14\n" +
 	"\x05close\x18\x05 \x01(\bR\x05close\x12'\n" +
-	"\x05quota\x18\x06 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\"'\n" +
+	"\x05quota\x18\x06 \x01(\v2\x11.bastion.v1.QuotaR\x05quota\x12 \n" +
+	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06cancel\x18) \x01(\bR\x06cancel\"'\n" +
 	"\x03Txn\x12 \n" +
 	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\"\xbf\x03\n" +
 	"\x02Op\x12'\n" +
@@ -2564,7 +2603,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\x06DELETE\x10\x04\x12\v\n" +
 	"\aSET_ACL\x10\x05B\x10\n" +
-	"\x0e_if_generation\"\x89\x01\n" +
+	"\x0e_if_generation\"\xa1\x01\n" +
 	"\aAcquire\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\bR\x06shared\x12\x12\n" +
@@ -2572,7 +2611,8 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"lock_delay\x18\x04 \x01(\x03R\tlockDelay\x12\x1f\n" +
 	"\vif_instance\x18\x05 \x01(\x04R\n" +
-	"ifInstance\"\x1d\n" +
+	"ifInstance\x12\x16\n" +
+	"\x06create\x18( \x01(\bR\x06create\"\x1d\n" +
 	"\x05Await\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\x04R\x05claim\"a\n" +
 	"\tSequencer\x12\x12\n" +

@@ -75,20 +75,21 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	}
 	s.commit(d)
 
-	out.Reply = &pb.Reply{Id: c.Request, Error: err}
+	out.Reply = &pb.Reply{Id: c.Request, Error: err, Fingerprint: c.Change.GetFingerprint()}
 	switch {
 	case c.Refusal != nil:
 		out.Reply.Error = c.Refusal
 	case ends(c):
 		s.end(sess, c.Expire, out)
 		return
+	case err != nil:
 	case c.Change.Acquire != nil:
 		out.Reply.Grant, out.Reply.Error = s.acquire(sess, c.Request, c.Change.Acquire)
 	case c.Change.Release != 0:
-		s.release(sess, c.Change.Release, out)
+		s.release(sess, c.Change, out)
 	case c.Change.Quota != nil:
 		out.Reply.Error = s.setQuota(sess, c.Change.Quota, out)
-	case err == nil:
+	default:
 		out.Reply.Revision, out.Notice = s.revision, administration(sess, c.Change.Txn)
 	}
 	s.remember(sess, c.Change.Lane, out.Reply)
@@ -119,7 +120,7 @@ func (s *State) Removals(c *pb.Command) int {
 
 // Additions returns at most how many directories the command would make without naming them.
 func (s *State) Additions(c *pb.Command) (n int) {
-	for _, op := range c.Change.GetTxn().GetOps() {
+	for _, op := range s.operations(c.Change) {
 		for dir, _ := name.Split(op.Path); op.Parents && s.tree.nodes[dir] == nil; dir, _ = name.Split(dir) {
 			n++
 		}

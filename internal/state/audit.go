@@ -124,8 +124,9 @@ func (h *auditor) session(sess *Session) {
 	h.account(sess.account)
 	h.numbers(slices.Sorted(maps.Keys(sess.claims))...)
 	for _, r := range sess.lanes {
-		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber())
+		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber(), r.Fingerprint)
 	}
+	h.numbers(sess.cancelled...)
 	var sum uint64 // the same in any order
 	one := auditor{sum: xxhash.New()}
 	for _, in := range sess.interests {

@@ -32,11 +32,15 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 	switch {
 	case ends(c):
 		return s.draftEnd(sess), nil
-	case c.Change.Txn == nil:
+	case c.Change.Acquire != nil && sess.cancelled.has(c.Request):
+		return nil, errCancelled
+	}
+	ops := s.operations(c.Change)
+	if len(ops) == 0 {
 		return nil, nil
 	}
 	d := s.newDraft(sess)
-	for _, op := range c.Change.Txn.Ops {
+	for _, op := range ops {
 		if err := d.do(op); err != nil {
 			return nil, err
 		}
@@ -45,6 +49,14 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 		return nil, err
 	}
 	return d, nil
+}
+
+// operations returns what a change would do to the tree if it were applied now.
+func (s *State) operations(c *pb.Change) []*pb.Op {
+	if a := c.GetAcquire(); a.GetCreate() && s.tree.nodes[a.Path] == nil {
+		return []*pb.Op{{Kind: pb.Op_CREATE, Path: a.Path, Parents: true, IfInstance: a.IfInstance}}
+	}
+	return c.GetTxn().GetOps()
 }
 
 func (s *State) draftEnd(sess *Session) *draft {

@@ -111,10 +111,13 @@ func (s *State) grant(l *lock, c *Claim) {
 	l.holders = append(l.holders, c)
 }
 
-func (s *State) release(sess *Session, id uint64, out *Outcome) {
-	if c := sess.claims[id]; c != nil {
-		delete(sess.claims, id)
+func (s *State) release(sess *Session, change *pb.Change, out *Outcome) {
+	switch c := sess.claims[change.Release]; {
+	case c != nil:
+		delete(sess.claims, c.ID)
 		s.withdraw(c, out)
+	case change.Cancel:
+		sess.cancelled.add(change.Release)
 	}
 }
 

@@ -107,7 +107,7 @@ func (s *State) record(key string) pb.Message {
 		return &pb.CellRecord{Revision: s.revision, Leases: s.leases, Barred: s.barred, Audited: s.audited}
 	case kindSession:
 		if sess := s.sessionIn(rest); sess != nil {
-			return &pb.SessionRecord{Id: sess.ID, Evicted: sess.Evicted, Lanes: slices.Clone(sess.lanes), Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}}
+			return &pb.SessionRecord{Id: sess.ID, Evicted: sess.Evicted, Lanes: slices.Clone(sess.lanes), Cancelled: slices.Clone(sess.cancelled), Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}}
 		}
 	case kindNode:
 		if n := s.tree.nodes[rest]; n != nil {
@@ -186,7 +186,7 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 	case kind == kindSession && len(rest) == tokenLen:
 		var r pb.SessionRecord
 		err := r.UnmarshalVT(value)
-		sess := &Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, lanes: r.Lanes}
+		sess := &Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, lanes: r.Lanes, cancelled: r.Cancelled}
 		s.sessions.add(sess)
 		s.enrol(sess, r.Principal)
 		return err

@@ -14,7 +14,10 @@ import (
 // ErrExpired answers whatever is asked in the name of a session that has ended.
 var ErrExpired = pb.Errorf(pb.Code_EXPIRED, "the session has ended; open a new one")
 
-var errSuperseded = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "a later change has taken this one's lane")
+var (
+	errSuperseded = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "a later change has taken this one's lane")
+	errReused     = pb.Errorf(pb.Code_INVALID, "this number belongs to a different change of the session; give each change a higher one")
+)
 
 // A Session is one client's standing with the cell. Its leases are not here:
 // they are times, and the master keeps them.
@@ -35,6 +38,7 @@ type Session struct {
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
 	ephemerals map[string]struct{}
 	claims     map[uint64]*Claim // by ID
+	cancelled  cancellations
 }
 
 type sessions struct {
@@ -156,8 +160,8 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 }
 
 // Recall returns the reply to a command that must not take effect: it already
-// has, or a later one has in its lane, or the session (nil) has ended. For a
-// command that is still to be done it returns nil. This is P8.
+// has, or another of the same or a higher number has in its lane, or the session
+// (nil) has ended. For a command that is still to be done it returns nil. This is P8.
 func (sess *Session) Recall(c *pb.Command) *pb.Reply {
 	if sess == nil {
 		return &pb.Reply{Id: c.Request, Error: ErrExpired}
@@ -166,6 +170,8 @@ func (sess *Session) Recall(c *pb.Command) *pb.Reply {
 		return nil
 	}
 	switch last := sess.lanes[c.Change.Lane]; {
+	case c.Request == last.Id && c.Change.Fingerprint != last.Fingerprint:
+		return &pb.Reply{Id: c.Request, Error: errReused}
 	case c.Request == last.Id:
 		return last
 	case c.Request < last.Id:

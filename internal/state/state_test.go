@@ -49,7 +49,7 @@ func (p *player) batch() *pb.Batch {
 	case n < 9:
 		return &pb.Batch{Lost: interest}
 	case n < 14:
-		c.Change.Acquire = &pb.Acquire{Path: p.path(), Shared: p.coin(), Wait: p.coin(), LockDelay: p.rand.Int64N(2)}
+		c.Change.Acquire = &pb.Acquire{Path: p.path(), Shared: p.coin(), Wait: p.coin(), LockDelay: p.rand.Int64N(2), Create: n == 13}
 	case n < 19 && len(sess.claims) > 0:
 		c.Change.Release = slices.Min(slices.Collect(maps.Keys(sess.claims)))
 	case n >= 40:

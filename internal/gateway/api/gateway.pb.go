@@ -303,7 +303,8 @@ func (x *WatchRequest) GetKnown() uint64 {
 }
 
 // A Ticket names one change of one session. However often the change is sent,
-// and wherever to, it takes effect at most once.
+// and wherever to, it takes effect at most once. A different change with the
+// same number and lane has no effect.
 type Ticket struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"` // the secret
@@ -945,11 +946,12 @@ func (x *AcquireRequest) GetLockDelay() *durationpb.Duration {
 	return nil
 }
 
+// A ReleaseRequest ends a claim that is held or waiting, and cancels one whose
+// Acquire has not reached the cell yet.
 type ReleaseRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A new number, in the lane of the Acquire unless that has been answered.
-	Ticket        *Ticket `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Claim         uint64  `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"` // the number of the Acquire's ticket
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"` // a new number, in any lane
+	Claim         uint64                 `protobuf:"varint,2,opt,name=claim,proto3" json:"claim,omitempty"`  // the number of the Acquire's ticket
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
