@@ -16,11 +16,11 @@ const module = "github.com/tallowmere/bastion"
 
 // cores lists the pure packages, with the others of this module that each may import.
 var cores = map[string][]string{
-	"state":     {"name", "pb"},
+	"state":     {"name", "pb", "version"},
 	"tally":     {},
 	"master":    {"clock", "pb", "state", "tally"},
 	"consensus": {"clock", "pb"},
-	"node":      {"clock", "pb", "state", "master", "consensus"},
+	"node":      {"clock", "pb", "state", "master", "consensus", "version"},
 	"session":   {"clock", "name", "pb"},
 	"relay":     {"clock", "pb"},
 }
@@ -69,7 +69,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"clock", "fair", "forward", "name", "pb", "session", "trust", "wire"} {
+	for _, pkg := range []string{"clock", "fair", "forward", "name", "pb", "session", "trust", "version", "wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {

@@ -16,6 +16,7 @@ type Status struct {
 	Epoch    uint64 // rises with each new master
 	Sessions uint64
 	Spare    int // how many more replicas can fail before the cell stops; one that is unproven has failed
+	Version  int // the cell's, which an operator raises after an upgrade; 0 if no replica knows it yet
 	Replicas []ReplicaStatus
 	Proxies  []ProxyStatus // those that stand alone, by address
 }
@@ -31,9 +32,13 @@ type ProxyStatus struct {
 // ReplicaStatus is one replica's part of a Status.
 type ReplicaStatus struct {
 	Name, Addr string
-	State      string // master, follower, candidate, unproven or unreachable
+	State      string // master, follower, candidate, unproven, halted or unreachable
 	Applied    uint64 // the index of the last log entry that it has applied
-	Detail     string // what it is waiting for, if anything
+	Detail     string // what it is waiting for, or why it has halted
+
+	// What it runs, and the cell versions which that supports. They are zero if it is unreachable.
+	Release                      string
+	OldestVersion, NewestVersion int
 }
 
 // statusTimeout is well above the time that a proxy gives replicas to report.
@@ -79,9 +84,12 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 		return Status{}, errors.New("the proxy has yet to reach a replica")
 	}
 	s := f.Replies[0].Status
-	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare)}
+	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version)}
 	for _, r := range s.Replicas {
-		status.Replicas = append(status.Replicas, ReplicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
+		status.Replicas = append(status.Replicas, ReplicaStatus{
+			Name: r.Name, Addr: r.Addr, State: r.State, Applied: r.Applied, Detail: r.Detail, Release: r.Program.GetRelease(),
+			OldestVersion: int(r.Program.GetOldestVersion()), NewestVersion: int(r.Program.GetNewestVersion()),
+		})
 	}
 	for _, p := range s.Proxies {
 		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients)})

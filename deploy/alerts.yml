@@ -31,6 +31,18 @@ groups:
         annotations:
           summary: "Replica {{ $labels.replica }} is unreachable or has not caught up."
 
+      - alert: BastionReplicaHalted
+        expr: max by (job, replica) (bastion_replica_state{state="halted"})
+        labels: {severity: page}
+        annotations:
+          summary: "Replica {{ $labels.replica }} has halted, and keeps its data. 'bastion status' says why."
+
+      - alert: BastionStatesDiffer
+        expr: sum by (job) (increase(bastion_replica_audit_disagreements_total[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "An audit has found that the replicas of {{ $labels.job }} differ. Stop any upgrade."
+
       - alert: BastionReplicaLagging
         expr: min by (job, replica) (bastion_lag_entries) > 5000
         for: 5m

@@ -51,6 +51,29 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'bastion_replica_state{job="c", replica="r1", state="follower"}', values: 1x60}
+      - {series: 'bastion_replica_state{job="c", replica="r2", state="halted"}', values: _x21 1x38}
+    alert_rule_test:
+      - {alertname: BastionReplicaHalted, eval_time: 20m}
+      - alertname: BastionReplicaHalted
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: c, replica: r2, severity: page}
+            exp_annotations: {summary: "Replica r2 has halted, and keeps its data. 'bastion status' says why."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_replica_audit_disagreements_total{job="c", instance="a"}', values: 0x20 1x39}
+    alert_rule_test:
+      - {alertname: BastionStatesDiffer, eval_time: 20m}
+      - alertname: BastionStatesDiffer
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: c, severity: page}
+            exp_annotations: {summary: "An audit has found that the replicas of c differ. Stop any upgrade."}
+
+  - interval: 1m
+    input_series:
       - {series: 'bastion_lag_entries{job="c", replica="r2"}', values: 10x20 9000x39}
     alert_rule_test:
       - {alertname: BastionReplicaLagging, eval_time: 20m}

@@ -52,6 +52,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
   export BASTION_CELL=127.0.0.1:7400
   bastion put /demo/greeting hello
   bastion lock /demo/primary -- sh -c 'echo I lead, as $BASTION_SEQUENCER'`,
+		Version:           describeProgram(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: g.settle,
@@ -72,7 +73,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	addGroup(root, "Access", g.acl(), g.quota())
 	addGroup(root, "Cells", g.status(), g.dev(), g.certs(), g.init(), g.serve(), g.proxy())
 	addGroup(root, "Questions", g.holders(), g.sessions(), g.session(), g.slow(), g.top())
-	addGroup(root, "Operations", g.handover(), g.member(), g.vouch(), g.evict(), g.backup(), g.verify(), g.restore())
+	addGroup(root, "Operations", g.handover(), g.member(), g.vouch(), g.raiseVersion(), g.evict(), g.backup(), g.verify(), g.restore())
 	g.addCompletion(root)
 	return root
 }

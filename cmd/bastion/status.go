@@ -3,10 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 type cellStatus struct {
@@ -17,6 +22,7 @@ type cellStatus struct {
 	Replicas []replicaStatus `json:"replicas"`
 	Proxies  []proxyStatus   `json:"proxies"`
 	Spare    int             `json:"spare"`
+	Version  int             `json:"version"`
 }
 
 type proxyStatus struct {
@@ -31,12 +37,16 @@ type replicaStatus struct {
 	State   string `json:"state"`
 	Applied uint64 `json:"applied"`
 	Detail  string `json:"detail,omitempty"`
+
+	Release       string `json:"release,omitempty"`
+	OldestVersion int    `json:"oldest_version,omitempty"`
+	NewestVersion int    `json:"newest_version,omitempty"`
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare}
+	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version}
 	for _, r := range s.Replicas {
-		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail})
+		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Release, r.OldestVersion, r.NewestVersion})
 	}
 	for _, p := range s.Proxies {
 		out.Proxies = append(out.Proxies, proxyStatus(p))
@@ -49,11 +59,37 @@ func (s cellStatus) String() string {
 	if s.Master == "" {
 		summary = fmt.Sprintf("cell %s: no master", s.Cell)
 	}
-	rows := []string{"REPLICA\tADDRESS\tSTATE\tAPPLIED\t"}
+	rows := []string{"REPLICA\tADDRESS\tSTATE\tAPPLIED\tSUPPORTS\t"}
 	for _, r := range s.Replicas {
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s", r.Name, r.Addr, r.State, r.Applied, r.Detail))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", r.Name, r.Addr, r.State, r.Applied, r.supports(), r.Detail))
 	}
-	return summary + "\n\n" + table(rows...) + proxyTable(s.Proxies)
+	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(s.Proxies)
+}
+
+func (r replicaStatus) supports() string {
+	if r.NewestVersion == 0 {
+		return "-"
+	}
+	return version.Range{Oldest: uint32(r.OldestVersion), Newest: uint32(r.NewestVersion)}.String()
+}
+
+// versionLine gives the cell's version, and says whether an upgrade is under way or ready to be finished.
+func (s cellStatus) versionLine() string {
+	if s.Version == 0 {
+		return ""
+	}
+	common, releases := math.MaxInt, map[string]bool{}
+	for _, r := range s.Replicas {
+		common = min(common, r.NewestVersion)
+		if r.Release != "" {
+			releases[r.Release] = true
+		}
+	}
+	line := fmt.Sprintf("\ncell version %d; running %s", s.Version, strings.Join(slices.Sorted(maps.Keys(releases)), " and "))
+	if common > s.Version {
+		line += fmt.Sprintf("; every replica supports version %d: see 'bastion raise-version --help'", common)
+	}
+	return line + "\n"
 }
 
 func margin(spare int) string {

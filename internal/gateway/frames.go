@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -24,8 +25,8 @@ func (s service) Frames(ctx context.Context, stream *frames) error {
 		return err
 	}
 	hello := first.Hello
-	if hello.GetVersion() != wire.Version || hello.Role != pb.Hello_CLIENT || first.Frame != nil {
-		return pb.Errorf(pb.Code_INVALID, "begin with a client's hello alone, of version %d", wire.Version)
+	if hello.GetVersion() == 0 || hello.Role != pb.Hello_CLIENT || first.Frame != nil {
+		return pb.Errorf(pb.Code_INVALID, "begin with a client's hello alone, with a version of the protocol: this end speaks %v", version.ClientProtocol)
 	}
 	nc, welcome, err := s.dial(ctx, hello)
 	if err != nil {

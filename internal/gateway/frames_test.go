@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/wire"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 type frames = connect.BidiStreamForClientSimple[api.FromClient, api.FromServer]
@@ -32,12 +32,12 @@ func (c *cell) ask(stream *frames, r *pb.Request) *pb.Reply {
 func TestFramesAreForClientsAsThemselves(t *testing.T) {
 	c := startCell(t, 1, replica.Config{})
 	g := c.gateways[0]
-	for _, hello := range []*pb.Hello{nil, {Version: wire.Version + 1}, {Version: wire.Version, Role: pb.Hello_PROXY}, {Version: wire.Version, Cell: "other"}} {
+	for _, hello := range []*pb.Hello{nil, {Version: version.ClientProtocol.Newest + 1}, {Version: version.ClientProtocol.Newest, Role: pb.Hello_PROXY}, {Version: version.ClientProtocol.Newest, Cell: "other"}} {
 		c.fails(errOf(c.connect(g, hello)), connect.CodeInvalidArgument, pb.Code_INVALID)
 	}
 
 	// A secret serves only the principal that it was given to.
-	stream := must(c.connect(g, &pb.Hello{Version: wire.Version, Principal: &pb.Principal{Name: "somebody-else"}}))
+	stream := must(c.connect(g, &pb.Hello{Version: version.ClientProtocol.Newest, Principal: &pb.Principal{Name: "somebody-else"}}))
 	opened := c.ask(stream, &pb.Request{Id: 1, Open: &pb.Open{}}).Opened
 	must(g.KeepAlive(c.ctx, &api.SessionRequest{Session: opened.Secret}))
 }
@@ -47,7 +47,7 @@ func TestAGatewayAcknowledgesForNobody(t *testing.T) {
 	c := startCell(t, 1, replica.Config{CacheLease: cacheLease})
 	g := c.gateways[0]
 	c.master()
-	stream := must(c.connect(g, &pb.Hello{Version: wire.Version}))
+	stream := must(c.connect(g, &pb.Hello{Version: version.ClientProtocol.Newest}))
 	leased := time.Now()
 	session := &api.SessionRequest{Session: c.ask(stream, &pb.Request{Id: 1, Open: &pb.Open{}}).Opened.Secret}
 	equal(c, c.ask(stream, &pb.Request{Id: 2, Read: &pb.Read{Name: "/f", Interest: 1}}).Answer.Cacheable, true)

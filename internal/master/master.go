@@ -26,9 +26,10 @@ var errUnopened = pb.Errorf(pb.Code_EXPIRED, "this connection has no session; op
 
 // Master is the master's part of a replica.
 type Master struct {
-	epoch uint64
-	state *state.State
-	now   clock.Instant // of the step being taken
+	epoch   uint64
+	version uint32 // the cell version that its entries carry
+	state   *state.State
+	now     clock.Instant // of the step being taken
 
 	links     []*link
 	listings  map[answerKey]*pb.Answer // made since the last Flush; they are dear to make
@@ -76,7 +77,7 @@ type Config struct {
 // (F1), but for those that changes were waiting for (F5).
 func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *pb.Bequest, waits *Waits) *Master {
 	m := &Master{
-		epoch: epoch, state: st, now: now,
+		epoch: epoch, version: st.VersionToPropose(), state: st, now: now,
 		listings:  map[answerKey]*pb.Answer{},
 		contested: map[string]*contest{},
 		fetches:   fetches{waiting: map[string][]read{}},

@@ -131,7 +131,8 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 	}
 	for now >= m.ProposeAt() {
 		p := m.unproposed[0]
-		p.batch.Gained = gained(p.reads)
+		p.batch.Version, p.batch.Gained = m.version, gained(p.reads)
+		p.batch.DropUnknown() // or every follower would halt (V2)
 		p.encoded = p.batch.SizeVT()
 		m.encoding = slices.Grow(m.encoding[:0], p.encoded)[:p.encoded]
 		if pb.EncodeInto(m.encoding, &p.batch); !appendToLog(m.encoding) {

@@ -75,7 +75,11 @@ func (out scrape) cell(s bastion.Status) {
 		if r.State != "unreachable" {
 			gauge(out, "applied_index", "The last log entry that a replica has applied.", r.Applied, "replica", r.Name)
 			gauge(out, "lag_entries", "How far a replica is behind the furthest.", newest-r.Applied, "replica", r.Name)
+			gauge(out, "newest_supported_version", "The newest cell version that a replica supports.", r.NewestVersion, "replica", r.Name, "release", r.Release)
 		}
+	}
+	if s.Version != 0 {
+		gauge(out, "cell_version", "The cell's version.", s.Version)
 	}
 	if s.Master != "" {
 		gauge(out, "epoch", "The master's epoch.", s.Epoch)
@@ -107,6 +111,7 @@ func (out scrape) replica(v *replica.Vitals) {
 	gauge(out, "replica_term", "This replica's term. It rises with each election, won or not.", v.Term)
 	gauge(out, "replica_vitals_age_seconds", "Since this replica's loop last reported; 0.1 at most, unless it is stalled.", clock.Now().Sub(v.Taken).Seconds())
 	out.counter("replica_elections_won_total", "Times that this replica has become master.", v.Offices)
+	out.counter("replica_audit_disagreements_total", "Audits in which another replica's hash was not this one's.", v.Disagreements)
 	out.histogram("replica_log_write_seconds", "Time to write a group of entries to the log and sync it.", &v.LogWrites)
 	gauge(out, "stored_nodes", "Files and directories.", v.Size.Nodes)
 	gauge(out, "stored_bytes", "Bytes in files.", v.Size.Bytes)

@@ -33,7 +33,8 @@ func (n *Node) Administer(now clock.Instant, r *pb.AdminRequest) *pb.AdminReply 
 	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
 	switch err := n.administer(now, r); {
 	case err == nil:
-	case errors.Is(err, errPending), errors.Is(err, errUncommitted), errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
+	case errors.Is(err, errPending), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
+		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
 		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
 	default:
 		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)
@@ -44,12 +45,16 @@ func (n *Node) Administer(now clock.Instant, r *pb.AdminRequest) *pb.AdminReply 
 func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	members := n.consensus.Position().Members()
 	switch {
+	case r.Vouch && n.halted != nil:
+		return n.halted
 	case r.Vouch:
 		return n.Vouch()
 	case !n.serving(now):
 		return consensus.ErrNotMaster
 	case r.Locate:
 		return nil
+	case r.RaiseVersion != nil:
+		return n.raiseVersion(r.RaiseVersion)
 	case r.Evict != 0:
 		if !n.master.Evict(now, r.Evict) {
 			return errUncommitted

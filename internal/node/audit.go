@@ -1,65 +1,117 @@
 package node
 
+// At each audit every replica hashes the same part of its state, and sends the
+// hash, in a digest, to all the others. Each judges only itself, so the master is
+// no arbiter. From the voters' hashes that it has received, a replica concludes (V4):
+//
+//	a majority share its hash                  it goes on
+//	a majority share another, and one of them  its state is damaged: it sets its data
+//	runs the same program                      aside, and is repaired
+//	a majority share another, and all of them  the programs may differ in a way that no version
+//	run other programs                         covers, and it may be the right one: it halts
+//	no hash can reach a majority               it halts, and so do all that it tells
+//	too few have answered                      it does not serve while as many share
+//	                                           some other hash as share its own
+
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// ErrDiverged is why a replica stops when an audit finds it out.
-var ErrDiverged = errors.New("this replica's state differs from the majority's")
-
-// maxAudits is how many audits a replica remembers the digests of.
-const maxAudits = 64
-
-// audits holds, for the newest audits, each replica's hash, ours included.
-//
-// Replicas send their digests straight to each other, and each judges only
-// itself. So the master is no arbiter: if it is the one that differs, it stops.
-type audits map[uint64]map[string]uint64
-
 // audit tells the others what we made of the audit at an index.
-func (n *Node) audit(index uint64, a *pb.Audit) {
-	self := n.cfg.Consensus.Name
-	digest := &pb.PeerDigest{Index: index, Hash: n.state.Audit(a)}
-	for _, r := range n.Replicas() {
-		if r.Name != self {
-			n.out.ToPeer(&pb.PeerMessage{From: self, To: r.Name, Digest: digest})
+func (n *Node) audit(now clock.Instant, index uint64, a *pb.Audit) {
+	digest := &pb.PeerDigest{Index: index, Hash: n.state.Audit(a), Program: n.program}
+	n.broadcast(digest)
+	record := n.audits.at(index)
+	record.own = digest
+	for _, m := range n.consensus.Position().Members() {
+		if !m.Learner {
+			record.voters = append(record.voters, m.Name)
 		}
 	}
-	n.compare(self, digest)
+	record.digests[n.cfg.Consensus.Name] = digest
+	n.judge(now, record)
 }
 
-// compare stops this replica if a majority agree on a hash that is not its own.
-func (n *Node) compare(from string, d *pb.PeerDigest) {
-	members := n.Replicas()
-	if pb.FindAddress(members, from) == nil {
-		return
-	}
-	hashes := n.audits[d.Index]
-	if hashes == nil {
-		hashes = map[string]uint64{}
-		if n.audits[d.Index] = hashes; len(n.audits) > maxAudits {
-			delete(n.audits, slices.Min(slices.Collect(maps.Keys(n.audits))))
+func (n *Node) broadcast(d *pb.PeerDigest) {
+	self := n.cfg.Consensus.Name
+	for _, r := range n.Replicas() {
+		if r.Name != self {
+			n.out.ToPeer(&pb.PeerMessage{From: self, To: r.Name, Digest: d})
 		}
 	}
-	hashes[from] = d.Hash
-	own, ok := hashes[n.cfg.Consensus.Name]
-	if !ok || n.diverged {
+}
+
+func (n *Node) hearDigest(now clock.Instant, from string, d *pb.PeerDigest) {
+	switch {
+	case pb.FindAddress(n.Replicas(), from) == nil:
+	case d.NoMajority:
+		n.haltCell(now, d.Index, "says "+from)
+	default:
+		record := n.audits.at(d.Index)
+		record.digests[from] = d
+		n.judge(now, record)
+	}
+}
+
+// judge acts on the digests of one audit, as the table above says.
+func (n *Node) judge(now clock.Instant, a *auditRecord) {
+	if a.own == nil || !a.differs() {
 		return
 	}
-	votes := map[uint64]int{}
-	for _, hash := range hashes {
-		if votes[hash]++; hash != own && votes[hash] > len(members)/2 {
-			n.diverged = true
-			n.out.Diverged(fmt.Errorf("%w: at log entry %d its hash is %016x, and theirs %016x", ErrDiverged, d.Index, own, hash))
-			return
-		}
+	if !a.counted {
+		a.counted = true
+		n.audits.disagreements++
 	}
-	if len(hashes) == len(members) && len(votes) > 1 && votes[own] <= len(members)/2 {
-		n.out.Notice(fmt.Sprintf("at log entry %d the replicas' states differ, and no majority agree", d.Index))
+	allies, rivals, unheard := a.sides()
+	majority := len(a.voters)/2 + 1
+	runsOurProgram := func(d *pb.PeerDigest) bool { return proto.Equal(d.Program, n.program) }
+	switch {
+	case len(rivals) >= majority && slices.ContainsFunc(rivals, runsOurProgram):
+		n.diverge(now, fmt.Errorf("%w: at log entry %d the hashes are %v", ErrDiverged, a.own.Index, a))
+	case len(rivals) >= majority:
+		n.Halt(now, fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that run another release (%v)", ErrDisputed, a.own.Index, a))
+	case max(len(allies), len(rivals))+unheard < majority:
+		n.haltCell(now, a.own.Index, a.String())
+	case len(rivals) >= max(len(allies), 1):
+		n.audits.doubts[a.own.Index] = a
+	default:
+		delete(n.audits.doubts, a.own.Index)
+	}
+}
+
+// haltCell halts this replica, which then tells the others to do the same.
+func (n *Node) haltCell(now clock.Instant, index uint64, evidence string) {
+	n.audits.verdict = &pb.PeerDigest{Index: index, NoMajority: true}
+	n.Halt(now, fmt.Errorf("%w: at log entry %d no majority can agree (%s)", ErrDisputed, index, evidence))
+}
+
+// repeatDigests reaches the replicas that missed a digest which matters, or were away.
+func (n *Node) repeatDigests(now clock.Instant) {
+	if now < n.audits.repeatAt {
+		return
+	}
+	n.audits.repeatAt = now.Add(pb.Heartbeat)
+	if n.audits.verdict != nil {
+		n.broadcast(n.audits.verdict)
+	} else if n.audits.inDoubt() {
+		n.broadcast(n.audits.oldestDoubt().own)
+	}
+}
+
+// yieldIfInDoubt hands over if this master has been in doubt for an election
+// timeout. Another replica may have more on its side, or have missed no digest.
+func (n *Node) yieldIfInDoubt(now clock.Instant) {
+	if n.master == nil || !n.audits.inDoubt() {
+		n.audits.yieldAt = now.Add(cmp.Or(n.cfg.Consensus.ElectionTimeout, consensus.DefaultElectionTimeout))
+	} else if now >= n.audits.yieldAt && n.consensus.HandOver(now, "", nil) == nil {
+		n.out.Notice("handing over: " + n.audits.describeDoubt())
 	}
 }

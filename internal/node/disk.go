@@ -10,6 +10,7 @@ import (
 func (n *Node) Written(now clock.Instant, w consensus.Write) {
 	if w.Install {
 		n.state, n.incoming, n.savedIndex = n.incoming, nil, w.Reset.Index
+		n.audits.forget()
 	}
 	n.consensus.Written(now, w)
 }
@@ -17,6 +18,9 @@ func (n *Node) Written(now clock.Instant, w consensus.Write) {
 // save hands over the state's changes together with the position that they
 // bring it to, so that no crash can part an entry from its effects.
 func (n *Node) save(now clock.Instant) {
+	if n.halted != nil {
+		return // the position may be past entries that were not applied
+	}
 	if n.saving || n.incoming != nil || now < n.saveAt {
 		return
 	}
@@ -24,7 +28,7 @@ func (n *Node) save(now clock.Instant) {
 		return
 	}
 	if at := n.consensus.Position(); at.Index > n.savedIndex || n.flush {
-		n.out.Save(Save{Position: at, Changes: n.state.TakeChanges(), Flush: n.flush})
+		n.out.Save(Save{Position: at, Version: n.state.Version(), Changes: n.state.TakeChanges(), Flush: n.flush})
 		n.saving, n.flush, n.savedIndex, n.saveAt = true, false, at.Index, now.Add(saveEvery)
 	}
 }
@@ -42,7 +46,7 @@ func (n *Node) Durable(index uint64) { n.consensus.Durable(index) }
 // it holds. If it is accepted, a Write will install it; that must come after
 // any Save that is under way.
 func (n *Node) OfferSnapshot(now clock.Instant, from string, term uint64, at consensus.Position, st *state.State) bool {
-	if !n.consensus.OfferSnapshot(now, from, term, at) {
+	if n.halted != nil || !n.consensus.OfferSnapshot(now, from, term, at) {
 		return false
 	}
 	n.incoming = st

@@ -69,13 +69,12 @@ func (n *Node) Fetched(now clock.Instant, f *Fetch) {
 		n.fetches.scrubbing = nil
 	}
 	n.fetches.reading = slices.DeleteFunc(n.fetches.reading, func(other *Fetch) bool { return other == f })
-	if n.incoming != nil || n.diverged {
+	if n.incoming != nil || n.halted != nil {
 		return // a snapshot may have taken the store ahead of our state
 	}
 	for _, file := range f.Files {
 		if err := n.state.Verify(file); err != nil {
-			n.diverged = true
-			n.out.Diverged(err)
+			n.diverge(now, err)
 			return
 		}
 		if n.master != nil && !scrubbed {

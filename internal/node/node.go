@@ -28,6 +28,9 @@ type Config struct {
 	Consensus consensus.Config
 	Leases    *pb.Leases
 	Seeds     []*pb.Address // the replicas, until the log says who they are
+	Release   string        // names the program; see version.Release
+	// Disputed is the ErrDisputed that an earlier run recorded, if any. The node then starts halted.
+	Disputed error
 
 	MusterPart int // see master.Config
 }
@@ -48,11 +51,15 @@ type Effects interface {
 	Notice(string)
 	// Diverged says that the state or the store is wrong. The replica must stop, and its disk must not be used again.
 	Diverged(error)
+	// Halted says that the node takes no further part in the cell, and that its data must be kept as
+	// it is. If the cause is ErrDisputed, the caller must record it for the next start's Config.
+	Halted(error)
 }
 
 // A Save brings the store up to a position, atomically.
 type Save struct {
 	Position consensus.Position
+	Version  uint32 // the cell version there
 	Changes  state.Changes
 	Flush    bool // start to make it durable
 }
@@ -67,10 +74,11 @@ type Node struct {
 	waits     master.Waits
 	ticked    bool // since the last Settle
 
-	rhythm   rhythm
-	audits   audits
-	fetches  fetches
-	diverged bool
+	rhythm  rhythm
+	audits  audits
+	fetches fetches
+	program *pb.Program
+	halted  error // why it has stopped for good, if it has
 
 	tally   master.Tally
 	offices uint64
@@ -91,20 +99,28 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 	if err != nil {
 		return nil, err
 	}
-	return &Node{cfg: cfg, out: out, consensus: c, state: st, audits: audits{}, savedIndex: disk.Position.Index}, nil
+	return &Node{
+		cfg: cfg, out: out, consensus: c, state: st, savedIndex: disk.Position.Index,
+		audits: newAudits(), program: thisProgram(cfg.Release), halted: cfg.Disputed,
+	}, nil
 }
 
 // Tick lets time pass. Call it every few milliseconds.
 func (n *Node) Tick(now clock.Instant) {
+	if n.halted != nil {
+		return
+	}
 	n.consensus.Tick(now)
 	n.ticked = true
 }
 
 // FromPeer takes a message from another replica.
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
-	if m.Digest != nil {
-		n.compare(m.From, m.Digest)
-	} else {
+	switch {
+	case n.halted != nil:
+	case m.Digest != nil:
+		n.hearDigest(now, m.From, m.Digest)
+	default:
 		n.consensus.Step(now, m)
 	}
 }
@@ -113,7 +129,13 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 // read now after the last of them arrived. It reports whether there is more to
 // do without waiting for another.
 func (n *Node) Settle(now clock.Instant) (more bool) {
+	n.repeatDigests(now)
+	if n.halted != nil {
+		n.report(now)
+		return false
+	}
 	n.yieldIfStuck(now)
+	n.yieldIfInDoubt(now)
 	n.leaveOfficeIfDeposed(now)
 	n.propose(now)
 	more = n.advance(now)
@@ -167,7 +189,9 @@ func (n *Node) advance(now clock.Instant) (more bool) {
 		n.out.Write(w)
 	}
 	for _, e := range rd.Committed {
-		n.apply(now, e)
+		if n.halted == nil {
+			n.apply(now, e)
+		}
 	}
 	for _, s := range rd.Snapshots {
 		n.out.SendSnapshot(s)
@@ -188,7 +212,15 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		n.waits.Note(now, e.Index, e.Term, nil, n.state)
 		return
 	}
-	batch := n.batchOf(e)
+	defer explainPanic(e.Index)
+	batch, err := n.batchOf(e)
+	if err != nil {
+		n.Halt(now, fmt.Errorf("cannot apply log entry %d: %w", e.Index, err))
+		return
+	}
+	if batch.Version > n.state.Version() {
+		n.out.Notice(fmt.Sprintf("the cell's version is %d, from log entry %d on", batch.Version, e.Index))
+	}
 	outcomes := n.state.Apply(e.Term, batch)
 	n.waits.Note(now, e.Index, e.Term, batch, n.state)
 	if n.master != nil {
@@ -200,17 +232,21 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		}
 	}
 	if batch.Audit != nil {
-		n.audit(e.Index, batch.Audit)
+		n.audit(now, e.Index, batch.Audit)
 	}
 }
 
-func (n *Node) batchOf(e consensus.Entry) *pb.Batch {
+func (n *Node) batchOf(e consensus.Entry) (*pb.Batch, error) {
 	if n.master != nil {
-		return n.master.Committed(e.Data)
+		return n.master.Committed(e.Data), nil
 	}
-	batch := &pb.Batch{}
-	if err := batch.UnmarshalVT(e.Data); err != nil {
-		panic(fmt.Sprintf("node: committed entry %d does not decode: %v", e.Index, err))
+	return state.DecodeEntry(e.Data)
+}
+
+// explainPanic, deferred, adds to a panic the index of the entry that caused it.
+// Such an entry stops every replica at every start, and the way out needs its index.
+func explainPanic(index uint64) {
+	if cause := recover(); cause != nil {
+		panic(fmt.Sprintf("node: cannot apply log entry %d: %v; the data is intact: see \"A replica has halted\" in docs/runbook.md", index, cause))
 	}
-	return batch
 }

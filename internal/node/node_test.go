@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -15,11 +16,13 @@ import (
 
 const link = master.LinkID(1)
 
-// A cell is three nodes whose network and disks take a millisecond.
+// A cell is a few nodes whose network and disks take a millisecond.
 type cell struct {
 	t        *testing.T
 	now      clock.Instant
 	replicas []*replica
+	// network, if set, returns what arrives in place of a message, or nil to lose it.
+	network func(*pb.PeerMessage) *pb.PeerMessage
 }
 
 // A replica is a node, and its node.Effects.
@@ -33,14 +36,21 @@ type replica struct {
 
 	state     *state.State // with no room for contents
 	store     map[string][]byte
+	saved     uint64 // the index that the store has reached
 	readsHang bool
 	served    []string // the contents in its answers
 	damage    error    // which fails a test that leaves it here
+	halt      error    // likewise
 }
 
-func newCell(t *testing.T) *cell {
+func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
+
+func newCellOf(t *testing.T, size int) *cell {
 	c := &cell{t: t, now: 1}
-	members := []consensus.Member{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:1"}}
+	var members []consensus.Member
+	for _, name := range []string{"a", "b", "c", "d", "e"}[:size] {
+		members = append(members, consensus.Member{Name: name, Addr: name + ":1"})
+	}
 	founding, err := consensus.Found(members)
 	if err != nil {
 		t.Fatal(err)
@@ -49,8 +59,8 @@ func newCell(t *testing.T) *cell {
 	for i, m := range members {
 		r := &replica{cell: c, name: m.Name, state: state.NewWith(state.Room{}), store: map[string][]byte{}}
 		t.Cleanup(func() {
-			if r.damage != nil {
-				t.Error(r.damage)
+			if err := errors.Join(r.damage, r.halt); err != nil {
+				t.Error(err)
 			}
 		})
 		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i)}, Leases: leases}
@@ -106,6 +116,12 @@ func (r *replica) answersKeepAlive(epoch uint64) bool {
 }
 
 func (r *replica) ToPeer(m *pb.PeerMessage) {
+	if r.network != nil {
+		m = r.network(m)
+	}
+	if m == nil {
+		return
+	}
 	to := r.replicas[slices.IndexFunc(r.replicas, func(to *replica) bool { return to.name == m.To })]
 	to.inbox = append(to.inbox, func() { to.node.FromPeer(r.now, m) })
 }
@@ -126,6 +142,7 @@ func (r *replica) Write(w consensus.Write) {
 }
 
 func (r *replica) Save(s node.Save) {
+	r.saved = s.Position.Index
 	for record := range s.Changes.Records() {
 		r.store[string(record.Key)] = record.Value
 	}
@@ -144,6 +161,7 @@ func (r *replica) Fetch(f *node.Fetch) {
 func (r *replica) SendSnapshot(consensus.SnapshotRequest) { r.t.Errorf("%s sends a snapshot", r.name) }
 func (r *replica) Notice(text string)                     { r.t.Log(r.name, text) }
 func (r *replica) Diverged(err error)                     { r.damage = err }
+func (r *replica) Halted(err error)                       { r.halt = err }
 
 // L1: a master that wakes has heard of no successor, and no timer has yet put it
 // out of office. Only its lease stands between it and a stale answer. With real

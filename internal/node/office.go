@@ -13,7 +13,7 @@ import (
 // the master decides or reads is let out until this has been true after it.
 func (n *Node) serving(now clock.Instant) bool {
 	m := n.consensus.Mastership(now)
-	return n.master != nil && m.Holds(now) && n.masterOf(m.Term) && !n.diverged
+	return n.master != nil && m.Holds(now) && n.masterOf(m.Term) && !n.audits.inDoubt()
 }
 
 // masterOf reports whether the master, which must exist, is that of a term.
@@ -22,7 +22,7 @@ func (n *Node) masterOf(term uint64) bool { return n.master.Epoch() == n.state.E
 // takeOffice makes a master, if there is none and consensus allows one.
 func (n *Node) takeOffice(now clock.Instant) {
 	m := n.consensus.Mastership(now)
-	if n.master != nil || !m.Holds(now) {
+	if n.master != nil || !m.Holds(now) || n.halted != nil {
 		return
 	}
 	cfg := master.Config{Leases: n.cfg.Leases, MusterPart: n.cfg.MusterPart}

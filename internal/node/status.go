@@ -13,6 +13,12 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	status := &pb.ReplicaStatus{
 		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
 		Sessions: uint64(n.state.SessionCount()), LogBytes: uint64(cs.LogBytes),
+		Version: n.state.Version(), Program: n.program,
+	}
+	if n.halted != nil {
+		status.State, status.Detail = StateHalted, n.halted.Error()
+	} else if n.audits.inDoubt() {
+		status.Detail = n.audits.describeDoubt()
 	}
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(n.consensus.Spare(now))

@@ -14,11 +14,13 @@ type Vitals struct {
 	Size    state.Size
 	Tally   master.Tally // of all its times in office
 	Backlog master.Backlog
+
+	Disagreements uint64 // audits in which it received a hash other than its own
 }
 
 // Vitals takes constant time.
 func (n *Node) Vitals(now clock.Instant) Vitals {
-	v := Vitals{Term: n.consensus.Status(now).Term, Offices: n.offices, Size: n.state.Size(), Tally: n.tally}
+	v := Vitals{Term: n.consensus.Status(now).Term, Offices: n.offices, Size: n.state.Size(), Tally: n.tally, Disagreements: n.audits.disagreements}
 	if n.master != nil {
 		v.Master, v.Backlog = true, n.master.Backlog()
 	}

@@ -27,11 +27,12 @@ const (
 type AdminRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the master.
-	HandOver *string  `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
-	Add      *Address `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
-	Remove   string   `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
-	Locate   bool     `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"` // asks how far the log has been applied, under the lease
-	Evict    uint64   `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`   // a session's public id; answered once no master will renew it
+	HandOver     *string       `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
+	Add          *Address      `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
+	Remove       string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	Locate       bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"` // asks how far the log has been applied, under the lease
+	Evict        uint64        `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`   // a session's public id; answered once no master will renew it
+	RaiseVersion *RaiseVersion `protobuf:"bytes,30,opt,name=raise_version,json=raiseVersion,proto3" json:"raise_version,omitempty"`
 	// For any replica.
 	Vouch         bool   `protobuf:"varint,5,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"` // a snapshot that reaches this index follows the reply
@@ -104,6 +105,13 @@ func (x *AdminRequest) GetEvict() uint64 {
 	return 0
 }
 
+func (x *AdminRequest) GetRaiseVersion() *RaiseVersion {
+	if x != nil {
+		return x.RaiseVersion
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetVouch() bool {
 	if x != nil {
 		return x.Vouch
@@ -118,6 +126,61 @@ func (x *AdminRequest) GetBackup() uint64 {
 	return 0
 }
 
+// RaiseVersion is answered once the cell's version is at least the one given.
+type RaiseVersion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The answer to a locate. Only what members have said of later entries counts,
+	// so that a member that was downgraded a moment ago is not taken to be ready.
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseVersion) Reset() {
+	*x = RaiseVersion{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseVersion) ProtoMessage() {}
+
+func (x *RaiseVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseVersion.ProtoReflect.Descriptor instead.
+func (*RaiseVersion) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RaiseVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RaiseVersion) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type AdminReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"` // OVERLOADED: ask again, of whoever is master by then
@@ -128,7 +191,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +203,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +216,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AdminReply) GetError() *Error {
@@ -175,17 +238,21 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd9\x01\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x98\x02\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x14\n" +
-	"\x05evict\x18\a \x01(\x04R\x05evict\x12\x14\n" +
+	"\x05evict\x18\a \x01(\x04R\x05evict\x12=\n" +
+	"\rraise_version\x18\x1e \x01(\v2\x18.bastion.v1.RaiseVersionR\fraiseVersion\x12\x14\n" +
 	"\x05vouch\x18\x05 \x01(\bR\x05vouch\x12\x16\n" +
 	"\x06backup\x18\x06 \x01(\x04R\x06backupB\f\n" +
 	"\n" +
-	"_hand_over\"K\n" +
+	"_hand_over\">\n" +
+	"\fRaiseVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"K\n" +
 	"\n" +
 	"AdminReply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x14\n" +
@@ -203,21 +270,23 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil), // 0: bastion.v1.AdminRequest
-	(*AdminReply)(nil),   // 1: bastion.v1.AdminReply
-	(*Address)(nil),      // 2: bastion.v1.Address
-	(*Error)(nil),        // 3: bastion.v1.Error
+	(*RaiseVersion)(nil), // 1: bastion.v1.RaiseVersion
+	(*AdminReply)(nil),   // 2: bastion.v1.AdminReply
+	(*Address)(nil),      // 3: bastion.v1.Address
+	(*Error)(nil),        // 4: bastion.v1.Error
 }
 var file_admin_proto_depIdxs = []int32{
-	2, // 0: bastion.v1.AdminRequest.add:type_name -> bastion.v1.Address
-	3, // 1: bastion.v1.AdminReply.error:type_name -> bastion.v1.Error
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: bastion.v1.AdminRequest.add:type_name -> bastion.v1.Address
+	1, // 1: bastion.v1.AdminRequest.raise_version:type_name -> bastion.v1.RaiseVersion
+	4, // 2: bastion.v1.AdminReply.error:type_name -> bastion.v1.Error
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -234,7 +303,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

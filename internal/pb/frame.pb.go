@@ -81,12 +81,15 @@ func (Hello_Role) EnumDescriptor() ([]byte, []int) {
 
 // Hello is the first frame on every connection, and Welcome the answer.
 type Hello struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Role    Hello_Role             `protobuf:"varint,2,opt,name=role,proto3,enum=bastion.v1.Hello_Role" json:"role,omitempty"`
-	Cell    string                 `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`         // empty if not yet known
-	Replica string                 `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`   // the caller, if it is a replica
-	Session uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the secret of a session to resume
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller speaks the versions of its role's protocol from oldest_version to
+	// version. If it speaks only one, it may leave oldest_version out.
+	Version       uint32     `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	OldestVersion uint32     `protobuf:"varint,30,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	Role          Hello_Role `protobuf:"varint,2,opt,name=role,proto3,enum=bastion.v1.Hello_Role" json:"role,omitempty"`
+	Cell          string     `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`         // empty if not yet known
+	Replica       string     `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`   // the caller, if it is a replica
+	Session       uint64     `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the secret of a session to resume
 	// In the clear a caller is taken at its word. Over TLS its certificate overrules this.
 	Principal     *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -126,6 +129,13 @@ func (*Hello) Descriptor() ([]byte, []int) {
 func (x *Hello) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Hello) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
 	}
 	return 0
 }
@@ -171,6 +181,7 @@ type Welcome struct {
 	Cell     string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	Replica  string                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"` // empty at a proxy that stands alone
 	Replicas []*Address             `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Version  uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // of the protocol on this connection: the newest that both ends speak
 	// The rest comes with a refusal too.
 	Addr          string   `protobuf:"bytes,5,opt,name=addr,proto3" json:"addr,omitempty"`       // where this proxy says that it is, if it stands alone and is not hidden
 	Proxies       []string `protobuf:"bytes,6,rep,name=proxies,proto3" json:"proxies,omitempty"` // a few others that have room, drawn at random
@@ -236,6 +247,13 @@ func (x *Welcome) GetReplicas() []*Address {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Welcome) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *Welcome) GetAddr() string {
@@ -812,9 +830,10 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\x8c\x02\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xb3\x02\n" +
 	"\x05Hello\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
+	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x16.bastion.v1.Hello.RoleR\x04role\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x12\x18\n" +
@@ -826,12 +845,13 @@ const file_frame_proto_rawDesc = "" +
 	"\x05PROXY\x10\x01\x12\b\n" +
 	"\x04PEER\x10\x02\x12\f\n" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
-	"\x05ADMIN\x10\x04\"\xfd\x01\n" +
+	"\x05ADMIN\x10\x04\"\x97\x02\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x12/\n" +
-	"\breplicas\x18\x04 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x12\n" +
+	"\breplicas\x18\x04 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12\x12\n" +
 	"\x04addr\x18\x05 \x01(\tR\x04addr\x12\x18\n" +
 	"\aproxies\x18\x06 \x03(\tR\aproxies\x12$\n" +
 	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +

@@ -25,13 +25,15 @@ const (
 
 // A Batch is the data of one log entry.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Commands      []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	Gained        []*Interest            `protobuf:"bytes,3,rep,name=gained,proto3" json:"gained,omitempty"`
-	Lost          []*Interest            `protobuf:"bytes,4,rep,name=lost,proto3" json:"lost,omitempty"`
-	Audit         *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
-	Waiting       []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	Gained   []*Interest            `protobuf:"bytes,3,rep,name=gained,proto3" json:"gained,omitempty"`
+	Lost     []*Interest            `protobuf:"bytes,4,rep,name=lost,proto3" json:"lost,omitempty"`
+	Audit    *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
+	Waiting  []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
+	// The cell version under which this entry and all later ones are applied (V1).
+	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *Batch) GetWaiting() []string {
 		return x.Waiting
 	}
 	return nil
+}
+
+func (x *Batch) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // An Audit has every replica hash the next part of the tree, and these sessions.
@@ -329,6 +338,7 @@ type CellRecord struct {
 	Leases        *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
 	Barred        bool                   `protobuf:"varint,3,opt,name=barred,proto3" json:"barred,omitempty"`
 	Audited       string                 `protobuf:"bytes,4,opt,name=audited,proto3" json:"audited,omitempty"`
+	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +399,13 @@ func (x *CellRecord) GetAudited() string {
 		return x.Audited
 	}
 	return ""
+}
+
+func (x *CellRecord) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type SessionRecord struct {
@@ -895,14 +912,15 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xe9\x01\n" +
+	"link.proto\x1a\rrequest.proto\"\x83\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12,\n" +
 	"\x06gained\x18\x03 \x03(\v2\x14.bastion.v1.InterestR\x06gained\x12(\n" +
 	"\x04lost\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x04lost\x12'\n" +
 	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\x12\x18\n" +
-	"\awaiting\x18\x06 \x03(\tR\awaiting\"#\n" +
+	"\awaiting\x18\x06 \x03(\tR\awaiting\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\"#\n" +
 	"\x05Audit\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
 	"\aBequest\x12\x14\n" +
@@ -919,13 +937,14 @@ const file_log_proto_rawDesc = "" +
 	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
 	"\x05unbar\x18\t \x01(\bR\x05unbar\x12\x14\n" +
 	"\x05evict\x18\n" +
-	" \x01(\x04R\x05evict\"\x86\x01\n" +
+	" \x01(\x04R\x05evict\"\xa0\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x16\n" +
 	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
-	"\aaudited\x18\x04 \x01(\tR\aaudited\"\xb5\x01\n" +
+	"\aaudited\x18\x04 \x01(\tR\aaudited\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\"\xb5\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +

@@ -185,8 +185,6 @@ type PeerMessage struct {
 	// On PRE_VOTE and its reply: the term of the entry at commit.
 	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
-	// The number changes with what an audit hashes, so that during an upgrade
-	// two releases do not take each other for damaged.
 	Digest        *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -350,9 +348,12 @@ func (x *PeerMessage) GetDigest() *PeerDigest {
 
 // A PeerDigest is the hash that the sender got from the audit at a log index.
 type PeerDigest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Index   uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash    uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Program *Program               `protobuf:"bytes,30,opt,name=program,proto3" json:"program,omitempty"` // that the sender ran when it applied that entry
+	// In place of the hash: the sender has halted, because no majority can agree on this audit.
+	NoMajority    bool `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +400,20 @@ func (x *PeerDigest) GetHash() uint64 {
 		return x.Hash
 	}
 	return 0
+}
+
+func (x *PeerDigest) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+func (x *PeerDigest) GetNoMajority() bool {
+	if x != nil {
+		return x.NoMajority
+	}
+	return false
 }
 
 // A PeerEntry is a log entry. Its index follows from its place in the message.
@@ -707,7 +722,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\"\xb0\x06\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xb0\x06\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -750,11 +765,14 @@ const file_peer_proto_rawDesc = "" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02J\x04\bd\x10e\"6\n" +
+	"\x04LOST\x10\x02J\x04\bd\x10e\"\x86\x01\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"S\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12-\n" +
+	"\aprogram\x18\x1e \x01(\v2\x13.bastion.v1.ProgramR\aprogram\x12\x1f\n" +
+	"\vno_majority\x18\x1f \x01(\bR\n" +
+	"noMajority\"S\n" +
 	"\tPeerEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +
@@ -804,20 +822,22 @@ var file_peer_proto_goTypes = []any{
 	(*PeerMembership)(nil),    // 6: bastion.v1.PeerMembership
 	(*PeerLease)(nil),         // 7: bastion.v1.PeerLease
 	(*PeerPosition)(nil),      // 8: bastion.v1.PeerPosition
+	(*Program)(nil),           // 9: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0, // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1, // 1: bastion.v1.PeerMessage.standing:type_name -> bastion.v1.PeerMessage.Standing
 	4, // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
 	3, // 3: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	5, // 4: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	6, // 5: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	7, // 6: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 4: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	5, // 5: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	6, // 6: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	7, // 7: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -825,6 +845,7 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_request_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

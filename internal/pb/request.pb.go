@@ -2091,7 +2091,8 @@ type CellStatus struct {
 	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Proxies       []*ProxyStatus         `protobuf:"bytes,5,rep,name=proxies,proto3" json:"proxies,omitempty"`
-	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"` // the master's; 0 if there is none
+	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`      // the master's; 0 if there is none
+	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the highest cell version that a replica reports
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2168,6 +2169,13 @@ func (x *CellStatus) GetSpare() uint32 {
 	return 0
 }
 
+func (x *CellStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // ProxyStatus is what a proxy that stands alone says of itself.
 type ProxyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2240,6 +2248,8 @@ type ReplicaStatus struct {
 	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                       // not zero while it is master
 	Spare         uint32                 `protobuf:"varint,8,opt,name=spare,proto3" json:"spare,omitempty"`                       // while it is master: how many more replicas can fail
 	LogBytes      uint64                 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // of the log that it keeps in memory
+	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                  // the cell version as of the last entry that it applied
+	Program       *Program               `protobuf:"bytes,31,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,6 +2347,81 @@ func (x *ReplicaStatus) GetLogBytes() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+// A Program is what a replica runs: a release, and the cell versions that it supports.
+type Program struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	OldestVersion uint32                 `protobuf:"varint,2,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	NewestVersion uint32                 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_request_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Program) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Program) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
+	}
+	return 0
+}
+
+func (x *Program) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
 type Revalidate_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2348,7 +2433,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2445,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2494,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2506,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2734,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
-	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xd6\x01\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xf0\x01\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -2657,11 +2742,12 @@ const file_request_proto_rawDesc = "" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x125\n" +
 	"\breplicas\x18\x04 \x03(\v2\x19.bastion.v1.ReplicaStatusR\breplicas\x121\n" +
 	"\aproxies\x18\x05 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\x12\x14\n" +
-	"\x05spare\x18\x06 \x01(\rR\x05spare\"Q\n" +
+	"\x05spare\x18\x06 \x01(\rR\x05spare\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\"Q\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
-	"\aclients\x18\x03 \x01(\rR\aclients\"\xe4\x01\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\"\xad\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -2671,7 +2757,13 @@ const file_request_proto_rawDesc = "" +
 	"\bsessions\x18\x06 \x01(\x04R\bsessions\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05spare\x18\b \x01(\rR\x05spare\x12\x1b\n" +
-	"\tlog_bytes\x18\t \x01(\x04R\blogBytes*\xa9\x02\n" +
+	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12-\n" +
+	"\aprogram\x18\x1f \x01(\v2\x13.bastion.v1.ProgramR\aprogram\"q\n" +
+	"\aProgram\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
+	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +
+	"\x0enewest_version\x18\x03 \x01(\rR\rnewestVersion*\xa9\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_FOUND\x10\x01\x12\n" +
@@ -2714,7 +2806,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
@@ -2747,10 +2839,11 @@ var file_request_proto_goTypes = []any{
 	(*CellStatus)(nil),       // 28: bastion.v1.CellStatus
 	(*ProxyStatus)(nil),      // 29: bastion.v1.ProxyStatus
 	(*ReplicaStatus)(nil),    // 30: bastion.v1.ReplicaStatus
-	(*Revalidate_Entry)(nil), // 31: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 32: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 33: bastion.v1.Question
-	(*Findings)(nil),         // 34: bastion.v1.Findings
+	(*Program)(nil),          // 31: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 32: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 33: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 34: bastion.v1.Question
+	(*Findings)(nil),         // 35: bastion.v1.Findings
 }
 var file_request_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
@@ -2759,7 +2852,7 @@ var file_request_proto_depIdxs = []int32{
 	21, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
 	22, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
 	23, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	33, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	34, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
 	26, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
 	12, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
 	5,  // 9: bastion.v1.Reply.error:type_name -> bastion.v1.Error
@@ -2768,7 +2861,7 @@ var file_request_proto_depIdxs = []int32{
 	22, // 12: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
 	24, // 13: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
 	28, // 14: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	34, // 15: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
+	35, // 15: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
 	27, // 16: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
 	13, // 17: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
 	0,  // 18: bastion.v1.Error.code:type_name -> bastion.v1.Code
@@ -2777,7 +2870,7 @@ var file_request_proto_depIdxs = []int32{
 	9,  // 21: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
 	14, // 22: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
 	16, // 23: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	31, // 24: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	32, // 24: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
 	15, // 25: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
 	18, // 26: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
 	20, // 27: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
@@ -2786,16 +2879,17 @@ var file_request_proto_depIdxs = []int32{
 	2,  // 30: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
 	22, // 31: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
 	15, // 32: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	32, // 33: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	32, // 34: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	33, // 33: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	33, // 34: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
 	25, // 35: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
 	30, // 36: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
 	29, // 37: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	31, // 38: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2811,7 +2905,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,8 @@ func (r *Relay) status(probe uint64) *pb.CellStatus {
 		rs := &pb.ReplicaStatus{Name: a.Name, Addr: a.Addr, State: "unreachable"}
 		if report := r.cell.reports[a.Name]; report.GetProbe() >= probe && report.Status != nil {
 			rs.State, rs.Applied, rs.Detail = report.Status.State, report.Status.Applied, report.Status.Detail
+			rs.Version, rs.Program = report.Status.Version, report.Status.Program
+			status.Version = max(status.Version, rs.Version)
 			if a.Name == r.master {
 				status.Master, status.Epoch, status.Sessions = a.Name, r.epoch, report.Status.Sessions
 				status.Spare = report.Status.Spare

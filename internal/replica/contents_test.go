@@ -61,7 +61,7 @@ func TestContentsThatGoBadStopARunningReplica(t *testing.T) {
 // P7: it must know before it votes, so the scrub would be too late.
 func TestBadContentsAreSetAsideAtTheStart(t *testing.T) {
 	ctx, cell, c := startWithFile(t)
-	if !tamper(t, cell) {
+	if !tamper(t, cell, 2, "true", "fake") {
 		t.Fatal("the contents are not in the store")
 	}
 	must(t, cell.Restart(2))

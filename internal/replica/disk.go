@@ -84,6 +84,9 @@ func (r *Replica) writeStore() {
 }
 
 func (r *Replica) save(s node.Save) error {
+	if err := r.disk.dir.RaiseVersion(s.Version); err != nil {
+		return err
+	}
 	err := r.disk.store.Save(s.Position.Marshal(), s.Position.Index, slices.Collect(s.Changes.Records()))
 	if err == nil && s.Flush {
 		r.disk.store.Flush()

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/node"
 	"github.com/tallowmere/bastion/internal/storage"
 )
 
@@ -21,3 +22,8 @@ func (r *Replica) Forge(record storage.Record) (err error) {
 
 // Stored returns a record's value in the store of a running replica.
 func (r *Replica) Stored(key []byte) ([]byte, error) { return r.disk.store.Get(string(key)) }
+
+// Dispute halts a running replica as an audit would.
+func (r *Replica) Dispute() {
+	r.ask(func(now clock.Instant) { r.node.Halt(now, node.ErrDisputed) })
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/bastion/internal/storage"
 	"github.com/tallowmere/bastion/internal/tally"
 	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -106,11 +107,17 @@ func (r *Replica) open() (err error) {
 		return err
 	}
 	found, st, err := r.disk.recover()
+	var dispute error
+	if err == nil {
+		dispute, err = r.recordedDispute()
+	}
 	if err == nil {
 		r.node, err = node.New(clock.Now(), node.Config{
 			Consensus: consensus.Config{Name: r.cfg.Name, Seed: rand.Uint64(), ElectionTimeout: r.cfg.ElectionTimeout, LogBytes: r.cfg.LogBytes},
 			Leases:    r.cfg.leases(),
 			Seeds:     r.cfg.seeds(),
+			Release:   version.Release(),
+			Disputed:  dispute,
 		}, found, st, effects{r})
 	}
 	if err != nil {
@@ -130,8 +137,8 @@ func (r *Replica) Ready() error {
 	if err := context.Cause(r.ctx); err != nil {
 		return err
 	}
-	if s := r.status.Load(); s.State == string(consensus.Unproven) {
-		return fmt.Errorf("unproven: %s", s.Detail)
+	if s := r.status.Load(); s.State == string(consensus.Unproven) || s.State == node.StateHalted {
+		return fmt.Errorf("%s: %s", s.State, s.Detail)
 	}
 	return r.proxy.Ready()
 }

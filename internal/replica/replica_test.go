@@ -103,7 +103,7 @@ func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
 	must(t, err)
 	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, "r2") // so it has applied the write
 	must(t, err)
-	for !tamper(t, cell) {
+	for !tamper(t, cell, 2, "true", "fake") {
 		must(t, cell.Restart(2)) // it had yet to save the write
 		awaitWhole(t, cell)
 	}
@@ -127,25 +127,32 @@ func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
 	}
 }
 
-// tamper stops r2 and rewrites the file in its store, if it is there.
-func tamper(t *testing.T, cell *testcell.Cell) bool {
-	must(t, cell.Replicas[2].Close())
-	cfg := cell.Configs[2]
+// tamper stops a replica and replaces a word in its store, if it is there.
+func tamper(t *testing.T, cell *testcell.Cell, i int, word, instead string) bool {
+	must(t, cell.Replicas[i].Close())
+	var forged []storage.Record
+	editStore(t, cell.Configs[i], func(view *storage.View) []storage.Record {
+		must(t, view.Scan(func(key, value []byte) error {
+			if wrong := strings.Replace(string(value), word, instead, 1); wrong != string(value) {
+				forged = append(forged, storage.Record{Key: slices.Clone(key), Value: []byte(wrong)})
+			}
+			return nil
+		}))
+		return forged
+	})
+	return len(forged) > 0
+}
+
+// editStore saves, in the store of a stopped replica, the records that edit returns.
+func editStore(t *testing.T, cfg replica.Config, edit func(*storage.View) []storage.Record) {
 	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{})
 	must(t, err)
 	store, err := dir.OpenStore(0)
 	must(t, err)
-	var forged []storage.Record
 	view, err := store.View()
 	must(t, err)
-	err = view.Scan(func(key, value []byte) error {
-		if wrong := strings.Replace(string(value), "true", "fake", 1); wrong != string(value) {
-			forged = append(forged, storage.Record{Key: slices.Clone(key), Value: []byte(wrong)})
-		}
-		return nil
-	})
-	must(t, errors.Join(err, view.Close(), store.Save(view.Data, view.Index, forged), store.Close(), dir.Close()))
-	return len(forged) > 0
+	records := edit(view)
+	must(t, errors.Join(view.Close(), store.Save(view.Data, view.Index, records), store.Close(), dir.Close()))
 }
 
 func TestMistakesAreRefused(t *testing.T) {

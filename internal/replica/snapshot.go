@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -99,7 +101,12 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 		return
 	}
 	defer r.intake.end()
-	if err := r.stageSnapshot(conn, from, term); err != nil {
+	switch err := r.stageSnapshot(conn, from, term); {
+	case errors.Is(err, version.ErrUnsupported), errors.Is(err, storage.ErrNewerFormat):
+		r.post(r.urgent, func(now clock.Instant) {
+			r.node.Halt(now, fmt.Errorf("cannot read the snapshot from %s: %w", from, err))
+		})
+	case err != nil:
 		r.snapshotFailed("could not receive a snapshot", from, err)
 	}
 }
@@ -111,7 +118,7 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, from string, term uint64) er
 		return err
 	}
 	at, err := consensus.ParsePosition(staged.Data)
-	if err := errors.Join(err, st.Restored()); err != nil {
+	if err := errors.Join(err, st.Restored(), r.disk.dir.RaiseVersion(st.Version())); err != nil {
 		staged.Discard()
 		return err
 	}

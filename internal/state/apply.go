@@ -25,6 +25,7 @@ type Outcome struct {
 // Apply applies the entry that was committed in the given term, and returns
 // an outcome for each of its commands. The state keeps parts of the batch.
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
+	s.raiseVersion(b.Version)
 	s.changeInterests(b.Lost, s.loseInterest)
 	s.changeInterests(b.Gained, s.gainInterest)
 	outcomes := make([]Outcome, len(b.Commands))

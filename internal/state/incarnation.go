@@ -30,6 +30,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 		return fmt.Errorf("the incarnation must be between %d and %d, and above any that this data has been restored as before", old+1, maxIncarnation)
 	}
 	s.revision, s.barred = incarnation<<incarnationShift, true
+	s.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
 	for _, token := range s.tokens() {
 		s.commit(s.draftEnd(s.Session(token)))
 		s.Session(token).account.interests = 0

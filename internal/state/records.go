@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // On disk the state is a set of records. The first byte of a key is its kind,
@@ -104,7 +106,7 @@ func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
 	case kindCell:
-		return &pb.CellRecord{Revision: s.revision, Leases: s.leases, Barred: s.barred, Audited: s.audited}
+		return &pb.CellRecord{Version: s.version, Revision: s.revision, Leases: s.leases, Barred: s.barred, Audited: s.audited}
 	case kindSession:
 		if sess := s.sessionIn(rest); sess != nil {
 			return &pb.SessionRecord{Id: sess.ID, Evicted: sess.Evicted, Lanes: slices.Clone(sess.lanes), Cancelled: slices.Clone(sess.cancelled), Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}}
@@ -159,7 +161,7 @@ func (s *State) sessionIn(rest string) *Session {
 
 var (
 	errOrphan = errors.New("it belongs to no session")
-	errKey    = errors.New("its key is unknown to this version")
+	errKey    = fmt.Errorf("%w: its key is unknown", version.ErrUnsupported)
 )
 
 // Restore adds a saved record to a new state. Records must come in key order, and
@@ -178,14 +180,10 @@ func (s *State) Restore(key, value []byte) error {
 func (s *State) restore(kind byte, rest string, value []byte) error {
 	switch {
 	case kind == kindCell:
-		var r pb.CellRecord
-		err := r.UnmarshalVT(value)
-		s.revision, s.leases, s.barred, s.audited = r.Revision, r.Leases, r.Barred, r.Audited
-		s.contents.taken, s.contents.saved = r.Revision, r.Revision
-		return err
+		return s.restoreCell(value)
 	case kind == kindSession && len(rest) == tokenLen:
 		var r pb.SessionRecord
-		err := r.UnmarshalVT(value)
+		err := decode(&r, value)
 		sess := &Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, lanes: r.Lanes, cancelled: r.Cancelled}
 		s.sessions.add(sess)
 		s.enrol(sess, r.Principal)
@@ -201,14 +199,23 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		return s.restoreLock(rest, value)
 	case kind == kindQuota:
 		s.quotas[rest] = &pb.Quota{}
-		return s.quotas[rest].UnmarshalVT(value)
+		return decode(s.quotas[rest], value)
 	}
 	return errKey
 }
 
+// restoreCell comes first, so no other record is read unless its version is supported (V2).
+func (s *State) restoreCell(value []byte) error {
+	var r pb.CellRecord
+	err := decode(&r, value)
+	s.version, s.revision, s.leases, s.barred, s.audited = r.Version, r.Revision, r.Leases, r.Barred, r.Audited
+	s.contents.taken, s.contents.saved = r.Revision, r.Revision
+	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)
+}
+
 func (s *State) restoreNode(path string, value []byte) error {
 	var r pb.NodeRecord
-	if err := r.UnmarshalVT(value); err != nil {
+	if err := decode(&r, value); err != nil {
 		return err
 	}
 	if r.Owner != 0 && s.Session(r.Owner) == nil {
@@ -227,7 +234,7 @@ func (s *State) restoreNode(path string, value []byte) error {
 
 func (s *State) restoreLock(path string, value []byte) error {
 	var r pb.LockRecord
-	if err := r.UnmarshalVT(value); err != nil {
+	if err := decode(&r, value); err != nil {
 		return err
 	}
 	l := &lock{generation: r.Generation}

@@ -134,7 +134,7 @@ func (s *State) restoreInterests(key string, value []byte) error {
 		return s.restorePage(page, value)
 	}
 	var saved pb.RegisterRecord
-	err := saved.UnmarshalVT(value)
+	err := decode(&saved, value)
 	r := &s.register
 	r.first, r.oldFirst, r.sweepFrom, r.swept, r.ahead = saved.First, saved.First, saved.SweepFrom, saved.Swept, int(saved.Ahead)
 	return err
@@ -142,7 +142,7 @@ func (s *State) restoreInterests(key string, value []byte) error {
 
 func (s *State) restorePage(page string, value []byte) error {
 	p := &pb.RegisterPage{}
-	if err := p.UnmarshalVT(value); err != nil {
+	if err := decode(p, value); err != nil {
 		return err
 	}
 	if n := len(p.Names); len(page) != 8 || n > pageNotes || len(p.Sessions) != n || len(p.Numbers) != n {

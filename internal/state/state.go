@@ -15,6 +15,7 @@ import (
 
 // State is the replicated state. Only Apply and Restore change what it says.
 type State struct {
+	version  uint32 // the cell version; 0 until the first entry
 	revision uint64
 	leases   *pb.Leases // the longest that any master may have granted
 	barred   bool       // from granting locks, after a restore

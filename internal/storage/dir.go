@@ -8,13 +8,16 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/version"
 )
 
-// formatVersion covers everything in a data directory, down to what an entry means. It must rise
-// whenever an earlier release would misread something. The log's frames had another layout
-// before format 3, so earlier directories are refused.
+// formatVersion is 3 in every directory whose label states a cell version. It is that version
+// which says what the directory may hold, and which rises with a change to it: see
+// docs/versions.md. Programs that know of no cell version refuse format 3, and we refuse theirs.
 const formatVersion = 3
 
 const (
@@ -32,7 +35,8 @@ type Identity struct {
 }
 
 type identityLabel struct {
-	Format int `json:"format"`
+	Format  int    `json:"format"`
+	Version uint32 `json:"cell_version"`
 	Identity
 }
 
@@ -77,13 +81,16 @@ type Dir struct {
 	empty bool
 	// unusable is why the Log and Store cannot be opened, if they cannot.
 	unusable error
+
+	relabelling sync.Mutex
+	version     uint32 // the cell version that the label states
 }
 
 var errUnformatted = errors.New("data directory is empty: format it first")
 
 // OpenDir locks the directory at path, creating it if need be. It fails with
-// ErrInUse, ErrForeign, ErrOlderFormat or ErrNewerFormat. A damaged directory does open,
-// so that it can be quarantined: OpenLog and OpenStore report the damage.
+// ErrInUse, ErrForeign, ErrOlderFormat, ErrNewerFormat or version.ErrUnsupported. A damaged
+// directory does open, so that it can be quarantined: OpenLog and OpenStore report the damage.
 func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	opts = opts.withDefaults()
 	d := &Dir{root: folder{opts.FS, path}, id: id, opts: opts}
@@ -117,7 +124,7 @@ func (d *Dir) inspect() error {
 	var label identityLabel
 	err = d.root.readLabel(identityName, &label)
 	if err == nil {
-		d.empty, d.unusable = false, nil
+		d.empty, d.unusable, d.version = false, nil, label.Version
 		return d.checkIdentity(label)
 	} else if !errors.Is(err, ErrDamaged) {
 		return err
@@ -139,10 +146,12 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 	case label.Format > formatVersion:
 		return fmt.Errorf("%s was %w (format %d; this one reads %d): upgrade this program",
 			d.root.path, ErrNewerFormat, label.Format, formatVersion)
-	case label.Format < formatVersion:
+	case label.Format < formatVersion || label.Version == 0:
 		return fmt.Errorf("%s was %w (format %d; this one reads %d), and has not been changed: "+
 			"run the cell with the program that wrote it, take a backup, and restore that with this program",
 			d.root.path, ErrOlderFormat, label.Format, formatVersion)
+	case !version.Cell.Has(label.Version):
+		return fmt.Errorf("%s has not been changed: %w", d.root.path, version.CheckCell(label.Version))
 	case label.Cell != d.id.Cell:
 		return fmt.Errorf("%w: %s belongs to cell %q, not %q; correct the cell's name or choose another directory",
 			ErrForeign, d.root.path, label.Cell, d.id.Cell)
@@ -161,7 +170,7 @@ func isContents(name string) bool {
 
 // isStrange reports whether name shows that some other program uses the directory.
 func isStrange(name string) bool {
-	harmless := []string{identityName + draftSuffix, lockName, quarantineName, "lost+found"}
+	harmless := []string{identityName + draftSuffix, lockName, disputeName, quarantineName, "lost+found"}
 	return !isContents(name) && !slices.Contains(harmless, name)
 }
 
@@ -189,8 +198,14 @@ func (d *Dir) Format() error {
 	return nil
 }
 
+// draftIdentity is for a new directory, which may be about to join a cell of any supported version.
 func (d *Dir) draftIdentity() error {
-	if err := d.root.draftLabel(identityName, identityLabel{formatVersion, d.id}); err != nil {
+	d.version = version.Cell.Oldest
+	return d.draftIdentityAt(d.version)
+}
+
+func (d *Dir) draftIdentityAt(cellVersion uint32) error {
+	if err := d.root.draftLabel(identityName, identityLabel{formatVersion, cellVersion, d.id}); err != nil {
 		return err
 	}
 	return d.root.sync()

@@ -28,7 +28,7 @@ func TestOpenDirRefuses(t *testing.T) {
 	strangers := t.TempDir()
 	check(os.WriteFile(filepath.Join(strangers, "thesis.tex"), nil, 0o600))
 	newer := folder{vfs.Default, t.TempDir()}
-	check(errors.Join(newer.draftLabel(identityName, identityLabel{formatVersion + 1, testID}), newer.commitLabel(identityName)))
+	check(errors.Join(newer.draftLabel(identityName, identityLabel{Format: formatVersion + 1, Identity: testID}), newer.commitLabel(identityName)))
 
 	for _, c := range []struct {
 		path     string
@@ -114,7 +114,7 @@ func TestQuarantineStartsAfreshAfterAnyLoss(t *testing.T) {
 func TestOlderFormatIsRefusedUntouched(t *testing.T) {
 	disk := filledDisk()
 	root := folder{disk, testPath}
-	check(errors.Join(root.draftLabel(identityName, identityLabel{2, testID}), root.commitLabel(identityName)))
+	check(errors.Join(root.draftLabel(identityName, identityLabel{Format: 2, Identity: testID}), root.commitLabel(identityName)))
 	disk.beforeChange(func(op errorfs.Op) error {
 		t.Errorf("changed %s", op.Path)
 		return nil

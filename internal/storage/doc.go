@@ -6,8 +6,9 @@
 // can be cut short and memory need not hold every record. A [View] of the Store streams as a snapshot, which another
 // replica stages beside its own Store and installs, or which is kept as a backup.
 //
-//	BASTION      whose directory this is, and in what format
+//	BASTION      whose directory this is, and its cell version
 //	LOCK         held while a process uses the directory
+//	DISPUTED     present if an audit has left the state in dispute
 //	raft-log/    the Log's segments
 //	STORE        names the live store-N
 //	store-N/     a Pebble database: the Store, or a snapshot being staged

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,9 +11,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/trust"
 )
-
-// Version is that of the protocol. Both ends must speak the same.
-const Version = 1
 
 const (
 	maxGreeting  = 16 << 10
@@ -50,7 +48,7 @@ func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.C
 		return nil, nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = nc.Close() })
-	hello.Version = Version
+	offerVersions(hello)
 	welcome := &pb.Welcome{}
 	if err = WriteMessage(nc, hello); err == nil {
 		err = trust.Explain(ReadMessage(nc, welcome))
@@ -79,11 +77,10 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 		welcome.Error = pb.Errorf(pb.Code_INVALID, "this port speaks Bastion's frames: %v", err)
 	case err != nil:
 		return nil, err
-	case hello.Version != Version:
-		welcome.Error = pb.Errorf(pb.Code_INVALID, "this end speaks version %d of the protocol, not %d; upgrade the older one", Version, hello.Version)
 	default:
-		if welcome.Error = identify(nc, hello); welcome.Error == nil {
+		if welcome.Error = cmp.Or(agreeVersion(hello), identify(nc, hello)); welcome.Error == nil {
 			welcome = decide(hello)
+			welcome.Version = hello.Version
 		}
 		if welcome.Error == nil && hello.Role == pb.Hello_CLIENT && !leaves(nc, leftByUsers) {
 			welcome.Error = errNoDescriptors

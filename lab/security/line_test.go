@@ -50,7 +50,7 @@ func (d door) enter(t *testing.T, c caller, hello *pb.Hello) *line {
 		}
 	}
 	stream := must(c.gateway(t, d.server).Frames(within(t)))
-	hello.Version = wire.Version
+	hello.Version = wire.Protocol(hello.Role).Newest
 	check(stream.Send(&api.FromClient{Hello: hello}))
 	must(stream.Receive())
 	return &line{

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/authority"
 	"github.com/tallowmere/bastion/internal/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -164,7 +165,7 @@ func TestMismatchesAreExplained(t *testing.T) {
 		explained(errOf(bastion.Dial(within(t), server.Addr)), "speaks only TLS")
 		nc, welcome := must(holder("r1").dial(within(t), server.Addr)), &pb.Welcome{}
 		defer nc.Close()
-		check(wire.WriteMessage(nc, &pb.Hello{Version: wire.Version + 1, Role: pb.Hello_PEER, Cell: cellName, Replica: "r1"}))
+		check(wire.WriteMessage(nc, &pb.Hello{Version: version.PeerProtocol.Newest + 1, Role: pb.Hello_PEER, Cell: cellName, Replica: "r1"}))
 		check(wire.ReadMessage(nc, welcome))
 		explained(welcome.Error.Err(), "upgrade the older one")
 	})

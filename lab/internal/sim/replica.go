@@ -238,6 +238,8 @@ func (r *replica) Notice(text string) { r.note("%s: %s", r.name, text) }
 
 func (r *replica) Diverged(err error) { r.fail("P1", "%s: %v", r.name, err) }
 
+func (r *replica) Halted(err error) { r.fail("P12", "%s: %v", r.name, err) }
+
 func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 	to, view, boot, ended := r.replica(req.To), r.disk.saved, r.boot, false
 	end := func(ok bool) {

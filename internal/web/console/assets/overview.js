@@ -3,7 +3,7 @@ import {graph, logarithmic, remember} from "./graph.js";
 
 // Every write to a cached file waits a moment. Only a longer wait is news.
 const slowSeconds = 0.1;
-const tones = {master: "accent", follower: "good", ready: "good", hidden: "", unreachable: "bad", adrift: "bad"};
+const tones = {master: "accent", follower: "good", ready: "good", hidden: "", unreachable: "bad", halted: "bad", adrift: "bad"};
 const state = text => pill(text, tones[text] ?? "warn");
 
 export function overview({viewer, status, pulse, holdups, busiest}) {

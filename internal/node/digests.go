@@ -1,0 +1,121 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxAudits is how many audits a replica remembers the digests of.
+const maxAudits = 64
+
+// audits is what a replica knows of the newest audits. audit.go says what it does about them.
+type audits struct {
+	records map[uint64]*auditRecord // by log index
+	doubts  map[uint64]*auditRecord // those of the records that keep this replica from serving
+	yieldAt clock.Instant           // when a master that is in doubt hands over
+
+	verdict  *pb.PeerDigest // that no majority can agree, once that is known
+	repeatAt clock.Instant  // when that, or a digest that is in doubt, is next sent again
+
+	disagreements uint64 // audits in which some hash was not ours
+}
+
+// An auditRecord holds the digests of one audit. Others' may come before we have applied it.
+type auditRecord struct {
+	digests map[string]*pb.PeerDigest // by replica, ours included
+	own     *pb.PeerDigest            // nil until we have applied it
+	voters  []string                  // as they were then
+	counted bool                      // in disagreements
+}
+
+func newAudits() audits {
+	return audits{records: map[uint64]*auditRecord{}, doubts: map[uint64]*auditRecord{}}
+}
+
+// at returns the record of the audit at an index. To make room it forgets the oldest other one.
+func (as *audits) at(index uint64) *auditRecord {
+	if as.records[index] != nil {
+		return as.records[index]
+	}
+	if len(as.records) == maxAudits {
+		oldest := slices.Min(slices.Collect(maps.Keys(as.records)))
+		delete(as.records, oldest)
+		delete(as.doubts, oldest)
+	}
+	as.records[index] = &auditRecord{digests: map[string]*pb.PeerDigest{}}
+	return as.records[index]
+}
+
+func (as *audits) inDoubt() bool { return len(as.doubts) > 0 }
+
+func (as *audits) oldestDoubt() *auditRecord {
+	return as.doubts[slices.Min(slices.Collect(maps.Keys(as.doubts)))]
+}
+
+func (as *audits) describeDoubt() string {
+	a := as.oldestDoubt()
+	return fmt.Sprintf("this replica's state is in doubt: at log entry %d the hashes are %v; start the missing replicas", a.own.Index, a)
+}
+
+// forget is for when a snapshot has replaced the state that was audited.
+func (as *audits) forget() {
+	clear(as.records)
+	clear(as.doubts)
+}
+
+// programAfter returns what a replica ran at its newest audit after an index. It
+// returns nil if there is none, or if that replica's hash was not ours.
+func (as *audits) programAfter(index uint64, replica string) *pb.Program {
+	for _, i := range slices.Backward(slices.Sorted(maps.Keys(as.records))) {
+		a := as.records[i]
+		if d := a.digests[replica]; i > index && d != nil && a.own != nil {
+			if d.Hash != a.own.Hash {
+				return nil
+			}
+			return d.Program
+		}
+	}
+	return nil
+}
+
+// differs reports whether any hash is not ours.
+func (a *auditRecord) differs() bool {
+	for _, d := range a.digests {
+		if d.Hash != a.own.Hash {
+			return true
+		}
+	}
+	return false
+}
+
+// sides returns the digests of the voters that share our hash, those of the
+// largest group of voters that share another, and how many voters have sent none.
+func (a *auditRecord) sides() (allies, rivals []*pb.PeerDigest, unheard int) {
+	byHash := map[uint64][]*pb.PeerDigest{}
+	for _, voter := range a.voters {
+		d := a.digests[voter]
+		if d == nil {
+			unheard++
+			continue
+		}
+		byHash[d.Hash] = append(byHash[d.Hash], d)
+		if d.Hash != a.own.Hash && len(byHash[d.Hash]) > len(rivals) {
+			rivals = byHash[d.Hash]
+		}
+	}
+	return byHash[a.own.Hash], rivals, unheard
+}
+
+// String lists each replica's hash, so that an operator can see who agrees with whom.
+func (a *auditRecord) String() string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(a.digests)) {
+		parts = append(parts, fmt.Sprintf("%s=%016x", name, a.digests[name].Hash))
+	}
+	return strings.Join(parts, " ")
+}

@@ -1,0 +1,67 @@
+// Package version says which versions of the cell and of the protocols this
+// program supports. docs/versions.md explains them, and how to add one.
+package version
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+)
+
+// Cell is the range of cell versions that this program can run. A cell's version
+// is kept in its log. It fixes what entries mean, what an audit hashes and what
+// is written to disk, so that replicas of different releases behave alike (V1).
+var Cell = Range{Oldest: 1, Newest: 1}
+
+// Each protocol is versioned by itself, and agreed on for each connection. Version
+// 1 of those between servers is that of the programs that had no cell version.
+var (
+	ClientProtocol = Range{Oldest: 1, Newest: 1} // a client to a proxy or a replica
+	ProxyProtocol  = Range{Oldest: 2, Newest: 2} // a proxy to a replica
+	PeerProtocol   = Range{Oldest: 2, Newest: 2} // a replica to a replica, snapshots included
+	AdminProtocol  = Range{Oldest: 2, Newest: 2} // an operator's command to a replica
+)
+
+// ErrUnsupported means that this program has met data that it cannot interpret.
+// The data is not damaged, and must be kept for a program that can (V2).
+var ErrUnsupported = errors.New("this program does not support that data")
+
+// A Range is the versions from Oldest to Newest, both included.
+type Range struct{ Oldest, Newest uint32 }
+
+// Has reports whether v is in the range.
+func (r Range) Has(v uint32) bool { return r.Oldest <= v && v <= r.Newest }
+
+// Agree returns the newest version that is in both ranges, if there is one.
+func (r Range) Agree(other Range) (v uint32, ok bool) {
+	v = min(r.Newest, other.Newest)
+	return v, r.Has(v) && other.Has(v)
+}
+
+func (r Range) String() string {
+	if r.Oldest == r.Newest {
+		return fmt.Sprint(r.Newest)
+	}
+	return fmt.Sprintf("%d-%d", r.Oldest, r.Newest)
+}
+
+// CheckCell returns ErrUnsupported, with advice, unless this program can run cell version v.
+func CheckCell(v uint32) error {
+	if Cell.Has(v) {
+		return nil
+	}
+	advice := "run a newer release"
+	if v < Cell.Oldest {
+		advice = "run an older release, and raise the cell's version with it"
+	}
+	return fmt.Errorf("%w: it is of cell version %d, and this program supports %v; %s", ErrUnsupported, v, Cell, advice)
+}
+
+// Release names this build: the module's version, which Go takes from the tag or
+// the commit that it was built from, or "(devel)" if it could not tell.
+func Release() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
