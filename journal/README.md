@@ -18,6 +18,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [audits](audits.md) | comparing replicas' states |
 | [storage](storage.md) | our own log, and Pebble |
 | [frame-secret](frame-secret.md) | telling the log's frames from a client's imitation, and keeping what is set aside |
+| [restore](restore.md) | what a restored cell waits for, and a backup from a stopped replica |
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |
 | [recipes](recipes.md) | elections, groups and DNS, from what is cached |
 | [fencing](fencing.md) | what a guard can promise |

@@ -338,3 +338,10 @@
 - Why the checks missed it: the simulator and torture use the Go client, which numbers its changes correctly and cancels in the right lane. The gateway's own
   tests under faults were correct callers too, and nothing changed the tree between a call and its repeat. The first case was known, and had been written down as a price.
 - Fix: fingerprints, `create` within the `Acquire`, and remembered cancellations. Tests: `internal/gateway/ticket_test.go`, and four mutants.
+
+## A restored cell overlapped the old cell's clients
+
+- Symptom: after a restore, an old holder ran beside a new one if the session lease had been raised since the backup, and old caches served values that the new cell had replaced.
+- Cause: the wait was taken from the backup, and covered only locks. See [restore](restore.md).
+- Why it was missed: the one test of a restore used the same leases before and after, and its old client held locks but read nothing from its cache. The simulator does not restore.
+- Fix: upper bounds on leases, which a restored cell waits out before it writes or grants. Tests: the scripts `restore_writes` and `restore_locks`.

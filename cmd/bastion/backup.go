@@ -73,8 +73,10 @@ incarnation and members, and a cell name that has not been used before.
 
 The incarnation makes every new sequencer and generation higher than any issued before. It must
 be above that of the backup and of every earlier restore, which only you can know; keep a record.
-No session, lock or ephemeral file survives, and the new cell grants no lock for one session
-lease and a minute, by when every old holder has stopped.`,
+
+No session, lock or ephemeral file survives. The new cell serves reads at once, but waits out the
+longest leases that the old cell could have granted: writes wait 8 seconds, and locks 3 minutes.
+'bastion status' shows how much is left.`,
 		Example: "  bastion restore prod.backup --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod2", 1),
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/proxy"
 	"github.com/tallowmere/bastion/internal/replica"
 	"github.com/tallowmere/bastion/internal/state"
@@ -60,8 +61,8 @@ func timingFlags(cfg *replica.Config) *pflag.FlagSet {
 	add := func(value *time.Duration, name, usage string, standard any) {
 		flags.Var((*duration)(value), name, fmt.Sprintf("%s (default %v)", usage, standard))
 	}
-	add(&cfg.SessionLease, "session-lease", "how long a silent client keeps its locks", bastion.DefaultSessionLease)
-	add(&cfg.CacheLease, "cache-lease", "how long a silent client can hold up a write",
+	add(&cfg.SessionLease, "session-lease", "how long a silent client keeps its locks, at most "+pb.MaxSessionLease.String(), bastion.DefaultSessionLease)
+	add(&cfg.CacheLease, "cache-lease", "how long a silent client can hold up a write, at most "+pb.MaxCacheLease.String(),
 		bastion.DefaultCacheLease.String()+", or a third of a shorter session lease")
 	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell", bastion.DefaultGrace)
 	add(&cfg.ElectionTimeout, "election-timeout", "how long the master may be silent before it is replaced", consensus.DefaultElectionTimeout)

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/bastion/internal/gateway/api"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/replica"
 )
 
@@ -30,7 +31,7 @@ func persist[Req, Res any](c *cell, method func(api.BastionClient, context.Conte
 
 // A write fails its guard if another holder has come between, or if it is done a second time.
 func TestALockedCounterIsExactThroughRetriesAndAFailover(t *testing.T) {
-	c := startCell(t, 3, replica.Config{SessionLease: time.Hour})
+	c := startCell(t, 3, replica.Config{SessionLease: pb.MaxSessionLease})
 	const workers, each = 6, 10
 	must(c.gateways[0].Write(c.ctx, &api.WriteRequest{Path: "/n"}))
 	increment := func(ticket *api.Ticket) {

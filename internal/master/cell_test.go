@@ -157,6 +157,18 @@ func (c *cell) elect(bequest *pb.Bequest) {
 	c.relay.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
 }
 
+// restore leaves on the disk what a restore of the present state would.
+func (c *cell) restore() {
+	for _, cl := range c.clients {
+		cl.cut = true
+	}
+	c.save()
+	if err := c.state.Reincarnate(state.Incarnation(c.state.Revision()) + 1); err != nil {
+		c.t.Fatal(err)
+	}
+	maps.DeleteFunc(c.disk, func(key string, _ []byte) bool { return !c.state.NeedsContents([]byte(key)) })
+}
+
 func (c *cell) open(name string, who *pb.Principal) {
 	cl := &client{name: name, who: who, claims: map[string]*session.Claim{}, grants: map[string]*pb.Sequencer{}, state: session.Safe}
 	cl.session = session.New(c.now, session.Config{

@@ -69,6 +69,10 @@ func (m *Master) accept(ch *change) {
 // prepare invalidates the names that a change touches, and only then lets it
 // be proposed (C2).
 func (m *Master) prepare(ch *change, touches []string) {
+	if len(touches) > 0 && m.state.WritesBarred() { // R1
+		m.holdForRestore(ch)
+		return
+	}
 	had := ch.command.Invalidated
 	for _, name := range touches {
 		if _, ok := slices.BinarySearch(had, name); ok {
@@ -129,6 +133,8 @@ func (m *Master) finish(ch *change, out state.Outcome) {
 	switch {
 	case c.Leases != nil:
 		m.adoptLeases()
+	case c.UnbarWrites:
+		m.releaseHeldWrites()
 	case out.Opened != nil:
 		m.opened(out.Opened, out.Secret, ch.caller)
 	case out.Reply != nil:

@@ -63,13 +63,13 @@ func (m *Master) inheritDelays() {
 	for _, c := range m.state.Delayed() {
 		m.startDelay(c.Delay, &pb.Command{EndDelay: c.Sequencer()})
 	}
-	if m.state.Barred() { // any lock may have been held in the cell that we were restored from
-		m.startDelay(time.Duration(m.state.Leases().GetSession())+pb.MaxLockDelay, &pb.Command{Unbar: true})
-	}
 }
 
-func (m *Master) startDelay(d time.Duration, end *pb.Command) {
-	m.delays = append(m.delays, lockDelay{m.now.Add(clock.PlusDrift(d)), end})
+// startDelay has a command proposed once d has passed on every clock, and returns when that will be.
+func (m *Master) startDelay(d time.Duration, end *pb.Command) clock.Instant {
+	until := m.now.Add(clock.PlusDrift(d))
+	m.delays = append(m.delays, lockDelay{until, end})
+	return until
 }
 
 func (m *Master) endDelays() {

@@ -49,6 +49,7 @@ type Master struct {
 	parked      int // reads held in a contest, a proposal or a fetch
 	awaited     map[request]caller
 	delays      []lockDelay
+	restore     restoreWait
 	rates       rates
 
 	unproposed, proposed []*proposal
@@ -91,6 +92,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *
 	}
 	m.inheritLeases(cfg.Leases, bequest)
 	m.inheritDelays()
+	m.startRestoreWait()
 	m.inheritWaits(waits)
 	return m
 }

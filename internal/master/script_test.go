@@ -3,6 +3,7 @@ package master_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -69,6 +70,12 @@ func (c *cell) run(words []string) {
 		bequest := c.master.Bequest(c.now)
 		c.depose()
 		c.elect(bequest)
+	case "restore": // the cell is replaced by one restored from a backup of it, and its clients are cut off
+		c.depose()
+		c.restore()
+		c.elect(nil)
+	case "restore-status":
+		fmt.Fprintf(&c.out, "status: %q\n", c.master.RestoreStatus(c.now))
 	case "cache-lease": // for the next master
 		c.leases = &pb.Leases{Session: c.leases.Session, Cache: int64(c.duration(args[0])), Grace: c.leases.Grace}
 	case "muster-singly": // for the next master

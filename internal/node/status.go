@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -22,6 +23,9 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	}
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(n.consensus.Spare(now))
+	}
+	if n.master != nil && n.state.Barred() {
+		status.Detail = strings.TrimPrefix(status.Detail+"; "+n.master.RestoreStatus(now), "; ")
 	}
 	return status
 }

@@ -29,6 +29,14 @@ const (
 	DefaultGrace        = 45 * time.Second
 )
 
+// No cell grants longer leases than these, and a restored cell waits them out (R1). A
+// release may raise them. It must never lower them, or its wait would be too short
+// for a cell that an earlier release ran.
+const (
+	MaxSessionLease = 2 * time.Minute
+	MaxCacheLease   = 8 * time.Second
+)
+
 // Heartbeat is how often a replica tells the servers that call on it that it lives.
 const Heartbeat = 100 * time.Millisecond
 

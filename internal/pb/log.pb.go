@@ -219,8 +219,9 @@ type Command struct {
 	Expire        bool                   `protobuf:"varint,6,opt,name=expire,proto3" json:"expire,omitempty"`
 	EndDelay      *Sequencer             `protobuf:"bytes,7,opt,name=end_delay,json=endDelay,proto3" json:"end_delay,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,8,opt,name=leases,proto3" json:"leases,omitempty"`
-	Unbar         bool                   `protobuf:"varint,9,opt,name=unbar,proto3" json:"unbar,omitempty"`
-	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"` // a session's public id
+	Unbar         bool                   `protobuf:"varint,9,opt,name=unbar,proto3" json:"unbar,omitempty"`                                 // a restored cell may now grant locks (R1)
+	UnbarWrites   bool                   `protobuf:"varint,20,opt,name=unbar_writes,json=unbarWrites,proto3" json:"unbar_writes,omitempty"` // and make writes
+	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                // a session's public id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +326,13 @@ func (x *Command) GetUnbar() bool {
 	return false
 }
 
+func (x *Command) GetUnbarWrites() bool {
+	if x != nil {
+		return x.UnbarWrites
+	}
+	return false
+}
+
 func (x *Command) GetEvict() uint64 {
 	if x != nil {
 		return x.Evict
@@ -339,6 +347,7 @@ type CellRecord struct {
 	Barred        bool                   `protobuf:"varint,3,opt,name=barred,proto3" json:"barred,omitempty"`
 	Audited       string                 `protobuf:"bytes,4,opt,name=audited,proto3" json:"audited,omitempty"`
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
+	WritesBarred  bool                   `protobuf:"varint,20,opt,name=writes_barred,json=writesBarred,proto3" json:"writes_barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +415,13 @@ func (x *CellRecord) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *CellRecord) GetWritesBarred() bool {
+	if x != nil {
+		return x.WritesBarred
+	}
+	return false
 }
 
 type SessionRecord struct {
@@ -924,7 +940,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05Audit\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
 	"\aBequest\x12\x14\n" +
-	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\x82\x03\n" +
+	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xa5\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -935,16 +951,18 @@ const file_log_proto_rawDesc = "" +
 	"\x06expire\x18\x06 \x01(\bR\x06expire\x122\n" +
 	"\tend_delay\x18\a \x01(\v2\x15.bastion.v1.SequencerR\bendDelay\x12*\n" +
 	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
-	"\x05unbar\x18\t \x01(\bR\x05unbar\x12\x14\n" +
+	"\x05unbar\x18\t \x01(\bR\x05unbar\x12!\n" +
+	"\funbar_writes\x18\x14 \x01(\bR\vunbarWrites\x12\x14\n" +
 	"\x05evict\x18\n" +
-	" \x01(\x04R\x05evict\"\xa0\x01\n" +
+	" \x01(\x04R\x05evict\"\xc5\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
 	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x16\n" +
 	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
 	"\aaudited\x18\x04 \x01(\tR\aaudited\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\"\xb5\x01\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12#\n" +
+	"\rwrites_barred\x18\x14 \x01(\bR\fwritesBarred\"\xb5\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +

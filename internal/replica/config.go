@@ -54,6 +54,10 @@ func (c *Config) complete() error {
 		return fmt.Errorf("replica %q is not among the members; add it to the list", c.Name)
 	case c.CacheLease < minCacheLease || c.CacheLease > c.SessionLease:
 		return fmt.Errorf("the cache lease (%v) must be between %v and the session lease (%v)", c.CacheLease, minCacheLease, c.SessionLease)
+	case c.SessionLease > pb.MaxSessionLease:
+		return fmt.Errorf("the session lease (%v) may be at most %v, which is what a restored cell waits for", c.SessionLease, pb.MaxSessionLease)
+	case c.CacheLease > pb.MaxCacheLease:
+		return fmt.Errorf("the cache lease (%v) may be at most %v, which is what a restored cell waits for", c.CacheLease, pb.MaxCacheLease)
 	case c.ContentsBytes < 0:
 		return errors.New("the cache of contents must not have a negative size")
 	case c.Grace < 0:

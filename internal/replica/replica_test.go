@@ -163,6 +163,8 @@ func TestMistakesAreRefused(t *testing.T) {
 		"address already in use": func(c *replica.Config) { c.Listen = c.Members[0].Addr },
 		"wrong data directory":   func(c *replica.Config) { c.Cell = "another" },
 		"not among the members":  func(c *replica.Config) { c.Name, c.Dir = "r9", filepath.Join(t.TempDir(), "r9") },
+		"may be at most 2m0s":    func(c *replica.Config) { c.SessionLease = 3 * time.Minute },
+		"may be at most 8s":      func(c *replica.Config) { c.CacheLease = 9 * time.Second },
 		"cache lease":            func(c *replica.Config) { c.CacheLease = 2 * bastion.DefaultSessionLease },
 	} {
 		cfg := cell.Configs[2]

@@ -52,6 +52,8 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 		s.dirty[cellKey] = struct{}{}
 	case c.Unbar:
 		s.unbar(out)
+	case c.UnbarWrites:
+		s.unbarWrites()
 	case c.Evict != 0:
 		s.evict(c.Evict)
 	case c.EndDelay != nil:

@@ -23,14 +23,15 @@ func (s *State) Epoch(term uint64) uint64 { return Incarnation(s.revision)<<inca
 // Reincarnate turns the state that a backup held into the first state of a new
 // cell, all of which the next TakeChanges returns, but for the records that
 // NeedsContents: the caller copies those. No session, lock or
-// ephemeral file survives. Holders in the old cell may not know that yet, so
-// the new one is barred from granting locks until its master lifts the bar.
+// ephemeral file survives. The old cell's clients may not know that yet, so the new
+// cell is barred from writing and from granting locks until its master lifts each bar (R1).
 func (s *State) Reincarnate(incarnation uint64) error {
 	if old := Incarnation(s.revision); incarnation <= old || incarnation > maxIncarnation {
 		return fmt.Errorf("the incarnation must be between %d and %d, and above any that this data has been restored as before", old+1, maxIncarnation)
 	}
 	s.revision, s.barred = incarnation<<incarnationShift, true
 	s.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
+	s.writesBarred = true
 	for _, token := range s.tokens() {
 		s.commit(s.draftEnd(s.Session(token)))
 		s.Session(token).account.interests = 0
@@ -50,6 +51,11 @@ func (s *State) Reincarnate(incarnation uint64) error {
 
 // Barred reports whether a restored cell has yet to start granting locks.
 func (s *State) Barred() bool { return s.barred }
+
+// WritesBarred reports whether a restored cell has yet to start making writes.
+func (s *State) WritesBarred() bool { return s.writesBarred }
+
+func (s *State) unbarWrites() { s.writesBarred, s.dirty[cellKey] = false, struct{}{} }
 
 func (s *State) unbar(out *Outcome) {
 	s.barred, s.dirty[cellKey] = false, struct{}{}

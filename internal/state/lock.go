@@ -94,7 +94,7 @@ func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer,
 	case a.Wait:
 		l.waiters = append(l.waiters, c)
 	case s.barred:
-		return nil, pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; wait a minute", a.Path)
+		return nil, pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; 'bastion status' says how long to wait", a.Path)
 	default:
 		return nil, pb.Errorf(pb.Code_BUSY, "%s is locked", a.Path)
 	}

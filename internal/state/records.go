@@ -106,7 +106,7 @@ func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
 	case kindCell:
-		return &pb.CellRecord{Version: s.version, Revision: s.revision, Leases: s.leases, Barred: s.barred, Audited: s.audited}
+		return &pb.CellRecord{Version: s.version, Revision: s.revision, Leases: s.leases, Barred: s.barred, WritesBarred: s.writesBarred, Audited: s.audited}
 	case kindSession:
 		if sess := s.sessionIn(rest); sess != nil {
 			return &pb.SessionRecord{Id: sess.ID, Evicted: sess.Evicted, Lanes: slices.Clone(sess.lanes), Cancelled: slices.Clone(sess.cancelled), Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}}
@@ -209,6 +209,7 @@ func (s *State) restoreCell(value []byte) error {
 	var r pb.CellRecord
 	err := decode(&r, value)
 	s.version, s.revision, s.leases, s.barred, s.audited = r.Version, r.Revision, r.Leases, r.Barred, r.Audited
+	s.writesBarred = r.WritesBarred
 	s.contents.taken, s.contents.saved = r.Revision, r.Revision
 	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)
 }

@@ -21,6 +21,8 @@ type State struct {
 	barred   bool       // from granting locks, after a restore
 	audited  string     // the path at which the next audit begins
 
+	writesBarred bool // the master makes no write yet, after a restore
+
 	tree     tree
 	contents contents
 	locks    map[string]*lock // by path

@@ -218,6 +218,15 @@ var table = []mutant{
 	{"S2", "setting data aside deletes the earlier copies", catcher{"storage", "TestQuarantineKeepsEveryCopy"},
 		in("storage/quarantine.go", "\t\tincoming.create,\n", "func() error { return d.root.fs.RemoveAll(d.QuarantinePath()) }, incoming.create,\n")},
 
+	{"R1", "a restored cell writes at once", script("restore_writes"),
+		in("master/change.go", "len(touches) > 0 && m.state.WritesBarred()", "false")},
+	{"R1", "writes wait only for the backup's cache lease", script("restore_writes"),
+		in("master/restore.go", "max(pb.MaxCacheLease, ", "max(0, ")},
+	{"R1", "locks wait only for the backup's session lease", script("restore_locks"),
+		in("master/restore.go", "max(pb.MaxSessionLease, ", "max(0, ")},
+	{"R1", "a cell grants a longer lease than a restore waits for", catcher{"replica", "TestMistakesAreRefused"},
+		in("replica/config.go", "case c.SessionLease > pb.MaxSessionLease:", "case false:")},
+
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
 		in("consensus/restart.go", "if disk.lost() {", "if n.standing = proven; disk.lost() {")},
 	{"rejoin", "a replica with a damaged disk does not count as lost", catcher{"consensus", "TestDamageIsRememberedUntilMended"},

@@ -44,7 +44,7 @@ func TestMain(m *testing.M) {
 	defer stop()
 	cfg := devcell.Config{
 		Program: filepath.Join(dir, "bastion"), Dir: dir, Port: ports.First, Replicas: 3, Proxies: 1, TLS: true,
-		ServeFlags:   []string{"--session-lease=2m", "--cache-lease=1m"}, // so that no lapse does what an attack could not
+		ServeFlags:   []string{"--session-lease=2m", "--cache-lease=8s"}, // the longest, so that no lapse does what an attack could not
 		StartTimeout: patience, Logger: slog.Default(),
 	}
 	check(devcell.Run(ctx, cfg, func(manifest devcell.Manifest) error {

@@ -88,6 +88,7 @@ func TestNobodyAcknowledgesForAnother(t *testing.T) {
 		accomplice := d.enter(t, mallory, &pb.Hello{})
 		accomplice.open(t, nil)
 		cachers := []*line{v.line, accomplice}
+		lapse := time.After(pb.MaxCacheLease) // the leases that are renewed below last at least until then
 		for _, l := range cachers {
 			l.send(&pb.ClientFrame{KeepAlive: 1})
 			if a := l.ask(&pb.Request{Read: &pb.Read{Name: v.path, Interest: 1}}).Answer; !a.GetCacheable() {
@@ -116,7 +117,7 @@ func TestNobodyAcknowledgesForAnother(t *testing.T) {
 		select {
 		case err := <-written:
 			check(err)
-		case <-time.After(patience / 2): // which is within the cache lease
+		case <-lapse:
 			t.Fatal("the victim's own acknowledgement did not count")
 		}
 	})
