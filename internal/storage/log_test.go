@@ -279,6 +279,17 @@ func TestLogOfOnlyASpareIsNotANewLog(t *testing.T) {
 	}
 }
 
+// A spare still holds the frames of its last use, under a later number.
+func TestSecretIsNotReadFromASpare(t *testing.T) {
+	secret := newLogSecret()
+	data := secret.tag(7).appendFrame(nil, 0, 0, &change{})
+	for id := range segmentID(1000) {
+		if got, ok := readLogSecret(id, data); ok != (id == 7) || ok && got != secret {
+			t.Errorf("read as segment %d: %v", id, ok)
+		}
+	}
+}
+
 func TestLogCutsAndReportsTornTail(t *testing.T) {
 	disk := newLogDisk()
 	l := newLogScript(0, 0).reopen(t, testOptions(disk))

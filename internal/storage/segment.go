@@ -6,7 +6,7 @@ package storage
 //	length   4        of the payload
 //	synced   8        how much of this segment was durable when the frame was written
 //	sum      4        CRC-32C of the payload
-//	headSum  4        CRC-32C of the four fields above and the frame's offset
+//	headSum  4        CRC-32C of the four fields above, the segment's number and the frame's offset
 //	payload
 //
 // Files are reused without being cleared, because overwriting syncs faster than
@@ -63,25 +63,29 @@ func newLogSecret() logSecret {
 }
 
 // readLogSecret returns the secret of the Log that wrote data as segment id. It
-// reports false if the head of the first frame is broken.
+// reports false if the head of the first frame is broken, or is that of another segment.
 func readLogSecret(id segmentID, data []byte) (logSecret, bool) {
 	if len(data) < frameHeadLen {
 		return 0, false
 	}
-	tag := frameTag(le.Uint64(data))
-	return logSecret(tag) ^ logSecret(id), le.Uint32(data[headSumAt:]) == tag.headSum(data, 0)
+	secret := logSecret(le.Uint64(data) ^ uint64(id))
+	return secret, le.Uint32(data[headSumAt:]) == secret.tag(id).headSum(data, 0)
 }
 
 // A frameTag begins every frame of one segment of one Log.
-type frameTag uint64
+type frameTag struct {
+	value   uint64
+	segment segmentID
+}
 
-func (s logSecret) tag(id segmentID) frameTag { return frameTag(s) ^ frameTag(id) }
+func (s logSecret) tag(id segmentID) frameTag { return frameTag{uint64(s) ^ uint64(id), id} }
 
 func (tag frameTag) headSum(head []byte, offset int64) uint32 {
-	var covered [headSumAt + 8]byte
-	le.PutUint64(covered[:], uint64(tag))
+	var covered [headSumAt + 16]byte
+	le.PutUint64(covered[:], tag.value)
 	copy(covered[lengthAt:], head[lengthAt:headSumAt])
-	le.PutUint64(covered[headSumAt:], uint64(offset))
+	le.PutUint64(covered[headSumAt:], uint64(tag.segment))
+	le.PutUint64(covered[headSumAt+8:], uint64(offset))
 	return crc32.Checksum(covered[:], castagnoli)
 }
 
@@ -96,7 +100,7 @@ func (tag frameTag) appendFrame(buf []byte, offset, synced int64, c *change) []b
 // sealFrame fills in the head of a frame whose payload is in place.
 func (tag frameTag) sealFrame(frame []byte, offset, synced int64) {
 	head, payload := frame[:frameHeadLen], frame[frameHeadLen:]
-	le.PutUint64(head, uint64(tag))
+	le.PutUint64(head, tag.value)
 	le.PutUint32(head[lengthAt:], uint32(len(payload)))
 	le.PutUint64(head[syncedAt:], uint64(synced))
 	le.PutUint32(head[sumAt:], crc32.Checksum(payload, castagnoli))
@@ -113,7 +117,7 @@ type segmentImage struct {
 // head reports which of the two marks of a frame's head are present at offset.
 func (s segmentImage) head(offset int64) (tagged, summed bool) {
 	head := s.data[offset:]
-	tagged = len(head) >= lengthAt && frameTag(le.Uint64(head)) == s.tag
+	tagged = len(head) >= lengthAt && le.Uint64(head) == s.tag.value
 	summed = len(head) >= frameHeadLen && le.Uint32(head[headSumAt:]) == s.tag.headSum(head, offset)
 	return tagged, summed
 }
@@ -133,7 +137,7 @@ func (s segmentImage) frame(offset int64) (payload []byte, ok bool) {
 
 // heads searches from an offset for the sound heads of frames, and yields their offsets.
 func (s segmentImage) heads(from int64) iter.Seq[int64] {
-	tag := le.AppendUint64(nil, uint64(s.tag))
+	tag := le.AppendUint64(nil, s.tag.value)
 	return func(yield func(int64) bool) {
 		for offset := from; ; offset++ {
 			skip := bytes.Index(s.data[offset:], tag)
