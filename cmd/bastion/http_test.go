@@ -120,6 +120,73 @@ func TestHTTPFiles(t *testing.T) {
 	a.want(201, "PUT", f, strings.Repeat("x", bastion.MaxFileSize))
 }
 
+func TestHTTPRefusesWhatItWouldMisunderstand(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	s := site{t, c.Processes[0].HTTP}
+	const f, past = "/v1/files/f", "Sat, 01 Jan 2000 00:00:00 GMT"
+	for _, r := range []struct {
+		status                      int
+		method, query, field, value string
+	}{
+		{400, "PUT", "", "Content-Range", "bytes 5-9/10"},
+		{400, "PUT", "", "Range", "bytes=5-9"},
+		{400, "DELETE", "", "Range", "bytes=5-9"},
+		{415, "PUT", "", "Content-Encoding", "gzip"},
+		{400, "PUT", "", "If-Unmodified-Since", past},
+		{400, "DELETE", "", "If-Unmodified-Since", past},
+		{400, "PUT", "", "If-None-Match", ""},
+		{400, "PUT", "", "If-None-Match", "12"},
+		{400, "DELETE", "", "If-None-Match", "'*'"},
+		{400, "PUT", "?if-generation=0", "Accept", "*/*"},
+	} {
+		s.do("PUT", f, "0123456789")
+		got := s.do(r.method, f+r.query, "56789", r.field, r.value)
+		if left := s.do("GET", f, "").body; got.status != r.status || left != "0123456789" {
+			t.Errorf("%v: got status %d, and the file holds %q", r, got.status, left)
+		}
+	}
+
+	// What can safely be ignored is ignored.
+	whole := s.want(200, "GET", f+"?nocache", "", "Range", "bytes=5-9", "If-Modified-Since", past)
+	s.want(204, "PUT", f, whole.body, "If-Match", whole.etag, "If-Unmodified-Since", past, "Content-Encoding", "identity", "If-None-Match", `W/"1", "2"`)
+	s.wantText(f, "0123456789")
+
+	holder := c.bastion("lock", "/l", "--", "sh", "-c", `echo "$BASTION_SEQUENCER"; read -r _`)
+	holder.stdout.await(t, "\n")
+	sequencer := strings.TrimSpace(holder.stdout.String())
+	s.want(200, "GET", f, "", "Bastion-Sequencer", sequencer)
+	io.WriteString(holder.stdin, "\n")
+	holder.wantExit(0)
+	s.want(412, "GET", f, "", "Bastion-Sequencer", sequencer)
+}
+
+func TestHTTPDirectoriesHonourPreconditions(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	s := site{t, c.Processes[0].HTTP}
+	const d = "/v1/files/d"
+	c.bastion("mkdir", "/d").wantExit(0)
+	s.want(412, "GET", d, "", "If-Match", `"1"`)
+	s.want(304, "GET", d, "", "If-None-Match", "*")
+	empty := s.want(200, "HEAD", d+"/", "").etag
+	s.want(304, "GET", d, "", "If-None-Match", empty)
+
+	s.want(201, "PUT", d+"/f", "")
+	full := s.want(200, "GET", d, "", "If-None-Match", empty).etag
+	s.want(200, "GET", d, "", "If-Match", full)
+	s.want(409, "DELETE", d, "", "If-Match", "*")
+	s.want(409, "PUT", d, "x", "If-Match", "*")
+	s.want(204, "DELETE", d+"/f", "")
+	s.want(412, "DELETE", d, "", "If-Match", full)
+	s.want(412, "DELETE", d, "", "If-None-Match", "*")
+	s.want(204, "DELETE", d, "", "If-Match", empty)
+
+	c.bastion("mkdir", "/d").wantExit(0)
+	s.want(412, "DELETE", d, "", "If-Match", empty) // that was another directory's
+	s.want(204, "DELETE", d, "", "If-Match", "*")
+}
+
 func TestHTTPCompareAndSwapLosesNoUpdate(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--proxies=1")

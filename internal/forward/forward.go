@@ -1,4 +1,4 @@
-// Package forward lets the gateway use a bastion.Client for requests that are
+// Package forward lets a server's HTTP address use a bastion.Client for requests that are
 // already in the schema's terms, without that being part of the Client's API.
 package forward
 

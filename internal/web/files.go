@@ -8,19 +8,16 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/identity"
-	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/sessionpool"
-	"github.com/tallowmere/bastion/internal/view"
 )
 
 const (
 	filesPrefix = "/v1/files"
-	// sequencerHeader guards a PUT or DELETE with a lock (P3).
+	// sequencerHeader guards a request with a lock (P3).
 	sequencerHeader = "Bastion-Sequencer"
 )
 
@@ -30,14 +27,6 @@ const (
 type files struct {
 	sessions *sessionpool.Pool
 	timeout  time.Duration
-}
-
-// A request is an HTTP request for a file, read in full and found well formed.
-type request struct {
-	preconditions
-	path   string
-	body   []byte
-	guards []bastion.WriteOption
 }
 
 type method func(context.Context, *bastion.Client, http.ResponseWriter, request) error
@@ -56,6 +45,7 @@ func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusMethodNotAllowed, errors.New("use GET, PUT or DELETE"))
 		return
 	}
+	w.Header().Set("Accept-Encoding", "identity") // of a request's body
 	if err := f.run(serve, w, r); err != nil {
 		writeError(w, statusOf(err), err)
 	}
@@ -75,65 +65,27 @@ func (f *files) run(serve method, w http.ResponseWriter, r *http.Request) error 
 	return f.sessions.Use(ctx, caller, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
 }
 
-func readRequest(r *http.Request) (request, error) {
-	req := request{preconditions: preconditionsOf(r), path: strings.TrimPrefix(r.URL.Path, filesPrefix)}
-	if r.Method == http.MethodGet && len(req.path) > len("//") {
-		req.path = strings.TrimSuffix(req.path, "/") // the web's way to name a directory
-	}
-	if err := pb.CheckPath(req.path); err != nil {
-		return req, err
-	}
-	if texts := r.Header.Values(sequencerHeader); len(texts) > 1 {
-		return req, fmt.Errorf("%w: give only one %s", bastion.ErrInvalid, sequencerHeader)
-	} else if len(texts) == 1 {
-		seq, err := bastion.ParseSequencer(texts[0])
-		if err != nil {
-			return req, err
-		}
-		req.guards = []bastion.WriteOption{bastion.IfHeld(seq)}
-	}
-	var err error
-	if req.body, err = io.ReadAll(io.LimitReader(r.Body, bastion.MaxFileSize+1)); err != nil {
-		return req, fmt.Errorf("%w: reading the body: %w", bastion.ErrInvalid, err)
-	}
-	if len(req.body) > bastion.MaxFileSize {
-		return req, fmt.Errorf("%w: a file holds at most %d bytes", bastion.ErrTooLarge, bastion.MaxFileSize)
-	}
-	return req, nil
-}
-
+// get tests a sequencer after the read. A grant that stands then stood during the read too.
 func get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
-	file, err := c.Fetch(ctx, req.path)
 	w.Header().Set("Cache-Control", "private, no-cache") // a cache on the way would break P4, or an ACL
-	if errors.Is(err, bastion.ErrIsDir) {
-		return list(ctx, c, w, req.path)
+	found, err := represent(ctx, c, req.path)
+	if err == nil && req.sequencer != nil {
+		err = c.Check(ctx, *req.sequencer)
 	}
 	if err != nil {
 		return err
 	}
-	w.Header().Set("ETag", etag(file.Generation))
-	if !req.matchHolds(file.Generation) {
+	w.Header().Set("ETag", found.etag)
+	if !req.matchHolds(found.etag) {
 		return errPrecondition(req.path)
 	}
-	if !req.noneMatchHolds(file.Generation) {
+	if !req.noneMatchHolds(found.etag) {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.Itoa(len(file.Data)))
-	_, _ = io.WriteString(w, file.Data) // fails only if the caller has gone
-	return nil
-}
-
-func list(ctx context.Context, c *bastion.Client, w http.ResponseWriter, path string) error {
-	dir := view.NewDirectory(path)
-	for e, err := range c.Entries(ctx, path) {
-		if err != nil {
-			return err
-		}
-		dir.Add(e)
-	}
-	writeJSON(w, http.StatusOK, dir)
+	w.Header().Set("Content-Type", found.contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(found.body)))
+	_, _ = io.WriteString(w, found.body) // fails only if the caller has gone
 	return nil
 }
 
@@ -143,7 +95,7 @@ func put(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req requ
 		if err != nil {
 			return err
 		}
-		w.Header().Set("ETag", etag(generation))
+		w.Header().Set("ETag", fileTag(generation))
 		if existed {
 			w.WriteHeader(http.StatusNoContent)
 		} else {
@@ -163,22 +115,23 @@ func remove(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req r
 	})
 }
 
-// change tests the preconditions on the file as it is, and has apply act on
+// change tests the preconditions on the node as it is, and has apply act on
 // that very generation. If another change slips between, it tests them again.
 func change(ctx context.Context, c *bastion.Client, req request, apply func(existed bool, opts []bastion.WriteOption) error) error {
 	for {
-		file, err := c.Fetch(ctx, req.path)
+		node, err := stat(ctx, c, req.path)
 		existed := !errors.Is(err, bastion.ErrNotFound)
-		unreadable := errors.Is(err, bastion.ErrIsDir) || errors.Is(err, bastion.ErrPermission)
+		unreadable := errors.Is(err, bastion.ErrPermission)
+		tag := tagForChange(req.path, node)
 		switch {
 		case !req.conditional() && (err == nil || !existed || unreadable):
-			return apply(existed, req.guards)
+			return apply(existed, req.guards())
 		case err != nil && existed:
 			return err
-		case !req.matchHolds(file.Generation) || !req.noneMatchHolds(file.Generation):
+		case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
 			return errPrecondition(req.path)
 		}
-		err = apply(existed, append([]bastion.WriteOption{bastion.IfGeneration(file.Generation)}, req.guards...))
+		err = apply(existed, append(req.guards(), bastion.IfGeneration(node.GetGeneration())))
 		if !errors.Is(err, bastion.ErrConflict) {
 			return err
 		}
@@ -196,6 +149,7 @@ func statusOf(err error) int {
 	}{
 		{bastion.ErrUnknownOutcome, http.StatusGatewayTimeout},
 		{bastion.ErrTooLarge, http.StatusRequestEntityTooLarge},
+		{errEncoded, http.StatusUnsupportedMediaType},
 		{bastion.ErrInvalid, http.StatusBadRequest},
 		{bastion.ErrNotFound, http.StatusNotFound},
 		{bastion.ErrConflict, http.StatusPreconditionFailed},

@@ -1,0 +1,99 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var errEncoded = errors.New("a file is stored exactly as it is sent; leave out Content-Encoding")
+
+// A request is an HTTP request for a file, read in full and found well formed.
+type request struct {
+	preconditions
+	path      string
+	body      []byte
+	sequencer *bastion.Sequencer // nil if none was given
+}
+
+func (r request) guards() []bastion.WriteOption {
+	if r.sequencer == nil {
+		return nil
+	}
+	return []bastion.WriteOption{bastion.IfHeld(*r.sequencer)}
+}
+
+func readRequest(r *http.Request) (req request, err error) {
+	req = request{preconditions: preconditionsOf(r), path: strings.TrimPrefix(r.URL.Path, filesPrefix)}
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	if reads && len(req.path) > len("//") {
+		req.path = strings.TrimSuffix(req.path, "/") // the web's way to name a directory
+	}
+	if err := pb.CheckPath(req.path); err != nil {
+		return req, err
+	}
+	if !reads {
+		if err := checkChange(r, req.preconditions); err != nil {
+			return req, err
+		}
+	}
+	if req.sequencer, err = sequencerOf(r); err != nil {
+		return req, err
+	}
+	if req.body, err = io.ReadAll(io.LimitReader(r.Body, bastion.MaxFileSize+1)); err != nil {
+		return req, fmt.Errorf("%w: reading the body: %w", bastion.ErrInvalid, err)
+	}
+	if len(req.body) > bastion.MaxFileSize {
+		return req, fmt.Errorf("%w: a file holds at most %d bytes", bastion.ErrTooLarge, bastion.MaxFileSize)
+	}
+	return req, nil
+}
+
+// checkChange refuses a PUT or DELETE that asks for something that we would not
+// do, and that would destroy data if it were ignored. A read needs no such check:
+// the whole, current file is a correct answer to Range, If-Range and If-Modified-Since.
+func checkChange(r *http.Request, p preconditions) error {
+	has := func(header string) bool { return r.Header.Values(header) != nil }
+	encodes := func(coding string) bool { return coding != "" && !strings.EqualFold(coding, "identity") }
+	switch {
+	case has("Content-Range"), has("Range"):
+		return fmt.Errorf("%w: a file is changed only as a whole; leave out Content-Range and Range", bastion.ErrInvalid)
+	case r.Method == http.MethodPut && slices.ContainsFunc(members(r.Header, "Content-Encoding"), encodes):
+		return errEncoded
+	case has("If-Unmodified-Since") && p.match == nil: // If-Match takes its place (RFC 9110, section 13.1.4)
+		return fmt.Errorf("%w: files have no dates; use If-Match in place of If-Unmodified-Since", bastion.ErrInvalid)
+	case slices.ContainsFunc(p.noneMatch, malformed): // it would match nothing, and so guard nothing
+		return fmt.Errorf("%w: If-None-Match must be * or a list of ETags with their double quotes", bastion.ErrInvalid)
+	case r.URL.RawQuery != "":
+		return fmt.Errorf("%w: a change takes no query; give conditions as headers, and write a ? in a path as %%3F", bastion.ErrInvalid)
+	}
+	return nil
+}
+
+func sequencerOf(r *http.Request) (*bastion.Sequencer, error) {
+	texts := r.Header.Values(sequencerHeader)
+	switch {
+	case len(texts) == 0:
+		return nil, nil
+	case len(texts) > 1:
+		return nil, fmt.Errorf("%w: give only one %s", bastion.ErrInvalid, sequencerHeader)
+	}
+	seq, err := bastion.ParseSequencer(texts[0])
+	return &seq, err
+}
+
+// members returns the comma-separated values of a header, or nil if it is not there.
+func members(h http.Header, name string) (all []string) {
+	for _, line := range h.Values(name) {
+		for member := range strings.SplitSeq(line, ",") {
+			all = append(all, strings.TrimSpace(member))
+		}
+	}
+	return all
+}
