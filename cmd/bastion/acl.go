@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 
 	"github.com/spf13/cobra"
@@ -67,6 +68,7 @@ func (g *globals) aclSet() *cobra.Command {
 	flags.String("write", "", "the `LIST` of those who may write, delete and lock, and create in a directory")
 	flags.String("change", "", "the `LIST` of those who may set these names")
 	recursive := flags.BoolP("recursive", "R", false, "do the same to all below PATH, one node at a time, but do not enter /acl")
+	allowMissing := flags.Bool("allow-missing", false, "accept the name of a list that does not exist; it admits nobody until it does")
 	given := func(flag string) *string {
 		if !flags.Changed(flag) {
 			return nil
@@ -83,9 +85,35 @@ func (g *globals) aclSet() *cobra.Command {
 			return err
 		}
 		defer leave(c)
+		if !*allowMissing {
+			if err := g.checkLists(c, edit); err != nil {
+				return err
+			}
+		}
 		return g.editTree(c, args[0], edit, *recursive)
 	}
 	return cmd
+}
+
+// checkLists refuses the name of a list that does not exist. It is usually a
+// typing mistake, and would shut out everybody who has access now.
+func (g *globals) checkLists(c *bastion.Client, edit aclEdit) error {
+	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	defer cancel()
+	for _, list := range []*string{edit.read, edit.write, edit.change} {
+		if list == nil || *list == "" || *list == "*" {
+			continue
+		}
+		switch _, err := c.Fetch(ctx, bastion.ListDir+"/"+*list); {
+		case errors.Is(err, bastion.ErrNotFound), errors.Is(err, bastion.ErrIsDir):
+			return fmt.Errorf("%w, so the name %q would admit nobody; write the list first, or give --allow-missing", err, *list)
+		case errors.Is(err, bastion.ErrPermission): // only a node that exists can be forbidden
+		case errors.Is(err, bastion.ErrInvalid): // SetACL explains what a name must be
+		case err != nil:
+			return err
+		}
+	}
+	return nil
 }
 
 // editTree does a directory before it lists it, so that what is created

@@ -21,7 +21,7 @@ func (d discovery[T]) command(g *globals, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = pathArgs(1, 1)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if *watch {
-			return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error { return d.follow(ctx, g, c, args[0]) })
+			return g.whileRead(func(ctx context.Context, c *bastion.Client) error { return d.follow(ctx, g, c, args[0]) })
 		}
 		answer, err := once(g, func(ctx context.Context, c *bastion.Client) (T, error) { return d.once(ctx, c, args[0]) })
 		if err != nil {

@@ -60,3 +60,11 @@ func TestBadExamplesDoNotParse(t *testing.T) {
 		t.Errorf("one of these passed: %q", found)
 	}
 }
+
+func TestAMistypedSubcommandIsAnError(t *testing.T) {
+	eachCommand(newRoot(), func(cmd *cobra.Command) {
+		if cmd.HasSubCommands() {
+			start(t, append(strings.Fields(cmd.CommandPath()), "sett", "alice")...).wantFailure(exitUsage, `"sett"`)
+		}
+	})
+}

@@ -75,7 +75,17 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	addGroup(root, "Questions", g.holders(), g.sessions(), g.session(), g.slow(), g.top())
 	addGroup(root, "Operations", g.handover(), g.member(), g.vouch(), g.raiseVersion(), g.evict(), g.backup(), g.verify(), g.restore())
 	g.addCompletion(root)
+	eachCommand(root, requireSubcommand)
 	return root
+}
+
+// requireSubcommand makes a missing or mistyped subcommand an error. Below the
+// root, cobra would print the help and report success.
+func requireSubcommand(cmd *cobra.Command) {
+	if cmd.HasParent() && cmd.HasSubCommands() && !cmd.Runnable() {
+		cmd.Args = argCount(0, 0)
+		cmd.RunE = func(cmd *cobra.Command, _ []string) error { return usageError(cmd, "give a subcommand") }
+	}
 }
 
 func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

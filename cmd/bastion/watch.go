@@ -1,102 +1,120 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
 )
 
+// relistAfter is the pause before a directory that could not be listed is tried again.
+const relistAfter = time.Second
+
 func (g *globals) watch() *cobra.Command {
 	var children bool
 	cmd := &cobra.Command{
 		Use:   "watch PATH",
 		Short: "Print a line for the present state of a name, and for each change",
-		Long: `Print a line for the present state of a name, and for each change, until interrupted.
+		Long: `Print a line for the present state of a name, and for each change, until it is
+interrupted or nobody reads its output.
 
-The name need not exist. A directory is watched for its children. Changes in quick
+The name need not exist. While it is a file each line has its contents, and while it is a
+directory its children. The generation is the one that --if-generation takes. Changes in quick
 succession may be merged, but the last line always comes to show the latest state.`,
 		Example: `  bastion watch /config/limits
   bastion watch --children --json /services/index/members`,
 		Args: pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error { return g.follow(ctx, c, args[0], children) })
+			return g.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.follow(ctx, c, args[0], children) })
 		},
 	}
-	cmd.Flags().BoolVarP(&children, "children", "c", false, "watch for children, even if PATH is not a directory yet")
+	cmd.Flags().BoolVarP(&children, "children", "c", false, "fail if PATH is a file to begin with")
 	return cmd
 }
 
-func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, children bool) error {
-	w, children, err := g.register(ctx, c, path, children)
+// follow watches both the node and its listing, because the name can change from
+// a file to a directory and back. The watchers end with the session.
+func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, wantDir bool) error {
+	nodes, listings, err := g.startWatchers(ctx, c, path)
 	if err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, w.Close)()
-	for ev := range w.Events() {
-		line := eventOf(ev)
-		if children && ev.Exists {
-			line = g.listingEvent(ctx, c, ev)
+	node, open := <-nodes.Events()
+	if wantDir && node.Exists && !node.File.Dir {
+		return fmt.Errorf("%s: %w; leave out --children", path, bastion.ErrNotDir)
+	}
+	var last *event
+	for open {
+		var relist <-chan time.Time
+		switch line, err := g.describe(ctx, c, node); {
+		case errors.Is(err, errReplaced): // the node's next event is on its way
+		case err != nil:
+			fmt.Fprintln(os.Stderr, "bastion:", err)
+			relist = time.After(relistAfter)
+		case last == nil || line.Version != last.Version:
+			last = &line
+			if err := g.print(line, line.String()); err != nil {
+				return err
+			}
 		}
-		if err := g.print(line, line.String()); err != nil {
-			return err
+		select {
+		case node, open = <-nodes.Events():
+		case _, open = <-listings.Events():
+		case <-relist:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	return w.Err()
+	return cmp.Or(nodes.Err(), listings.Err())
 }
 
-func (g *globals) register(ctx context.Context, c *bastion.Client, path string, children bool) (w *bastion.Watcher, ofChildren bool, err error) {
+func (g *globals) startWatchers(ctx context.Context, c *bastion.Client, path string) (nodes, listings *bastion.Watcher, err error) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout)
 	defer cancel()
-	stat, err := c.Stat(ctx, path)
-	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
-		return nil, false, err
+	if nodes, err = c.Watch(ctx, path); err != nil {
+		return nil, nil, err
 	}
-	if children && err == nil && !stat.Dir {
-		return nil, false, fmt.Errorf("%s: %w; leave out --children", path, bastion.ErrNotDir)
-	}
-	if children || stat.Dir {
-		w, err = c.WatchChildren(ctx, path)
-		return w, true, err
-	}
-	w, err = c.Watch(ctx, path)
-	return w, false, err
+	listings, err = c.WatchChildren(ctx, path)
+	return nodes, listings, err
 }
 
 type event struct {
-	Path       string   `json:"path"`
-	Exists     bool     `json:"exists"`
-	Generation uint64   `json:"generation"`
-	Children   []string `json:"children,omitzero"`
+	Path       string `json:"path"`
+	Exists     bool   `json:"exists"`
+	Generation uint64 `json:"generation"`
+	// Version also rises when the ACL is set, or a directory's children change.
+	Version  uint64   `json:"version,omitzero"`
+	Children []string `json:"children,omitzero"`
 	contents
 }
 
-func eventOf(ev bastion.Event) event {
-	e := event{Path: ev.Path, Exists: ev.Exists, Generation: ev.Version}
-	if ev.Exists && !ev.File.Dir {
-		e.contents = contentsOf(ev.File.Data)
-	}
-	return e
-}
+var errReplaced = errors.New("the directory has been deleted or replaced")
 
-// listingEvent adds the names to a directory's event. If they cannot be had, it
-// still tells of the change.
-func (g *globals) listingEvent(ctx context.Context, c *bastion.Client, ev bastion.Event) event {
+// describe returns the line for a node. For a directory it fetches the present children.
+func (g *globals) describe(ctx context.Context, c *bastion.Client, node bastion.Event) (event, error) {
+	e := event{Path: node.Path, Exists: node.Exists, Generation: node.File.Generation, Version: node.Version}
+	if !node.Exists {
+		return e, nil
+	}
+	if !node.File.Dir {
+		e.contents = contentsOf(node.File.Data)
+		return e, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, g.timeout)
 	defer cancel()
-	listing, err := c.List(ctx, ev.Path)
-	switch {
-	case errors.Is(err, bastion.ErrNotFound):
-		return event{Path: ev.Path}
-	case err != nil:
-		fmt.Fprintln(os.Stderr, "bastion:", err)
-		return event{Path: ev.Path, Exists: true, Generation: ev.Version}
+	listing, listErr := c.List(ctx, node.Path)
+	stat, err := c.Stat(ctx, node.Path)
+	if errors.Is(err, bastion.ErrNotFound) || err == nil && stat.Instance != node.File.Instance {
+		return e, errReplaced
 	}
-	return event{Path: ev.Path, Exists: true, Generation: listing.Version, Children: append([]string{}, listing.Names()...)}
+	e.Version, e.Children = listing.Version, append([]string{}, listing.Names()...)
+	return e, cmp.Or(listErr, err)
 }
 
 func (e event) String() string {
