@@ -345,3 +345,34 @@
 - Cause: the wait was taken from the backup, and covered only locks. See [restore](restore.md).
 - Why it was missed: the one test of a restore used the same leases before and after, and its old client held locks but read nothing from its cache. The simulator does not restore.
 - Fix: upper bounds on leases, which a restored cell waits out before it writes or grants. Tests: the scripts `restore_writes` and `restore_locks`.
+
+## The HTTP address ignored parts of a request
+
+- Symptom: a `PUT` with `Content-Range` replaced the whole file with the fragment, and answered 204. So did one with `Range`, `Content-Encoding`, `If-Unmodified-Since`,
+  a malformed `If-None-Match` or a condition in the query. A `GET` ignored its sequencer. Directories ignored preconditions on `GET`, and could not be deleted with one.
+- Cause: the handler read the headers that it knew and let all others pass. Directories had no `ETag`.
+- Found by: an independent review found `Content-Range` and the directories; the rest came from going through RFC 9110's request headers.
+- Why the checks missed it: they sent only the headers that the handler was written for, and sent conditions only for files.
+- Fix: such a change is refused. The RFC says to ignore `If-Unmodified-Since` where there are no dates, and `Range` on a change; we refuse them, because the caller relies on them.
+  A directory's `ETag` is its generation and a hash of its listing. The listing's version would have been simpler, but no change can be guarded by it, and a listing of
+  several pages has none. Tests: `TestHTTPRefusesWhatItWouldMisunderstand`, `TestHTTPDirectoriesHonourPreconditions`.
+
+## Commands that misled, or reported success for nothing
+
+- Symptom: `watch` printed a version under the name of generation, which `--if-generation` then refused. It fell silent once a directory had become a file, and ran on after
+  its reader had gone. `acl set` took a mistyped list, and so shut everybody out. `bastion quota sett alice` printed the help and exited with 0.
+- Cause: `watch` chose between the node and its listing once, at the start, and learned of its reader only from a failed write. Cobra treats an unknown subcommand as an error only at the root.
+- Found by: an independent review; the subcommands by trying a mistake on each group of commands.
+- Why the checks missed it: in the test of `watch` no ACL was set, so version and generation were equal, and no name changed its kind. No test mistyped the name of a list or a subcommand.
+- Fix: `watch` follows both the node and the listing, and polls its output for a hangup. A missing list is refused rather than warned of, since the warning would come after access was lost.
+  Tests: `cmd/bastion/watch_test.go`, `TestACLSetRefusesAListThatDoesNotExist`, `TestAMistypedSubcommandIsAnError`.
+
+## Checks that could hide a failure
+
+- Symptom: `TestPeakChecksItsTrials` skipped when no rate passed, which is also what a cell whose writes all fail gives. The tests of isolation and of slow disks skipped on any error
+  from the code that sets them up, and that of ZooKeeper could skip in CI. Torture panicked, with no verdict and no saved history, if a lock was granted after its session had closed.
+- Cause: each skip took the word of the code under test that the machine was at fault. The judge gave such a grant an end that returned before it was called, which Porcupine cannot draw.
+- Found by: an independent review found the first and the last; the others came from reading every skip.
+- Why the checks missed it: a skip looks like a pass, and none of the judge's example histories had an operation after the end of its session.
+- Fix: the peak test never skips, and accepts a failed trial only if its figures show a slow machine. The other two ask the machine themselves. The judge's intervals are always well formed, and a
+  panic while drawing only costs the page. Tests: `TestEveryFailingStoryCanBeDrawn`, `TestAPanicInTheDrawingIsOnlyAnError`.

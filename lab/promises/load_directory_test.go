@@ -169,8 +169,9 @@ func judgeLinearizable(t *testing.T, model porcupine.Model, history []porcupine.
 	if result == porcupine.Ok {
 		return
 	}
+	t.Errorf("Porcupine's verdict is %s", result) // first, in case the drawing fails
 	page := got(os.CreateTemp("", "bastion-history-*.html")).ok(t)
 	defer page.Close()
 	must(t, porcupine.Visualize(model, info, page))
-	t.Errorf("Porcupine's verdict is %s; the history is drawn in %s", result, page.Name())
+	t.Logf("the history is drawn in %s", page.Name())
 }

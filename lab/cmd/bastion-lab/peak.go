@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -42,6 +43,9 @@ func (f *peakFlags) peak(ctx context.Context) error {
 		return err
 	}
 	result, err := findPeak(ctx, f.search, cfg)
+	if errors.Is(err, peak.ErrNoRate) {
+		return errors.Join(err, verdict(f.json, result, false)) // the trials say why
+	}
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,9 @@ func TestCompareWithEtcd(t *testing.T) {
 }
 
 func TestZooKeeper(t *testing.T) {
-	if err := zookeeper.Installed(); err != nil {
+	if err := zookeeper.Installed(); err != nil && os.Getenv("CI") == "true" {
+		t.Fatal(err) // CI installs it
+	} else if err != nil {
 		t.Skip(err)
 	}
 	t.Parallel()
@@ -71,16 +73,23 @@ func checkPeer(t *testing.T, r figures.Result) {
 	}
 }
 
+// A busy machine may fail the trial, but only by being slow, which the trial's own
+// figures must then show. The writes must have been made and checked in either case.
 func TestPeakChecksItsTrials(t *testing.T) {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), "peak.json")
 	log, status := lab(t, "peak", "--from", "100", "--to", "100", "--trial", "1s", "--shards", "1", "--bastion", filepath.Join(bin, "bastion"), "--json", file)
-	if strings.Contains(log, "no rate was answered in time") {
-		t.Skip(log) // the machine is busy, which is no fault
-	}
 	var r peak.Result
 	text, _ := os.ReadFile(file) // if it is missing, it will not parse
-	if err := json.Unmarshal(text, &r); status != 0 || err != nil || r.WritesPerS == 0 || r.CheckedOps == 0 {
-		t.Errorf("exit status %d, %v, %+v\n%s", status, err, r, log)
+	if err := json.Unmarshal(text, &r); err != nil || len(r.Trials) != 1 || r.Trials[0].WritesPerS == 0 || r.CheckedOps == 0 || r.Violations > 0 {
+		t.Fatalf("exit status %d, %v, %+v\n%s", status, err, r, log)
+	}
+	trial := r.Trials[0]
+	wantStatus, wantRate := 0, trial.WritesPerS
+	if slow := trial.P99Ms >= 100 || trial.Elections > 0; slow {
+		wantStatus, wantRate = trouble, 0
+	}
+	if status != wantStatus || r.WritesPerS != wantRate {
+		t.Errorf("exit status %d, want %d: %+v\n%s", status, wantStatus, r, log)
 	}
 }

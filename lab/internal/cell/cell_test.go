@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/google/nftables"
 )
 
-// The test binary plays three parts: the tests, a server, and a program that
-// isolates one in a network of its own.
+// The test binary plays four parts: the tests, a server, a program that isolates
+// one in a network of its own, and a probe of whether that is possible here.
 func TestMain(m *testing.M) {
 	EnterNetwork()
 	var err error
@@ -22,6 +26,8 @@ func TestMain(m *testing.M) {
 		err = errors.Join(isolateAndRejoin(), cutAndHeal())
 	case len(os.Args) == 4 && os.Args[1] == "serve":
 		err = serve(os.Args[2], os.Args[3])
+	case len(os.Args) == 2 && os.Args[1] == "firewall":
+		err = addEmptyChain()
 	default:
 		os.Exit(m.Run())
 	}
@@ -91,11 +97,40 @@ func isSilent(s *Server) bool {
 	return ok && netErr.Timeout()
 }
 
+// seccompRefused reports whether the machine, and not our own filter, is why disks
+// cannot be slowed. An old kernel and a malformed filter both give EINVAL.
+func seccompRefused(err error) bool {
+	actions, _ := os.ReadFile("/proc/sys/kernel/seccomp/actions_avail") // an old kernel has no such file
+	ourFault := strings.Contains(string(actions), "user_notif") && strings.Contains(err.Error(), syscall.EINVAL.Error())
+	return strings.Contains(err.Error(), "does not permit") && !ourFault
+}
+
+// hasFirewall finds out whether a network namespace of our own can have a firewall.
+// It uses none of the code under test, which reports its own mistakes as ErrNoNetwork too.
+func hasFirewall() bool {
+	probe := exec.Command(os.Args[0], "firewall")
+	probe.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWNET | syscall.CLONE_NEWUSER,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
+	}
+	return probe.Run() == nil
+}
+
+func addEmptyChain() error {
+	var firewall nftables.Conn
+	table := firewall.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "probe"})
+	firewall.AddChain(&nftables.Chain{
+		Table: table, Name: "input", Type: nftables.ChainTypeFilter,
+		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
+	})
+	return firewall.Flush()
+}
+
 func start(t *testing.T, cfg Config) *Cell {
 	t.Helper()
 	cfg.Commands, cfg.Dir = counters{}, t.TempDir()
 	c, err := Start(cfg)
-	if err != nil && cfg.SlowDisks && strings.Contains(err.Error(), "does not permit") {
+	if err != nil && cfg.SlowDisks && seccompRefused(err) {
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)
@@ -167,7 +202,7 @@ func TestIsolationRefusesTheMachinesOwnNetwork(t *testing.T) {
 
 func TestIsolation(t *testing.T) {
 	status, err := RerunInOwnNetwork(context.Background())
-	if errors.Is(err, ErrNoNetwork) {
+	if errors.Is(err, ErrNoNetwork) && !hasFirewall() {
 		t.Skip(err)
 	}
 	if status != 0 || err != nil {

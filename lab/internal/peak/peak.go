@@ -58,11 +58,16 @@ type Trial struct {
 	WritesPerS     float64 `json:"writes_per_s"`
 	P99Ms          float64 `json:"p99_ms"`
 	DriverLagP99Ms float64 `json:"driver_lag_p99_ms"`
+	FailedWrites   int64   `json:"failed_writes"`
+	Elections      int     `json:"unprovoked_elections"`
 	Failure        string  `json:"failure,omitempty"` // why it does not count
 }
 
 // ErrBacklog is the failure of a trial that was stopped at its Limit.
 var ErrBacklog = errors.New("its backlog did not drain")
+
+// ErrNoRate means that no trial passed. The Result that comes with it says how each failed.
+var ErrNoRate = errors.New("no rate was answered in time: try a quieter machine, or a faster disk with --dir")
 
 // Limit returns how long a trial should be given in all. Retries can keep an
 // overloaded system down for minutes after the arrivals have stopped.
@@ -90,7 +95,7 @@ func (s Search) Run(ctx context.Context, report func(string, ...any), run func(w
 		}
 	}
 	if passed == 0 && result.Violations == 0 {
-		return nil, errors.New("no rate was answered in time: try a quieter machine, or a faster disk with --dir")
+		return result, ErrNoRate
 	}
 	return result, nil
 }
@@ -114,6 +119,7 @@ func (r *Result) add(rate float64, took time.Duration, figs *figures.Result, err
 		r.CheckedOps += figs.CheckedOps
 		writes := figs.Ops["write"]
 		t.WritesPerS, t.P99Ms, t.DriverLagP99Ms = math.Round(float64(writes.Completed)/took.Seconds()), writes.P99Ms, figs.DriverLagP99Ms
+		t.FailedWrites, t.Elections = figs.Failed(), figs.UnprovokedElections
 		err = judge(figs, t)
 	}
 	if err != nil {
@@ -127,8 +133,8 @@ func judge(figs *figures.Result, t Trial) error {
 	switch {
 	case figs.Err() != nil:
 		return figs.Err()
-	case figs.Failed() > 0 || figs.UnprovokedElections > 0:
-		return fmt.Errorf("%d failed writes and %d unprovoked elections", figs.Failed(), figs.UnprovokedElections)
+	case t.FailedWrites > 0 || t.Elections > 0:
+		return fmt.Errorf("%d failed writes and %d unprovoked elections", t.FailedWrites, t.Elections)
 	case t.P99Ms >= limitMs:
 		return errors.New("too slow")
 	}

@@ -3,10 +3,13 @@ package judge
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/anishathalye/porcupine"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
@@ -137,6 +140,14 @@ var stories = []struct {
 		s.write(1, 2, 10).Steps[0] = record.Step{Verb: record.Create, File: record.Ephemeral}
 		s.add(record.List, either(s, 4, 6), 7, 10).Names = "e"
 	}},
+	{"a lock is granted after its session has closed", "P2", func(s *story) {
+		s.Sessions[0].Closing, s.Sessions[0].Closed = at(3), at(5)
+		s.add(record.Acquire, either(s, 4, 6), 7, 10)
+	}},
+	{"an ephemeral file is made after its session has closed", "P4", func(s *story) {
+		s.Sessions[0].Closing, s.Sessions[0].Closed = at(3), at(5)
+		s.write(either(s, 4, 6), 7, 10).Steps[0] = record.Step{Verb: record.Create, File: record.Ephemeral}
+	}},
 	{"a session expires while it is safe", "P6", func(s *story) {
 		s.Faults = []record.Fault{{Begin: at(90), End: at(101), Silences: true}}
 		s.Sessions[0].Expired = at(either(s, 101, 99))
@@ -260,6 +271,30 @@ func TestAFailingRoomIsDrawnAndNotCounted(t *testing.T) {
 	page, err := os.ReadFile(v.Violations[0].Page)
 	if err != nil || !strings.Contains(string(page), "read a: ok @10") || !strings.Contains(string(page), "kill_master") {
 		t.Errorf("the page lacks the stale read or the fault (%v)", err)
+	}
+}
+
+func TestAPanicInTheDrawingIsOnlyAnError(t *testing.T) {
+	model := porcupine.Model{
+		Init:              func() any { return 0 },
+		Step:              func(state, _, _ any) (bool, any) { return false, state },
+		DescribeOperation: func(_, _ any) string { panic("no words for it") },
+	}
+	_, info := porcupine.CheckOperationsVerbose(model, []porcupine.Operation{{Call: 1, Return: 2}}, 0)
+	if err := drawPage(model, info, filepath.Join(t.TempDir(), "page.html")); err == nil || !strings.Contains(err.Error(), "no words for it") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestEveryFailingStoryCanBeDrawn(t *testing.T) {
+	for _, c := range stories {
+		s := newStory(true)
+		c.tell(s)
+		for _, v := range s.judge(t, time.Minute).Violations {
+			if strings.HasPrefix(v.What, "no order of events explains") && v.Page == "" {
+				t.Errorf("%s: %s", c.name, v.What)
+			}
+		}
 	}
 }
 

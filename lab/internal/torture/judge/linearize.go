@@ -58,12 +58,23 @@ func (t *trial) search(r *room, opts Options) *record.Violation {
 	v := &record.Violation{Promise: promiseAtStake(stuck), What: "no order of events explains " + stuck.Describe()}
 	info.AddAnnotations(t.faultsDuring(r))
 	page := filepath.Join(opts.Pages, "room-"+r.name+".html")
-	if err := porcupine.VisualizePath(model, info, page); err != nil {
+	if err := drawPage(model, info, page); err != nil {
 		v.What += fmt.Sprintf(" (and it could not be drawn: %v)", err)
 	} else {
 		v.Page = page
 	}
 	return v
+}
+
+// drawPage turns a panic into an error. Only histories that are wrong are drawn,
+// so this code sees the strangest input, and it must not cost us the verdict.
+func drawPage(model porcupine.Model, info porcupine.LinearizationInfo, file string) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return porcupine.VisualizePath(model, info, file)
 }
 
 // heldTo returns the model as Porcupine wants it, allowing no order but one.
@@ -128,7 +139,7 @@ func firstUnexplained(moves []*move, info porcupine.LinearizationInfo) (first *r
 func promiseAtStake(op *record.Op) string {
 	guarded := op.Kind == record.Check || slices.ContainsFunc(op.Steps, func(s record.Step) bool { return s.IfHeld != 0 })
 	switch {
-	case op.Kind == record.Acquire || op.Kind == record.Hold:
+	case op.Kind == record.Acquire || op.Kind == record.Hold || op.Kind == record.Lapse:
 		return "P2"
 	case op.Outcome == record.Stale:
 		return "P6"

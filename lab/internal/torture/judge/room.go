@@ -97,9 +97,10 @@ func (t *trial) vanish(r *room, created *record.Op) {
 }
 
 // withSession makes the operation by which what op made goes with its session.
+// If op was called only after the session had ended, this comes before op, and no order explains it.
 func withSession(kind record.Kind, op *record.Op, from, to history.Time) *record.Op {
 	return &record.Op{
-		Kind: kind, Room: op.Room, Session: op.Session, Call: max(from, op.Call), Return: to,
+		Kind: kind, Room: op.Room, Session: op.Session, Call: min(max(from, op.Call), to), Return: to,
 		Outcome: record.OK, File: record.Ephemeral, Revision: op.Revision,
 	}
 }
