@@ -5,7 +5,6 @@ import (
 	"math"
 	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,7 +14,7 @@ import (
 )
 
 // longLease spares a test the KeepAlives.
-var longLease = replica.Config{SessionLease: time.Hour}
+var longLease = replica.Config{SessionLease: pb.MaxSessionLease}
 
 func inLane(lane uint32, t *api.Ticket) *api.Ticket {
 	t.Lane = lane
