@@ -18,6 +18,8 @@ func (m *Master) await(from caller, claim request) {
 		return
 	}
 	switch c := sess.Claim(claim.id); {
+	case c == nil && sess.Evicted:
+		from.fail(state.ErrEvicted)
 	case c == nil:
 		from.fail(pb.Errorf(pb.Code_STALE, "the claim has been withdrawn: it was released, or lost the right to write as it waited"))
 	case c.Granted():

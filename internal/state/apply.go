@@ -55,7 +55,7 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 	case c.UnbarWrites:
 		s.unbarWrites()
 	case c.Evict != 0:
-		s.evict(c.Evict)
+		s.evict(c.Evict, out)
 	case c.EndDelay != nil:
 		s.endDelay(c.EndDelay, out)
 	default:

@@ -64,6 +64,9 @@ func (s *State) admits(l *lock, c *Claim) bool {
 }
 
 func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
+	if sess.Evicted {
+		return nil, ErrEvicted
+	}
 	n := s.tree.nodes[a.Path]
 	if n != nil {
 		if err := s.permit(sess, toWrite, a.Path, n); err != nil {

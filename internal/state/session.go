@@ -19,6 +19,10 @@ var (
 	errReused     = pb.Errorf(pb.Code_INVALID, "this number belongs to a different change of the session; give each change a higher one")
 )
 
+// ErrEvicted answers an evicted session that asks for a lock. Its code tells the
+// client to give the session up, although the cell has yet to end it.
+var ErrEvicted = pb.Errorf(pb.Code_EXPIRED, "the session has been evicted, and is granted no more locks; open a new one")
+
 // A Session is one client's standing with the cell. Its leases are not here:
 // they are times, and the master keeps them.
 type Session struct {
@@ -27,7 +31,8 @@ type Session struct {
 	// Slot is a small number that no other open session has, for the master
 	// to index by. It differs from replica to replica.
 	Slot int
-	// Evicted says that an operator wants it gone: no master renews it.
+	// Evicted says that an operator wants it gone: no master renews it, it is
+	// granted no more locks, and none of its claims is waiting.
 	Evicted bool
 
 	role      pb.Principal_Role
@@ -129,11 +134,20 @@ func (t *sessions) remove(sess *Session) {
 	t.bySlot[sess.Slot], t.free = nil, append(t.free, sess.Slot)
 }
 
-// evict marks a session, if it is still open, for no master to renew.
-func (s *State) evict(id uint64) {
-	if sess := s.SessionByID(id); sess != nil {
-		sess.Evicted = true
-		s.dirty[sessionKey(sess.Token)] = struct{}{}
+// evict marks a session, if it is still open, for no master to renew. The session
+// keeps the locks that it holds, and loses its place in every queue.
+func (s *State) evict(id uint64, out *Outcome) {
+	sess := s.SessionByID(id)
+	if sess == nil {
+		return
+	}
+	sess.Evicted = true
+	s.dirty[sessionKey(sess.Token)] = struct{}{}
+	// Newest first, so that no claim of its own is granted as an older one goes.
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(sess.claims))) {
+		if c := sess.claims[id]; c != nil && !c.Granted() {
+			s.release(sess, id, out)
+		}
 	}
 }
 
