@@ -32,6 +32,8 @@ var (
 	ErrShared    = fmt.Errorf("%w: a shared holder may only read", bastion.ErrPermission)
 )
 
+var errClosed = fmt.Errorf("%w: the guard admits no more requests", bastion.ErrClosed)
+
 // A Checker asks the cell whether a grant stands. A *bastion.Client is one. A
 // server that outlives its sessions should keep its Guard, and give that a
 // Checker which uses the latest.
@@ -39,14 +41,21 @@ type Checker interface {
 	Check(context.Context, bastion.Sequencer) error
 }
 
+// maxShared is how many shared holders a Durable guard remembers before it starts afresh.
+const maxShared = 10_000
+
 // A Guard stands before whatever one lock protects. It is safe for concurrent use.
 type Guard struct {
 	lock string
 	cell Checker    // may be nil, if there is a disk
 	disk *markStore // may be nil, if there is a cell
 
-	mu      sync.Mutex
-	marks   marks
+	mu     sync.Mutex
+	closed bool
+	marks  marks
+	// shared has the shared holders admitted since the last exclusive one, at most maxShared.
+	// The marks have only the latest, and any number below that one's could be forged.
+	shared  map[bastion.Sequencer]struct{}
 	running map[*request]struct{}
 	moved   chan struct{} // closed, and replaced, when an overtaken request ends or the marks rise
 }
@@ -55,6 +64,10 @@ type Guard struct {
 type request struct {
 	sequencer bastion.Sequencer
 	cancel    context.CancelCauseFunc
+	// overtaken ends when a successor comes, and for no other reason. The request's
+	// own context cannot tell of that, since it may have ended before.
+	overtaken context.Context
+	overtake  context.CancelCauseFunc
 }
 
 // Checked returns a Guard that asks the cell about every request. It refuses a
@@ -75,6 +88,8 @@ func Checked(lock string, cell Checker) *Guard {
 // The cell may be nil, and then the Guard believes what it is shown: one forged
 // high number shuts the real holders out, until dir is deleted. Otherwise it asks
 // once about each new holder, and serves a known one even while the cell is down.
+// A holder is known by its whole sequencer, not by the number. After a restart
+// only the latest is known, and earlier shared holders are asked about again.
 func Durable(lock, dir string, cell Checker) (*Guard, error) {
 	disk, found, err := openMarks(dir, lock)
 	if err != nil {
@@ -84,13 +99,20 @@ func Durable(lock, dir string, cell Checker) (*Guard, error) {
 }
 
 func newGuard(lock string, cell Checker, disk *markStore, m marks) *Guard {
-	return &Guard{lock: lock, cell: cell, disk: disk, marks: m, running: map[*request]struct{}{}, moved: make(chan struct{})}
+	return &Guard{
+		lock: lock, cell: cell, disk: disk, marks: m,
+		shared: map[bastion.Sequencer]struct{}{}, running: map[*request]struct{}{}, moved: make(chan struct{}),
+	}
 }
 
 // Close lets another Guard use a Durable one's directory. Call it only when no
-// more requests are running or to come.
+// request is running. Later requests fail with bastion.ErrClosed.
 func (g *Guard) Close() error {
-	if g.disk == nil {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	wasClosed := g.closed
+	g.closed = true
+	if wasClosed || g.disk == nil {
 		return nil
 	}
 	return g.disk.close()
@@ -101,15 +123,21 @@ func (g *Guard) Close() error {
 //
 // One holder's requests run side by side. When a successor comes their contexts
 // are cancelled, with that error as the cause, and it waits for them to return.
+// A write that gives up for that reason should return an error, not nil.
 func (g *Guard) Write(ctx context.Context, s bastion.Sequencer, write func(context.Context) error) error {
-	if s.Mode != bastion.ModeExclusive {
-		return ErrShared
-	}
-	return g.Read(ctx, s, write)
+	return g.run(ctx, s, true, func(ctx, _ context.Context) error { return write(ctx) })
 }
 
 // Read is Write for what changes nothing, and so admits shared holders too.
 func (g *Guard) Read(ctx context.Context, s bastion.Sequencer, read func(context.Context) error) error {
+	return g.run(ctx, s, false, func(ctx, _ context.Context) error { return read(ctx) })
+}
+
+// run is Write or Read, for work that also needs to know when it is overtaken.
+func (g *Guard) run(ctx context.Context, s bastion.Sequencer, writes bool, work func(ctx, overtaken context.Context) error) error {
+	if writes && s.Mode != bastion.ModeExclusive {
+		return ErrShared
+	}
 	if s.Path != g.lock {
 		return fmt.Errorf("%w: %s, not %s", ErrWrongLock, s.Path, g.lock)
 	}
@@ -118,12 +146,13 @@ func (g *Guard) Read(ctx context.Context, s bastion.Sequencer, read func(context
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	r := &request{s, cancel}
+	r := &request{sequencer: s, cancel: cancel}
+	r.overtaken, r.overtake = context.WithCancelCause(context.Background())
 	if err := g.enter(ctx, r); err != nil {
 		return err
 	}
 	defer g.leave(r)
-	return read(ctx)
+	return work(ctx, r.overtaken)
 }
 
 // check asks the cell, if need be. Its answer may be any age by the time that
@@ -132,11 +161,12 @@ func (g *Guard) Read(ctx context.Context, s bastion.Sequencer, read func(context
 func (g *Guard) check(ctx context.Context, s bastion.Sequencer) error {
 	g.mu.Lock()
 	m := g.marks
+	_, knownShared := g.shared[s]
 	g.mu.Unlock()
 	switch {
 	case m.outrank(s):
 		return m.stale(s)
-	case g.cell == nil, g.disk != nil && m.after(s) == m:
+	case g.cell == nil, g.disk != nil && (s == m.latest || knownShared):
 		return nil
 	}
 	return g.cell.Check(ctx, s)
@@ -161,6 +191,9 @@ func (g *Guard) enter(ctx context.Context, r *request) error {
 func (g *Guard) tryEnter(r *request) (moved <-chan struct{}, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.closed {
+		return nil, errClosed
+	}
 	if g.marks.outrank(r.sequencer) {
 		return nil, g.marks.stale(r.sequencer)
 	}
@@ -173,7 +206,18 @@ func (g *Guard) tryEnter(r *request) (moved <-chan struct{}, err error) {
 		}
 	}
 	g.running[r] = struct{}{}
+	g.remember(r.sequencer)
 	return nil, nil
+}
+
+// remember keeps g.shared up to date with a sequencer that has been admitted.
+func (g *Guard) remember(s bastion.Sequencer) {
+	if s.Mode != bastion.ModeShared || len(g.shared) == maxShared {
+		clear(g.shared)
+	}
+	if s.Mode == bastion.ModeShared {
+		g.shared[s] = struct{}{}
+	}
 }
 
 // raise saves the marks before any request relies on them. A crash just after
@@ -184,12 +228,13 @@ func (g *Guard) raise(m marks) error {
 	}
 	if g.disk != nil {
 		if err := g.disk.save(m); err != nil {
-			return fmt.Errorf("fence: saving sequencer %d: %w", m.any, err)
+			return fmt.Errorf("fence: saving sequencer %d: %w", m.latest.Number, err)
 		}
 	}
 	g.marks = m
 	for r := range g.running {
 		if m.outrank(r.sequencer) {
+			r.overtake(m.stale(r.sequencer)) // first, so that work which sees its context end sees this too
 			r.cancel(m.stale(r.sequencer))
 		}
 	}
@@ -200,7 +245,8 @@ func (g *Guard) raise(m marks) error {
 func (g *Guard) leave(r *request) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if delete(g.running, r); g.marks.outrank(r.sequencer) {
+	delete(g.running, r)
+	if g.marks.outrank(r.sequencer) {
 		g.wake()
 	}
 }

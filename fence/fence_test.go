@@ -228,3 +228,55 @@ func TestWhatTheCellAdds(t *testing.T) {
 	cell.Stop()
 	write(s, bastion.ErrJeopardy, nil, bastion.ErrStale)
 }
+
+func TestForgeryOfAKnownNumberIsRefused(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, c := cell.Context(), cell.Dial()
+	held := acquire(ctx, t, c)
+	genuine := held.Sequencer()
+	for _, verifier := range []fence.Checker{c, nil} {
+		dir := t.TempDir()
+		first := durable(t, dir, verifier)
+		expect.Is(t, first.Write(ctx, genuine, nothing), nil)
+		expect.Is(t, first.Write(ctx, exclusive(genuine.Number), nothing), bastion.ErrStale)
+		expect.Is(t, first.Close(), nil)
+
+		restarted := durable(t, dir, verifier)
+		expect.Is(t, restarted.Write(ctx, exclusive(genuine.Number), nothing), bastion.ErrStale)
+		expect.Is(t, restarted.Write(ctx, genuine, nothing), nil)
+	}
+	expect.Is(t, durable(t, t.TempDir(), c).Write(ctx, exclusive(0), nothing), bastion.ErrStale)
+}
+
+func TestEachSharedHolderIsCheckedOnce(t *testing.T) {
+	t.Parallel()
+	var asked []uint64
+	const forged = 6
+	g := durable(t, t.TempDir(), checker(func(_ context.Context, s bastion.Sequencer) error {
+		asked = append(asked, s.Number)
+		if s.Number == forged {
+			return bastion.ErrStale
+		}
+		return nil
+	}))
+	for _, n := range []uint64{7, 5, 9, 7, 5, 9} {
+		expect.Is(t, g.Read(t.Context(), shared(n), nothing), nil)
+	}
+	expect.Is(t, g.Read(t.Context(), shared(forged), nothing), bastion.ErrStale)
+	expect.Equal(t, asked, []uint64{7, 5, 9, forged})
+}
+
+// Once it is closed another guard may use the directory, and admit a successor.
+func TestClosedGuardAdmitsNobody(t *testing.T) {
+	t.Parallel()
+	ctx, dir := t.Context(), t.TempDir()
+	closed := durable(t, dir, nil)
+	expect.Is(t, closed.Write(ctx, exclusive(1), nothing), nil)
+	expect.Is(t, closed.Close(), nil)
+	expect.Is(t, durable(t, dir, nil).Write(ctx, exclusive(5), nothing), nil)
+
+	expect.Is(t, closed.Write(ctx, exclusive(1), nothing), bastion.ErrClosed)
+	expect.Is(t, closed.Write(ctx, exclusive(2), nothing), bastion.ErrClosed)
+	expect.Is(t, closed.Close(), nil)
+}

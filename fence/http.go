@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"time"
 
@@ -18,23 +19,22 @@ func Attach(r *http.Request, s bastion.Sequencer) { r.Header.Set(Header, s.Strin
 // Handler runs next inside the Guard: GET and HEAD as a Read, and all else as a
 // Write. It answers 428 if there is no sequencer, 400 if that is garbled, 403 if
 // it is of the wrong lock or mode, 412 if it is stale, and 503 if it cannot tell.
+// In all those cases next has not run.
+//
+// A request is overtaken if a successor comes while next is running. Its context
+// then ends, and reading its body and writing its response fail, so that a frozen
+// holder cannot keep the successor waiting. It may or may not have had its effect,
+// and is answered 409, whatever next says. If next had already begun a response,
+// the connection is broken instead, by a panic with http.ErrAbortHandler.
 func (g *Guard) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(Header) == "" {
 			http.Error(w, "send the sequencer of "+g.lock+" in the header "+Header, http.StatusPreconditionRequired)
 			return
 		}
-		guarded := g.Write
-		if r.Method == http.MethodGet || r.Method == http.MethodHead {
-			guarded = g.Read
-		}
 		s, err := bastion.ParseSequencer(r.Header.Get(Header))
 		if err == nil {
-			err = guarded(r.Context(), s, func(ctx context.Context) error {
-				defer interruptIfOvertaken(ctx, w)()
-				next.ServeHTTP(w, r.WithContext(ctx))
-				return nil
-			})
+			err = g.serve(w, r, s, next)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), statusOf(err))
@@ -42,27 +42,37 @@ func (g *Guard) Handler(next http.Handler) http.Handler {
 	})
 }
 
-// interruptIfOvertaken fails the handler's reads and writes when a successor
-// comes. A holder that froze half way through a body would keep it waiting.
-func interruptIfOvertaken(ctx context.Context, w http.ResponseWriter) (stop func()) {
-	done := make(chan struct{})
-	disarm := context.AfterFunc(ctx, func() {
-		defer close(done)
-		if errors.Is(context.Cause(ctx), bastion.ErrStale) {
-			// Where w hides its connection, the server's own timeouts must serve.
-			conn := http.NewResponseController(w)
-			_, _ = conn.SetReadDeadline(time.Now()), conn.SetWriteDeadline(time.Now())
-		}
+// errOvertaken is the answer to a request that a successor interrupted.
+var errOvertaken = errors.New("a later holder overtook the request, which may or may not have taken effect")
+
+// serve runs next inside the Guard, and returns the error, if any, to answer with.
+func (g *Guard) serve(w http.ResponseWriter, r *http.Request, s bastion.Sequencer, next http.Handler) error {
+	outerHeader := w.Header().Clone()
+	x := newExchange(w)
+	defer x.awaitTransfers() // outside the Guard, so that only this request waits for a frozen peer
+
+	writes := r.Method != http.MethodGet && r.Method != http.MethodHead
+	err := g.run(r.Context(), s, writes, func(ctx, overtaken context.Context) error {
+		return x.serve(next, r.WithContext(ctx), overtaken)
 	})
-	return func() {
-		if !disarm() {
-			<-done // w may not be used once the handler has returned
-		}
+	if !errors.Is(err, errOvertaken) {
+		return err
 	}
+	if x.responding {
+		// The deadline breaks the response even if middleware recovers from the panic.
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now())
+		panic(http.ErrAbortHandler)
+	}
+	clear(w.Header())
+	maps.Copy(w.Header(), outerHeader)
+	w.Header().Set("Connection", "close") // or the server would first wait for the rest of the body
+	return err
 }
 
 func statusOf(err error) int {
 	switch {
+	case errors.Is(err, errOvertaken):
+		return http.StatusConflict
 	case errors.Is(err, bastion.ErrStale):
 		return http.StatusPreconditionFailed
 	case errors.Is(err, bastion.ErrInvalid):

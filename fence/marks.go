@@ -11,37 +11,48 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-// marks are the highest numbers seen: of any grant, and of an exclusive one.
+// marks are what a Guard remembers of the grants that it has seen.
 //
 // A later grant proves that an earlier one has ended, unless both are shared.
 // Numbers rise across a restore from backup too, so marks outlive that. They do
 // not outlive founding a new cell, whose numbers start again.
-type marks struct{ any, exclusive uint64 }
-
-// outrank reports whether the marks prove that the grant of s has ended.
-func (m marks) outrank(s bastion.Sequencer) bool {
-	if s.Mode == bastion.ModeShared {
-		return s.Number <= m.exclusive
-	}
-	return s.Number < m.any
+type marks struct {
+	latest    bastion.Sequencer // the one with the highest number, whole, since a number alone is easy to forge
+	exclusive uint64            // the highest number of an exclusive grant
 }
 
-// after returns the marks once s has been seen.
+// outrank reports whether the marks prove that s is of no grant that still stands.
+func (m marks) outrank(s bastion.Sequencer) bool {
+	switch {
+	case s.Number == m.latest.Number:
+		return s != m.latest // the cell gives a number to one grant only
+	case s.Mode == bastion.ModeShared:
+		return s.Number <= m.exclusive
+	}
+	return s.Number < m.latest.Number
+}
+
+// after returns the marks once s, which they do not outrank, has been seen.
 func (m marks) after(s bastion.Sequencer) marks {
 	if s.Mode != bastion.ModeShared {
 		m.exclusive = max(m.exclusive, s.Number)
 	}
-	m.any = max(m.any, s.Number)
+	if s.Number > m.latest.Number {
+		m.latest = s
+	}
 	return m
 }
 
 func (m marks) stale(s bastion.Sequencer) error {
-	return fmt.Errorf("%w: number %d of %s has been followed by %d", bastion.ErrStale, s.Number, s.Path, m.any)
+	if s.Number == m.latest.Number {
+		return fmt.Errorf("%w: it is not the sequencer that was issued as number %d of %s", bastion.ErrStale, s.Number, s.Path)
+	}
+	return fmt.Errorf("%w: number %d of %s has been followed by %d", bastion.ErrStale, s.Number, s.Path, m.latest.Number)
 }
 
 const (
 	marksFile   = "marks"
-	marksFormat = "bastion fence 1: any %d exclusive %d of %q "
+	marksFormat = "bastion fence 2: exclusive %d latest %q of %q "
 )
 
 // A markStore is a directory with one small file, which is replaced whole.
@@ -72,7 +83,7 @@ func openMarks(dir, lock string) (*markStore, marks, error) {
 func (s *markStore) path() string { return filepath.Join(s.dir.Name(), marksFile) }
 
 func (s *markStore) encode(m marks) string {
-	text := fmt.Sprintf(marksFormat, m.any, m.exclusive, s.lock)
+	text := fmt.Sprintf(marksFormat, m.exclusive, m.latest.String(), s.lock)
 	return fmt.Sprintf("%s%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
 }
 
@@ -86,7 +97,10 @@ func (s *markStore) load() (m marks, err error) {
 	} else if err != nil {
 		return m, err
 	}
-	_, _ = fmt.Sscanf(string(text), marksFormat, &m.any, &m.exclusive, new(string)) // what does not parse cannot encode as it was
+	// The errors of parsing are left to the comparison: what does not parse cannot encode as it was.
+	var latest string
+	_, _ = fmt.Sscanf(string(text), marksFormat, &m.exclusive, &latest, new(string))
+	m.latest, _ = bastion.ParseSequencer(latest)
 	if s.encode(m) != string(text) {
 		return m, fmt.Errorf("fence: %s is damaged, or not of the lock %s; delete it only once every former holder has stopped", s.path(), s.lock)
 	}

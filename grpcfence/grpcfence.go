@@ -3,6 +3,11 @@
 // A call is refused with FailedPrecondition if its sequencer is stale,
 // InvalidArgument if that is missing or garbled, PermissionDenied if it is of
 // the wrong lock or mode, and Unavailable if the Guard cannot tell.
+//
+// A call is overtaken if a successor comes while its handler is running. It may
+// have had all of its effect, a part or none, and never succeeds, whatever the
+// handler returns. A unary call then fails with Aborted, to tell it from one that
+// was refused. A stream is broken with FailedPrecondition.
 package grpcfence
 
 import (
@@ -43,7 +48,7 @@ type Methods map[string]Access
 // Unary returns an interceptor for a server's unary methods.
 func Unary(g *fence.Guard, methods Methods) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {
-		err = guard(ctx, g, methods[info.FullMethod], func(ctx context.Context) (err error) {
+		err = guard(ctx, g, methods[info.FullMethod], codes.Aborted, func(ctx context.Context) (err error) {
 			reply, err = handler(ctx, request)
 			return err
 		})
@@ -58,13 +63,14 @@ func Stream(g *fence.Guard, methods Methods) grpc.StreamServerInterceptor {
 		if methods[info.FullMethod] == Open {
 			return handler(server, stream)
 		}
-		return guard(stream.Context(), g, methods[info.FullMethod], func(ctx context.Context) error {
+		return guard(stream.Context(), g, methods[info.FullMethod], codes.FailedPrecondition, func(ctx context.Context) error {
 			return handler(server, breakable{stream, ctx})
 		})
 	}
 }
 
-func guard(ctx context.Context, g *fence.Guard, access Access, handle func(context.Context) error) error {
+// guard runs handle inside g, and fails with the code ifOvertaken if a successor comes meanwhile.
+func guard(ctx context.Context, g *fence.Guard, access Access, ifOvertaken codes.Code, handle func(context.Context) error) error {
 	guarded := g.Write
 	switch access {
 	case Open:
@@ -81,6 +87,9 @@ func guard(ctx context.Context, g *fence.Guard, access Access, handle func(conte
 	if err == nil {
 		err = guarded(ctx, s, func(ctx context.Context) error {
 			handled = handle(ctx)
+			if cause := context.Cause(ctx); errors.Is(cause, bastion.ErrStale) {
+				handled = status.Errorf(ifOvertaken, "a later holder overtook the call, which may or may not have taken effect: %v", cause)
+			}
 			return nil
 		})
 	}

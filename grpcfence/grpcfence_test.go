@@ -94,3 +94,42 @@ func TestSuccessorBreaksAFrozenHoldersStream(t *testing.T) {
 	_, err := stream.Recv()
 	expect.Equal(t, status.Code(err), codes.FailedPrecondition)
 }
+
+// A callStream is the server's side of a stream on which nothing is sent.
+type callStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s callStream) Context() context.Context { return s.ctx }
+
+// Handlers commonly return nil when their context ends, taking it that the client has gone.
+func TestOvertakenCallIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+	t.Cleanup(func() { guard.Close() })
+	holder := bastion.Sequencer{Path: lock, Number: 1}
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(grpcfence.Key, holder.String()))
+	entered, unary, stream := make(chan struct{}), make(chan error), make(chan error)
+	giveUp := func(ctx context.Context) error {
+		entered <- struct{}{}
+		<-ctx.Done()
+		return nil
+	}
+	go func() {
+		handler := func(ctx context.Context, _ any) (any, error) { return &healthpb.HealthCheckResponse{}, giveUp(ctx) }
+		_, err := grpcfence.Unary(guard, nil)(ctx, nil, &grpc.UnaryServerInfo{}, handler)
+		unary <- err
+	}()
+	go func() {
+		handler := func(_ any, s grpc.ServerStream) error { return giveUp(s.Context()) }
+		stream <- grpcfence.Stream(guard, nil)(nil, callStream{ctx: ctx}, &grpc.StreamServerInfo{}, handler)
+	}()
+	<-entered
+	<-entered
+
+	successor := bastion.Sequencer{Path: lock, Number: 2}
+	expect.Is(t, guard.Write(t.Context(), successor, func(context.Context) error { return nil }), nil)
+	got := []codes.Code{status.Code(<-unary), status.Code(<-stream)}
+	expect.Equal(t, got, []codes.Code{codes.Aborted, codes.FailedPrecondition})
+}

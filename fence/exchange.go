@@ -1,0 +1,211 @@
+package fence
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+// chunkSize bounds the bytes that one transfer copies.
+const chunkSize = 32 << 10
+
+// An exchange stands between a handler and its peer, so that the handler stops
+// waiting for that peer when its request is overtaken.
+//
+// A deadline on the connection cannot do that, because middleware often hides the
+// connection. So each call that can block, a transfer, runs in a goroutine of its
+// own, on a buffer of its own, and the handler is free to go on without it.
+type exchange struct {
+	w         http.ResponseWriter
+	overtaken context.Context
+	in, out   direction
+	// responding is set once w has been given a final status or any of a body.
+	responding bool
+	// disarm, if the connection was hijacked, cancels its closing for a successor.
+	disarm func() bool
+}
+
+// A direction carries one transfer at a time.
+type direction struct {
+	busy   chan struct{} // full while a transfer runs, even one that the handler has left
+	buffer []byte
+}
+
+func newExchange(w http.ResponseWriter) *exchange {
+	return &exchange{w: w, in: direction{busy: make(chan struct{}, 1)}, out: direction{busy: make(chan struct{}, 1)}}
+}
+
+// serve runs next, and fails with errOvertaken if a successor came before it returned.
+func (x *exchange) serve(next http.Handler, r *http.Request, overtaken context.Context) error {
+	x.overtaken = overtaken
+	if r.Body != nil && r.Body != http.NoBody {
+		r.Body = requestBody{x, r.Body}
+	}
+	next.ServeHTTP(x, r)
+	if x.disarm != nil {
+		x.disarm()
+	}
+	if cause := context.Cause(overtaken); cause != nil {
+		return fmt.Errorf("%w: %w", errOvertaken, cause)
+	}
+	return nil
+}
+
+// awaitTransfers waits for those that an overtaken handler left running, since
+// net/http forbids using a request or its writer once the outermost handler returns.
+func (x *exchange) awaitTransfers() {
+	if x.overtaken == nil || x.overtaken.Err() == nil {
+		return
+	}
+	// Where middleware hides the connection the deadlines fail, and the wait lasts
+	// until the peer wakes or goes, or the server's own timeouts end it.
+	conn := http.NewResponseController(x.w)
+	if len(x.in.busy) > 0 {
+		_ = conn.SetReadDeadline(time.Now())
+	}
+	if len(x.out.busy) > 0 {
+		_ = conn.SetWriteDeadline(time.Now())
+	}
+	x.in.busy <- struct{}{}
+	x.out.busy <- struct{}{}
+}
+
+// transfer runs op, and waits until it returns or the request is overtaken. Only
+// if it returns nil has op finished. A panic in op is passed on to the handler.
+func (x *exchange) transfer(d *direction, op func()) error {
+	if x.overtaken.Err() != nil {
+		return context.Cause(x.overtaken)
+	}
+	select {
+	case d.busy <- struct{}{}:
+	case <-x.overtaken.Done():
+		return context.Cause(x.overtaken)
+	}
+	finished := make(chan any, 1)
+	go func() {
+		defer func() {
+			<-d.busy
+			finished <- recover()
+		}()
+		op()
+	}()
+	select {
+	case panicked := <-finished:
+		if panicked != nil {
+			panic(panicked)
+		}
+		return nil
+	case <-x.overtaken.Done():
+		return context.Cause(x.overtaken)
+	}
+}
+
+// chunk returns the direction's buffer, with room for up to n bytes.
+func (d *direction) chunk(n int) []byte {
+	n = min(n, chunkSize)
+	if len(d.buffer) < n {
+		d.buffer = make([]byte, n)
+	}
+	return d.buffer[:n]
+}
+
+// respond is transfer for an op that begins or continues the final response.
+func (x *exchange) respond(op func() error) error {
+	if x.overtaken.Err() != nil {
+		return context.Cause(x.overtaken)
+	}
+	x.responding = true
+	var opErr error
+	if err := x.transfer(&x.out, func() { opErr = op() }); err != nil {
+		return err
+	}
+	return opErr
+}
+
+// Header implements http.ResponseWriter. An overtaken handler gets a header that
+// is never sent, since a transfer that it left may be reading the real one.
+func (x *exchange) Header() http.Header {
+	if x.overtaken.Err() != nil {
+		return http.Header{}
+	}
+	return x.w.Header()
+}
+
+// WriteHeader implements http.ResponseWriter.
+func (x *exchange) WriteHeader(status int) {
+	_ = x.respond(func() error {
+		x.w.WriteHeader(status)
+		return nil
+	})
+}
+
+// Write implements http.ResponseWriter.
+func (x *exchange) Write(p []byte) (written int, err error) {
+	for x.overtaken.Err() == nil { // or a transfer that was left may still be using the buffer
+		chunk := x.out.chunk(len(p) - written)
+		copy(chunk, p[written:])
+		err := x.respond(func() error {
+			_, err := x.w.Write(chunk)
+			return err
+		})
+		if err != nil {
+			return written, err
+		}
+		written += len(chunk)
+		if written == len(p) {
+			return written, nil
+		}
+	}
+	return written, context.Cause(x.overtaken)
+}
+
+// Flush implements http.Flusher.
+func (x *exchange) Flush() { _ = x.FlushError() }
+
+// FlushError is what http.ResponseController calls to flush.
+func (x *exchange) FlushError() error { return x.respond(http.NewResponseController(x.w).Flush) }
+
+// Hijack implements http.Hijacker. The connection is closed if a successor comes before the handler returns.
+func (x *exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	if x.overtaken.Err() != nil {
+		return nil, nil, context.Cause(x.overtaken)
+	}
+	conn, buffered, err := http.NewResponseController(x.w).Hijack()
+	if err == nil {
+		x.responding = true
+		x.disarm = context.AfterFunc(x.overtaken, func() { _ = conn.Close() })
+	}
+	return conn, buffered, err
+}
+
+// Unwrap lets an http.ResponseController set the connection's deadlines.
+func (x *exchange) Unwrap() http.ResponseWriter { return x.w }
+
+// A requestBody is read through its exchange.
+type requestBody struct {
+	x    *exchange
+	body io.ReadCloser
+}
+
+func (b requestBody) Read(p []byte) (int, error) {
+	var n int
+	var readErr error
+	chunk := b.x.in.chunk(len(p))
+	if err := b.x.transfer(&b.x.in, func() { n, readErr = b.body.Read(chunk) }); err != nil {
+		return 0, err
+	}
+	return copy(p, chunk[:n]), readErr
+}
+
+// Close is a transfer too, since it reads what is left of the body.
+func (b requestBody) Close() error {
+	var closeErr error
+	if err := b.x.transfer(&b.x.in, func() { closeErr = b.body.Close() }); err != nil {
+		return err
+	}
+	return closeErr
+}

@@ -1,0 +1,194 @@
+package fence_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/fence"
+	"github.com/tallowmere/bastion/internal/expect"
+)
+
+// An opaqueWriter hides the connection, as the writers of logging middleware often do.
+type opaqueWriter struct{ http.ResponseWriter }
+
+// middleware is what servers commonly put around a handler.
+var middleware = map[string]func(http.Handler) http.Handler{
+	"none": func(next http.Handler) http.Handler { return next },
+	"wrapped writer": func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { next.ServeHTTP(opaqueWriter{w}, r) })
+	},
+	"expired context": func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				ctx, cancel := context.WithTimeout(r.Context(), 0)
+				defer cancel()
+				r = r.WithContext(ctx)
+			}
+			next.ServeHTTP(w, r)
+		})
+	},
+	"TimeoutHandler": func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Hour, "") },
+}
+
+// A race is a former holder's PUT, on a connection that the test drives by hand, and its successor.
+type race struct {
+	t       *testing.T
+	server  *httptest.Server
+	conn    net.Conn
+	entered chan struct{}
+}
+
+// startRace returns once put is handling the former holder's request, of whose ten bytes it has been sent body.
+func startRace(t *testing.T, wrap func(http.Handler) http.Handler, body string, put http.HandlerFunc) *race {
+	r := &race{t: t, entered: make(chan struct{})}
+	r.server = httptest.NewServer(wrap(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if req.Method == http.MethodPut {
+			close(r.entered)
+			put(w, req)
+		}
+	}))))
+	t.Cleanup(r.server.Close)
+	r.conn = expect.That(net.Dial("tcp", r.server.Listener.Addr().String())).OK(t)
+	t.Cleanup(func() { r.conn.Close() })
+	r.conn.SetDeadline(time.Now().Add(time.Minute))
+	fmt.Fprintf(r.conn, "PUT / HTTP/1.1\r\nHost: x\r\n%s: %s\r\nContent-Length: 10\r\n\r\n%s", fence.Header, exclusive(1), body)
+	<-r.entered
+	return r
+}
+
+func (r *race) admitSuccessor() {
+	r.t.Helper()
+	expect.Equal(r.t, expect.That(send(r.server, http.MethodGet, exclusive(2).String(), nil)).OK(r.t), http.StatusOK)
+}
+
+// answer returns the status of the former holder's request, or an error if the response is not whole.
+func (r *race) answer() (int, error) {
+	response, err := http.ReadResponse(bufio.NewReader(r.conn), nil)
+	if err != nil {
+		return 0, err
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	return response.StatusCode, err
+}
+
+func behindEach(t *testing.T, names []string, test func(*testing.T, func(http.Handler) http.Handler)) {
+	t.Parallel()
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, middleware[name])
+		})
+	}
+}
+
+const wholeBody = "0123456789"
+
+func TestOvertakenWriteIsNotAcknowledged(t *testing.T) {
+	behindEach(t, []string{"none", "wrapped writer", "TimeoutHandler"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		for _, giveUp := range []func(http.ResponseWriter){
+			func(http.ResponseWriter) {},
+			func(w http.ResponseWriter) { w.WriteHeader(http.StatusOK) }, // as frameworks do for a silent handler
+		} {
+			r := startRace(t, wrap, wholeBody, func(w http.ResponseWriter, req *http.Request) {
+				w.Header().Set("Content-Encoding", "gzip")
+				<-req.Context().Done()
+				giveUp(w)
+			})
+			r.admitSuccessor()
+			expect.Equal(t, expect.That(r.answer()).OK(t), http.StatusConflict)
+		}
+	})
+}
+
+func TestResponseThatIsCutShortDoesNotLookWhole(t *testing.T) {
+	behindEach(t, []string{"none", "wrapped writer", "TimeoutHandler"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		begun := make(chan struct{})
+		r := startRace(t, wrap, wholeBody, func(w http.ResponseWriter, req *http.Request) {
+			io.WriteString(w, "the first half")
+			close(begun)
+			<-req.Context().Done()
+		})
+		<-begun
+		r.admitSuccessor()
+		if status, err := r.answer(); err == nil {
+			t.Errorf("the former holder got a whole response, with status %d", status)
+		}
+	})
+}
+
+func TestHolderThatStopsSendingDoesNotKeepItsSuccessorOut(t *testing.T) {
+	behindEach(t, []string{"none", "wrapped writer", "expired context", "TimeoutHandler"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		read := make(chan error, 1)
+		r := startRace(t, wrap, wholeBody[:4], func(_ http.ResponseWriter, req *http.Request) {
+			defer req.Body.Close()
+			_, err := io.ReadAll(req.Body)
+			read <- err
+		})
+		r.admitSuccessor()
+		expect.Equal(t, <-read != nil, true)
+
+		io.WriteString(r.conn, wholeBody[4:]) // it wakes
+		if status, err := r.answer(); err == nil && status != http.StatusConflict {
+			t.Errorf("the former holder got status %d", status)
+		}
+	})
+}
+
+func TestHolderThatStopsReceivingDoesNotKeepItsSuccessorOut(t *testing.T) {
+	behindEach(t, []string{"none", "wrapped writer", "expired context"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		r := startRace(t, wrap, wholeBody, func(w http.ResponseWriter, _ *http.Request) {
+			w.Write(make([]byte, 64<<20)) // more than the sockets hold
+		})
+		expect.That(r.conn.Read(make([]byte, 1))).OK(t)
+		r.admitSuccessor()
+	})
+}
+
+func TestHijackedConnectionIsClosedForASuccessor(t *testing.T) {
+	t.Parallel()
+	hijacked := make(chan error, 1)
+	r := startRace(t, middleware["none"], wholeBody, func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, err := w.(http.Hijacker).Hijack()
+		hijacked <- err
+		if err == nil {
+			defer conn.Close()
+			io.Copy(io.Discard, conn)
+		}
+	})
+	expect.Is(t, <-hijacked, nil)
+	r.admitSuccessor()
+}
+
+func TestRequestThatIsNotOvertakenPassesUnchanged(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if len(body) == 0 {
+			defer func() { http.Error(w, fmt.Sprint(recover()), http.StatusTeapot) }()
+			w.WriteHeader(0) // which panics
+		}
+		w.Header().Set("Trailer", "Done")
+		w.WriteHeader(http.StatusCreated)
+		w.(http.Flusher).Flush()
+		w.Write(body)
+		w.Header().Set("Done", "yes")
+	})))
+	defer server.Close()
+	sent := strings.Repeat(wholeBody, 100_000)
+	request := expect.That(http.NewRequest(http.MethodPut, server.URL, strings.NewReader(sent))).OK(t)
+	fence.Attach(request, exclusive(1))
+	response := expect.That(server.Client().Do(request)).OK(t)
+	defer response.Body.Close()
+	echoed := expect.That(io.ReadAll(response.Body)).OK(t)
+	expect.Equal(t, fmt.Sprint(response.StatusCode, string(echoed) == sent, response.Trailer["Done"]), "201 true [yes]")
+
+	expect.Equal(t, expect.That(send(server, http.MethodPut, exclusive(1).String(), nil)).OK(t), http.StatusTeapot)
+}
