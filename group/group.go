@@ -66,11 +66,18 @@ func Members(ctx context.Context, c *bastion.Client, dir string) ([]string, erro
 
 // Watch yields what Members returns, now and whenever that changes, until ctx
 // or the session ends. It may merge changes, but never misses the latest.
-// bastion.ErrJeopardy is a state like any other, and passes.
+// bastion.ErrJeopardy is a state like any other, and passes. Each slice is the caller's own.
 func Watch(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
-	return recipe.View[[]string]{
+	view := recipe.View[[]string]{
 		Client: c, Path: dir, Watch: c.WatchChildren,
 		Read: func(ctx context.Context) ([]string, error) { return Members(ctx, c, dir) },
 		Same: slices.Equal[[]string],
-	}.Follow(ctx)
+	}
+	return func(yield func([]string, error) bool) {
+		for addresses, err := range view.Follow(ctx) {
+			if !yield(slices.Clone(addresses), err) { // the view keeps the original, to compare with the next
+				return
+			}
+		}
+	}
 }

@@ -73,3 +73,20 @@ func TestGroupOutlastsFailoverAndOutage(t *testing.T) {
 	expect.That(group.Join(ctx, a, dir, "a:3")).OK(t)
 	expect.Eventually(t, "the abandoned join is undone", func() bool { return slices.Equal(seen().OK(t), []string{"a:1", "a:2", "a:3"}) })
 }
+
+func TestWatcherMayChangeTheListThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, c := cell.Context(), cell.Dial()
+	expect.That(group.Join(ctx, c, dir, "a:1")).OK(t)
+	seen := expect.Pull(t, group.Watch(ctx, c, dir))
+	members := seen().OK(t)
+
+	// The watcher's edit happens to match the next change, which must still be reported.
+	members[0] = "b:1"
+	only := expect.That(c.List(ctx, dir)).OK(t)
+	for old := range only.All() {
+		expect.That(c.Commit(ctx, bastion.OpDelete(dir+"/"+old.Name), bastion.OpWrite(dir+"/b:1@x", nil, bastion.Ephemeral()))).OK(t)
+	}
+	expect.Equal(t, seen().OK(t), []string{"b:1"})
+}
