@@ -233,3 +233,23 @@ func TestWhatIsNoElection(t *testing.T) {
 	expect.That(election.Campaign(ctx, c, file)).Fails(t, bastion.ErrNotDir)
 	expect.Pull(t, election.Observe(ctx, c, "relative"))().Fails(t, bastion.ErrInvalid)
 }
+
+func TestResignationReleasesTheLockWhateverBecameOfTheFile(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, a, other := cell.Context(), cell.Dial(), cell.Dial()
+	file := dir + "/" + election.LeaderFile
+	for _, replacement := range [][]bastion.Op{
+		{bastion.OpCheck(dir)}, // nothing takes its place
+		{bastion.OpWrite(file, nil, bastion.Ephemeral())},
+		{bastion.OpMkdir(file+"/child", bastion.Parents())},
+	} {
+		term := win(ctx, t, a, "a:1")
+		expect.That(a.Delete(ctx, file)).OK(t)
+		expect.That(other.Commit(ctx, replacement...)).OK(t)
+
+		expect.Is(t, term.Resign(ctx), nil)
+		expect.Is(t, other.Check(ctx, term.Sequencer()), bastion.ErrStale)
+		other.Delete(ctx, file)
+	}
+}

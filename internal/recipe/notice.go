@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -56,10 +57,9 @@ func (n *Notice) Withdrawing() <-chan struct{} { return n.withdrawing }
 func (n *Notice) Withdraw(ctx context.Context, next ...func(context.Context) error) error {
 	n.withdraw.Do(func() {
 		close(n.withdrawing)
-		n.withdrawal = detach(ctx, func(ctx context.Context) (err error) {
-			if n.turn <- struct{}{}; n.posted {
-				_, err = n.client.Delete(ctx, n.path)
-			}
+		n.withdrawal = detach(ctx, func(ctx context.Context) error {
+			n.turn <- struct{}{}
+			err := n.remove(ctx)
 			for i := 0; err == nil && i < len(next); i++ {
 				err = next[i](ctx)
 			}
@@ -67,6 +67,22 @@ func (n *Notice) Withdraw(ctx context.Context, next ...func(context.Context) err
 		})
 	})
 	return n.withdrawal.await(ctx)
+}
+
+// remove returns nil once the session has no file at the path.
+func (n *Notice) remove(ctx context.Context) error {
+	if !n.posted {
+		return nil
+	}
+	_, err := n.client.Delete(ctx, n.path)
+	// The cell always lets a session delete its own ephemeral file. So each of these
+	// refusals means that the application has done so, and something else may be there now.
+	for _, notOurs := range []error{bastion.ErrNotFound, bastion.ErrNotDir, bastion.ErrNotEmpty, bastion.ErrPermission} {
+		if errors.Is(err, notOurs) {
+			return nil
+		}
+	}
+	return err
 }
 
 type outcome struct {
