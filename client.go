@@ -217,21 +217,33 @@ func (c *Client) query(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
 }
 
 // Shutdown ends the session, which frees its locks, with no lock-delay, and
-// deletes its ephemeral files. If ctx ends first they go when the lease does.
+// deletes its ephemeral files. If ctx or the grace period ends before the cell
+// confirms that, it fails with ErrUnavailable, and they go when the lease does.
 // Either way nothing of the Client is left running.
+//
+// It may be called more than once, and at the same time. All the calls wait for
+// the one attempt, which the first ctx to end cuts short, and report its outcome.
+// If the session had already Expired there is nothing to do, and it returns nil.
 func (c *Client) Shutdown(ctx context.Context) error {
-	defer c.abandon()
-	if ctx.Err() != nil {
-		return unavailable(ctx)
+	if ctx.Err() == nil {
+		finished := make(chan struct{})
+		c.step(func(now clock.Instant) { c.session.Close(now, func() { close(finished) }) })
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		}
 	}
-	closed := make(chan struct{})
-	c.step(func(now clock.Instant) { c.session.Close(now, func() { close(closed) }) })
-	select {
-	case <-closed:
+	c.abandon()
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case !c.session.LeftOpen():
 		return nil
-	case <-ctx.Done():
+	case ctx.Err() != nil:
 		return unavailable(ctx)
 	}
+	return fmt.Errorf("%w: it did not confirm the close, so the session lasts until its lease runs out", ErrUnavailable)
 }
 
 // Close is Shutdown with a limit of ten seconds.

@@ -17,7 +17,11 @@ const (
 	// Jeopardy means that the lease has run out unconfirmed. Reads fail,
 	// changes wait, and the session's locks may or may not still be its own.
 	Jeopardy = State(session.Jeopardy)
-	// Expired means that the session is lost for good, with all that it held.
+	// Expired means that this client has given the session up for good, and must
+	// not act as the holder of its locks. The cell may not have ended it yet, as
+	// when the client's grace period ran out during an outage. Until the cell does,
+	// the locks keep others out, their sequencers pass a Check, the ephemeral files
+	// remain, and a change that was already sent can still take effect.
 	Expired = State(session.Expired)
 	// Closed means that the application ended the session.
 	Closed = State(session.Closed)

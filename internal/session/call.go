@@ -206,7 +206,7 @@ func (s *Session) answered(r *pb.Reply) {
 	switch code := r.Error.GetCode(); {
 	case c == nil: // cancelled, or answered already
 	case code == pb.Code_EXPIRED:
-		s.expire()
+		s.endedByCell()
 	case r.Error.GetShed() && c.request.Patience > 0 && c.sent == 1: // or an earlier sending may yet take effect (P8)
 		s.shed(c)
 	case code == pb.Code_OVERLOADED:

@@ -53,7 +53,9 @@ type Session struct {
 	cfg        Config
 	now        clock.Instant // of the step being taken
 	state      State
-	closing    bool // Closed here, and the cell has yet to confirm it
+	closing    bool     // Closed here, and still asking the cell to end it
+	leftOpen   bool     // Closed here, and the cell has not confirmed the end
+	onClosed   []func() // the callers of Close, while closing
 	secret, id uint64
 	refusal    error // why the cell would not open it
 
@@ -91,6 +93,9 @@ func New(now clock.Instant, cfg Config) *Session {
 
 func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
 	s.secret, s.id, s.lastKeepAlive = o.Secret, o.Id, askedAt
+	// The leases count from the request, and after a long outage have run out already.
+	// The grace period only bounds how long we try for a renewal, so it can start now.
+	s.graceUntil = s.now.Add(time.Duration(o.Leases.GetGrace()))
 	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases})
 	// A fleet that starts all at once should not renew all at once.
 	s.renewAt = askedAt.Add(s.jitter(s.renewEvery))
@@ -126,7 +131,7 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 		s.answered(r)
 	}
 	if f.Ended {
-		s.expire()
+		s.endedByCell()
 	}
 	s.revalidate()
 	if f.Adrift && s.contact.askedSince == 0 && !s.Finished() {
@@ -179,35 +184,53 @@ func (s *Session) Deadline() clock.Instant {
 	return next
 }
 
-// Close ends the session, and calls done when the cell has let go of all that
-// it held. It stops caching and holding before it says so (L4).
+// Close ends the session. It stops caching and holding before it says so (L4).
+// It calls done when the session is Finished, however many times it is called.
+// LeftOpen then says whether the cell has let go of all that the session held.
 func (s *Session) Close(now clock.Instant, done func()) {
 	s.advance(now)
-	open := s.state == Safe || s.state == Jeopardy
-	if s.state >= Expired {
-		done()
+	if s.open() {
+		s.stop(Closed)
+		s.closing, s.leftOpen = true, true
+		s.start(&Call{request: &pb.Request{Change: &pb.Change{Close: true}}, window: &s.calls.changes, done: s.closed})
+	}
+	if s.closing {
+		s.onClosed = append(s.onClosed, done)
 		return
 	}
 	s.stop(Closed)
-	if !open {
-		done()
-		return
-	}
-	s.closing = true
-	s.start(&Call{
-		request: &pb.Request{Change: &pb.Change{Close: true}},
-		window:  &s.calls.changes,
-		done: func(_ *pb.Reply, _ error) {
-			s.closing = false
-			done() // closed or expired: it has ended either way
-		},
-	})
+	done()
 }
+
+// closed takes the result of the request to close, which may have been given up.
+func (s *Session) closed(_ *pb.Reply, err error) {
+	s.closing = false
+	if err == nil {
+		s.leftOpen = false
+	}
+	for _, done := range s.onClosed {
+		done()
+	}
+	s.onClosed = nil
+}
+
+// LeftOpen reports whether the session was closed or abandoned here without the
+// cell's confirming it. The cell may then honour it until its lease runs out.
+func (s *Session) LeftOpen() bool { return s.leftOpen }
 
 // Abandon ends the session here without a word to the cell, as a crash would.
 func (s *Session) Abandon(now clock.Instant) {
 	s.advance(now)
+	s.leftOpen = s.leftOpen || s.open()
 	s.stop(Closed)
+}
+
+func (s *Session) open() bool { return s.state == Safe || s.state == Jeopardy }
+
+// endedByCell takes the cell's word that the session is over, which also confirms a Close.
+func (s *Session) endedByCell() {
+	s.leftOpen = false
+	s.expire()
 }
 
 func (s *Session) expire() { s.stop(Expired) }

@@ -197,3 +197,24 @@ func TestNoFrameHasMoreRequestsThanAProxyTakes(t *testing.T) {
 		t.Errorf("a proxy would take all %d in one", len(all.Requests))
 	}
 }
+
+// A cell that has been down for longer than a lease and the grace period answers
+// an Open whose leases, counted from the request, ran out long ago.
+func TestSessionThatOpensLateRenewsRatherThanExpires(t *testing.T) {
+	cfg := session.Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}}
+	c := &client{session.New(askedAt, cfg), askedAt.Add(time.Hour)}
+	c.Connected(c.now)
+	leases := &pb.Leases{Session: int64(sessionLease), Cache: int64(cacheLease), Grace: int64(time.Minute)}
+	c.answer(&pb.Reply{Opened: &pb.Opened{Secret: 1, Leases: leases}})
+	if state, _ := c.Lease(c.now); state != session.Jeopardy {
+		t.Fatalf("before any renewal the state is %d, not jeopardy", state)
+	}
+
+	c.Tick(c.now)
+	renewal := &pb.Renewal{Leases: leases}
+	c.Flush(func(f *pb.ClientFrame, _ bool) { renewal.KeepAlive = f.KeepAlive })
+	c.Receive(c.now, &pb.ServerFrame{Renewal: renewal})
+	if err := c.Err(c.now); err != nil {
+		t.Error(err)
+	}
+}
