@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,6 +79,10 @@ func newOptions(opts []Option) options {
 type Client struct {
 	hatch
 
+	cell      string // as given to Dial, like options
+	options   options
+	connector *connector // belongs to the connection's goroutine until that has stopped
+
 	stop    context.CancelFunc
 	stopped chan struct{} // the connection's goroutine has ended
 	done    chan struct{} // the session has
@@ -92,6 +97,7 @@ type Client struct {
 	timer      *time.Timer
 	timerAt    clock.Instant
 	changed    chan struct{} // nil until somebody asks
+	contexts   lockContexts
 }
 
 // Dial opens a session with the cell that has a replica or proxy at any of the
@@ -103,10 +109,37 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return open(ctx, cell, o, connector)
+}
+
+// Redial opens a new session in place of this one, which must have ended. It is
+// Dial with the same arguments, and also tries the replicas that this client has
+// learned of, since those that it was given may have been replaced long ago.
+func (c *Client) Redial(ctx context.Context) (*Client, error) {
+	if c.Err() == nil {
+		return nil, fmt.Errorf("%w: the session has not ended; use Dial for a second one", ErrInvalid)
+	}
+	select {
+	case <-c.stopped:
+	case <-ctx.Done():
+		return nil, unavailable(ctx)
+	}
+	connector, err := newConnector(c.cell, c.options)
+	if err != nil {
+		return nil, err
+	}
+	connector.cell, connector.book.replicas = c.connector.cell, slices.Clone(c.connector.book.replicas)
+	return open(ctx, c.cell, c.options, connector)
+}
+
+func open(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
-	c := &Client{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), timerAt: clock.Never}
+	c := &Client{
+		cell: cell, options: o, connector: connector,
+		stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), timerAt: clock.Never,
+	}
 	c.session = session.New(clock.Now(), session.Config{
 		CacheBytes: o.cacheBytes,
 		Vigilant:   o.vigilant,
@@ -151,10 +184,11 @@ func (c *Client) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
 	now := clock.Now()
 	f(now)
 	c.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(c.conn, f, urgent) })
+	at := min(c.watchLease(now), c.session.Deadline())
 	if c.session.Finished() {
 		c.timer.Stop()
 		c.stop()
-	} else if at := c.session.Deadline(); at < c.timerAt {
+	} else if at < c.timerAt {
 		c.timerAt = at
 		c.timer.Reset(at.Sub(now))
 	}

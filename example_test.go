@@ -58,6 +58,22 @@ func ExampleClient_Check() {
 	// <nil> true
 }
 
+func ExampleLock_Context() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+	lock, err := c.Acquire(ctx, "/jobs/backup", bastion.CreateIfAbsent())
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer lock.Release(ctx)
+	held, cancel := lock.Context(ctx) // ends as soon as the lock is in doubt
+	defer cancel()
+	fmt.Println(backUp(held, lock.Sequencer()))
+	// Output: <nil>
+}
+
+func backUp(ctx context.Context, _ bastion.Sequencer) error { return context.Cause(ctx) }
+
 func ExampleClient_Commit() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()

@@ -68,16 +68,29 @@ func (c *Client) Done() <-chan struct{} { return c.done }
 
 // Err returns ErrExpired or ErrClosed once the session has ended, and nil before.
 func (c *Client) Err() error {
-	switch c.State() {
+	if state := c.State(); state >= Expired {
+		return state.err()
+	}
+	return nil
+}
+
+// err returns why a session that is not Safe may not act as a holder.
+func (s State) err() error {
+	switch s {
 	case Expired:
 		return ErrExpired
 	case Closed:
 		return ErrClosed
 	}
-	return nil
+	return ErrJeopardy
 }
 
+// notify runs before any call fails for the new state. So work that fails for
+// that reason always finds that its lock's context has ended.
 func (c *Client) notify(state session.State) {
+	if state != session.Safe {
+		c.contexts.endAll(State(state).err())
+	}
 	if c.changed != nil {
 		close(c.changed)
 		c.changed = nil

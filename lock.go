@@ -122,6 +122,7 @@ func (l *Lock) Release(ctx context.Context) error {
 func (l *Lock) letGo() {
 	l.release.Do(func() {
 		l.client.step(func(now clock.Instant) {
+			l.client.contexts.end(l, ErrReleased)
 			l.client.session.Release(now, l.claim, func(err error) {
 				l.releaseErr = err
 				close(l.released)

@@ -1,4 +1,5 @@
 // Package election chooses one leader among programs, and tells others where it is.
+// A candidate calls Lead, and anyone who wants the leader calls Current or Observe.
 //
 // An election is a directory. The leader is whoever holds its exclusive lock,
 // and candidates queue for that. The leader's address is in the ephemeral file
@@ -11,7 +12,7 @@
 // So observers need read only the file, which is cached, and never the lock,
 // which is not. A program in any language can take part by the same rules.
 //
-// A leader can be frozen between asking its State and acting on the answer.
+// A leader can be frozen between looking at its context and acting on what it saw.
 // Whatever it commands should check its Sequencer: see package fence.
 package election
 
@@ -49,7 +50,8 @@ type Term struct {
 
 // Campaign waits to be leader of the election at dir, which it makes if need
 // be. Candidates win in the order in which they came. If ctx ends first the
-// candidacy is withdrawn; the Term outlives ctx.
+// candidacy is withdrawn; the Term outlives ctx. Most programs should call
+// Lead instead, which also stops and restarts the leader's work.
 //
 // The one option of use is bastion.LockDelay.
 func Campaign(ctx context.Context, c *bastion.Client, dir string, opts ...bastion.LockOption) (*Term, error) {
@@ -70,6 +72,12 @@ func Campaign(ctx context.Context, c *bastion.Client, dir string, opts ...bastio
 
 // Sequencer returns the proof of this term. Send it with every command.
 func (t *Term) Sequencer() bastion.Sequencer { return t.lock.Sequencer() }
+
+// Context returns a context for the leader's work, which ends as soon as
+// leadership is in doubt. It is that of bastion.Lock.Context.
+func (t *Term) Context(parent context.Context) (context.Context, context.CancelFunc) {
+	return t.lock.Context(parent)
+}
 
 // Publish tells observers where the leader is; until then they see none. Call
 // it when ready to serve, and again if the address changes. Once the term is
@@ -100,6 +108,7 @@ func (t *Term) State() State {
 }
 
 // States yields the present State and then each change, until Lost or the end of ctx.
+// A loop that is busy sees no change, so do the leader's work under Context, not in the loop.
 func (t *Term) States(ctx context.Context) iter.Seq[State] {
 	return func(yield func(State) bool) {
 		for last := State(-1); ; {

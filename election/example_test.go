@@ -10,38 +10,29 @@ import (
 	"github.com/tallowmere/bastion/election"
 )
 
-func Example() {
-	ctx, stop := context.WithCancel(context.Background())
-	serve := func(s bastion.Sequencer) { fmt.Println("serving under", s.Path); stop() }
-	pause := func() { fmt.Println("pausing") }
-
-	if err := lead(ctx, serve, pause); err != nil {
+func ExampleLead() {
+	if err := lead(context.Background()); err != nil {
 		log.Fatal(err)
 	}
 	// Output: serving under /storage/primary
 }
 
-func lead(ctx context.Context, serve func(bastion.Sequencer), pause func()) error {
+func lead(ctx context.Context) error {
 	c, err := bastion.Dial(ctx, os.Getenv("BASTION_CELL"))
 	if err != nil {
 		return err
 	}
-	defer c.Close() // which resigns
+	defer c.Close()
 
-	term, err := election.Campaign(ctx, c, "/storage/primary") // waits its turn
-	if err != nil {
-		return err
-	}
-	if err := term.Publish(ctx, "10.0.0.7:9000"); err != nil {
-		return err
-	}
-	for state := range term.States(ctx) { // a failover of the cell changes nothing here
-		if state == election.Leading {
-			serve(term.Sequencer()) // send it with each command, so that servers can refuse a late one
-		} else {
-			pause() // in jeopardy, which may pass; or lost, which ends the loop
-		}
-	}
+	return election.Lead(ctx, c, "/storage/primary", "10.0.0.7:9000", func(ctx context.Context, s bastion.Sequencer) error {
+		// We lead until ctx ends. Send s with each command, so that servers can refuse a late one.
+		return serve(ctx, s)
+	})
+}
+
+// serve stands for a server, which would run until ctx ends. By returning sooner it resigns.
+func serve(_ context.Context, s bastion.Sequencer) error {
+	fmt.Println("serving under", s.Path)
 	return nil
 }
 
@@ -68,7 +59,8 @@ func ExampleObserve() {
 }
 
 func elect(ctx context.Context, c *bastion.Client) {
-	if term, err := election.Campaign(ctx, c, "/index/primary"); err == nil {
-		_ = term.Publish(ctx, "10.0.0.8:9000")
-	}
+	_ = election.Lead(ctx, c, "/index/primary", "10.0.0.8:9000", func(ctx context.Context, _ bastion.Sequencer) error {
+		<-ctx.Done()
+		return nil
+	})
 }

@@ -153,7 +153,7 @@ type upload struct {
 	err    error
 }
 
-// beginUpload returns once the master has checked that it leads, and asks for the body.
+// beginUpload returns once the master has accepted the request, and asks for the body.
 func beginUpload(ctx context.Context, master string) (*upload, error) {
 	accepted := make(chan struct{})
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { close(accepted) }})

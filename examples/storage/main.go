@@ -59,8 +59,8 @@ func main() {
 }
 
 // listen takes any free port, and says which on stdout.
-func listen() (net.Listener, error) {
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
+func listen() (*net.TCPListener, error) {
+	ln, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err == nil {
 		fmt.Println(ln.Addr())
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
@@ -16,11 +17,11 @@ import (
 	"github.com/tallowmere/bastion/fence"
 )
 
-// A master appends each record that is posted to it, and answers with its slot.
+// A master is one spell of leadership. It appends each record that is posted to it, and answers with its slot.
 type master struct {
-	term *election.Term
-	disk string
-	used atomic.Int64 // slots; only the leader takes more, so it need not ask the disk again
+	sequencer bastion.Sequencer
+	disk      string
+	used      atomic.Int64 // slots; only the leader takes more, so it need not ask the disk again
 }
 
 func runMaster(ctx context.Context, disk string) error {
@@ -33,24 +34,42 @@ func runMaster(ctx context.Context, disk string) error {
 	if err != nil {
 		return err
 	}
+	defer ln.Close()
 	log.Print("is a candidate")
-	term, err := election.Campaign(ctx, c, primary)
-	if err != nil {
-		return err
+	err = election.Lead(ctx, c, primary, ln.Addr().String(), func(ctx context.Context, s bastion.Sequencer) error {
+		m := &master{sequencer: s, disk: disk}
+		return m.lead(ctx, ln)
+	})
+	if ctx.Err() != nil {
+		return nil // we were told to stop
 	}
-	m := &master{term: term, disk: disk}
+	return err
+}
+
+// lead serves until ctx ends, and then waits for the requests that it has accepted.
+func (m *master) lead(ctx context.Context, port *net.TCPListener) error {
 	if err := m.takeOver(ctx); err != nil {
 		return err
 	}
-	server := &http.Server{Handler: m}
-	go func() { _ = server.Serve(ln) }()
-	if err := term.Publish(ctx, ln.Addr().String()); err != nil {
+	ln, err := duplicate(port) // for the server to close, while the port stays ours
+	if err != nil {
 		return err
 	}
-	for state := range term.States(ctx) {
-		log.Printf("%v, with sequencer %d", state, term.Sequencer().Number)
-	}
+	log.Printf("leading, with sequencer %d", m.sequencer.Number)
+	server := &http.Server{Handler: m}
+	go func() { _ = server.Serve(ln) }()
+	<-ctx.Done()
+	log.Printf("no longer leading: %v", context.Cause(ctx))
 	return server.Shutdown(context.Background())
+}
+
+func duplicate(ln *net.TCPListener) (net.Listener, error) {
+	file, err := ln.File()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return net.FileListener(file)
 }
 
 // takeOver reads the disk under our sequencer. From then on no former leader can change it.
@@ -65,11 +84,7 @@ func (m *master) takeOver(ctx context.Context) error {
 }
 
 func (m *master) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if m.term.State() != election.Leading {
-		http.Error(w, "not the leader", http.StatusServiceUnavailable)
-		return
-	}
-	// We can be frozen from here on. Checking again would only move the gap.
+	// We led when we accepted the request, but can be frozen from here on. Checking again would only move the gap.
 	record, err := io.ReadAll(http.MaxBytesReader(w, r.Body, slotSize))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -90,7 +105,7 @@ func (m *master) ask(ctx context.Context, method, path string, body []byte) (str
 	if err != nil {
 		return "", err
 	}
-	fence.Attach(r, m.term.Sequencer())
+	fence.Attach(r, m.sequencer)
 	return send(r)
 }
 
