@@ -146,7 +146,8 @@ func (s *State) evict(id uint64, out *Outcome) {
 	// Newest first, so that no claim of its own is granted as an older one goes.
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(sess.claims))) {
 		if c := sess.claims[id]; c != nil && !c.Granted() {
-			s.release(sess, id, out)
+			delete(sess.claims, id)
+			s.withdraw(c, out)
 		}
 	}
 }
