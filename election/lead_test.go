@@ -189,8 +189,10 @@ func TestWaitingCandidateThatLosesItsSessionCampaignsOnAnother(t *testing.T) {
 func TestLeaderOutlastsAnOutageLongerThanTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t)
-	ctx := cell.Context()
-	expect.Is(t, cell.Dial().SetQuota(ctx, "a", bastion.Quota{Sessions: 1}), nil)
+	ctx, admin := cell.Context(), cell.Dial()
+	expect.That(admin.Mkdir(ctx, dir, bastion.Parents())).OK(t)
+	expect.That(admin.SetACL(ctx, dir, bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone})).OK(t)
+	expect.Is(t, admin.SetQuota(ctx, "a", bastion.Quota{Sessions: 1}), nil)
 	c := cell.Dial(bastion.WithPrincipal("a", false))
 	l := startLeader(ctx, t, c)
 	first := l.nextRun()

@@ -22,6 +22,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |
 | [recipes](recipes.md) | elections, groups and DNS, from what is cached |
 | [fencing](fencing.md) | what a guard can promise |
+| [leading](leading.md) | one call that leads safely, and a context that notices a freeze |
+| [overtaken](overtaken.md) | interrupting a former holder's request behind middleware, and what to tell it |
 | [snippets](snippets.md) | testing the docs |
 | [shape](shape.md) | where the code doubled back, and what was moved |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |

@@ -376,3 +376,43 @@
 - Why the checks missed it: a skip looks like a pass, and none of the judge's example histories had an operation after the end of its session.
 - Fix: the peak test never skips, and accepts a failed trial only if its figures show a slow machine. The other two ask the machine themselves. The judge's intervals are always well formed, and a
   panic while drawing only costs the page. Tests: `TestEveryFailingStoryCanBeDrawn`, `TestAPanicInTheDrawingIsOnlyAnError`.
+
+## A leader that blocked never saw its jeopardy
+
+- Symptom: a leader written as the README showed was frozen, woke, and served beside its successor.
+- Missed because: the README's example ran with a `serve` that returned at once, and the tests asked for the state themselves. None was written as a user would write it.
+- Fix: `election.Lead` and `Lock.Context` ([leading](leading.md)). Test: `TestFrozenLeaderDoesNotServeBesideItsSuccessor`.
+
+## A guard acknowledged dropped writes, kept successors out, and admitted forgeries
+
+- Symptom: behind middleware, an overtaken request was answered 200, and a frozen holder blocked its successor. Over gRPC an overtaken call could succeed too.
+  A durable guard admitted a forged sequencer with a number that it knew, and a closed one went on admitting requests.
+- Missed because: the tests served the guard bare, and looked only at what the successor got. Their one forgery had a higher number.
+- Fix: see [overtaken](overtaken.md). Tests: `fence/overtaken_test.go`, `TestOvertakenCallIsNotAcknowledged`, `TestForgeryOfAKnownNumberIsRefused`, `TestClosedGuardAdmitsNobody`.
+
+## An evicted session was granted locks
+
+- Symptom: a waiter that had been evicted won an election, and published itself.
+- Missed because: every test evicted a holder, and the simulator evicts nobody. No promise was broken, so no checker could object.
+- Fix: eviction withdraws the session's waiting claims, and it is refused new ones. Test: the script `evict_waiter`.
+
+## Letting go could stop half way, or report a success that it had not had
+
+- Symptom: `Resign` kept the lock if the leader's file had already been deleted. A second `Close` cut the first short, and both returned nil, as did a `Close`
+  whose grace period ran out. `Expired` was documented as if the cell had ended the session.
+- Missed because: the tests let go once, of a state that only the recipe had touched, and never compared the result of an unanswered `Close` with the cell.
+- Fix: a file that is no longer the session's counts as deleted, and every `Close` reports whether the cell confirmed the one attempt.
+  Tests: `TestResignationReleasesTheLockWhateverBecameOfTheFile`, `close_test.go`.
+
+## `Dial` failed as a long outage ended
+
+- Symptom: after an outage of a minute, `Dial` returned `ErrExpired` though its context had time left.
+- Cause: the grace period was counted from the first request, like the leases, so the session was opened already expired.
+- Missed because: no test began to dial more than a lease and a grace period before the cell came up.
+- Fix: the first grace period starts with the answer. Test: `TestSessionThatOpensLateRenewsRatherThanExpires`.
+
+## `group.Watch` shared a slice with its caller
+
+- Symptom: a caller that shuffled the list was told of changes that had not happened, and one that edited it could miss a change.
+- Missed because: the tests only read the list.
+- Fix: the caller gets a copy. Test: `TestWatcherMayChangeTheListThatItIsGiven`.

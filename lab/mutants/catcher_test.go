@@ -10,7 +10,7 @@ import (
 
 const repository = "../.."
 
-// A catcher is a deterministic test of a package in internal.
+// A catcher is a deterministic test of a package, which is named by its path from internal.
 type catcher struct{ pkg, test string }
 
 func script(name string) catcher { return catcher{"master", "TestScripts/" + name} }

@@ -36,6 +36,12 @@ var table = []mutant{
 		in("session/lease.go", "s.state == Safe && s.now >= s.sessionUntil {", "s.state == Safe && s.now >= s.graceUntil {")},
 	{"L3", "a holder acts in jeopardy", script("failover_grace"),
 		in("session/lock.go", "return s.Err(now)", "if s.state == Jeopardy { return nil }; return s.Err(now)")},
+	{"L3", "a lock's context waits for a timer to end it", catcher{"..", "TestLockContextNeedsNoTimerToEnd"},
+		in("../lockcontext.go", "x.cancel(ErrJeopardy)", "")},
+	{"L3", "a lock's context outlives a release", catcher{"..", "TestLockContextEndsWithItsLockAndNoOther"},
+		in("../lock.go", "l.client.contexts.end(l, ErrReleased)", "")},
+	{"L3", "a leader's function is given its caller's context", catcher{"../election", "TestFrozenLeaderDoesNotServeBesideItsSuccessor"},
+		in("../election/lead.go", "term.Context(context.WithValue(", "context.WithCancel(context.WithValue(")},
 	{"L3", "a client allows no grace period", script("failover_grace"),
 		in("session/lease.go", "r.Leases.Session+r.Leases.Grace", "r.Leases.Session")},
 
