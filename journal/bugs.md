@@ -319,7 +319,7 @@
 - Symptom: the next start could not find the manifest, and so would set the data aside and catch up from the others.
 - Cause: Pebble makes a manifest, then a marker that names it, and only then syncs their folder. A disk may keep the second name and lose the first.
   It was seen only on the tests' disk, which does.
-- Found by: `TestEarlierFormatIsReadAndRaised`, which cuts the power at every sync of a start, in 20 runs of 100.
+- Found by: `TestEarlierFormatIsReadAndRaised` (now `TestStartSurvivesPowerCutAtEverySync`), which cuts the power at every sync of a start, in 20 runs of 100.
 - Fix: the folder is synced before a marker is made. Test: `TestManifestIsDurableBeforeAMarkerNamesIt`.
 
 ## A client's bytes passed for the log's own
@@ -416,3 +416,9 @@
 - Symptom: a caller that shuffled the list was told of changes that had not happened, and one that edited it could miss a change.
 - Missed because: the tests only read the list.
 - Fix: the caller gets a copy. Test: `TestWatcherMayChangeTheListThatItIsGiven`.
+
+## Good disks could not be used without a master
+
+- Symptom: with three logs damaged, nothing could read the other two disks. Also, `backup -` made a file named `-`.
+- Why it was missed: every fault test keeps damage to a minority, which is what the promises assume. The runbook's answer for worse was to restore an older backup, and its test did just that.
+- Fix: `bastion backup --data`; see [restore](restore.md). Tests: `internal/admin/salvage_test.go`, and two new scenes in `TestRunbook`.

@@ -21,3 +21,20 @@ write sent to a newly restored cell is done within the command line's default ti
 Writes are held in the master, at the point where they would wait for cachers, and not refused. The client library treats a refusal for overload as
 a reason to retry, and would have dropped its message. So it is `bastion status` that says what is being waited for. The end of the wait
 is a log entry of its own. Without one, every failover in the first three minutes would have held writes for another 8 s.
+
+## A backup from a stopped replica
+
+With three logs damaged, the two good disks could not be used: a backup needed a master. `bastion backup --data` now opens the store
+read-only, applies the log to it in memory, and writes the store with those changes laid over it. It needs no scratch copy, and works on a disk that is full.
+
+- **It applies the whole log, committed or not.** The commit index is never saved, and stopping at the store's position would lose
+  acknowledged writes. An entry that was never committed was never refused either: its client was told that the outcome is unknown.
+- **It reads on past damage.** Most of a log is history that the store already has, so stopping at the first bad frame would
+  usually lose everything that matters. But the lost frame may have overwritten earlier entries. Entries on both sides of a gap are joined
+  only if they share a term, and are applied only if they certainly follow the store's last entry.
+- **It never skips an entry,** nor stops by itself before one that cannot be applied. Later entries may depend on it, and giving them up is the operator's decision.
+- **It leaves locks out.** A restore drops them anyway, and a lock with very many claims can outgrow the largest record, which is one way for an entry to stop every replica.
+- **It does not mend a damaged store.** A backup with some files missing would look whole once it was restored.
+
+Pebble takes a file lock even when it is opened read-only, which truncates that file, so it is given a file system whose locks do nothing. The
+directory's own lock is taken shared, on a descriptor that can only read.

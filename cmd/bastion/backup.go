@@ -1,52 +1,126 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/tallowmere/bastion/internal/admin"
 	"github.com/tallowmere/bastion/internal/replica"
 	"github.com/tallowmere/bastion/internal/storage"
 )
 
+func describeBackup(file string, s admin.Summary) string {
+	return fmt.Sprintf("%s: cell %s, incarnation %d, revision %d: %d nodes, %d bytes\n",
+		file, cmp.Or(s.Cell, "unknown"), s.Incarnation, s.Revision, s.Nodes, s.Bytes)
+}
+
 func (g *globals) printSummary(file string, s admin.Summary, next string) error {
-	return g.print(s, fmt.Sprintf("%s: cell %s, incarnation %d, revision %d: %d nodes, %d bytes\n%s",
-		file, s.Cell, s.Incarnation, s.Revision, s.Nodes, s.Bytes, next))
+	return g.print(s, describeBackup(file, s)+next)
+}
+
+// printBeside is print for the result of writing a backup, which may have taken standard output.
+func (g *globals) printBeside(file string, v any, text string) error {
+	if file == admin.Standard {
+		return g.printTo(os.Stderr, v, text)
+	}
+	return g.print(v, text)
 }
 
 func (g *globals) backup() *cobra.Command {
-	return &cobra.Command{
+	var dir string
+	var upTo uint64
+	cmd := &cobra.Command{
 		Use:   "backup FILE",
-		Short: "Save everything that the cell has acknowledged so far",
+		Short: "Save everything that the cell has acknowledged, or what one stopped replica holds",
 		Long: `Save everything that the cell has acknowledged so far, while it goes on serving.
 
-FILE appears whole and verified, or not at all. --timeout bounds the wait for the first byte.`,
-		Example: "  bastion backup prod.backup",
+FILE appears whole and verified, or not at all. --timeout bounds the wait for the first byte.
+A FILE of - is standard output; what was written there is a whole backup only if the exit status is 0.
+
+With --data it needs no cell. It reads the directory of a stopped replica, or a copy in that
+directory's quarantine folder, and changes nothing there. It takes what it can from a damaged log.
+One replica may lack acknowledged writes, and may hold some that were never acknowledged. So do
+this on every replica, and restore the backup with the highest term, and of those the highest index.`,
+		Example: "  bastion backup prod.backup\n  bastion backup - | gzip >prod.backup.gz\n  bastion backup --data /var/lib/bastion r1.backup",
 		Args:    argCount(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			return g.operate(func(start context.Context, cell admin.Cell) error {
-				summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) {
-					cell.Progress = p
-					return cell.Backup(untilStopped(), start, args[0])
-				})
-				if err != nil {
-					return err
-				}
-				return g.printSummary(args[0], summary, "")
-			})
+		RunE: func(cmd *cobra.Command, args []string) error {
+			fromDisk, limited := cmd.Flags().Changed("data"), cmd.Flags().Changed("up-to")
+			switch {
+			case args[0] == admin.Standard && term.IsTerminal(int(os.Stdout.Fd())):
+				return errors.New("a backup is not text; name a file, or redirect standard output")
+			case limited && (!fromDisk || upTo == 0):
+				return errors.New("--up-to needs --data, and an index above 0")
+			case fromDisk:
+				return g.backUpDirectory(dir, upTo, args[0])
+			}
+			return g.backUpCell(args[0])
 		},
 	}
+	cmd.Flags().StringVar(&dir, "data", "", "read this stopped replica's data `directory`, and not the cell")
+	cmd.Flags().Uint64Var(&upTo, "up-to", 0, "with --data, apply no log entry after this `index`")
+	return cmd
+}
+
+func (g *globals) backUpCell(file string) error {
+	return g.operate(func(start context.Context, cell admin.Cell) error {
+		summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) {
+			cell.Progress = p
+			return cell.Backup(untilStopped(), start, file)
+		})
+		if err != nil {
+			return err
+		}
+		return g.printBeside(file, summary, describeBackup(file, summary))
+	})
+}
+
+func (g *globals) backUpDirectory(dir string, upTo uint64, file string) error {
+	s, err := withProgress(func(p admin.Progress) (admin.Salvaged, error) {
+		return admin.Salvage(untilStopped(), dir, upTo, file, p)
+	})
+	if bad, ok := errors.AsType[*admin.EntryError](err); ok {
+		return fmt.Errorf("%w; to save everything before it, add --up-to %d", err, bad.Index-1)
+	} else if err != nil {
+		return err
+	}
+	return g.printBeside(file, s, describeBackup(file, s.Summary)+describeSalvage(s, upTo))
+}
+
+// describeSalvage says how far a backup from one replica goes, and what it may lack.
+func describeSalvage(s admin.Salvaged, upTo uint64) string {
+	lines := []string{fmt.Sprintf("It is from replica %s, and ends at term %d, index %d.", cmp.Or(s.Replica, "unknown"), s.Term, s.Index)}
+	lines = append(lines, s.Warnings...)
+	if s.LogIndex > s.Index {
+		why := "do not certainly follow from it, since part of the log is lost"
+		if s.Index == upTo {
+			why = "were left out by --up-to"
+		}
+		lines = append(lines, fmt.Sprintf("MISSING: log entries %d to %d %s. They may hold acknowledged writes.", s.Index+1, s.LogIndex, why))
+	}
+	lines = append(lines, "Acknowledged writes that had not reached this replica's disk are missing. Back up the other replicas "+
+		"too, and restore the backup with the highest term, and of those the highest index.")
+	if s.Index > s.CommittedIndex {
+		lines = append(lines, fmt.Sprintf("Log entries %d to %d are included, though this disk does not say which were committed. "+
+			"The last of them may hold writes that were never acknowledged.", s.CommittedIndex+1, s.Index))
+	}
+	for _, dir := range s.SetAside {
+		lines = append(lines, fmt.Sprintf("This replica set data aside in %s, which may go further. Back that up too.", dir))
+	}
+	return strings.Join(lines, "\n") + "\n"
 }
 
 func (g *globals) verify() *cobra.Command {
 	return &cobra.Command{
 		Use:     "verify FILE",
 		Short:   "Check that a backup can be restored; needs no cell",
-		Example: "  bastion verify prod.backup",
+		Example: "  bastion verify prod.backup\n  gunzip <prod.backup.gz | bastion verify -",
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) { return admin.Verify(args[0], p) })
@@ -69,7 +143,8 @@ func (g *globals) restore() *cobra.Command {
 		Long: `Like init, for a new cell that begins with a backup's files.
 
 Stop the old cell for good first. Then run this on each new replica, with the same file,
-incarnation and members, and a cell name that has not been used before.
+incarnation and members, and a cell name that has not been used before. A FILE of - is standard
+input, which is first copied to a temporary file in TMPDIR.
 
 The incarnation makes every new sequencer and generation higher than any issued before. It must
 be above that of the backup and of every earlier restore, which only you can know; keep a record.

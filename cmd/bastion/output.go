@@ -12,13 +12,15 @@ import (
 )
 
 // print writes a result: v as one line of JSON for scripts, or text for people.
-func (g *globals) print(v any, text string) error {
+func (g *globals) print(v any, text string) error { return g.printTo(os.Stdout, v, text) }
+
+func (g *globals) printTo(w io.Writer, v any, text string) error {
 	if g.json {
-		enc := json.NewEncoder(os.Stdout)
+		enc := json.NewEncoder(w)
 		enc.SetEscapeHTML(false)
 		return enc.Encode(v)
 	}
-	_, err := io.WriteString(os.Stdout, text)
+	_, err := io.WriteString(w, text)
 	return err
 }
 

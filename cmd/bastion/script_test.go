@@ -12,7 +12,7 @@ import (
 )
 
 // TestScripts runs testdata/*.txt against one cell. $NOBODY is an address where
-// nothing listens, and $FREE one where something may.
+// nothing listens, and $FREE one where something may. $RUNNING is a running replica's directory.
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--replicas=3", "--proxies=1")
@@ -21,6 +21,7 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("BASTION_CELL", c.Cell)
 			env.Setenv("PROXY", c.Processes[3].Addr)
+			env.Setenv("RUNNING", c.Processes[0].Data)
 			env.Setenv("NOBODY", loopback(c.port+97))
 			env.Setenv("FREE", loopback(c.port+98))
 			return nil

@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +10,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/state"
-	"github.com/tallowmere/bastion/internal/storage"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -27,6 +23,10 @@ const headerFormat = "bastion backup 1 of %q %08x\n"
 func header(cell string) string {
 	return fmt.Sprintf(headerFormat, cell, crc32.ChecksumIEEE([]byte(cell)))
 }
+
+// Standard is the file name that means standard output for a backup that is
+// written, and standard input for one that is read.
+const Standard = "-"
 
 // A Summary says what a backup holds.
 type Summary struct {
@@ -38,7 +38,7 @@ type Summary struct {
 }
 
 // Backup writes a file that holds every change acknowledged before the call.
-// The file appears whole and verified, or not at all. Only the wait for the
+// The file appears whole and verified, or not at all, unless it is Standard. Only the wait for the
 // first byte is bounded by start; the rest ends with ctx or a stalled stream.
 func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	var source net.Conn
@@ -56,7 +56,7 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
-	return save(file, cell, wire.Impatient(source), c.Progress)
+	return save(file, cell, c.Progress.count("receiving", wire.Impatient(source), 0), c.Progress)
 }
 
 // backupSource prefers a follower: the master's outgoing bytes are scarce.
@@ -73,16 +73,30 @@ func backupSource(status bastion.Status) string {
 	return followers[rand.N(len(followers))]
 }
 
+// save writes a backup of a snapshot, and verifies it.
 func save(file, cell string, snapshot io.Reader, progress Progress) (Summary, error) {
+	backup := io.MultiReader(strings.NewReader(header(cell)), snapshot)
+	if file == Standard {
+		summary, _, err := load(io.TeeReader(backup, os.Stdout))
+		if err != nil {
+			return Summary{}, fmt.Errorf("what was written is not a whole backup; discard it and try again: %w", err)
+		}
+		return summary, nil
+	}
+	// Renaming would replace a device, a pipe or a link, and not write to it.
+	if info, err := os.Lstat(file); err == nil && !info.Mode().IsRegular() {
+		return Summary{}, fmt.Errorf("%s is not an ordinary file; name one, or give %s for standard output", file, Standard)
+	}
+	return saveFile(file, backup, progress)
+}
+
+func saveFile(file string, backup io.Reader, progress Progress) (Summary, error) {
 	f, err := os.CreateTemp(filepath.Dir(file), filepath.Base(file)+".*.partial")
 	if err != nil {
 		return Summary{}, err
 	}
 	defer os.Remove(f.Name())
-	_, err = io.WriteString(f, header(cell))
-	if err == nil {
-		_, err = io.Copy(f, progress.count("receiving", snapshot, 0))
-	}
+	_, err = io.Copy(f, backup)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return Summary{}, err
 	}
@@ -98,79 +112,4 @@ func save(file, cell string, snapshot io.Reader, progress Progress) (Summary, er
 		return Summary{}, err
 	}
 	return summary, errors.Join(dir.Sync(), dir.Close())
-}
-
-// Verify reads a backup as a restore would.
-func Verify(file string, progress Progress) (Summary, error) {
-	summary, _, err := load(file, progress)
-	return summary, err
-}
-
-// Restore founds one replica of a new cell from a backup. Every founder must be
-// given the same file and incarnation.
-func Restore(file string, incarnation uint64, cfg replica.Config, progress Progress) (Summary, error) {
-	summary, st, err := load(file, progress)
-	if err != nil {
-		return summary, err
-	}
-	if cfg.Cell == summary.Cell {
-		return summary, fmt.Errorf("give the new cell a name other than %q, so that no replica of the old one can join it", cfg.Cell)
-	}
-	if err := st.Reincarnate(incarnation); err != nil {
-		return summary, err
-	}
-	progress.say("writing %d nodes to %s", summary.Nodes, cfg.Dir)
-	return summary, replica.FoundWith(cfg, func(add func(state.Record) error) error {
-		for r := range st.TakeChanges().Records() {
-			if err := add(r); err != nil {
-				return err
-			}
-		}
-		// Contents were only checked the first time, and need never all be in memory.
-		_, err := read(file, "writing", progress, func(key, value []byte) error {
-			if !st.NeedsContents(key) {
-				return nil
-			}
-			return add(state.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-		})
-		return err
-	})
-}
-
-func load(file string, progress Progress) (Summary, *state.State, error) {
-	st := state.New()
-	cell, err := read(file, "verifying", progress, st.Restore)
-	if err != nil {
-		return Summary{}, nil, err
-	}
-	if err := st.Restored(); err != nil {
-		return Summary{}, nil, fmt.Errorf("%s: %w: %w", file, storage.ErrBadSnapshot, err)
-	}
-	size := st.Size()
-	return Summary{Cell: cell, Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision()), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
-}
-
-// read visits the records of a backup, and returns the name of its cell.
-func read(file, doing string, progress Progress, visit func(key, value []byte) error) (cell string, err error) {
-	f, err := os.Open(file)
-	if err != nil {
-		return "", err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return "", err
-	}
-	in := bufio.NewReaderSize(progress.count(doing, f, info.Size()), 1<<20)
-	line, _ := in.ReadSlice('\n')
-	if _, err := fmt.Sscanf(string(line), headerFormat, &cell, new(uint32)); err != nil || string(line) != header(cell) {
-		return "", fmt.Errorf("%s: %w: it does not begin as a Bastion backup does", file, storage.ErrBadSnapshot)
-	}
-	if _, err := storage.ReadSnapshot(in, visit); err != nil {
-		return "", fmt.Errorf("%s: %w", file, err)
-	}
-	if _, err := in.ReadByte(); !errors.Is(err, io.EOF) {
-		return "", fmt.Errorf("%s: %w: it goes on after its end", file, storage.ErrBadSnapshot)
-	}
-	return cell, nil
 }

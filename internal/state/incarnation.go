@@ -49,6 +49,10 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	return nil
 }
 
+// IsLockKey reports whether a key is that of a lock's record. No other record
+// refers to one and Reincarnate drops them all, so a backup can do without them.
+func IsLockKey(key []byte) bool { return len(key) > 0 && key[0] == kindLock }
+
 // Barred reports whether a restored cell has yet to start granting locks.
 func (s *State) Barred() bool { return s.barred }
 

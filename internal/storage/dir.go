@@ -53,6 +53,8 @@ type Options struct {
 	// InlineUpkeep makes Log.Sync itself prepare and remove segments, so that
 	// the Log starts no goroutine and a test meets its disk in a fixed order.
 	InlineUpkeep bool
+
+	readOnly bool // for a Salvage
 }
 
 func (o Options) withDefaults() Options {

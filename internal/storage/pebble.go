@@ -28,6 +28,7 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 	o := &pebble.Options{
 		FS:                 blobCheckingFS{fusedFS{opts.FS, fuse, pause}},
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		ReadOnly:           opts.readOnly,
 		DisableWAL:         true,
 		MemTableSize:       uint64(memTable),
 		CacheSize:          2*memTable + 16<<20, // Pebble counts memtables against the cache

@@ -85,6 +85,16 @@ func (d *Dir) QuarantinePath() string { return d.root.join(quarantineName) }
 // beside any other method.
 func (d *Dir) QuarantineBytes() (int64, error) { return d.root.sub(quarantineName).size() }
 
+// QuarantinedCopies returns the paths of the copies that were set aside in the data directory at path.
+func QuarantinedCopies(path string, opts Options) ([]string, error) {
+	quarantine := folder{opts.withDefaults().FS, path}.sub(quarantineName)
+	names, err := quarantine.list()
+	for i, name := range names {
+		names[i] = quarantine.join(name)
+	}
+	return names, err
+}
+
 // size returns the bytes in all the files beneath the folder. Files may vanish meanwhile.
 func (f folder) size() (total int64, err error) {
 	names, err := f.list()

@@ -40,15 +40,19 @@ const (
 // WriteSnapshot streams the View to w, at no more than bytesPerSecond if that is
 // above zero. It heeds ctx between writes; to end a blocked write, close w.
 func (v *View) WriteSnapshot(ctx context.Context, w io.Writer, bytesPerSecond int64) error {
+	return writeSnapshot(ctx, w, bytesPerSecond, v.Position, v.Scan)
+}
+
+func writeSnapshot(ctx context.Context, w io.Writer, bytesPerSecond int64, at Position, scan func(visit func(key, value []byte) error) error) error {
 	out := chunkWriter{w: w, digest: xxhash.New(), bytesPerSecond: bytesPerSecond}
 	out.buf = le.AppendUint32([]byte(snapshotMagic), snapshotVersion)
 	out.begin(positionChunk)
-	out.buf = v.appendTo(out.buf)
+	out.buf = at.appendTo(out.buf)
 	if err := out.send(ctx); err != nil {
 		return err
 	}
 	out.begin(recordsChunk)
-	err := v.Scan(func(key, value []byte) error {
+	err := scan(func(key, value []byte) error {
 		if out.buf = appendBytes(appendBytes(out.buf, key), value); len(out.buf) < chunkTarget {
 			return nil
 		}

@@ -227,6 +227,8 @@ var table = []mutant{
 		in("storage/segment.go", "return logSecret(le.Uint64(b[:]))", "return 0xba57109c")},
 	{"S2", "setting data aside deletes the earlier copies", catcher{"storage", "TestQuarantineKeepsEveryCopy"},
 		in("storage/quarantine.go", "\t\tincoming.create,\n", "func() error { return d.root.fs.RemoveAll(d.QuarantinePath()) }, incoming.create,\n")},
+	{"S2", "salvage joins entries across a gap whatever their terms", catcher{"storage", "TestSalvageNeverJoinsTwoHistories"},
+		in("storage/pieces.go", "!p.gap || keep > 0 && run[keep-1].GetTerm() == e.GetTerm()", "true")},
 
 	{"R1", "a restored cell writes at once", script("restore_writes"),
 		in("master/change.go", "len(touches) > 0 && m.state.WritesBarred()", "false")},

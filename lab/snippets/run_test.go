@@ -37,6 +37,10 @@ var tools = []string{"curl", "dig", "jq", "openssl", "python3", "systemd-analyze
 var bin string // has both programs
 
 func TestMain(m *testing.M) {
+	if os.Getenv(poisonVariable) != "" {
+		poisonLogs(os.Args[1:])
+		return
+	}
 	var err error
 	if bin, err = os.MkdirTemp("", "bastion-snippets-"); err != nil {
 		log.Fatal(err)

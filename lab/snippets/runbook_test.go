@@ -2,12 +2,15 @@ package snippets
 
 import (
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 // holderIsWell is true while a client has kept one lock, and its connection works.
@@ -42,6 +45,32 @@ var scenes = map[string]struct{ before, after string }{
 	"Restore": {after: `
 		[[ $(bastion ls /) != *after-the-backup* ]]
 		bastion get /scheduler/greeting --certs certs/scheduler --pin --cell ${IP[p1]}:7400`},
+	"Salvage": {`
+		bastion put /before-the-damage x --timeout 1m; bastion put /last x
+		stop_all
+		for r in r1 r2 r3; do on $r "sed -i s/before-the-damage/BEFORE-the-damage/ /var/lib/bastion/$CELL/raft-log/*.log"; done
+		for r in $REPLICAS; do on $r 'systemctl start bastion-replica'; done
+		until (( $(cat machines/*/log | grep -c "setting the data aside") >= 3 )); do sleep 0.1; done
+		if bastion get /last --timeout 3s; then false; fi`, `
+		bastion get /before-the-damage; bastion get /last
+		grep "log cannot be read whole" salvaged/*-quarantine-1.txt`},
+	"An entry that cannot be applied": {`
+		bastion put /before-the-entry x --timeout 1m
+		stop_all
+		` + poisonVariable + `=1 $TEST_PROGRAM machines/*/var/lib/bastion/$CELL
+		for r in $REPLICAS; do on $r 'systemctl start bastion-replica'; done
+		until grep "cannot apply log entry" machines/*/log; do sleep 0.1; done`, `
+		bastion get /before-the-entry; grep "MISSING: .* left out by --up-to" $best.txt`},
+}
+
+// poisonVariable makes the test's own program do nothing but poisonLogs, with its arguments.
+const poisonVariable = "SNIPPETS_POISON_LOGS"
+
+// poisonLogs adds an entry that does not decode to the logs of a stopped cell.
+func poisonLogs(dirs []string) {
+	if _, err := testcell.AppendEntry(dirs, []byte{0xff}); err != nil {
+		log.Fatal(err)
+	}
 }
 
 // refused waits until the cell turns credentials away. They are kept from seeing their own revocation.
@@ -55,6 +84,11 @@ func TestRunbook(t *testing.T) {
 		t.Fatal(err)
 	}
 	script := []string{fmt.Sprintf("ln -s %q .; source %q", root+"/deploy", root+"/lab/snippets/testdata/machines.sh"), refused}
+	self, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	script = append(script, fmt.Sprintf("TEST_PROGRAM=%q", self))
 	played := 0
 	for section := range strings.SplitSeq(string(page), "\n## ") {
 		title, _, _ := strings.Cut(section, "\n")

@@ -1,0 +1,11 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Replay is for reading a stopped replica's log without a Node. Given the entry
+// that follows p, it returns the next Position, and the Entry as a Node would hand
+// it out once committed. Whether it was committed, the log alone cannot tell.
+func (p Position) Replay(e *raftpb.Entry) (Position, Entry, error) {
+	next, data, err := p.after(e)
+	return next, Entry{Index: next.Index, Term: next.Term, Data: data}, err
+}
