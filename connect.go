@@ -3,6 +3,7 @@ package bastion
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -29,6 +30,8 @@ type connector struct {
 	timeout time.Duration
 	refusal error // of our credentials, or by us of a server's, since a connection was last made
 
+	metID uint64 // the cell's id in the latest Welcome
+
 	settledUntil clock.Instant // a move has failed, and till then only a drain prompts another
 }
 
@@ -37,6 +40,7 @@ type caller struct {
 	dial      wire.Dialer
 	principal *pb.Principal
 	cell      string // the name that it first heard; it will talk to no other
+	cellID    uint64 // likewise that of the cell which opened its session; zero until then
 }
 
 // A line is a server's answer to a hello.
@@ -52,7 +56,7 @@ func newConnector(cell string, o options) (*connector, error) {
 }
 
 func (c caller) call(ctx context.Context, addr string, secret uint64) (line, error) {
-	nc, welcome, err := wire.Dial(ctx, c.dial, addr, &pb.Hello{Cell: c.cell, Session: secret, Principal: c.principal})
+	nc, welcome, err := wire.Dial(ctx, c.dial, addr, &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal})
 	if err != nil {
 		return line{welcome: welcome, addr: addr, remote: addr}, err
 	}
@@ -97,6 +101,7 @@ func (k *connector) learn(l line) {
 	if k.cell == "" {
 		k.cell = l.welcome.Cell
 	}
+	k.metID = l.welcome.CellId
 	k.book.learn(l.welcome, l.addr, l.remote)
 }
 
@@ -116,6 +121,10 @@ func (c *Client) stayConnected(ctx context.Context, k *connector, shunned func(e
 	defer close(c.stopped)
 	for ctx.Err() == nil {
 		l, err := k.connect(ctx, c.secret())
+		if err == nil && l.welcome.CellId == 0 {
+			l.conn.Close()
+			l.conn, err = nil, fmt.Errorf("%s: this replica has yet to join a cell", l.addr)
+		}
 		if ctx.Err() == nil {
 			c.dialErr = err
 		}
@@ -161,6 +170,9 @@ func (c *Client) converse(ctx context.Context, conn *wire.Conn, k *connector, as
 		}
 		k.book.learnReplicas(f.Replicas)
 		c.step(func(now clock.Instant) { c.session.Receive(now, f) })
+		if k.cellID == 0 && c.secret() != 0 {
+			k.cellID = k.metID
+		}
 		if f.Move != nil {
 			asked = f.Move
 		}

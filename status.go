@@ -12,6 +12,7 @@ import (
 // Status is a cell's health, as one proxy or replica sees it.
 type Status struct {
 	Cell     string
+	CellID   string // tells apart cells of one name; empty if the server that was asked has yet to join one
 	Master   string // empty if there is none
 	Epoch    uint64 // rises with each new master
 	Sessions uint64
@@ -19,6 +20,9 @@ type Status struct {
 	Version  int // the cell's, which an operator raises after an upgrade; 0 if no replica knows it yet
 	Replicas []ReplicaStatus
 	Proxies  []ProxyStatus // those that stand alone, by address
+	// Refusals tells of replicas that are not who they claim to be, such as one
+	// that was removed, and what to do about each.
+	Refusals []string
 }
 
 // ProxyStatus is one proxy's part of a Status. It may be a second old, and a
@@ -32,7 +36,7 @@ type ProxyStatus struct {
 // ReplicaStatus is one replica's part of a Status.
 type ReplicaStatus struct {
 	Name, Addr string
-	State      string // master, follower, candidate, unproven, halted or unreachable
+	State      string // master, follower, candidate, unproven, refused, halted or unreachable
 	Applied    uint64 // the index of the last log entry that it has applied
 	Detail     string // what it is waiting for, or why it has halted
 
@@ -84,7 +88,10 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 		return Status{}, errors.New("the proxy has yet to reach a replica")
 	}
 	s := f.Replies[0].Status
-	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version)}
+	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
+	if id := l.welcome.CellId; id != 0 {
+		status.CellID = pb.CellID(id)
+	}
 	for _, r := range s.Replicas {
 		status.Replicas = append(status.Replicas, ReplicaStatus{
 			Name: r.Name, Addr: r.Addr, State: r.State, Applied: r.Applied, Detail: r.Detail, Release: r.Program.GetRelease(),

@@ -25,7 +25,7 @@ groups:
           summary: "{{ $labels.job }} stops if one more replica fails."
 
       - alert: BastionReplicaOut
-        expr: max by (job, replica) (bastion_replica_state{state=~"unreachable|unproven"})
+        expr: max by (job, replica) (bastion_replica_state{state=~"unreachable|unproven|refused"})
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -42,6 +42,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "An audit has found that the replicas of {{ $labels.job }} differ. Stop any upgrade."
+
+      - alert: BastionReplicaRefused
+        expr: max by (job) (bastion_refusals) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A replica of {{ $labels.job }} is not who it claims to be. 'bastion status' says which, and what to do."
 
       - alert: BastionReplicaLagging
         expr: min by (job, replica) (bastion_lag_entries) > 5000

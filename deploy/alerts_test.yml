@@ -74,6 +74,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'bastion_refusals{job="c", instance="a"}', values: 0x20 1x39}
+    alert_rule_test:
+      - {alertname: BastionReplicaRefused, eval_time: 20m}
+      - alertname: BastionReplicaRefused
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: ticket}
+            exp_annotations: {summary: "A replica of c is not who it claims to be. 'bastion status' says which, and what to do."}
+
+  - interval: 1m
+    input_series:
       - {series: 'bastion_lag_entries{job="c", replica="r2"}', values: 10x20 9000x39}
     alert_rule_test:
       - {alertname: BastionReplicaLagging, eval_time: 20m}

@@ -68,6 +68,7 @@ func (g *globals) memberAdd() *cobra.Command {
 		Long: `Add a replica, and wait until it has caught up and votes.
 
 Start it first, with 'bastion serve' on an empty directory and itself among the --members.
+It may have the name of a member that was removed, but never that member's data.
 If --timeout passes, the catching up goes on; run this again to wait for it.`,
 		Example: "  bastion member add r6=10.0.0.6:7400 --timeout 5m",
 		Args:    argCount(1, 1),
@@ -84,7 +85,7 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 				if err != nil {
 					return err
 				}
-				return g.print(map[string]string{"added": m[0].Name}, m[0].Name+" is a voting member\n")
+				return g.print(map[string]string{"added": m[0].Name}, m[0].Name+" is a voting member; add it to --members on the others\n")
 			})
 		},
 	}
@@ -101,7 +102,7 @@ func (g *globals) memberRemove() *cobra.Command {
 				if err := cell.RemoveMember(ctx, args[0]); err != nil {
 					return err
 				}
-				return g.print(map[string]string{"removed": args[0]}, args[0]+" is not a member\n")
+				return g.print(map[string]string{"removed": args[0]}, args[0]+" has been removed; stop it, and take it out of --members on the others\n")
 			})
 		},
 	}
@@ -115,8 +116,8 @@ func (g *globals) vouch() *cobra.Command {
 
 A restarted replica cannot know that its disk was not rolled back, so after a restart of the
 whole cell an election needs all of them; 'bastion status' says for whom it waits. If one will
-not return, vouch for a majority. If a disk that you vouch for is in fact an old copy,
-acknowledged writes may be lost and a lock may be granted twice.`,
+not return, vouch for a majority. If a disk that you vouch for is in fact an old copy, or a copy
+of it runs elsewhere, acknowledged writes may be lost and a lock may be granted twice.`,
 		Example: "  bastion vouch r1 r2 r3",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, names []string) error {

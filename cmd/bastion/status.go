@@ -16,6 +16,7 @@ import (
 
 type cellStatus struct {
 	Cell     string          `json:"cell"`
+	CellID   string          `json:"cell_id"`
 	Master   string          `json:"master"`
 	Epoch    uint64          `json:"epoch"`
 	Sessions uint64          `json:"sessions"`
@@ -23,6 +24,7 @@ type cellStatus struct {
 	Proxies  []proxyStatus   `json:"proxies"`
 	Spare    int             `json:"spare"`
 	Version  int             `json:"version"`
+	Refusals []string        `json:"refusals,omitempty"`
 }
 
 type proxyStatus struct {
@@ -44,7 +46,7 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version}
+	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Release, r.OldestVersion, r.NewestVersion})
 	}
@@ -63,7 +65,14 @@ func (s cellStatus) String() string {
 	for _, r := range s.Replicas {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", r.Name, r.Addr, r.State, r.Applied, r.supports(), r.Detail))
 	}
-	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(s.Proxies)
+	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(s.Proxies) + s.refusalLines()
+}
+
+func (s cellStatus) refusalLines() (text string) {
+	for _, reason := range s.Refusals {
+		text += "\nrefused: " + reason + "\n"
+	}
+	return text
 }
 
 func (r replicaStatus) supports() string {

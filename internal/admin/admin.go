@@ -69,8 +69,17 @@ func statusOf(status bastion.Status, name string) bastion.ReplicaStatus {
 }
 
 // RemoveMember removes a replica. If that is the master, it hands over first.
+// It is an error if the cell has no such member to begin with.
 func (c Cell) RemoveMember(ctx context.Context, name string) error {
-	return c.askMaster(ctx, &pb.AdminRequest{Remove: name})
+	known := false
+	return c.retry(ctx, func(status bastion.Status) error {
+		known = known || statusOf(status, name).Name != ""
+		if !known && status.Master != "" {
+			return pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no member %q; 'bastion status' lists its members", status.Cell, name)
+		}
+		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Remove: name})
+		return err
+	})
 }
 
 // Evict returns once no master will renew the session. It then expires when its lease runs out.
@@ -135,7 +144,7 @@ func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r
 	case addr == "":
 		return nil, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
 	}
-	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell}
+	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell, CellID: pb.ParseCellID(status.CellID)}
 	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: addr}, pb.Hello_ADMIN)
 	if err != nil {
 		return nil, nil, err

@@ -33,7 +33,7 @@ type cell struct {
 	streamTime time.Duration
 
 	history   map[uint64]uint64 // the state's hash at each index applied by anyone
-	masters   map[uint64]uint64 // the boot that led each term
+	masters   map[uint64]uint64 // the run that led each term
 	committed uint64            // the highest index that a master has committed
 	lastData  uint64            // the highest index at which anyone has applied a proposal
 	lastTerm  uint64            // the highest term of such a proposal
@@ -51,17 +51,24 @@ func newCell(t *testing.T, seed uint64, size int) *cell {
 		events: map[time.Duration][]func(){}, blocked: map[[2]string]bool{},
 		history: map[uint64]uint64{}, masters: map[uint64]uint64{},
 	}
-	var members []Member
 	for range size {
-		r := c.addReplica()
-		members = append(members, Member{Name: r.name, Addr: r.addr()})
+		c.addReplica()
 	}
-	founding, err := Found(members)
-	c.check(err)
 	for _, r := range c.replicas {
-		r.disk.store.at = founding
+		c.prepare(r, c.replicas)
 	}
 	return c
+}
+
+// prepare gives r the disk of one of a new cell's founders.
+func (c *cell) prepare(r *replica, founders []*replica) {
+	var members []Member
+	for _, founder := range founders {
+		members = append(members, Member{Name: founder.as, Addr: founder.addr()})
+	}
+	founding, err := Found(members, r.as, c.rand.Uint64(), 0)
+	c.check(err)
+	r.disk = image{store: store{at: founding}}
 }
 
 // servingCell returns a cell that is up and settled, its master, and the rest.
@@ -74,8 +81,22 @@ func servingCell(t *testing.T, size int) (*cell, *replica, []*replica) {
 
 func (c *cell) addReplica() *replica {
 	r := &replica{cell: c, name: string(rune('a' + len(c.replicas))), rate: 1, syncTime: 2 * time.Millisecond}
+	r.as = r.name
 	c.replicas = append(c.replicas, r)
 	return r
+}
+
+// addNamesake adds a machine that runs under r's name, with the given disk. The
+// network is at its worst: what is sent to a name reaches all who bear it.
+func (c *cell) addNamesake(r *replica, disk image) *replica {
+	namesake := c.addReplica()
+	namesake.as, namesake.cfg, namesake.disk = r.as, r.cfg, disk
+	return namesake
+}
+
+// reachedBy returns the machines to which a message from r gets through.
+func (c *cell) reachedBy(r *replica, msg *pb.PeerMessage) []*replica {
+	return slices.DeleteFunc(slices.Clone(c.replicas), func(to *replica) bool { return to.as != msg.To || c.blocked[[2]string{r.name, to.name}] })
 }
 
 func (c *cell) replica(name string) *replica { return c.replicas[name[0]-'a'] }
@@ -194,35 +215,43 @@ func (c *cell) settle() *replica {
 		if m != nil && proposed != m.node.term && m.propose() {
 			proposed = m.node.term
 		}
-		return m != nil && c.lastData > since && !slices.ContainsFunc(m.node.position.members, func(member Member) bool {
-			r := c.replica(member.Name)
-			return r.node != nil && (!r.proven() || r.store.at.Index < c.lastData)
+		return m != nil && c.lastData > since && !slices.ContainsFunc(c.replicas, func(r *replica) bool {
+			return r.node != nil && r.mayBeIn(m.node.position) && (!r.proven() || r.store.at.Index < c.lastData)
 		})
 	})
 	return c.master()
 }
 
-func (c *cell) send(msg *pb.PeerMessage) {
-	if c.intercept != nil && c.intercept(msg) || c.blocked[[2]string{msg.From, msg.To}] || c.chance(c.loss) {
+func (c *cell) transmit(from *replica, msg *pb.PeerMessage) {
+	if c.intercept != nil && c.intercept(msg) {
 		return
 	}
-	c.deliver(msg)
-	if c.chance(c.loss) {
-		c.after(c.upTo(c.late), func() { c.deliver(msg) })
+	for _, to := range c.reachedBy(from, msg) {
+		if c.chance(c.loss) {
+			continue
+		}
+		c.deliverTo(to, msg)
+		if c.chance(c.loss) {
+			c.after(c.upTo(c.late), func() { c.deliverTo(to, msg) })
+		}
 	}
 }
 
+// deliver gives each message to the first machine that bore its addressee's name.
 func (c *cell) deliver(msgs ...*pb.PeerMessage) {
 	for _, msg := range msgs {
-		delay := time.Millisecond
-		if c.chance(c.loss) {
-			delay = c.upTo(c.late)
-		}
-		var received pb.PeerMessage
-		c.check(received.UnmarshalVT(pb.Encode(msg)))
-		to := c.replica(msg.To)
-		c.after(delay, func() { to.input(func() { to.node.Step(to.clock(), &received) }) })
+		c.deliverTo(c.replica(msg.To), msg)
 	}
+}
+
+func (c *cell) deliverTo(to *replica, msg *pb.PeerMessage) {
+	delay := time.Millisecond
+	if c.chance(c.loss) {
+		delay = c.upTo(c.late)
+	}
+	var received pb.PeerMessage
+	c.check(received.UnmarshalVT(pb.Encode(msg)))
+	c.after(delay, func() { to.input(func() { to.node.Step(to.clock(), &received) }) })
 }
 
 // hold takes matching messages off the network, and collects them.
@@ -267,21 +296,21 @@ func (c *cell) checkMaster(r *replica) {
 	if n.master == nil {
 		return
 	}
-	if boot := c.masters[n.term]; boot != 0 && boot != n.boot {
+	if run := c.masters[n.term]; run != 0 && run != n.run {
 		c.fail("term %d has a second master, %s", n.term, r.name)
 	}
-	c.masters[n.term] = n.boot
+	c.masters[n.term] = n.run
 	if n.commit <= c.committed || !n.tail.holds(n.commit, n.term) {
 		return
 	}
 	c.committed = n.commit
-	copies := 0
+	holders := map[string]bool{}
 	for _, holder := range c.replicas {
-		if n.position.members.isVoter(holder.name) && holder.hasSynced(n.commit, n.term) {
-			copies++
+		if n.position.members.isVoter(holder.as) && holder.hasSynced(n.commit, n.term) {
+			holders[holder.as] = true
 		}
 	}
-	if copies < n.position.members.majority() {
+	if copies := len(holders); copies < n.position.members.majority() {
 		c.fail("%s committed index %d, which is on %d disks", r.name, n.commit, copies)
 	}
 }

@@ -32,6 +32,10 @@ type Config struct {
 	// Name is this replica's name among the members.
 	Name string
 
+	// Listed names the members that the operator says the cell has. It may be empty.
+	// See [Node.suspectsMembership] for its one use.
+	Listed []string
+
 	// Seed is the source of all randomness. It must be drawn afresh for every
 	// start, as it is how the others tell that this replica has restarted.
 	Seed uint64

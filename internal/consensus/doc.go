@@ -5,8 +5,10 @@
 // library leaves out or gets wrong for our purposes:
 //
 //   - lease.go: the master lease, L1.
-//   - rejoin.go: P7, for replicas that return with an old, damaged or empty disk.
-//   - election.go, voter.go: timers drawn from a seed, and quorums that allow for bad disks.
+//   - identity.go, founding.go: ids for the cell and its members, which cannot be used twice (P13).
+//   - rejoin.go: how a replica comes to count again after a restart, whatever its disk (P7, P13).
+//   - quorum.go: when votes or copies of an entry suffice. The library decides neither.
+//   - election.go, voter.go: timers drawn from a seed, and the rounds of an election.
 //   - master.go, handover.go: when and how a master leaves office.
 //   - reconfigure.go: adding and removing replicas.
 //   - tail.go, snapshot.go: bounding the log, and catching up without it.

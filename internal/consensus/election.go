@@ -14,7 +14,7 @@ import (
 // proven again by another master, all before the vote that completes the
 // quorum is cast; it would then help both masters. So a candidate that has
 // enough votes asks the voters whether they still stand, and wins only on those
-// confirmed by the boot that cast them. At the moment it asked, then, a majority
+// confirmed by the run that cast them. At the moment it asked, then, a majority
 // of sound disks held the new term all at once, and nobody who restarts later
 // can be proven without learning it. This takes a round trip but no sync, and
 // assumes nothing about time.
@@ -33,25 +33,15 @@ func newElection(term uint64, expect pb.PeerMessage_Kind) *election {
 	return &election{term: term, expect: expect, votes: map[string]*pb.PeerMessage{}, refusers: map[string]bool{}}
 }
 
-// sufficient reports whether votes must include a majority of sound disks. Any
-// unproven voter may be bad, up to the minority that we allow for; but each
-// replica that knows it is lost has used up one of those places. Of five
-// replicas that takes three proven votes, or four with one unproven, or all.
+// sufficient reports whether votes, by name, elect us.
 func (n *Node) sufficient(votes map[string]*pb.PeerMessage) bool {
-	var sure, doubtful, bad int
-	for _, v := range votes {
-		switch v.Standing {
-		case proven:
-			sure++
-		case lost:
-			bad++
-		default:
-			doubtful++
+	return votes[n.cfg.Name] != nil && n.electorate.quorum(func(m Member) support {
+		vote := votes[m.Name]
+		if vote.GetFromId() != m.ID {
+			return absent
 		}
-	}
-	members := n.position.members
-	mayBeBad := max(0, members.voters()-members.majority()-bad)
-	return votes[n.cfg.Name] != nil && sure+max(0, doubtful-mayBeBad) >= members.majority()
+		return n.electorate.weighVote(m, claimOf(vote))
+	})
 }
 
 // awaitMaster restarts the election timer. Replicas take turns, beginning after
@@ -82,14 +72,35 @@ func (n *Node) campaign(now clock.Instant, urgent bool) {
 		n.waiting = n.explain(n.election)
 	}
 	n.awaitVotes(now)
-	if n.standing == lost || !n.position.members.isVoter(n.cfg.Name) || n.installing != nil || n.backlogged() {
+	eligible := n.standing != lost && n.electorate.isVoter(n.identity.member) && !n.suspectsOwnMembership()
+	if !eligible || n.installing != nil || n.backlogged() {
 		return
 	}
+	n.drain(now) // so that the tail is the whole log
 	n.election = newElection(n.term+1, pb.PeerMessage_PRE_VOTE_REPLY)
 	n.election.urgent = urgent
 	// Our own pre-vote waits for our disk, so a stuck one gets no further.
 	must(n.raft.Campaign())
 	n.observe(now)
+	n.canvass(pb.PeerMessage_PRE_VOTE)
+}
+
+// canvass asks the other voters for their pre-votes or votes, unless raft has
+// declined to campaign, as it does while a change of membership waits to be applied.
+func (n *Node) canvass(kind pb.PeerMessage_Kind) {
+	if n.election == nil {
+		return
+	}
+	for _, m := range n.electorate.voters() {
+		if m.Name == n.cfg.Name {
+			continue
+		}
+		ask := n.message(kind, m.peer(), n.election.term)
+		ask.Index, ask.LogTerm = n.tail.last(), n.tail.lastTerm()
+		ask.Commit, ask.CommitTerm = n.position.Index, n.position.Term
+		ask.Urgent, ask.Voters, ask.Former = n.election.urgent, uint32(n.electorate.size()), n.position.former
+		n.send(ask)
+	}
 }
 
 // countVote takes in a reply to a pre-vote or a vote, our own included.
@@ -99,7 +110,7 @@ func (n *Node) countVote(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	}
 	e := n.election
-	if e == nil || msg.Kind != e.expect || !n.position.members.isVoter(msg.From) || e.votes[msg.From] != nil {
+	if e == nil || msg.Kind != e.expect || msg.ToRun != n.run || !n.electorate.isVoter(msg.FromId) || e.votes[msg.From] != nil {
 		return
 	}
 	if msg.Reject {
@@ -117,7 +128,8 @@ func (n *Node) countVote(now clock.Instant, msg *pb.PeerMessage) {
 		n.election = newElection(e.term, pb.PeerMessage_VOTE_REPLY)
 		n.fruitless++
 		n.awaitVotes(now)
-		n.showRaft(now, e.votes)
+		n.showRaft(now, e)
+		n.canvass(pb.PeerMessage_VOTE)
 	default:
 		n.askToConfirm(now)
 	}
@@ -127,9 +139,9 @@ func (n *Node) countVote(now clock.Instant, msg *pb.PeerMessage) {
 func (n *Node) askToConfirm(now clock.Instant) {
 	e := n.election
 	e.confirmed = map[string]*pb.PeerMessage{}
-	for _, m := range n.position.members {
+	for _, m := range n.electorate.voters() {
 		if e.votes[m.Name] != nil && m.Name != n.cfg.Name {
-			ask := n.message(pb.PeerMessage_CONFIRM, m.Name, e.term)
+			ask := n.message(pb.PeerMessage_CONFIRM, m.peer(), e.term)
 			ask.Round = uint64(len(e.votes))
 			n.send(ask)
 		}
@@ -139,10 +151,10 @@ func (n *Node) askToConfirm(now clock.Instant) {
 
 func (n *Node) countConfirmation(now clock.Instant, msg *pb.PeerMessage) {
 	e := n.election
-	if e == nil || e.confirmed == nil || msg.Term != e.term || msg.ToBoot != n.boot || msg.Round != uint64(len(e.votes)) {
+	if e == nil || e.confirmed == nil || msg.Term != e.term || msg.ToRun != n.run || msg.Round != uint64(len(e.votes)) {
 		return
 	}
-	if vote := e.votes[msg.From]; vote != nil && vote.FromBoot == msg.FromBoot && vote.Standing == msg.Standing {
+	if vote := e.votes[msg.From]; vote != nil && claimOf(vote) == claimOf(msg) {
 		n.confirm(now, msg.From)
 	}
 }
@@ -151,16 +163,12 @@ func (n *Node) confirm(now clock.Instant, voter string) {
 	e := n.election
 	e.confirmed[voter] = e.votes[voter]
 	if n.sufficient(e.confirmed) {
-		n.showRaft(now, e.confirmed)
-		n.takeOffice(now, e.confirmed)
+		n.showRaft(now, e)
+		n.takeOffice(now)
 	}
 }
 
-// showRaft hands raft votes that suffice for us, and so for it.
-func (n *Node) showRaft(now clock.Instant, votes map[string]*pb.PeerMessage) {
-	for _, m := range n.position.members {
-		if v := votes[m.Name]; v != nil && v.Standing != lost {
-			n.step(now, toRaft(v))
-		}
-	}
+// showRaft tells raft that a round is won, by giving it our own vote: it knows of no other voter.
+func (n *Node) showRaft(now clock.Instant, e *election) {
+	n.step(now, toRaft(e.votes[n.cfg.Name]))
 }

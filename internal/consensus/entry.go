@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -20,29 +21,49 @@ type Entry struct {
 // The first byte of a normal entry says what the rest is. An entry with no
 // bytes at all opens a term.
 const (
-	tagData  = 1 // the caller's
-	tagLease = 2 // a pb.PeerLease
+	tagData      = 1 // the caller's
+	tagLease     = 2 // a pb.PeerLease
+	tagAdmission = 3 // a pb.PeerAdmission
 )
 
 // after returns the Position that follows p once e is applied, and the
 // caller's data if e holds any.
 func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error) {
-	next = Position{Index: e.GetIndex(), Term: e.GetTerm(), members: p.members, lease: leaseTerms{length: p.lease.length}}
+	next = p
+	next.Index, next.Term, next.lease = e.GetIndex(), e.GetTerm(), leaseTerms{length: p.lease.length}
 	switch {
 	case changesMembers(e):
 		next.members, err = decodeMembership(e.Data)
+		next.admissions, next.former = p.admissions.of(next.members), p.formerOf(next.members)
 	case len(e.Data) == 0:
 	case e.Data[0] == tagData:
 		data = e.Data[1:]
 	case e.Data[0] == tagLease:
 		next.lease, err = decodeLeaseTerms(e.Data[1:])
+	case e.Data[0] == tagAdmission:
+		next.admissions, err = p.admissions.after(e)
 	default:
 		err = errors.New("unknown kind of log entry")
 	}
 	return next, data, err
 }
 
+// formerOf returns the former members once p's membership has given way to next.
+func (p Position) formerOf(next membership) []string {
+	former := slices.Clone(p.former)
+	for _, m := range p.members {
+		former = append(former, m.Name)
+	}
+	former = slices.DeleteFunc(former, func(name string) bool { return next.find(name) >= 0 })
+	return former[max(0, len(former)-maxMembers):]
+}
+
 func changesMembers(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
+
+// changesElectorate reports whether e is a change of membership or an admission.
+func changesElectorate(e *raftpb.Entry) bool {
+	return changesMembers(e) || len(e.Data) > 0 && e.Data[0] == tagAdmission
+}
 
 // encodeMembership wraps the whole new membership as a configuration change,
 // so that raft holds back elections while it is committed but not applied.

@@ -64,7 +64,7 @@ func (n *Node) successor(now clock.Instant, name string) *follower {
 
 // keepsUp reports whether f is proven, and within one window of what we have applied.
 func (n *Node) keepsUp(now clock.Instant, f *follower) bool {
-	return !f.benched && n.answers(now, f) && f.match >= n.tail.base &&
+	return n.counts(f) && n.answers(now, f) && f.match >= n.tail.base &&
 		n.tail.bytesAfter(f.match)-n.tail.bytesAfter(n.position.Index) <= maxInflightBytes
 }
 

@@ -14,6 +14,7 @@ import (
 
 // forceElection makes r campaign now, and the others help it.
 func (r *replica) forceElection() {
+	r.await("the founders have met", func() bool { return !r.node.founding() })
 	r.input(func() { r.node.campaign(r.clock(), true) })
 	r.await(r.name+" is elected", func() bool { return r.node.master != nil })
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,7 +15,8 @@ type master struct {
 	term      uint64
 	last      uint64 // the index of the newest entry proposed
 	changed   uint64 // the index of the newest that may change the membership
-	round     uint64 // rises whenever a follower's boot is met
+	synced    uint64 // the index of the newest on our own disk
+	round     uint64 // rises whenever a run is met or admitted; replies echo it
 	followers map[string]*follower
 	lease     lease
 	handover  *handover // non-nil once the lease is given up
@@ -27,15 +27,20 @@ type master struct {
 // A follower is what the master knows of another member.
 type follower struct {
 	name  string
+	id    uint64
+	claim        // that of its latest run; zero until it is first heard in this term
+	met   uint64 // the round that began when we met that run
+	echo  uint64 // the latest round that it has answered
 	heard clock.Instant
 	fed   clock.Instant // when it was last sent entries
-	match uint64        // the last entry that this boot has acknowledged
-	probation
+	match uint64        // the last entry that this run has acknowledged
 	catchUp
 }
 
+func (f *follower) peer() peer { return peer{f.name, f.id, f.run} }
+
 // takeOffice sets up the term that raft has just begun to lead.
-func (n *Node) takeOffice(now clock.Instant, voters map[string]*pb.PeerMessage) {
+func (n *Node) takeOffice(now clock.Instant) {
 	// Our own vote was synced after every entry we hold, so the tail lacks only
 	// the entry with which raft has opened the term.
 	first := n.tail.last() + 1
@@ -45,14 +50,8 @@ func (n *Node) takeOffice(now clock.Instant, voters map[string]*pb.PeerMessage) 
 	n.election, n.fruitless, n.waiting = nil, 0, ""
 	n.following = following{name: n.cfg.Name, term: n.term}
 	n.notice("elected master of term %d", n.term)
-	n.prove("it won an election")
-
 	n.trackMembers(now)
-	for _, f := range n.followers() {
-		if vote := voters[f.name]; vote != nil {
-			n.meetVoter(f, vote)
-		}
-	}
+	n.admitRuns(now)
 }
 
 // followers returns the other members, in order of name.
@@ -95,6 +94,7 @@ func (n *Node) lead(now clock.Instant, elapsed time.Duration) {
 		n.raft.Tick()
 	}
 	n.renewLease(now)
+	n.admitRuns(now)
 	n.requestSnapshots(now)
 	n.promoteLearner(now)
 	switch {
@@ -134,40 +134,78 @@ func (n *Node) hearFollower(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	}
 	f := n.master.followers[msg.From]
-	if f == nil || !n.recognise(now, f, msg) {
+	if f == nil || f.id != msg.FromId || !n.recognise(now, f, msg) {
 		return
 	}
 	f.heard = now
+	if msg.Round >= f.echo {
+		f.claim, f.echo = claimOf(msg), msg.Round
+	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)
 	}
 	n.step(now, toRaft(msg))
-	n.reviewProbation(now, f, msg.Standing)
+	n.admit(now, f.id, f.run)
+	n.advanceCommit(now)
 	n.finishHandover(now)
+}
+
+// countOwnCopy takes in the news that our own disk has entries that we proposed.
+func (n *Node) countOwnCopy(now clock.Instant, msg *pb.PeerMessage) {
+	if n.master != nil && msg.Term == n.master.term {
+		n.master.synced = max(n.master.synced, msg.Index)
+		n.advanceCommit(now)
+	}
+}
+
+// advanceCommit commits the longest part of the log that a quorum holds. Raft
+// believes that we are the only voter, so it commits what we say that we have;
+// it still sees to it that this ends in an entry of our own term.
+func (n *Node) advanceCommit(now clock.Instant) {
+	best := n.commit
+	consider := func(index uint64) {
+		if index > best && n.isHeldByQuorum(index) {
+			best = index
+		}
+	}
+	consider(n.master.synced)
+	for _, f := range n.master.followers {
+		consider(f.match)
+	}
+	if best > n.commit {
+		n.step(now, &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(n.id), Term: new(n.term), Index: new(best)})
+	}
 }
 
 // answers reports whether f has been heard from lately.
 func (n *Node) answers(now clock.Instant, f *follower) bool {
-	return f.boot != 0 && now.Sub(f.heard) < n.cfg.ElectionTimeout
+	return f.run != 0 && now.Sub(f.heard) < n.cfg.ElectionTimeout
 }
 
 // supportedUntil returns when to leave office for want of followers that count
 // toward a commit, or will once they catch up. Safety does not need this. But
-// followers stay loyal to a master that they hear, even if it cannot hear them,
-// and only an election can prove a majority that has restarted.
+// followers stay loyal to a master that they hear, even if it cannot hear them.
 func (n *Node) supportedUntil(now clock.Instant) clock.Instant {
-	members := n.position.members
-	heard := []clock.Instant{now}
-	for _, f := range n.followers() {
-		if members.isVoter(f.name) && (!f.benched || n.vouchedFor(f)) {
-			heard = append(heard, f.heard)
+	var until clock.Instant
+	consider := func(since clock.Instant) {
+		prospect := func(m Member) support {
+			switch f := n.master.followers[m.Name]; {
+			case f != nil && f.heard < since:
+				return absent
+			case f != nil && f.run == 0:
+				return sure // it has an election timeout in which to say otherwise
+			}
+			return n.weighRun(m)
+		}
+		if deadline := since.Add(n.cfg.ElectionTimeout); deadline > until && n.electorate.quorum(prospect) {
+			until = deadline
 		}
 	}
-	if len(heard) < members.majority() {
-		return 0
+	consider(now)
+	for _, f := range n.master.followers {
+		consider(f.heard)
 	}
-	slices.Sort(heard)
-	return heard[len(heard)-members.majority()].Add(n.cfg.ElectionTimeout)
+	return until
 }
 
 // diskIsSlow reports whether our disk is stuck, or lags more often than not.
@@ -186,10 +224,12 @@ func (n *Node) leaveOffice(now clock.Instant, successor *follower, why string) {
 	n.notice("leaving office: %s", why)
 	n.drain(now)
 	if successor != nil {
-		n.send(n.message(pb.PeerMessage_SUCCEED, successor.name, n.term))
+		n.send(n.message(pb.PeerMessage_SUCCEED, successor.peer(), n.term))
 	}
-	// Raft has no call for this. Its first check of the quorum forgets who has
-	// been active, so that the second fails.
+	// Raft has no call for this, so we give it a second voter who never answers.
+	// Its first check of the quorum forgets who has been active, and the second fails.
+	n.changeRaft(raftpb.ConfChangeAddNode, nobody)
+	defer n.changeRaft(raftpb.ConfChangeRemoveNode, nobody)
 	for range 2 {
 		n.step(now, &raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -17,6 +16,8 @@ const maxMembers = 16
 // A Member is one replica of the cell.
 type Member struct {
 	Name, Addr string
+	// ID tells this member from any other that has had its name, or will.
+	ID uint64
 	// Learner means that it is still joining: it receives the log, but has no vote.
 	Learner bool
 }
@@ -29,13 +30,15 @@ func (m Member) String() string {
 	return m.Name + "=" + m.Addr
 }
 
+func (m Member) peer() peer { return peer{name: m.Name, id: m.ID} }
+
 // idOf returns raft's number for the replica called name. Deriving it lets a
-// replica with an empty disk know its own. A name that is used again gets the
-// same number, which the rejoin rule makes safe.
+// replica with an empty disk know its own. The number never leaves this process,
+// and no two members have one name at once, so a name may be used again.
 func idOf(name string) uint64 { return xxhash.Sum64String(name)>>3 | 1<<61 }
 
-// standIn returns a number that belongs to no replica, one for each id.
-func standIn(id uint64) uint64 { return id | 1<<62 }
+// nobody is a number that raft may be given, and that belongs to no replica.
+const nobody uint64 = 1
 
 // A membership is sorted by name, and never changed in place.
 type membership []Member
@@ -45,8 +48,8 @@ func (ms membership) check() error {
 		return fmt.Errorf("a cell needs from 1 to %d members, and a voter among them", maxMembers)
 	}
 	for i, m := range ms {
-		if m.Name == "" || m.Addr == "" {
-			return errors.New("every member needs a name and an address")
+		if m.Name == "" || m.Addr == "" || m.ID == 0 {
+			return errors.New("every member needs a name, an address and an id")
 		}
 		for _, earlier := range ms[:i] {
 			if earlier.Name >= m.Name || idOf(earlier.Name) == idOf(m.Name) || earlier.Addr == m.Addr {
@@ -60,6 +63,12 @@ func (ms membership) check() error {
 // find returns the place of the member called name, or -1.
 func (ms membership) find(name string) int {
 	return slices.IndexFunc(ms, func(m Member) bool { return m.Name == name })
+}
+
+// has reports whether there is a member with this name and id.
+func (ms membership) has(name string, id uint64) bool {
+	i := ms.find(name)
+	return i >= 0 && ms[i].ID == id
 }
 
 func (ms membership) isVoter(name string) bool {
@@ -95,22 +104,10 @@ func (ms membership) votersBetween(after, before string) int {
 	return count
 }
 
-func (ms membership) confState() *raftpb.ConfState {
-	conf := &raftpb.ConfState{AutoLeave: new(false)}
-	for _, m := range ms {
-		if m.Learner {
-			conf.Learners = append(conf.Learners, idOf(m.Name))
-		} else {
-			conf.Voters = append(conf.Voters, idOf(m.Name))
-		}
-	}
-	return conf
-}
-
 func (ms membership) proto() *pb.PeerMembership {
 	var p pb.PeerMembership
 	for _, m := range ms {
-		p.Members = append(p.Members, &pb.PeerMember{Name: m.Name, Addr: m.Addr, Learner: m.Learner})
+		p.Members = append(p.Members, &pb.PeerMember{Name: m.Name, Addr: m.Addr, Id: m.ID, Learner: m.Learner})
 	}
 	return &p
 }
@@ -118,7 +115,7 @@ func (ms membership) proto() *pb.PeerMembership {
 func membershipFrom(p *pb.PeerMembership) (membership, error) {
 	var ms membership
 	for _, m := range p.GetMembers() {
-		ms = append(ms, Member{Name: m.GetName(), Addr: m.GetAddr(), Learner: m.GetLearner()})
+		ms = append(ms, Member{Name: m.GetName(), Addr: m.GetAddr(), ID: m.GetId(), Learner: m.GetLearner()})
 	}
 	return ms, ms.check()
 }

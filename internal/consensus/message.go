@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -25,9 +27,9 @@ var raftTypes = [...]raftpb.MessageType{
 	pb.PeerMessage_VOTE_REPLY:      raftpb.MsgVoteResp,
 }
 
-func (n *Node) wellAddressed(msg *pb.PeerMessage) bool {
-	return msg.GetTo() == n.cfg.Name && msg.From != "" && idOf(msg.From) != n.id && msg.FromBoot != 0 &&
-		msg.Term != 0 && max(msg.Term, msg.Index, msg.Commit, msg.RejectHint) <= maxCounter
+func (n *Node) wellFormed(msg *pb.PeerMessage) bool {
+	return msg.GetTo() == n.cfg.Name && msg.From != "" && idOf(msg.From) != n.id && msg.FromRun != 0 &&
+		(msg.Term != 0 || msg.Kind == pb.PeerMessage_REFUSAL) && max(msg.Term, msg.Index, msg.Commit, msg.RejectHint) <= maxCounter
 }
 
 // entriesFit reports whether a master could have sent m's entries.
@@ -63,8 +65,8 @@ func toRaft(msg *pb.PeerMessage) *raftpb.Message {
 
 // fromRaft wraps a message of raft's, or returns nil if it is for nobody.
 func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
-	to := n.nameOf(m.GetTo())
-	if to == "" {
+	to := n.addressee(m)
+	if to.name == "" {
 		return nil
 	}
 	msg := n.message(pb.PeerMessage_Kind(slices.Index(raftTypes[:], m.GetType())), to, m.GetTerm())
@@ -77,9 +79,6 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	switch {
 	case n.master != nil && msg.Term == n.master.term:
 		n.master.address(msg)
-	case msg.Kind == pb.PeerMessage_PRE_VOTE:
-		msg.Urgent = n.election != nil && n.election.urgent
-		msg.Commit, msg.CommitTerm = n.position.Index, n.position.Term
 	case msg.Kind == pb.PeerMessage_PRE_VOTE_REPLY:
 		msg.Commit, msg.CommitTerm = n.position.Index, n.position.Term
 	case msg.Term == n.following.term:
@@ -88,19 +87,52 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	return msg
 }
 
-func (n *Node) message(kind pb.PeerMessage_Kind, to string, term uint64) *pb.PeerMessage {
-	return &pb.PeerMessage{Kind: kind, From: n.cfg.Name, FromBoot: n.boot, Standing: n.standing, To: to, Term: term}
+// A peer is the other end of a message. Its run is zero if any will do.
+type peer struct {
+	name    string
+	id, run uint64
+}
+
+func senderOf(msg *pb.PeerMessage) peer { return peer{msg.From, msg.FromId, msg.FromRun} }
+
+// addressee returns whom a message of raft's is for, or the zero peer.
+func (n *Node) addressee(m *raftpb.Message) peer {
+	switch {
+	case m.GetTo() == n.id:
+		return peer{n.cfg.Name, n.identity.member, n.run}
+	case raft.IsResponseMsg(m.GetType()) && m.GetTo() == idOf(n.asker.name):
+		return n.asker
+	}
+	return n.memberNumbered(m.GetTo()).peer()
+}
+
+// memberNumbered returns the member that raft knows by a number, or the zero Member.
+func (n *Node) memberNumbered(id uint64) Member {
+	for _, m := range n.position.members {
+		if idOf(m.Name) == id {
+			return m
+		}
+	}
+	return Member{}
+}
+
+func (n *Node) message(kind pb.PeerMessage_Kind, to peer, term uint64) *pb.PeerMessage {
+	return &pb.PeerMessage{
+		Kind: kind, Term: term, Cell: n.identity.cell,
+		From: n.cfg.Name, FromId: n.identity.member, FromRun: n.run,
+		To: to.name, ToId: to.id, ToRun: to.run,
+		Standing: n.standing, ProofIndex: n.proof.index, ProofTerm: n.proof.term,
+	}
+}
+
+// reply begins the answer to a request. A replica that does not know who it is
+// answers as the member that it was asked as; all that it can say is that it is lost.
+func (n *Node) reply(kind pb.PeerMessage_Kind, request *pb.PeerMessage, term uint64) *pb.PeerMessage {
+	msg := n.message(kind, senderOf(request), term)
+	msg.Cell, msg.FromId = cmp.Or(msg.Cell, request.Cell), cmp.Or(msg.FromId, request.ToId)
+	return msg
 }
 
 func (n *Node) send(msg *pb.PeerMessage) {
 	n.out.Messages = append(n.out.Messages, msg)
-}
-
-func (n *Node) nameOf(id uint64) string {
-	for _, m := range n.position.members {
-		if idOf(m.Name) == id {
-			return m.Name
-		}
-	}
-	return n.askers[id]
 }

@@ -45,24 +45,27 @@ func nonsense(random *rand.Rand, c *cell, n *Node) *pb.PeerMessage {
 	flip := func() bool { return random.IntN(2) == 0 }
 	lastTerm, _ := n.tail.Term(n.tail.last())
 	msg := &pb.PeerMessage{
-		Kind: pb.PeerMessage_Kind(random.IntN(14) - 1), Standing: standing(random.IntN(4)),
+		Kind: pb.PeerMessage_Kind(random.IntN(17) - 1), Standing: standing(random.IntN(4)),
 		From: []string{"a", "b", "c", "z", ""}[random.IntN(5)], To: n.cfg.Name,
-		FromBoot: near(2), ToBoot: near(n.boot), Round: random.Uint64N(8),
+		Cell: near(n.identity.cell), ToId: near(n.identity.member), ProofIndex: near(n.tail.last()), ProofTerm: near(lastTerm),
+		Founding: &pb.PeerFounding{Charter: near(n.position.founding.charter), Nonces: make([]uint64, random.IntN(5))},
+		FromRun:  near(2), ToRun: near(n.run), Round: random.Uint64N(8),
 		Term: near(n.term), Index: near(n.tail.last()), LogTerm: near(lastTerm),
 		Commit: near(n.tail.last()), CommitTerm: near(lastTerm), RejectHint: near(n.tail.last()),
-		Reject: flip(), Proven: flip(), Urgent: flip(),
+		Reject: flip(), Urgent: flip(),
 	}
+	msg.FromId = near(founderID(msg.From))
 	members := pb.Encode(c.replicas[0].store.at.members.proto())
 	for range random.IntN(3) {
-		data := [][]byte{nil, {tagData}, {tagLease}, {tagLease, 0xff}, {9}, members}[random.IntN(6)]
+		data := [][]byte{nil, {tagData}, {tagLease}, {tagLease, 0xff}, {tagAdmission}, {tagAdmission, 0xff}, {9}, members}[random.IntN(8)]
 		msg.Entries = append(msg.Entries, &pb.PeerEntry{Term: near(n.term), Data: data, Membership: random.IntN(8) == 0})
 	}
 	return msg
 }
 
 func FuzzStep(f *testing.F) {
-	for kind := range pb.PeerMessage_SUCCEED + 1 {
-		f.Add(pb.Encode(&pb.PeerMessage{Kind: kind, From: "c", FromBoot: 1, Term: 2, Index: 4, LogTerm: 2, Entries: []*pb.PeerEntry{{Term: 2}}}))
+	for kind := range pb.PeerMessage_REFUSAL + 1 {
+		f.Add(pb.Encode(&pb.PeerMessage{Kind: kind, From: "c", FromRun: 1, Term: 2, Index: 4, LogTerm: 2, Entries: []*pb.PeerEntry{{Term: 2}}}))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var msg pb.PeerMessage
@@ -71,14 +74,14 @@ func FuzzStep(f *testing.F) {
 		}
 		c, _, _ := servingCell(t, 3)
 		for _, r := range c.replicas {
-			msg.To = r.name
+			msg.To, msg.Cell, msg.FromId, msg.ToId = r.name, r.node.Cell(), founderID(msg.From), founderID(r.name)
 			r.endure(&msg)
 		}
 	})
 }
 
 func FuzzParsePosition(f *testing.F) {
-	founding, _ := Found([]Member{{Name: "a", Addr: "a:1"}})
+	founding, _ := Found([]Member{{Name: "a", Addr: "a:1"}}, "a", 1, 0)
 	f.Add(founding.Marshal())
 	f.Add(founding.Marshal()[:4])
 	f.Fuzz(func(t *testing.T, b []byte) {

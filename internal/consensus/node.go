@@ -13,18 +13,22 @@ import (
 // A Node is one replica's part in consensus. It is not safe for concurrent
 // use, and the instants passed to it must not go back.
 type Node struct {
-	cfg      Config
-	id       uint64 // raft's name for us
-	boot     uint64 // tells this run of the replica from all others; never zero
-	standing standing
-	mended   bool // it was lost, and the Write that says otherwise is under way or done
-	rand     *rand.Rand
+	cfg  Config
+	id   uint64 // raft's name for us
+	rand *rand.Rand
+
+	identity identity
+	disputes disputes
+	claim              // what this run says of itself in every message
+	proving  admission // the last for which it has begun to prove itself
+	mended   bool      // it was lost, and the Write that says otherwise is under way or done
 
 	raft         *raft.RawNode
 	term, commit uint64 // raft's, as of the last call to observe
 
 	tail       tail
 	position   Position          // of the last entry handed out
+	electorate electorate        // follows from position and tail; see survey
 	unapplied  []*raftpb.Message // committed entries that raft wants handed out
 	durable    uint64            // how far the store is flushed; at most position.Index
 	flushAsked uint64            // position.Index when we last asked for a flush
@@ -47,7 +51,7 @@ type Node struct {
 	alertAt    clock.Instant // when we will have had time to read our inbox after a stall
 	actAt      clock.Instant // when to act on a deadline that has passed; zero if none has
 
-	askers  map[uint64]string // senders since the last Ready; they need not be members we know
+	asker   peer // who sent the request that raft is answering; it need not be a member we know
 	scratch []byte
 	out     Ready
 }
@@ -70,6 +74,8 @@ func (n *Node) Tick(now clock.Instant) {
 	switch {
 	case n.master != nil:
 		n.lead(now, elapsed)
+	case n.founding():
+		n.introduce(now)
 	case n.overdue(now, n.campaignAt):
 		n.campaign(now, false)
 	}
@@ -97,10 +103,9 @@ func (n *Node) overdue(now, deadline clock.Instant) bool {
 // entries. One that is malformed or meant for another is dropped. L1 needs now
 // to have been read after the message arrived.
 func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
-	if !n.wellAddressed(msg) {
+	if !n.wellFormed(msg) || !n.screen(now, msg) {
 		return
 	}
-	n.askers[idOf(msg.From)] = msg.From
 	switch msg.Kind {
 	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:
 		n.follow(now, msg)
@@ -116,6 +121,12 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		n.countConfirmation(now, msg)
 	case pb.PeerMessage_SUCCEED:
 		n.succeed(now, msg)
+	case pb.PeerMessage_INTRODUCE:
+		n.answerFounder(now, msg)
+	case pb.PeerMessage_INTRODUCE_REPLY:
+		n.hearFounder(now, msg)
+	case pb.PeerMessage_REFUSAL:
+		n.noteDispute(now, msg.From, msg.Reason, msg.HasMaster)
 	case pb.PeerMessage_UNSPECIFIED:
 	}
 }
@@ -134,7 +145,7 @@ func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
 		}
 	}
 	beat := msg.Kind == pb.PeerMessage_HEARTBEAT
-	if beat && (msg.ToBoot != n.boot || msg.Commit > n.tail.last()) {
+	if beat && (msg.ToRun != n.run || msg.Commit > n.tail.last()) {
 		// A heartbeat's commit index rests on what the master thinks we hold,
 		// which it may have learned before we lost it.
 		m.Commit = nil
@@ -143,11 +154,18 @@ func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
 	if needsDisk := !beat || msg.Term != n.term; needsDisk && (n.backlogged() || n.installing != nil) {
 		return
 	}
-	n.step(now, m)
-	n.drain(now) // so that the next message finds the tail and the backlog as they are
-	if msg.Proven && msg.ToBoot == n.boot && msg.Term == n.term {
-		n.prove("the master vouches for this replica")
+	n.answer(now, msg, m)
+	if msg.Term == n.term {
+		n.proveIfAdmitted(min(n.commit, m.GetCommit()))
 	}
+}
+
+// answer hands raft m, which came in request, and deals with what follows at
+// once, so that the next message finds the tail and the backlog as they are.
+func (n *Node) answer(now clock.Instant, request *pb.PeerMessage, m *raftpb.Message) {
+	n.asker = senderOf(request)
+	n.step(now, m)
+	n.drain(now)
 }
 
 func (n *Node) hearMaster(now clock.Instant, name string, term uint64) {
@@ -176,7 +194,6 @@ func (n *Node) observe(now clock.Instant) {
 	if n.master != nil && status.RaftState != raft.StateLeader {
 		n.notice("no longer master of term %d", n.master.term)
 		n.master = nil
-		n.configureRaft()
 		n.awaitMaster(now)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -19,23 +18,11 @@ import (
 type Position struct {
 	Index, Term uint64
 
-	members membership
-	lease   leaseTerms
-}
-
-// Found returns the Position that every founding member's store must hold
-// before its first start; its log may be empty. All founders must be given the
-// same members, and all must be up for the first election, since a founder's
-// disk looks just like one that was rolled back to the day of founding.
-func Found(members []Member) (Position, error) {
-	sorted := membership(slices.Clone(members))
-	slices.SortFunc(sorted, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
-	if err := sorted.check(); err != nil {
-		return Position{}, err
-	}
-	// No log holds entry 1, so an empty replica always begins with a snapshot,
-	// which tells it who the members are.
-	return Position{Index: 1, Term: 1, members: sorted}, nil
+	founding   founding
+	members    membership
+	former     []string // the names of the last members to be removed, unless they have been used again
+	admissions admissions
+	lease      leaseTerms
 }
 
 // Members returns the cell's replicas as of p, sorted by name.
@@ -46,7 +33,10 @@ func (p Position) Marshal() []byte {
 	if p.Index == 0 {
 		return nil
 	}
-	return pb.Encode(&pb.PeerPosition{Index: p.Index, Term: p.Term, Membership: p.members.proto(), Lease: p.lease.proto()})
+	return pb.Encode(&pb.PeerPosition{
+		Index: p.Index, Term: p.Term, Founding: p.founding.proto(),
+		Membership: p.members.proto(), Former: p.former, Admissions: p.admissions.proto(), Lease: p.lease.proto(),
+	})
 }
 
 // ParsePosition decodes what Marshal returned. No bytes mean the zero Position.
@@ -66,7 +56,14 @@ func ParsePosition(b []byte) (Position, error) {
 	if err := errors.Join(membersErr, leaseErr); err != nil {
 		return Position{}, fmt.Errorf("malformed log position: %w", err)
 	}
-	return Position{Index: m.Index, Term: m.Term, members: members, lease: lease}, nil
+	at := Position{
+		Index: m.Index, Term: m.Term, founding: foundingFrom(m.Founding),
+		members: members, former: m.Former, admissions: admissionsFrom(m.Admissions), lease: lease,
+	}
+	if at.founding.cell() == 0 && (at.Index > 1 || len(at.founding.nonces) != len(members)) {
+		return Position{}, errors.New("malformed log position: it does not say how its cell was founded")
+	}
+	return at, nil
 }
 
 // leaseTerms is what the log says about the master lease at some entry.

@@ -32,33 +32,39 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
+const maxMachines = 20
+
 // A storm is a cell under random faults.
 type storm struct {
 	*cell
-	size    int
-	backups map[*replica][]image
-	outage  time.Duration // the longest that a fault lasts
+	size     int
+	machines []*replica        // the one that the operator means for each name
+	copied   map[*replica]bool // those whose directories were copied, until that has been put right
+	backups  map[*replica][]image
+	outage   time.Duration // the longest that a fault lasts
 }
 
 func runStorm(t *testing.T, seed uint64) *cell {
 	size := []int{5, 5, 5, 5, 5, 3, 3, 1}[seed%8]
-	s := &storm{cell: newCell(t, seed, size), size: size, backups: map[*replica][]image{}}
+	s := &storm{cell: newCell(t, seed, size), size: size, backups: map[*replica][]image{}, copied: map[*replica]bool{}}
 	if size == 5 {
 		s.addReplica()
 	}
-	for _, r := range s.replicas {
+	s.machines = slices.Clone(s.replicas)
+	for _, r := range s.machines {
 		r.rate = 1 + clock.MaxDrift*float64(s.rand.IntN(2))
 		r.cfg.LogBytes = 1 << (10 + s.rand.IntN(8))
 		r.cfg.ElectionTimeout = pick(s, timeout, timeout, timeout, timeout/3, 2*timeout)
 		s.backups[r] = []image{r.disk}
 	}
-	s.start(s.replicas...)
+	s.start(s.machines...)
 	s.outage = pick(s, 50*time.Millisecond, 500*time.Millisecond, 2*time.Second)
 
 	// Each history draws its own mix, so that no fault always drowns another.
 	all := []func(){
 		s.crashOne, s.crashAll, s.spoilDisk, s.spoilDisk, s.pauseOne, s.slowDisk,
 		s.partition, s.partition, s.cutLinks, s.degradeNetwork, s.handOver, s.changeMembers,
+		s.copyDirectory, s.startForeigner,
 	}
 	var faults []func()
 	for range 2 + s.rand.IntN(8) {
@@ -67,7 +73,7 @@ func runStorm(t *testing.T, seed uint64) *cell {
 	gap := pick(s, 100*time.Millisecond, 400*time.Millisecond, time.Second)
 	for s.now < 15*time.Second {
 		s.within(s.upTo(gap), s.load)
-		r := pick(s, s.replicas...)
+		r := pick(s, s.machines...)
 		s.backups[r] = append(s.backups[r], r.disk)
 		pick(s, faults...)()
 	}
@@ -75,6 +81,7 @@ func runStorm(t *testing.T, seed uint64) *cell {
 	s.run(s.outage)
 	s.note("faults stop")
 	s.loss = 0
+	s.prepareAgain()
 	s.settle()
 	return s.cell
 }
@@ -91,10 +98,10 @@ func (s *storm) load() bool {
 
 // victim is the master as often as not.
 func (s *storm) victim() *replica {
-	if m := s.master(); m != nil && s.chance(0.5) {
+	if m := s.master(); slices.Contains(s.machines, m) && s.chance(0.5) {
 		return m
 	}
-	return pick(s, s.replicas...)
+	return pick(s, s.machines...)
 }
 
 func (s *storm) later(f func()) { s.after(s.upTo(s.outage), f) }
@@ -106,21 +113,81 @@ func (s *storm) crashOne() {
 }
 
 func (s *storm) crashAll() {
-	for _, r := range s.replicas {
+	for _, r := range s.machines {
 		r.crash()
 		s.later(r.start)
 	}
 }
 
-// spoilDisk keeps within the rejoin rule's assumption: a minority of bad disks.
-func (s *storm) spoilDisk() {
-	r, bad := s.victim(), 1
-	for _, other := range s.except(r) {
-		if other.bad {
+// maySpoil keeps within the rejoin rule's assumption: a minority of bad disks.
+func (s *storm) maySpoil(r *replica) bool {
+	bad := 1
+	for _, other := range s.machines {
+		if other != r && (other.bad || s.copied[other]) {
 			bad++
 		}
 	}
-	if bad > (s.size-1)/2 {
+	return bad <= (s.size-1)/2
+}
+
+// copyDirectory runs a second process from a copy of a disk, for a while.
+func (s *storm) copyDirectory() {
+	r := s.victim()
+	if !s.maySpoil(r) || s.copied[r] || len(s.replicas) >= maxMachines {
+		return
+	}
+	s.copied[r] = true
+	duplicate := s.addNamesake(r, pick(s, r.disk, pick(s, s.backups[r]...)))
+	s.note("%s is a copy of %s", duplicate.name, r.name)
+	duplicate.start()
+	var awaitRepair func()
+	awaitRepair = func() {
+		m := s.master()
+		if m != nil && r.node != nil && r.node.provenBy(m.node.electorate.admissions[r.node.identity.member]) {
+			delete(s.copied, r)
+		} else {
+			s.after(10*time.Millisecond, awaitRepair)
+		}
+	}
+	s.later(func() {
+		duplicate.crash()
+		s.after(s.late+timeout, awaitRepair) // its last messages may still be on their way
+	})
+}
+
+// startForeigner runs a replica of another cell, which has the same names and has reached a later term.
+func (s *storm) startForeigner() {
+	if len(s.replicas) >= maxMachines || s.size == 1 || s.lastData == 0 {
+		return
+	}
+	other := newCell(s.t, s.rand.Uint64(), s.size)
+	other.start(other.replicas...)
+	disk := other.settle().disk
+	disk.log.HardState = ballot{term: 1000}.hardState()
+	foreigner := s.addNamesake(s.replica(other.master().name), disk)
+	foreigner.foreign = true
+	s.note("%s belongs to another cell", foreigner.name)
+	foreigner.start()
+}
+
+// prepareAgain is what an operator must do if a founder lost its disk before the cell was founded.
+func (s *storm) prepareAgain() {
+	founders := s.replicas[:s.size]
+	if slices.ContainsFunc(founders, func(r *replica) bool { return r.node.Cell() != 0 }) {
+		return
+	}
+	for _, r := range founders {
+		if r.node.position.Index == 0 {
+			r.crash()
+			s.prepare(r, founders)
+			r.start()
+		}
+	}
+}
+
+func (s *storm) spoilDisk() {
+	r := s.victim()
+	if !s.maySpoil(r) {
 		return
 	}
 	r.crash()
@@ -154,7 +221,7 @@ func (s *storm) slowDisk() {
 }
 
 func (s *storm) partition() {
-	a, b := s.victim(), pick(s, s.replicas...)
+	a, b := s.victim(), pick(s, s.machines...)
 	s.note("%s and %s are cut off", a.name, b.name)
 	s.split(a, b)
 	s.later(s.heal)
@@ -179,20 +246,33 @@ func (s *storm) handOver() {
 	}
 }
 
-// changeMembers moves between five members and six, both of which allow for two bad disks.
+// changeMembers moves between five members and six, both of which allow for two
+// bad disks. A replica that is removed keeps running, and its name is used again.
 func (s *storm) changeMembers() {
-	m, r := s.master(), pick(s, s.replicas...)
+	m, r := s.master(), pick(s, s.machines...)
 	if m == nil || s.size != 5 {
 		return
 	}
 	members := m.node.position.members
-	if members.voters() == 6 || members.find(r.name) >= 0 && !members.isVoter(r.name) {
-		s.note("removing %s: %v", r.name, m.node.RemoveMember(m.clock(), r.name))
+	if members.voters() == 6 || members.find(r.as) >= 0 && !members.isVoter(r.as) {
+		s.note("removing %s: %v", r.as, m.node.RemoveMember(m.clock(), r.as))
 		return
 	}
-	for _, r := range s.replicas {
-		if members.find(r.name) < 0 {
-			s.note("adding %s: %v", r.name, m.node.AddMember(m.clock(), r.name, r.addr()))
-		}
+	i := slices.IndexFunc(s.machines, func(r *replica) bool { return members.find(r.as) < 0 })
+	if i < 0 || s.copied[s.machines[i]] || len(s.replicas) >= maxMachines {
+		return
 	}
+	r = s.machines[i]
+	err := m.node.AddMember(m.clock(), r.as, r.addr())
+	s.note("adding %s: %v", r.as, err)
+	if err != nil {
+		return
+	}
+	if r.node == nil || r.node.identity.member == 0 {
+		r.retired = true // or it would take the new identity too
+		r.crash()
+	}
+	s.machines[i] = s.addNamesake(r, image{})
+	s.backups[s.machines[i]] = []image{{}}
+	s.machines[i].start()
 }

@@ -36,6 +36,9 @@ type Ready struct {
 
 	// Notices are changes of role and standing, worded for the operator's log.
 	Notices []string
+
+	// Warnings are likewise for the log, and tell of mistakes that an operator must put right.
+	Warnings []string
 }
 
 // Ready returns what the inputs since the last call have left to be done.
@@ -46,7 +49,6 @@ func (n *Node) Ready(now clock.Instant) Ready {
 		n.drain(now)
 	}
 	n.compact(n.neededAfter(now))
-	clear(n.askers)
 
 	rd := n.out
 	rd.More = len(n.unapplied) > 0
@@ -93,6 +95,7 @@ func (n *Node) apply(now clock.Instant) {
 	}
 	n.unapplied = nil
 	if n.master != nil {
+		n.proveIfAdmitted(n.commit)
 		n.renewLease(now)
 		n.finishHandover(now)
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 )
 
 // AddMember proposes a new replica, which should be started with an empty disk.
+// It gets an id of its own, even if its name has been used before.
 // It joins as a learner, and the master makes it a voter once it has caught up.
 // A nil error means only that the change is proposed, or already made: it shows
 // in Members when it commits, and may be asked for again if the master changes.
@@ -23,9 +25,12 @@ func (n *Node) AddMember(now clock.Instant, name, addr string) error {
 	}
 	members := n.position.members
 	if i := members.find(name); i >= 0 && members[i].Addr == addr {
+		if d, refused := n.disputes.recent(now)[name]; refused && !n.answers(now, n.master.followers[name]) {
+			return errors.New(d.reason)
+		}
 		return nil
 	}
-	members = append(slices.Clone(members), Member{Name: name, Addr: addr, Learner: true})
+	members = append(slices.Clone(members), Member{Name: name, Addr: addr, ID: n.rand.Uint64() | 1, Learner: true})
 	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	return n.proposeMembers(now, members)
 }
@@ -54,11 +59,13 @@ func (n *Node) RemoveMember(now clock.Instant, name string) error {
 // that it is no longer lost, a crash would leave us with a voter that cannot vote.
 func (n *Node) promoteLearner(now clock.Instant) {
 	for i, m := range n.position.members {
-		if f := n.master.followers[m.Name]; m.Learner && f.proven && n.mayChangeMembers(now) == nil && n.keepsUp(now, f) {
-			members := slices.Clone(n.position.members)
-			members[i].Learner = false
-			_ = n.proposeMembers(now, members) // if the master is busy, a later tick tries again
+		f := n.master.followers[m.Name]
+		if !m.Learner || f == nil || f.standing != proven || n.mayChangeMembers(now) != nil || !n.keepsUp(now, f) {
+			continue
 		}
+		members := slices.Clone(n.position.members)
+		members[i].Learner = false
+		_ = n.proposeMembers(now, members) // if the master is busy, a later tick tries again
 	}
 }
 
@@ -93,6 +100,7 @@ func (n *Node) proposeMembers(now clock.Instant, members membership) error {
 	}
 	n.master.proposed(now)
 	n.master.changed = n.master.last
+	n.drain(now) // so that it is in the electorate before anything more is counted
 	return nil
 }
 
@@ -101,63 +109,59 @@ func (n *Node) adoptMembers(now clock.Instant) {
 	n.notice("members are now %v", n.position.members)
 	// Should the whole cell restart, it must not wait for a replica that has left.
 	n.out.Flush = true
-	if n.master != nil {
-		n.trackMembers(now)
-	}
+	n.survey()
 	n.configureRaft()
-	n.observe(now)
+	switch {
+	case n.master == nil:
+	case !n.electorate.isVoter(n.identity.member):
+		n.leaveOffice(now, n.successor(now, ""), "this replica has been removed from the cell")
+	default:
+		n.trackMembers(now)
+		n.advanceCommit(now) // the old membership is no longer needed
+	}
 }
 
 // trackMembers gives the master one follower for each other member.
 func (n *Node) trackMembers(now clock.Instant) {
 	members, followers := n.position.members, n.master.followers
-	maps.DeleteFunc(followers, func(name string, _ *follower) bool { return members.find(name) < 0 })
+	maps.DeleteFunc(followers, func(name string, f *follower) bool { return !members.has(name, f.id) })
 	for _, m := range members {
 		if followers[m.Name] == nil && m.Name != n.cfg.Name {
-			followers[m.Name] = &follower{name: m.Name, heard: now}
+			followers[m.Name] = &follower{name: m.Name, id: m.ID, heard: now}
 		}
 	}
 }
 
-// wantedConf returns the configuration that our raft should have. It is the
-// membership, except that on a master each benched voter is a learner, and a
-// stand-in that never answers keeps its place so that the quorum is no smaller.
-func (n *Node) wantedConf() *raftpb.ConfState {
-	conf := n.position.members.confState()
-	if n.master == nil {
-		return conf
-	}
-	for _, f := range n.followers() {
-		if i := slices.Index(conf.Voters, idOf(f.name)); i >= 0 && f.benched {
-			conf.Learners = append(conf.Learners, conf.Voters[i])
-			conf.Voters[i] = standIn(conf.Voters[i])
+// raftConf returns the configuration that our raft should have. We count votes
+// and copies ourselves (quorum.go), so it is told that we are the only voter,
+// and that the other members are learners, to whom a leader sends the log.
+func (n *Node) raftConf(members membership) *raftpb.ConfState {
+	conf := &raftpb.ConfState{Voters: []uint64{n.id}, AutoLeave: new(false)}
+	for _, m := range members {
+		if m.Name != n.cfg.Name {
+			conf.Learners = append(conf.Learners, idOf(m.Name))
 		}
 	}
 	return conf
 }
 
-// configureRaft brings raft to wantedConf. Raft may commit after each step, so
-// voters are added before any is taken away.
+// configureRaft brings raft to the configuration for the applied membership.
 func (n *Node) configureRaft() {
-	want := n.wantedConf()
-	var voters, learners []uint64
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if p.IsLearner {
-			learners = append(learners, id)
-		} else {
-			voters = append(voters, id)
+	missing := n.raftConf(n.position.members).Learners
+	var gone []uint64
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, _ tracker.Progress) {
+		if i := slices.Index(missing, id); i >= 0 {
+			missing = slices.Delete(missing, i, i+1)
+		} else if id != n.id {
+			gone = append(gone, id)
 		}
 	})
-	change := func(how raftpb.ConfChangeType, ids, except []uint64) {
-		for _, id := range ids {
-			if !slices.Contains(except, id) {
-				n.changeRaft(how, id)
-			}
-		}
+	for _, id := range gone {
+		n.changeRaft(raftpb.ConfChangeRemoveNode, id)
 	}
-	change(raftpb.ConfChangeAddNode, want.Voters, voters)
-	change(raftpb.ConfChangeAddLearnerNode, want.Learners, learners)
-	change(raftpb.ConfChangeRemoveNode, slices.Concat(voters, learners), slices.Concat(want.Voters, want.Learners))
+	for _, id := range missing {
+		n.changeRaft(raftpb.ConfChangeAddLearnerNode, id)
+	}
 }
 
 func (n *Node) changeRaft(how raftpb.ConfChangeType, id uint64) {

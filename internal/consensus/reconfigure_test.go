@@ -65,7 +65,9 @@ func TestPowerCutAsLearnerIsPromoted(t *testing.T) {
 	r.syncTime = timeout / 4
 	r.start()
 	c.intercept = func(msg *pb.PeerMessage) bool { // it is slow to learn that it is proven
-		msg.Proven = msg.Proven && c.now > 5*time.Second
+		if msg.To == r.name && c.now < 5*time.Second {
+			msg.Commit = min(msg.Commit, master.node.master.changed)
+		}
 		return false
 	}
 	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))

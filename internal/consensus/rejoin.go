@@ -2,6 +2,9 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -9,28 +12,26 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// The rejoin rule (P7).
+// The rejoin rule (P7, and P13 for copies).
 //
-// A replica that restarts cannot know that its disk is current, so it starts
-// unproven. It may have forgotten a term that it promised to respect, and
-// entries that it acknowledged. A master replicates to it as to any other, but
-// keeps it on the bench: nothing it acknowledges counts toward a commit. It is
-// proven once it holds an entry that the master
+// A disk may have been rolled back or copied, and nothing on it can show that.
+// So what we trust is not a disk but a run: one start of a replica's process,
+// which has a random id and, for as long as it lives, forgets nothing.
 //
-//	(a) proposed after meeting this boot of it, and committed without it; or
-//	(b) opened its term with, if this boot's vote helped to elect it.
+// The log says which run speaks for each member. When a master meets a new run,
+// it proposes an admission: an entry that names it. The run is proven once it
+// holds that entry, and has entered the term of a master which says that the
+// entry is committed. By then it has all that the member ever acknowledged and
+// that could still commit, and no election that the member helped was for a
+// later term. An admission also ends the say of the member's earlier runs, which
+// matters if one is still alive, as when a directory was copied.
 //
-// Either way a majority of sound disks were still in the master's term after
-// the restart. Every election that the replica helped before is known to a
-// majority (election.go sees to that), so none was for a later term. And it now
-// holds all that the master had, which covers all that it acknowledged and that
-// could still commit.
+// The admission is committed by the other members' proven runs. If there are too
+// few of those, as after a restart of the whole cell, it takes every voter:
+// see quorum.go.
 //
-// With too few proven replicas for (a), elections count unproven voters at a
-// discount: see sufficient in election.go.
-//
-// A disk is bad from when it forgets something, or is reported damaged, until
-// its replica is proven.
+// A member's disk is bad from when it forgets something, is reported damaged, or
+// is copied, until its last admitted run is proven and its other runs have stopped.
 // The rule is safe while no more than a minority are bad at once.
 
 type standing = pb.PeerMessage_Standing
@@ -38,114 +39,167 @@ type standing = pb.PeerMessage_Standing
 const (
 	unproven = pb.PeerMessage_UNPROVEN
 	proven   = pb.PeerMessage_PROVEN
-	lost     = pb.PeerMessage_LOST // unproven, and known to be bad
+	lost     = pb.PeerMessage_LOST    // unproven, and known to be bad
+	vouched  = pb.PeerMessage_VOUCHED // taken as proven on an operator's word, until it really is
 )
 
-// The log's Meta remembers a loss, which a further restart would hide.
-const (
-	metaLost  = "lost"
-	metaWhole = "whole"
-)
+// An admission is an entry of the log that names the run which speaks for a member.
+type admission struct{ run, index, term uint64 }
 
-func (n *Node) meta() []byte {
-	if n.standing == lost && !n.mended {
-		return []byte(metaLost)
+// admissions holds members' last admissions, by their ids. It is never changed in place.
+type admissions map[uint64]admission
+
+// after returns the admissions that follow e, which is one.
+func (as admissions) after(e *raftpb.Entry) (admissions, error) {
+	var m pb.PeerAdmission
+	if err := m.UnmarshalVT(e.Data[1:]); err != nil {
+		return nil, err
 	}
-	return []byte(metaWhole)
+	next := admissions{}
+	maps.Copy(next, as)
+	next[m.Member] = admission{run: m.Run, index: e.GetIndex(), term: e.GetTerm()}
+	return next, nil
 }
 
-// prove makes the replica proven. A lost one must first durably cease to be
-// lost: if a crash undid that, it would claim a place among the bad disks that
-// another may since have taken.
-func (n *Node) prove(why string) {
-	switch {
-	case n.standing == unproven:
-		n.becomeProven(why)
-	case n.standing == lost && !n.mended:
-		n.mended = true
-		n.write(Write{Meta: n.meta(), Sync: true}).then = func(clock.Instant) { n.becomeProven(why) }
+// of returns the admissions of the given members only.
+func (as admissions) of(members membership) admissions {
+	kept := admissions{}
+	for _, m := range members {
+		if a, ok := as[m.ID]; ok {
+			kept[m.ID] = a
+		}
 	}
+	return kept
 }
 
-func (n *Node) becomeProven(why string) {
-	n.standing = proven
-	n.notice("proven: %s", why)
+func (as admissions) proto() []*pb.PeerAdmission {
+	var list []*pb.PeerAdmission
+	for _, id := range slices.Sorted(maps.Keys(as)) {
+		list = append(list, &pb.PeerAdmission{Member: id, Run: as[id].run, Index: as[id].index, Term: as[id].term})
+	}
+	return list
 }
 
-// Vouch takes an operator's word that this replica's disk has forgotten
-// nothing, for a cell that is waiting for replicas that will not return. If the
-// word is wrong, acknowledged writes may be lost.
-func (n *Node) Vouch() error {
-	if n.position.Index == 0 {
-		return errors.New("this replica's disk is empty, so there is nothing to vouch for: vouch for the others, or restore a backup")
+func admissionsFrom(list []*pb.PeerAdmission) admissions {
+	as := admissions{}
+	for _, a := range list {
+		as[a.GetMember()] = admission{run: a.GetRun(), index: a.GetIndex(), term: a.GetTerm()}
 	}
-	n.prove("an operator vouches for its disk")
+	return as
+}
+
+// A claim is what a run says of itself.
+type claim struct {
+	run      uint64 // never zero
+	standing standing
+	proof    admission // the last that proved it; it is committed
+}
+
+func claimOf(msg *pb.PeerMessage) claim {
+	c := claim{run: msg.FromRun, standing: msg.Standing}
+	if msg.ProofIndex != 0 {
+		c.proof = admission{run: msg.FromRun, index: msg.ProofIndex, term: msg.ProofTerm}
+	}
+	return c
+}
+
+// provenBy reports whether a is the very entry that proved the run. That it was
+// proven by an earlier one is not enough: another run may have come in between.
+func (c claim) provenBy(a admission) bool { return a.index != 0 && c.proof == a }
+
+// isProven reports whether our own vote is sure, going by our own log.
+func (n *Node) isProven() bool {
+	return n.electorate.weighVote(Member{ID: n.identity.member}, n.claim) == sure
+}
+
+// proveIfAdmitted proves this run if its member's last admission names it, and
+// the master of our term, which may be ourselves, has committed that far.
+func (n *Node) proveIfAdmitted(commit uint64) {
+	last := n.electorate.admissions[n.identity.member]
+	if last.run != n.run || last.index > commit || last == n.proving {
+		return
+	}
+	n.proving = last
+	n.ceaseToBeLost(func() {
+		n.standing, n.proof = proven, last
+		n.notice("proven: this run was admitted by log entry %d", last.index)
+	})
+}
+
+// ceaseToBeLost calls then once the log so far is durable, and no longer marked
+// as lost. If a crash could bring the mark back, the replica would claim a place
+// among the bad disks that another may since have taken.
+func (n *Node) ceaseToBeLost(then func()) {
+	n.mended = true
+	n.write(Write{Meta: n.meta(), Sync: true}).then = func(clock.Instant) { then() }
+}
+
+// Vouch takes an operator's word that this replica's disk has forgotten nothing
+// and that no copy of it is running, for a cell that is waiting for replicas that
+// will not return. If the word is wrong, acknowledged writes may be lost.
+func (n *Node) Vouch(now clock.Instant) error {
+	switch refusal := n.refusal(now); {
+	case refusal != "":
+		return fmt.Errorf("this replica cannot be vouched for: %s", refusal)
+	case n.founding():
+		return fmt.Errorf("there is nothing to vouch for yet: %s", n.foundingDetail())
+	case n.position.Index == 0 || n.identity.member == 0:
+		return errors.New("this replica's data is gone, so there is nothing to vouch for: vouch for the others if they are " +
+			"a majority, or else save the best disk with 'bastion backup --data' and restore that")
+	}
+	n.proving = admission{} // so that the next commit puts a proof in place of the word
+	n.ceaseToBeLost(func() {
+		n.standing = vouched
+		n.notice("proven: an operator vouches for its disk")
+	})
 	return nil
 }
 
-// probation is the master's record of one boot of a follower.
-type probation struct {
-	boot    uint64 // zero until the follower is first heard in this term
-	met     uint64 // the round that began when we met this boot
-	benched bool   // its acknowledgements do not count
-	bar     uint64 // while benched, the entry that it must hold
-	elector bool   // this boot helped to elect us
-	proven  bool   // it has said so itself, and so no restart will find it lost
+// admitRuns proposes an admission for each run that needs one, the master's own included.
+func (n *Node) admitRuns(now clock.Instant) {
+	n.admit(now, n.identity.member, n.run)
+	for _, f := range n.followers() {
+		n.admit(now, f.id, f.run)
+	}
+}
+
+// admit proposes that run speak for a member, unless the log says so already. If
+// the master is too busy, a later tick tries again.
+func (n *Node) admit(now clock.Instant, member, run uint64) {
+	if run == 0 || n.electorate.admissions[member].run == run || n.master.handover != nil {
+		return
+	}
+	if n.propose(now, tagAdmission, pb.Encode(&pb.PeerAdmission{Member: member, Run: run})) {
+		n.master.round++
+		n.drain(now) // so that it is in the electorate before anything more is counted
+	}
 }
 
 // address completes a message from the master.
 func (m *master) address(msg *pb.PeerMessage) {
 	if f := m.followers[msg.To]; f != nil {
-		msg.Round, msg.ToBoot, msg.Proven = m.round, f.boot, f.boot != 0 && !f.benched
+		msg.Round, msg.ToRun = m.round, f.run
 	}
 }
 
-// recognise reports whether a reply comes from f's latest boot that we know of.
-// Boots are random, so the echoed round puts them in order: one that answers a
+// recognise reports whether a reply comes from f's latest run that we know of.
+// Runs are random, so the echoed round puts them in order: one that answers a
 // round begun after we met another is the later of the two.
 func (n *Node) recognise(now clock.Instant, f *follower, msg *pb.PeerMessage) bool {
-	if msg.FromBoot == f.boot {
+	if msg.FromRun == f.run {
 		return true
 	}
 	if msg.Round < f.met {
 		return false
 	}
-	n.drain(now) // what raft has prepared for the old boot must be addressed to it
-	n.meet(f, msg, n.master.last+1)
-	return true
-}
-
-func (n *Node) meetVoter(f *follower, vote *pb.PeerMessage) {
-	n.meet(f, vote, n.master.last)
-	f.elector = vote.Standing != lost
-}
-
-// meet starts afresh with the boot of f that sent msg.
-func (n *Node) meet(f *follower, msg *pb.PeerMessage, bar uint64) {
-	restarted := f.boot != 0
-	n.master.round++
-	f.probation = probation{boot: msg.FromBoot, met: n.master.round, bar: bar}
-	f.match, f.retryAt = 0, 0
-	if restarted || msg.Standing != proven {
+	n.drain(now) // what raft has prepared for the old run must be addressed to it
+	if f.run != 0 {
 		// Raft never lowers what it believes a follower to hold, except by
 		// forgetting the follower altogether.
-		f.benched = true
-		n.configureRaft()
 		n.changeRaft(raftpb.ConfChangeRemoveNode, idOf(f.name))
 		n.configureRaft()
 	}
-}
-
-// vouchedFor reports whether a majority has been seen in our term since f's boot began.
-func (n *Node) vouchedFor(f *follower) bool { return f.elector || n.commit >= f.bar }
-
-// reviewProbation takes f off the bench once it is proven.
-func (n *Node) reviewProbation(now clock.Instant, f *follower, claimed standing) {
-	f.proven = f.proven || claimed == proven
-	if f.benched && (claimed == proven || n.vouchedFor(f) && f.match >= f.bar) {
-		f.benched = false
-		n.configureRaft()
-		n.observe(now)
-		n.raft.Tick() // a heartbeat tells it so
-	}
+	n.master.round++
+	f.claim, f.met, f.echo, f.match, f.retryAt = claimOf(msg), n.master.round, 0, 0, 0
+	return true
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -77,18 +79,19 @@ func TestLostCopyDoesNotCount(t *testing.T) {
 		c.split(master, wiped)
 		before := c.lastData
 		master.propose()
+		entry := master.node.master.last
 		c.run(10 * time.Millisecond)
 
 		c.streamTime, c.intercept = time.Hour, nil
-		boot := wiped.node.boot
+		run := wiped.node.run
 		wiped.restartWith(image{})
-		c.await("the master meets the new boot", func() bool { return master.node.master.followers[wiped.name].boot != boot })
+		c.await("the master meets the new run", func() bool { return master.node.master.followers[wiped.name].run != run })
 		c.deliver(*acks...)
 		c.split(master, other)
 		if c.within(timeout/2, func() bool { return c.lastData > before }) {
 			c.fail("committed on two real copies")
 		}
-		if other.node.tail.last() != master.node.tail.last() {
+		if !other.hasSynced(entry, master.node.term) {
 			c.fail("the second copy was never made")
 		}
 	}
@@ -144,40 +147,94 @@ func TestVoteFromBeforeACrashCannotCompleteAQuorum(t *testing.T) {
 	c.never("it won", func() bool { return candidate.node.master != nil })
 }
 
-// The model's counterexample, which needs no forged message. A voter votes, is
-// rolled back, and is proven by helping to elect a rival in an earlier term. The
-// rival commits without the third voter, who is then free to vote.
-func TestForgottenVoteCannotUndoAnEarlierTermsCommit(t *testing.T) {
-	c, master, rest := servingCell(t, 5)
-	voter, candidate, third, rival := rest[0], rest[1], rest[2], rest[3]
-	for _, r := range c.replicas {
-		r.tickAt += time.Hour // no renewals, and no campaigns but ours
-	}
-	c.run(10 * time.Millisecond)
-	old, term := voter.disk, master.node.term
-
-	requests := c.hold(func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_VOTE })
-	for range 2 {
-		*requests = nil
-		candidate.input(func() { candidate.node.campaign(candidate.clock(), true) })
-		c.run(10 * time.Millisecond)
-	}
-	ask := func(r *replica, votes int) {
-		c.deliver((*requests)[slices.IndexFunc(*requests, func(m *pb.PeerMessage) bool { return m.To == r.name })])
-		c.await(r.name+" votes", func() bool { return candidate.node.master != nil || len(candidate.node.election.votes) == votes })
-	}
-	ask(voter, 2)
-
+// Four replicas take turns to be rolled back, vote for a candidate that lacks a
+// committed entry, and be repaired. It gets every vote, with never more than one
+// disk bad.
+func TestVotesForgottenInTurnElectNobody(t *testing.T) {
+	c, _, rest := servingCell(t, 5)
+	candidate, voters := rest[0], c.except(rest[0])
+	old := map[*replica]image{}
 	c.split(candidate)
-	voter.restartWith(old)
-	c.run(10 * time.Millisecond)
-	c.hold(func(m *pb.PeerMessage) bool { return m.To == third.name && m.Kind == pb.PeerMessage_APPEND })
-	rival.forceElection()
-	c.await("the rival commits", func() bool { return rival.store.at.Term == term+1 })
+	c.run(5 * time.Millisecond)
+	for _, r := range voters {
+		old[r] = r.disk
+	}
+	c.write(c.master(), 1)
 
-	c.split(candidate, voter, third)
-	ask(third, 3)
-	c.never("it won without a committed entry", func() bool { return candidate.node.master != nil })
+	// Its term is above any that the others will reach meanwhile.
+	candidate.tickAt += time.Hour
+	term := candidate.node.term + 20
+	candidate.input(func() {
+		n, now := candidate.node, candidate.clock()
+		n.step(now, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(nobody), Term: new(term - 1)})
+		n.campaign(now, true)
+	})
+	c.await("it has its own pre-vote", func() bool { return candidate.node.election != nil && len(candidate.node.election.votes) == 1 })
+	requests := c.hold(func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_VOTE && m.From == candidate.name })
+	candidate.input(func() { // as if the pre-votes had been gathered in the same way
+		n, preVotes := candidate.node, candidate.node.election
+		n.election = newElection(term, pb.PeerMessage_VOTE_REPLY)
+		n.showRaft(candidate.clock(), preVotes)
+		n.canvass(pb.PeerMessage_VOTE)
+	})
+	c.await("it has its own vote", func() bool { return len(*requests) == 4 && len(candidate.node.election.votes) == 1 })
+
+	for i, request := range *requests {
+		r := c.replica(request.To)
+		r.crash()
+		current := r.disk
+		c.split(candidate, r)
+		r.restartWith(old[r])
+		c.deliver(request)
+		c.await(r.name+" votes", func() bool { return candidate.node.master != nil || len(candidate.node.election.votes) == i+2 })
+		c.run(10 * time.Millisecond)
+		if candidate.node.master != nil {
+			c.fail("it won without a committed entry")
+		}
+		c.split(candidate)
+		r.restartWith(current)
+		c.await(r.name+" is repaired", func() bool { return r.proven() && c.hasMaster() })
+	}
+}
+
+// The same with a deposed master's entry, which the model found: the three who
+// have elected another take turns to be rolled back, acknowledge it, and be repaired.
+func TestAcknowledgementsForgottenInTurnCommitNothing(t *testing.T) {
+	c, deposed, rest := servingCell(t, 5)
+	loyal, others := rest[0], rest[1:]
+	old := map[*replica]image{}
+	for _, r := range others {
+		old[r] = r.disk
+	}
+	deposed.tickAt += time.Hour // so that it stays in office
+	loyal.tickAt += time.Hour
+	c.split(deposed, loyal)
+	deposed.propose()
+	entry := deposed.node.master.last
+	others[0].forceElection()
+	c.await("the new master serves", others[0].holdsLease)
+
+	// The loyal one has acknowledged the entry, and now joins the rest, so that they can repair each other.
+	c.split(deposed)
+	for _, r := range slices.Backward(others) {
+		r.crash()
+		current := r.disk
+		c.split(deposed, r)
+		r.restartWith(old[r])
+		c.await(r.name+" acknowledges", func() bool {
+			deposed.input(deposed.node.raft.Tick) // a heartbeat
+			return deposed.node.master.followers[r.name].match == deposed.node.master.last
+		})
+		c.run(10 * time.Millisecond)
+		c.split(deposed)
+		r.restartWith(current)
+		c.await(r.name+" is repaired", func() bool { return r.proven() && c.hasMaster() })
+	}
+	deposed.input(func() { // the loyal one's last acknowledgement, had it stayed
+		deposed.node.master.followers[loyal.name].match = deposed.node.master.last
+		deposed.node.advanceCommit(deposed.clock())
+	})
+	c.never("the deposed master committed", func() bool { return deposed.node.commit >= entry })
 }
 
 func TestRolledBackMasterDoesNotLeadItsTermAgain(t *testing.T) {
@@ -259,11 +316,11 @@ func TestOperatorVouchesForAWaitingCell(t *testing.T) {
 	c.start(rest[:3]...)
 	rest[3].restartWith(image{})
 	c.never("there was an election", c.hasMaster)
-	if rest[3].node.Vouch() == nil {
+	if rest[3].node.Vouch(rest[3].clock()) == nil {
 		c.fail("vouched for an empty disk")
 	}
 	for _, r := range rest[:3] {
-		c.check(r.node.Vouch())
+		c.check(r.node.Vouch(r.clock()))
 	}
 	c.settle()
 }
@@ -279,7 +336,7 @@ func TestDamageIsRememberedUntilMended(t *testing.T) {
 		r.crash()
 	}
 	r.start()
-	c.check(r.node.Vouch())
+	c.check(r.node.Vouch(r.clock()))
 	c.settle()
 	r.crash()
 	r.start()

@@ -7,18 +7,22 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A replica plays the part of a Node's caller, and of its machine.
 type replica struct {
 	*cell
-	name     string
+	name     string // of its machine
+	as       string // the name that it runs under; the same, but for namesakes
 	cfg      Config
 	rate     float64 // of its clock
 	syncTime time.Duration
 	disk     image  // what would survive a power cut
 	bad      bool   // the disk has forgotten something, and the replica is not yet proven
 	lostLogs []tail // while it is bad, what it had each time that it forgot
+	foreign  bool   // it belongs to another cell
+	retired  bool   // it is never started again
 	noFlush  bool   // the store is never flushed
 
 	// These are lost in a crash.
@@ -49,13 +53,20 @@ func (d image) tail() tail {
 	return tail{base: d.log.BaseIndex, baseTerm: d.log.BaseTerm, entries: d.log.Entries}
 }
 
-func (r *replica) addr() string { return r.name + ":1" }
+func (r *replica) addr() string { return r.as + ":1" }
 
 func (r *replica) clock() clock.Instant { return 1 + clock.Instant(float64(r.now)*r.rate) }
 
 func (r *replica) status() Status { return r.node.Status(r.clock()) }
 
-func (r *replica) proven() bool { return r.node != nil && r.node.standing == proven }
+func (r *replica) proven() bool { return r.node != nil && r.node.isProven() }
+
+// mayBeIn reports whether r, which is running, is one of the members at a position, or has yet to be told.
+func (r *replica) mayBeIn(at Position) bool {
+	me := r.node.identity
+	return at.members.find(r.as) >= 0 && (me.member == 0 && !r.node.founding() || me.cell == at.founding.cell() && at.members.has(r.as, me.member) ||
+		r.node.founding() && r.node.ownFounding().agrees(at.founding) && at.members.has(r.as, me.member))
+}
 
 func (r *replica) holdsLease() bool {
 	return r.node != nil && r.node.Mastership(r.clock()).Holds(r.clock())
@@ -75,12 +86,12 @@ func (r *replica) propose() bool {
 func (r *replica) pause(d time.Duration) { r.wakeAt = r.now + d }
 
 func (r *replica) start() {
-	if r.node != nil {
+	if r.node != nil || r.retired {
 		return
 	}
 	r.note("%s starts", r.name)
 	disk, cfg := r.disk.log, r.cfg
-	cfg.Name, cfg.Seed, cfg.ElectionTimeout = r.name, r.rand.Uint64(), cmp.Or(cfg.ElectionTimeout, timeout)
+	cfg.Name, cfg.Seed, cfg.ElectionTimeout = r.as, r.rand.Uint64(), cmp.Or(cfg.ElectionTimeout, timeout)
 	var err error
 	disk.Position, err = ParsePosition(r.disk.store.at.Marshal())
 	r.check(err)
@@ -152,14 +163,16 @@ func (r *replica) work() {
 func (r *replica) carryOut(rd Ready) {
 	r.more = rd.More
 	r.queue = append(r.queue, rd.Writes...)
-	for _, notice := range rd.Notices {
+	for _, notice := range slices.Concat(rd.Notices, rd.Warnings) {
 		r.note("%s: %s", r.name, notice)
 	}
 	for _, msg := range rd.Messages {
-		r.send(msg)
+		r.transmit(r, msg)
 	}
 	for _, e := range rd.Committed {
-		r.apply(r, e)
+		if !r.foreign {
+			r.apply(r, e)
+		}
 		r.store.at = r.node.Position()
 	}
 	for _, request := range rd.Snapshots {
@@ -213,24 +226,33 @@ func (r *replica) save(writes []Write) {
 	}
 }
 
+// headerTo returns the header of a snapshot that r sends to a founder, as master of term.
+func (r *replica) headerTo(to *replica, term uint64) *pb.PeerMessage {
+	return r.node.message(pb.PeerMessage_APPEND, peer{name: to.as, id: founderID(to.as)}, term)
+}
+
 // stream sends the store as it was last flushed, or as it is now.
 func (r *replica) stream(request SnapshotRequest) {
-	sender, to, snapshot := r.node, r.replica(request.To), r.store
+	sender, snapshot := r.node, r.store
 	if r.chance(0.5) {
 		snapshot = r.disk.store
 	}
 	r.after(r.streamTime, func() {
-		ok := to.node != nil && !r.blocked[[2]string{r.name, to.name}] && !r.chance(r.loss)
-		if ok {
+		ok := false
+		for _, to := range r.reachedBy(r, request.Header) {
+			if to.node == nil || r.chance(r.loss) {
+				continue
+			}
+			ok = true
 			to.input(func() {
-				if to.node.OfferSnapshot(to.clock(), r.name, request.Term, snapshot.at) {
+				if to.node.OfferSnapshot(to.clock(), request.Header, snapshot.at) {
 					to.staged = snapshot
 				}
 			})
 		}
 		r.after(time.Millisecond, func() {
 			if r.node == sender {
-				r.input(func() { sender.SnapshotSent(r.clock(), to.name, ok) })
+				r.input(func() { sender.SnapshotSent(r.clock(), request.Header.To, ok) })
 			}
 		})
 	})

@@ -38,7 +38,7 @@ type Disk struct {
 func (d Disk) lost() bool {
 	storeMissing := d.Position.Index < max(d.BaseIndex, 1)
 	logMissing := d.HardState.GetTerm() == 0 && d.Position.Index > 1
-	return d.Damaged || storeMissing || logMissing || string(d.Meta) == metaLost
+	return d.Damaged || storeMissing || logMissing
 }
 
 // New starts a replica from its disk. Call Ready next: there are Writes to do.
@@ -58,18 +58,22 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 		durable:   disk.Position.Index,
 		received:  now,
 		ticked:    now,
-		askers:    map[uint64]string{},
+		disputes:  disputes{},
 		streaming: map[string]bool{},
 	}
-	n.boot = n.rand.Uint64() | 1
+	n.run = n.rand.Uint64() | 1
 	if disk.lost() {
 		n.standing = lost
 	}
+	if err := n.recallIdentity(disk.Meta); err != nil {
+		return nil, err
+	}
 	n.recoverLog(disk)
+	n.survey()
 	n.startRaft()
 	n.observe(now)
-	if n.position.members.voters() > 1 {
-		n.awaitMaster(now)
+	if !n.founding() {
+		n.awaitMaster(now) // even a sole voter waits, in case the cell has since grown and has a master
 	}
 	return n, nil
 }
@@ -82,10 +86,9 @@ func (n *Node) recoverLog(disk Disk) {
 	at := disk.Position
 	n.tail = tail{base: disk.BaseIndex, baseTerm: disk.BaseTerm}
 	n.tail.append(disk.Entries)
-	lastTerm, _ := n.tail.Term(n.tail.last())
 
 	n.saved = ballot{term: disk.HardState.GetTerm(), vote: disk.HardState.GetVote()}
-	if seen := max(at.Term, lastTerm); seen > n.saved.term {
+	if seen := max(at.Term, n.tail.lastTerm()); seen > n.saved.term {
 		n.saved = ballot{term: seen}
 	}
 	// Sync before answering anyone: after a mere crash of the process, some of
@@ -120,7 +123,7 @@ func (n *Node) startRaft() {
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      n.id,
-		Storage: raftStorage{&n.tail, hard, n.position.members.confState()},
+		Storage: raftStorage{&n.tail, hard, n.raftConf(n.position.members)},
 		Applied: n.position.Index,
 		// Only a master is ever ticked, to send a heartbeat, so the library's
 		// timers and its unseeded randomness play no part.
@@ -129,7 +132,6 @@ func (n *Node) startRaft() {
 		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightBytes,

@@ -6,15 +6,16 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A SnapshotRequest asks the master's caller to stream its state store to a
 // follower that the log can no longer help. Any consistent view of the store
-// will do that is no older than the last Durable; send its Position and Term
-// along with it. There is at most one stream to each follower at a time.
+// will do that is no older than the last Durable; send its Position and the
+// Header along with it. There is at most one stream to each follower at a time.
 type SnapshotRequest struct {
-	To   string
-	Term uint64
+	// Header says who sends the snapshot, to whom, and as master of which term.
+	Header *pb.PeerMessage
 }
 
 // catchUp is the master's record of a follower that needs a snapshot.
@@ -29,9 +30,9 @@ func (n *Node) requestSnapshots(now clock.Instant) {
 		if p.State != tracker.StateSnapshot {
 			return
 		}
-		if f := n.master.followers[n.nameOf(id)]; f != nil && !n.streaming[f.name] && now >= f.retryAt && n.answers(now, f) {
+		if f := n.master.followers[n.memberNumbered(id).Name]; f != nil && !n.streaming[f.name] && now >= f.retryAt && n.answers(now, f) {
 			n.streaming[f.name], f.pinned = true, n.tail.base
-			n.out.Snapshots = append(n.out.Snapshots, SnapshotRequest{To: f.name, Term: n.term})
+			n.out.Snapshots = append(n.out.Snapshots, SnapshotRequest{Header: n.message(pb.PeerMessage_APPEND, f.peer(), n.term)})
 		}
 	})
 }
@@ -68,45 +69,43 @@ func (n *Node) neededAfter(now clock.Instant) uint64 {
 	return index
 }
 
-// OfferSnapshot offers a snapshot at the given position, which from sent as
-// master of term, and which is now staged whole on this replica's disk.
+// OfferSnapshot offers a snapshot at the given position, which came with header,
+// and which is now staged whole on this replica's disk.
 //
 // If it returns false, discard the snapshot. Otherwise the next Ready has a
 // Write that installs it, and no entry is handed out, nor another snapshot
 // accepted, until that is reported to Written.
-func (n *Node) OfferSnapshot(now clock.Instant, from string, term uint64, at Position) bool {
+func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Position) bool {
+	if !n.wellFormed(header) || header.Kind != pb.PeerMessage_APPEND || !n.screen(now, header) {
+		return false
+	}
 	n.drain(now)
+	from, term := header.From, header.Term
 	stale := term < n.term || term == n.term && n.master != nil
-	malformed := from == "" || idOf(from) == n.id || at.members == nil || at.Term > term || term > maxCounter
+	malformed := at.founding.cell() != n.identity.cell || at.Term > term
 	if stale || malformed || n.installing != nil || n.backlogged() {
 		return false
 	}
-	n.askers[idOf(from)] = from
 	n.hearMaster(now, from, term)
 	n.received = now
 
-	conf := at.members.confState()
-	if at.members.find(n.cfg.Name) < 0 {
-		// It predates our joining, and raft would refuse it for that.
-		conf.Learners = append(conf.Learners, n.id)
-	}
 	needed := at.Index > n.commit && !n.tail.holds(at.Index, at.Term)
 	if needed {
 		n.installing = &at
 	}
-	n.step(now, &raftpb.Message{
+	n.answer(now, header, &raftpb.Message{
 		Type:     raftpb.MsgSnap.Enum(),
 		From:     new(idOf(from)),
 		Term:     &term,
-		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: conf}},
+		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: n.raftConf(at.members)}},
 	})
-	n.drain(now)
 	return needed
 }
 
 func (n *Node) finishInstall(now clock.Instant, installed *raftpb.Message) {
 	n.position, n.durable = *n.installing, n.installing.Index
 	n.installing = nil
+	n.survey()
 	n.step(now, installed)
 	n.configureRaft()
 	n.notice("installed a snapshot at index %d", n.position.Index)

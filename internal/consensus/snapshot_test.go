@@ -92,17 +92,17 @@ func TestNeedlessSnapshotsAreRefused(t *testing.T) {
 	}{
 		"empty":                    {term, Position{}},
 		"already applied":          {term, r.store.at},
-		"from a deposed master":    {term - 1, Position{Index: ahead.Index, Term: term - 1, members: ahead.members}},
-		"from beyond its own term": {term, Position{Index: ahead.Index, Term: term + 1, members: ahead.members}},
+		"from a deposed master":    {term - 1, Position{Index: ahead.Index, Term: term - 1, founding: ahead.founding, members: ahead.members}},
+		"from beyond its own term": {term, Position{Index: ahead.Index, Term: term + 1, founding: ahead.founding, members: ahead.members}},
 	} {
-		if r.node.OfferSnapshot(r.clock(), master.name, offer.term, offer.at) {
+		if r.node.OfferSnapshot(r.clock(), master.headerTo(r, offer.term), offer.at) {
 			c.fail("accepted a snapshot that is %s", why)
 		}
 	}
-	if !r.node.OfferSnapshot(r.clock(), master.name, term, ahead) {
+	if !r.node.OfferSnapshot(r.clock(), master.headerTo(r, term), ahead) {
 		c.fail("refused a snapshot that is ahead")
 	}
-	if ahead.Index++; r.node.OfferSnapshot(r.clock(), master.name, term, ahead) {
+	if ahead.Index++; r.node.OfferSnapshot(r.clock(), master.headerTo(r, term), ahead) {
 		c.fail("accepted a second snapshot before the first was installed")
 	}
 }
@@ -116,7 +116,7 @@ func TestSnapshotOvertakenWhileItIsInstalled(t *testing.T) {
 	r.restartWith(image{})
 	c.await("the stream begins", func() bool { return master.node.streaming[r.name] })
 	r.syncTime, r.staged = timeout/2, master.store
-	r.node.OfferSnapshot(r.clock(), master.name, master.node.term, r.staged.at)
+	r.node.OfferSnapshot(r.clock(), master.headerTo(r, master.node.term), r.staged.at)
 	master.node.SnapshotSent(master.clock(), r.name, false)
 	c.run(timeout / 4)
 	c.write(master, 10)

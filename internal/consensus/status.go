@@ -10,12 +10,14 @@ import (
 // A Role is what a replica is doing, in the operator's words.
 type Role string
 
-// The roles. A replica that is not proven is Unproven, whatever else it does.
+// The roles. A follower or candidate that is not proven is Unproven. One that a
+// working cell will not take for the member that it claims to be is Refused.
 const (
 	Master    Role = "master"
 	Follower  Role = "follower"
 	Candidate Role = "candidate"
 	Unproven  Role = "unproven"
+	Refused   Role = "refused"
 )
 
 // Status describes a replica for operators.
@@ -25,15 +27,20 @@ type Status struct {
 	LogBytes      int // in memory
 	// Detail says what the replica is waiting for, if anything.
 	Detail string
+	// Refusals says why it has lately refused other replicas, or been refused by them.
+	Refusals []string
 }
 
 // Status returns the replica's view of the cell.
 func (n *Node) Status(now clock.Instant) Status {
 	s := Status{Role: Follower, Term: n.term, Applied: n.position.Index, LogBytes: n.tail.bytes(), Detail: n.detail(now)}
-	switch {
+	s.Refusals = n.disputes.reasons(now)
+	switch refusal := n.refusal(now); {
 	case n.master != nil:
 		s.Role = Master
-	case n.standing != proven:
+	case refusal != "":
+		s.Role, s.Detail = Refused, refusal
+	case !n.isProven():
 		s.Role = Unproven
 	case n.election != nil:
 		s.Role = Candidate
@@ -58,7 +65,7 @@ func (n *Node) Spare(now clock.Instant) int {
 	}
 	sound := 1
 	for _, f := range n.followers() {
-		if n.position.members.isVoter(f.name) && n.answers(now, f) && !f.benched {
+		if n.position.members.isVoter(f.name) && n.answers(now, f) && n.counts(f) {
 			sound++
 		}
 	}
@@ -70,16 +77,21 @@ func (n *Node) detail(now clock.Instant) string {
 	switch {
 	case n.master != nil:
 		return n.masterDetail(now)
-	case master != "" && n.standing != proven:
+	case n.founding():
+		return n.foundingDetail()
+	case master != "" && !n.isProven():
 		return "catching up with " + master
 	case members == nil:
 		return "the disk is empty: waiting for a master to send the cell's state"
-	case members.find(n.cfg.Name) < 0:
-		return "not a member of the cell: add this replica, or stop it"
+	case n.identity.member != 0 && !members.has(n.cfg.Name, n.identity.member):
+		return "not a member of the cell: stop this replica, or start it on an empty directory and add it"
 	case !members.isVoter(n.cfg.Name):
 		return "joining: not yet a voter"
 	case n.standing == lost:
 		return "the disk has lost data: waiting for the others to elect a master and repair it"
+	case master == "" && n.suspectsOwnMembership():
+		return fmt.Sprintf("the disk lists %d voters but --members lists %d, so the disk may be an old copy: waiting for a master; "+
+			"if the cell really is that small, correct --members or run 'bastion vouch'", members.voters(), len(n.cfg.Listed))
 	case master == "" && n.waiting == "":
 		return "waiting to hear from a master"
 	}
@@ -99,7 +111,7 @@ func (n *Node) masterDetail(now clock.Instant) string {
 	for _, f := range n.followers() {
 		if !n.answers(now, f) {
 			parts = append(parts, f.name+" does not answer")
-		} else if f.benched {
+		} else if !n.counts(f) {
 			parts = append(parts, f.name+" is catching up")
 		}
 	}
@@ -128,7 +140,7 @@ func (n *Node) explain(e *election) string {
 	case len(silent) > 0:
 		return fmt.Sprintf("waiting for %s: too few replicas can vote", names)
 	case !enough:
-		return "too many disks have lost data: restore a backup, or accept the loss by vouching for the damaged disks"
+		return "too many disks have lost data: stop the replicas, save the best disk with 'bastion backup --data', and restore that"
 	}
 	return "waiting for a replica with a longer log to campaign"
 }

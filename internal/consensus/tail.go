@@ -32,6 +32,11 @@ func sizeOf(entries ...*raftpb.Entry) int {
 
 func (t *tail) last() uint64 { return t.base + uint64(len(t.entries)) }
 
+func (t *tail) lastTerm() uint64 {
+	term, _ := t.Term(t.last()) // it is in range
+	return term
+}
+
 // holds reports whether the entry at index is known to be of the given term.
 func (t *tail) holds(index, term uint64) bool {
 	have, err := t.Term(index)

@@ -9,8 +9,8 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A candidacy is one boot's bid for one term.
-type candidacy struct{ boot, term uint64 }
+// A candidacy is one run's bid for one term.
+type candidacy struct{ run, term uint64 }
 
 // considerCandidate answers a request for a pre-vote or a vote.
 func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
@@ -20,28 +20,51 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 		reply = pb.PeerMessage_PRE_VOTE_REPLY
 	}
 	switch {
-	case n.backlogged(), pre && !msg.Urgent && n.loyal(now):
+	case n.backlogged(), pre && !msg.Urgent && n.loyal(now), n.suspectsMembership(int(msg.Voters), msg.Former):
 	case n.standing == lost:
-		n.send(n.message(reply, msg.From, msg.Term))
+		n.send(n.reply(reply, msg, msg.Term))
 	case msg.Term <= n.term:
 		// Raft would vote in its present term if it recalls no vote there, or one
 		// for the same candidate. But we may have forgotten a vote, and the
 		// candidate that it has already led this term.
-		refusal := n.message(reply, msg.From, n.term)
+		refusal := n.reply(reply, msg, n.term)
 		refusal.Reject = true
 		n.send(refusal)
 	case pre:
 		n.learnMembership(now, msg, msg.Term-1)
 		n.yield(now)
-		n.step(now, toRaft(msg))
+		n.answer(now, msg, toRaft(msg))
 	default:
-		n.step(now, toRaft(msg))
+		n.answer(now, msg, toRaft(msg))
 		if n.raft.BasicStatus().GetVote() == idOf(msg.From) {
-			n.votedFor = candidacy{msg.FromBoot, msg.Term}
+			n.votedFor = candidacy{msg.FromRun, msg.Term}
 			n.fruitless++
 			n.awaitMaster(now)
 		}
 	}
+}
+
+// suspectsMembership reports whether to have no part in an election among so
+// few voters, who know of those former members.
+//
+// If the cell was once so small that the bad disks which it now allows for would
+// have been a majority, they could return to that time together and elect a
+// master of their own. Nothing on those disks can show it, so a replica that is
+// not yet proven goes by the members that its operator lists. A list that still
+// has former members is let pass in a cell of three or more, so that one which
+// has shrunk can restart unattended.
+func (n *Node) suspectsMembership(voters int, former []string) bool {
+	listed := 0
+	for _, name := range n.cfg.Listed {
+		if voters < 3 || !slices.Contains(former, name) {
+			listed++
+		}
+	}
+	return (n.standing == unproven || n.standing == lost) && voters/2+1 <= (listed-1)/2
+}
+
+func (n *Node) suspectsOwnMembership() bool {
+	return n.suspectsMembership(n.electorate.size(), n.position.former)
 }
 
 // yield puts our own campaign off, to let another finish. It does so only once,
@@ -61,9 +84,9 @@ func (n *Node) loyal(now clock.Instant) bool {
 
 // confirmVote tells a candidate that our vote, or our report of being lost, stands.
 func (n *Node) confirmVote(msg *pb.PeerMessage) {
-	if n.standing == lost || n.votedFor == (candidacy{msg.FromBoot, msg.Term}) && n.term == msg.Term {
-		reply := n.message(pb.PeerMessage_CONFIRM_REPLY, msg.From, msg.Term)
-		reply.ToBoot, reply.Round = msg.FromBoot, msg.Round
+	if n.standing == lost || n.votedFor == (candidacy{msg.FromRun, msg.Term}) && n.term == msg.Term {
+		reply := n.reply(pb.PeerMessage_CONFIRM_REPLY, msg, msg.Term)
+		reply.Round = msg.Round
 		n.send(reply)
 	}
 }
@@ -81,7 +104,7 @@ func (n *Node) learnMembership(now clock.Instant, msg *pb.PeerMessage, term uint
 	// term that has begun. The reply goes to nobody.
 	n.step(now, &raftpb.Message{
 		Type:   raftpb.MsgHeartbeat.Enum(),
-		From:   new(standIn(n.id)),
+		From:   new(nobody),
 		Term:   &term,
 		Commit: new(msg.Commit),
 	})

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -97,7 +98,11 @@ func (n *Node) persist(now clock.Instant, m *raftpb.Message) {
 		n.tail = tail{base: n.installing.Index, baseTerm: n.installing.Term}
 		w.Install, w.Reset, w.HardState, w.Meta = true, n.installing, n.saved.hardState(), n.meta()
 	}
+	replaces := len(m.Entries) > 0 && m.Entries[0].GetIndex() <= n.tail.last()
 	n.tail.append(m.Entries)
+	if w.Install || replaces || slices.ContainsFunc(m.Entries, changesElectorate) {
+		n.survey()
+	}
 
 	var pending *pendingWrite
 	if w.HardState != nil || len(w.Entries) > 0 {
@@ -134,7 +139,7 @@ func (n *Node) deliver(now clock.Instant, msg *pb.PeerMessage) {
 	case msg.To != n.cfg.Name:
 		n.send(msg)
 	case msg.Kind == pb.PeerMessage_APPEND_REPLY:
-		n.step(now, toRaft(msg))
+		n.countOwnCopy(now, msg)
 	default:
 		n.countVote(now, msg)
 	}

@@ -66,6 +66,7 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 
 func (out scrape) cell(s bastion.Status) {
 	gauge(out, "has_master", "Whether this process knows of a master.", oneIf(s.Master != ""))
+	gauge(out, "refusals", "Mistakes of identity that replicas report, such as a removed or copied replica that is running.", len(s.Refusals))
 	var newest uint64
 	for _, r := range s.Replicas {
 		newest = max(newest, r.Applied)

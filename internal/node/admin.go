@@ -21,7 +21,7 @@ func (n *Node) RemoveMember(now clock.Instant, name string) error {
 }
 
 // Vouch takes an operator's word that this replica's disk has forgotten nothing.
-func (n *Node) Vouch() error { return n.consensus.Vouch() }
+func (n *Node) Vouch(now clock.Instant) error { return n.consensus.Vouch(now) }
 
 // errPending says that a change of members has begun, and is not yet complete.
 var errPending = errors.New("the change has begun: it is complete when the replicas have caught up")
@@ -48,7 +48,7 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	case r.Vouch && n.halted != nil:
 		return n.halted
 	case r.Vouch:
-		return n.Vouch()
+		return n.Vouch(now)
 	case !n.serving(now):
 		return consensus.ErrNotMaster
 	case r.Locate:
@@ -63,7 +63,7 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	case r.HandOver != nil:
 		return n.HandOver(now, *r.HandOver)
 	case r.Add != nil:
-		if slices.Contains(members, consensus.Member{Name: r.Add.Name, Addr: r.Add.Addr}) {
+		if slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Add.Name && m.Addr == r.Add.Addr && !m.Learner }) {
 			return nil
 		}
 		return cmp.Or(n.AddMember(now, r.Add.Name, r.Add.Addr), errPending)

@@ -42,23 +42,23 @@ func (n *Node) audit(now clock.Instant, index uint64, a *pb.Audit) {
 
 func (n *Node) broadcast(d *pb.PeerDigest) {
 	self := n.cfg.Consensus.Name
-	for _, r := range n.Replicas() {
-		if r.Name != self {
-			n.out.ToPeer(&pb.PeerMessage{From: self, To: r.Name, Digest: d})
+	for _, m := range n.consensus.Position().Members() {
+		if m.Name != self {
+			msg := n.consensus.Envelope(m)
+			msg.Digest = d
+			n.out.ToPeer(msg)
 		}
 	}
 }
 
 func (n *Node) hearDigest(now clock.Instant, from string, d *pb.PeerDigest) {
-	switch {
-	case pb.FindAddress(n.Replicas(), from) == nil:
-	case d.NoMajority:
+	if d.NoMajority {
 		n.haltCell(now, d.Index, "says "+from)
-	default:
-		record := n.audits.at(d.Index)
-		record.digests[from] = d
-		n.judge(now, record)
+		return
 	}
+	record := n.audits.at(d.Index)
+	record.digests[from] = d
+	n.judge(now, record)
 }
 
 // judge acts on the digests of one audit, as the table above says.

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
 
@@ -45,8 +46,8 @@ func (n *Node) Durable(index uint64) { n.consensus.Durable(index) }
 // OfferSnapshot offers a snapshot that is staged on disk, with the state that
 // it holds. If it is accepted, a Write will install it; that must come after
 // any Save that is under way.
-func (n *Node) OfferSnapshot(now clock.Instant, from string, term uint64, at consensus.Position, st *state.State) bool {
-	if n.halted != nil || !n.consensus.OfferSnapshot(now, from, term, at) {
+func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at consensus.Position, st *state.State) bool {
+	if n.halted != nil || !n.consensus.OfferSnapshot(now, header, at) {
 		return false
 	}
 	n.incoming = st

@@ -49,6 +49,8 @@ type Effects interface {
 	SendSnapshot(consensus.SnapshotRequest)
 	// Notice is for the operator's log.
 	Notice(string)
+	// Warn is too, and tells of a mistake that an operator must put right.
+	Warn(string)
 	// Diverged says that the state or the store is wrong. The replica must stop, and its disk must not be used again.
 	Diverged(error)
 	// Halted says that the node takes no further part in the cell, and that its data must be kept as
@@ -95,6 +97,9 @@ type Node struct {
 
 // New starts a node from its disk, and the state that the disk's store holds.
 func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, out Effects) (*Node, error) {
+	for _, seed := range cfg.Seeds {
+		cfg.Consensus.Listed = append(cfg.Consensus.Listed, seed.Name)
+	}
 	c, err := consensus.New(cfg.Consensus, disk, now)
 	if err != nil {
 		return nil, err
@@ -118,10 +123,10 @@ func (n *Node) Tick(now clock.Instant) {
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
 	case n.halted != nil:
-	case m.Digest != nil:
-		n.hearDigest(now, m.From, m.Digest)
-	default:
+	case m.Digest == nil:
 		n.consensus.Step(now, m)
+	case n.consensus.FromMember(m):
+		n.hearDigest(now, m.From, m.Digest)
 	}
 }
 
@@ -198,6 +203,9 @@ func (n *Node) advance(now clock.Instant) (more bool) {
 	}
 	for _, text := range rd.Notices {
 		n.out.Notice(text)
+	}
+	for _, text := range rd.Warnings {
+		n.out.Warn(text)
 	}
 	n.flush = n.flush || rd.Flush
 	n.leaveOfficeIfDeposed(now)

@@ -51,12 +51,12 @@ func newCellOf(t *testing.T, size int) *cell {
 	for _, name := range []string{"a", "b", "c", "d", "e"}[:size] {
 		members = append(members, consensus.Member{Name: name, Addr: name + ":1"})
 	}
-	founding, err := consensus.Found(members)
-	if err != nil {
-		t.Fatal(err)
-	}
 	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	for i, m := range members {
+		founding, err := consensus.Found(members, m.Name, uint64(i), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
 		r := &replica{cell: c, name: m.Name, state: state.NewWith(state.Room{}), store: map[string][]byte{}}
 		t.Cleanup(func() {
 			if err := errors.Join(r.damage, r.halt); err != nil {
@@ -159,6 +159,7 @@ func (r *replica) Fetch(f *node.Fetch) {
 }
 
 func (r *replica) SendSnapshot(consensus.SnapshotRequest) { r.t.Errorf("%s sends a snapshot", r.name) }
+func (r *replica) Warn(text string)                       { r.t.Error(r.name, text) }
 func (r *replica) Notice(text string)                     { r.t.Log(r.name, text) }
 func (r *replica) Diverged(err error)                     { r.damage = err }
 func (r *replica) Halted(err error)                       { r.halt = err }

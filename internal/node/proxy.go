@@ -70,6 +70,6 @@ func (n *Node) report(now clock.Instant) {
 	n.reportAt = now.Add(pb.Heartbeat)
 	status, replicas, roster := n.Status(now), n.Replicas(), n.roster(now)
 	for _, p := range n.proxies {
-		n.out.ToProxy(p.link, &pb.Downlink{Report: &pb.Report{Status: status, Replicas: replicas, Probe: p.probe, Roster: roster}})
+		n.out.ToProxy(p.link, &pb.Downlink{Report: &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, Roster: roster}})
 	}
 }

@@ -13,7 +13,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	cs := n.consensus.Status(now)
 	status := &pb.ReplicaStatus{
 		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
-		Sessions: uint64(n.state.SessionCount()), LogBytes: uint64(cs.LogBytes),
+		Sessions: uint64(n.state.SessionCount()), LogBytes: uint64(cs.LogBytes), Refusals: cs.Refusals,
 		Version: n.state.Version(), Program: n.program,
 	}
 	if n.halted != nil {
@@ -29,6 +29,12 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	}
 	return status
 }
+
+// Cell returns the id of this replica's cell, or zero if it has none yet.
+func (n *Node) Cell() uint64 { return n.consensus.Cell() }
+
+// IsMember reports whether the member of that name has that id, as far as this replica knows.
+func (n *Node) IsMember(name string, id uint64) bool { return n.consensus.IsMember(name, id) }
 
 // Replicas returns the cell's members, as far as this one knows.
 //

@@ -92,6 +92,7 @@ type Hello struct {
 	Session       uint64     `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the secret of a session to resume
 	// In the clear a caller is taken at its word. Over TLS its certificate overrules this.
 	Principal     *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
+	CellId        uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // tells apart cells of one name; zero if not yet known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +176,13 @@ func (x *Hello) GetPrincipal() *Principal {
 	return nil
 }
 
+func (x *Hello) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Error    *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -186,7 +194,8 @@ type Welcome struct {
 	Addr          string   `protobuf:"bytes,5,opt,name=addr,proto3" json:"addr,omitempty"`       // where this proxy says that it is, if it stands alone and is not hidden
 	Proxies       []string `protobuf:"bytes,6,rep,name=proxies,proto3" json:"proxies,omitempty"` // a few others that have room, drawn at random
 	Move          *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
-	Adrift        bool     `protobuf:"varint,8,opt,name=adrift,proto3" json:"adrift,omitempty"` // it is in touch with no master
+	Adrift        bool     `protobuf:"varint,8,opt,name=adrift,proto3" json:"adrift,omitempty"`                 // it is in touch with no master
+	CellId        uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero if not yet known, and then it can only be asked for status
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +291,13 @@ func (x *Welcome) GetAdrift() bool {
 		return x.Adrift
 	}
 	return false
+}
+
+func (x *Welcome) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
 }
 
 // A Move asks a client to go to another proxy. It should keep its connection
@@ -830,7 +846,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xb3\x02\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xcc\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -838,14 +854,16 @@ const file_frame_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x123\n" +
-	"\tprincipal\x18\x06 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\"@\n" +
+	"\tprincipal\x18\x06 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x17\n" +
+	"\acell_id\x18\n" +
+	" \x01(\x06R\x06cellId\"@\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
 	"\x05PROXY\x10\x01\x12\b\n" +
 	"\x04PEER\x10\x02\x12\f\n" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
-	"\x05ADMIN\x10\x04\"\x97\x02\n" +
+	"\x05ADMIN\x10\x04\"\xb0\x02\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -855,7 +873,9 @@ const file_frame_proto_rawDesc = "" +
 	"\x04addr\x18\x05 \x01(\tR\x04addr\x12\x18\n" +
 	"\aproxies\x18\x06 \x03(\tR\aproxies\x12$\n" +
 	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
-	"\x06adrift\x18\b \x01(\bR\x06adrift\"2\n" +
+	"\x06adrift\x18\b \x01(\bR\x06adrift\x12\x17\n" +
+	"\acell_id\x18\n" +
+	" \x01(\x06R\x06cellId\"2\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +

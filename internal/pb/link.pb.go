@@ -265,7 +265,8 @@ type Report struct {
 	Status        *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Replicas      []*Address             `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Probe         uint64                 `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"` // only now and then
+	Roster        *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`                  // only now and then
+	CellId        uint64                 `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until the replica belongs to a cell
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +327,13 @@ func (x *Report) GetRoster() *Roster {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *Report) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
 }
 
 // A Roster lists the proxies that have lately announced themselves, by address.
@@ -932,12 +940,14 @@ const file_link_proto_rawDesc = "" +
 	"\x05taken\x18\t \x01(\rR\x05taken\x12\x12\n" +
 	"\x04bulk\x18\n" +
 	" \x01(\bR\x04bulk\x120\n" +
-	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\"\xae\x01\n" +
+	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\"\xc7\x01\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
 	"\x05probe\x18\x03 \x01(\x04R\x05probe\x12*\n" +
-	"\x06roster\x18\x04 \x01(\v2\x12.bastion.v1.RosterR\x06roster\";\n" +
+	"\x06roster\x18\x04 \x01(\v2\x12.bastion.v1.RosterR\x06roster\x12\x17\n" +
+	"\acell_id\x18\n" +
+	" \x01(\x06R\x06cellId\";\n" +
 	"\x06Roster\x121\n" +
 	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"@\n" +
 	"\n" +

@@ -41,6 +41,11 @@ const (
 	PeerMessage_CONFIRM_REPLY PeerMessage_Kind = 10
 	// A master that has left office asks the receiver to campaign at once.
 	PeerMessage_SUCCEED PeerMessage_Kind = 11
+	// The founders of a new cell exchange their nonces.
+	PeerMessage_INTRODUCE       PeerMessage_Kind = 12
+	PeerMessage_INTRODUCE_REPLY PeerMessage_Kind = 13
+	// The sender will have nothing to do with the receiver, and says why.
+	PeerMessage_REFUSAL PeerMessage_Kind = 14
 )
 
 // Enum value maps for PeerMessage_Kind.
@@ -58,6 +63,9 @@ var (
 		9:  "CONFIRM",
 		10: "CONFIRM_REPLY",
 		11: "SUCCEED",
+		12: "INTRODUCE",
+		13: "INTRODUCE_REPLY",
+		14: "REFUSAL",
 	}
 	PeerMessage_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -72,6 +80,9 @@ var (
 		"CONFIRM":         9,
 		"CONFIRM_REPLY":   10,
 		"SUCCEED":         11,
+		"INTRODUCE":       12,
+		"INTRODUCE_REPLY": 13,
+		"REFUSAL":         14,
 	}
 )
 
@@ -108,10 +119,12 @@ type PeerMessage_Standing int32
 const (
 	// It has restarted, so its disk may be out of date.
 	PeerMessage_UNPROVEN PeerMessage_Standing = 0
-	// It remembers everything that it has promised.
+	// It has been admitted by the entry at proof_index, and remembers all that it has promised since.
 	PeerMessage_PROVEN PeerMessage_Standing = 1
 	// It found its disk empty or damaged.
 	PeerMessage_LOST PeerMessage_Standing = 2
+	// An operator has said that its disk is current.
+	PeerMessage_VOUCHED PeerMessage_Standing = 3
 )
 
 // Enum value maps for PeerMessage_Standing.
@@ -120,11 +133,13 @@ var (
 		0: "UNPROVEN",
 		1: "PROVEN",
 		2: "LOST",
+		3: "VOUCHED",
 	}
 	PeerMessage_Standing_value = map[string]int32{
 		"UNPROVEN": 0,
 		"PROVEN":   1,
 		"LOST":     2,
+		"VOUCHED":  3,
 	}
 )
 
@@ -161,12 +176,18 @@ type PeerMessage struct {
 	Kind  PeerMessage_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=bastion.v1.PeerMessage_Kind" json:"kind,omitempty"`
 	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To    string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	// A boot is a random number that a replica draws each time it starts.
-	FromBoot uint64 `protobuf:"fixed64,4,opt,name=from_boot,json=fromBoot,proto3" json:"from_boot,omitempty"`
-	// The receiver's boot as far as the sender knows, or zero.
-	ToBoot uint64 `protobuf:"fixed64,5,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"`
-	// The sender's standing.
-	Standing PeerMessage_Standing `protobuf:"varint,6,opt,name=standing,proto3,enum=bastion.v1.PeerMessage_Standing" json:"standing,omitempty"`
+	// The ids of the cell and of the two members. A name may be used again, but an id never is.
+	Cell   uint64 `protobuf:"fixed64,18,opt,name=cell,proto3" json:"cell,omitempty"`
+	FromId uint64 `protobuf:"fixed64,19,opt,name=from_id,json=fromId,proto3" json:"from_id,omitempty"`
+	ToId   uint64 `protobuf:"fixed64,20,opt,name=to_id,json=toId,proto3" json:"to_id,omitempty"`
+	// A run is one start of a replica's process, and draws a random id.
+	FromRun uint64 `protobuf:"fixed64,4,opt,name=from_run,json=fromRun,proto3" json:"from_run,omitempty"`
+	// The receiver's run as far as the sender knows, or zero.
+	ToRun uint64 `protobuf:"fixed64,5,opt,name=to_run,json=toRun,proto3" json:"to_run,omitempty"`
+	// The sender's standing, and the entry that last admitted its run.
+	Standing   PeerMessage_Standing `protobuf:"varint,6,opt,name=standing,proto3,enum=bastion.v1.PeerMessage_Standing" json:"standing,omitempty"`
+	ProofIndex uint64               `protobuf:"varint,21,opt,name=proof_index,json=proofIndex,proto3" json:"proof_index,omitempty"`
+	ProofTerm  uint64               `protobuf:"varint,22,opt,name=proof_term,json=proofTerm,proto3" json:"proof_term,omitempty"`
 	// These have the meanings of raftpb.Message.
 	Term       uint64       `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	Index      uint64       `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
@@ -178,12 +199,18 @@ type PeerMessage struct {
 	// A rising number from a master or candidate. Replies echo it, to show that
 	// they were sent after it was drawn.
 	Round uint64 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
-	// From a master: the boot to_boot is proven.
-	Proven bool `protobuf:"varint,15,opt,name=proven,proto3" json:"proven,omitempty"`
+	// On PRE_VOTE and VOTE: how many voters the candidate's cell has, and who has left it.
+	Voters uint32   `protobuf:"varint,23,opt,name=voters,proto3" json:"voters,omitempty"`
+	Former []string `protobuf:"bytes,27,rep,name=former,proto3" json:"former,omitempty"`
 	// On PRE_VOTE: the master has left office, so don't wait for it.
 	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On PRE_VOTE and its reply: the term of the entry at commit.
 	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	// On INTRODUCE and its reply.
+	Founding *PeerFounding `protobuf:"bytes,24,opt,name=founding,proto3" json:"founding,omitempty"`
+	// On REFUSAL: why, in words for an operator, and whether the sender's cell has a master.
+	Reason    string `protobuf:"bytes,25,opt,name=reason,proto3" json:"reason,omitempty"`
+	HasMaster bool   `protobuf:"varint,26,opt,name=has_master,json=hasMaster,proto3" json:"has_master,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest        *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -241,16 +268,37 @@ func (x *PeerMessage) GetTo() string {
 	return ""
 }
 
-func (x *PeerMessage) GetFromBoot() uint64 {
+func (x *PeerMessage) GetCell() uint64 {
 	if x != nil {
-		return x.FromBoot
+		return x.Cell
 	}
 	return 0
 }
 
-func (x *PeerMessage) GetToBoot() uint64 {
+func (x *PeerMessage) GetFromId() uint64 {
 	if x != nil {
-		return x.ToBoot
+		return x.FromId
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetToId() uint64 {
+	if x != nil {
+		return x.ToId
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetFromRun() uint64 {
+	if x != nil {
+		return x.FromRun
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetToRun() uint64 {
+	if x != nil {
+		return x.ToRun
 	}
 	return 0
 }
@@ -260,6 +308,20 @@ func (x *PeerMessage) GetStanding() PeerMessage_Standing {
 		return x.Standing
 	}
 	return PeerMessage_UNPROVEN
+}
+
+func (x *PeerMessage) GetProofIndex() uint64 {
+	if x != nil {
+		return x.ProofIndex
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetProofTerm() uint64 {
+	if x != nil {
+		return x.ProofTerm
+	}
+	return 0
 }
 
 func (x *PeerMessage) GetTerm() uint64 {
@@ -318,11 +380,18 @@ func (x *PeerMessage) GetRound() uint64 {
 	return 0
 }
 
-func (x *PeerMessage) GetProven() bool {
+func (x *PeerMessage) GetVoters() uint32 {
 	if x != nil {
-		return x.Proven
+		return x.Voters
 	}
-	return false
+	return 0
+}
+
+func (x *PeerMessage) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 func (x *PeerMessage) GetUrgent() bool {
@@ -337,6 +406,27 @@ func (x *PeerMessage) GetCommitTerm() uint64 {
 		return x.CommitTerm
 	}
 	return 0
+}
+
+func (x *PeerMessage) GetFounding() *PeerFounding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PeerMessage) GetHasMaster() bool {
+	if x != nil {
+		return x.HasMaster
+	}
+	return false
 }
 
 func (x *PeerMessage) GetDigest() *PeerDigest {
@@ -484,6 +574,7 @@ type PeerMember struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Learner       bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +630,208 @@ func (x *PeerMember) GetLearner() bool {
 	return false
 }
 
+func (x *PeerMember) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// A PeerFounding is what a replica knows of how its cell began.
+type PeerFounding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the founders' names and of the first state, which all must share.
+	Charter uint64 `protobuf:"fixed64,1,opt,name=charter,proto3" json:"charter,omitempty"`
+	// Each founder's random number, in order of name; zero if not yet known.
+	Nonces        []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerFounding) Reset() {
+	*x = PeerFounding{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerFounding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerFounding) ProtoMessage() {}
+
+func (x *PeerFounding) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerFounding.ProtoReflect.Descriptor instead.
+func (*PeerFounding) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PeerFounding) GetCharter() uint64 {
+	if x != nil {
+		return x.Charter
+	}
+	return 0
+}
+
+func (x *PeerFounding) GetNonces() []uint64 {
+	if x != nil {
+		return x.Nonces
+	}
+	return nil
+}
+
+// A PeerAdmission says which run speaks for a member.
+type PeerAdmission struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
+	Run    uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// In a position: the entry that said so.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerAdmission) Reset() {
+	*x = PeerAdmission{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerAdmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerAdmission) ProtoMessage() {}
+
+func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerAdmission.ProtoReflect.Descriptor instead.
+func (*PeerAdmission) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PeerAdmission) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *PeerAdmission) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *PeerAdmission) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PeerAdmission) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// A PeerIdentity is what a replica keeps about itself, beside its log.
+type PeerIdentity struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cell     uint64                 `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Member   uint64                 `protobuf:"fixed64,2,opt,name=member,proto3" json:"member,omitempty"`
+	Founding *PeerFounding          `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	// Its disk is known to have forgotten something.
+	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerIdentity) Reset() {
+	*x = PeerIdentity{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerIdentity) ProtoMessage() {}
+
+func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerIdentity.ProtoReflect.Descriptor instead.
+func (*PeerIdentity) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PeerIdentity) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *PeerIdentity) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *PeerIdentity) GetFounding() *PeerFounding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *PeerIdentity) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 // A PeerMembership lists all replicas, sorted by name.
 type PeerMembership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +842,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +854,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +867,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerMembership) GetMembers() []*PeerMember {
@@ -598,7 +891,7 @@ type PeerLease struct {
 
 func (x *PeerLease) Reset() {
 	*x = PeerLease{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +903,7 @@ func (x *PeerLease) String() string {
 func (*PeerLease) ProtoMessage() {}
 
 func (x *PeerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +916,7 @@ func (x *PeerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLease.ProtoReflect.Descriptor instead.
 func (*PeerLease) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerLease) GetNanos() int64 {
@@ -654,13 +947,16 @@ type PeerPosition struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Membership    *PeerMembership        `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	Lease         *PeerLease             `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	Founding      *PeerFounding          `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Admissions    []*PeerAdmission       `protobuf:"bytes,6,rep,name=admissions,proto3" json:"admissions,omitempty"` // in order of member
+	Former        []string               `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`         // the names of the last members to be removed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +968,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +981,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerPosition) GetIndex() uint64 {
@@ -716,20 +1012,48 @@ func (x *PeerPosition) GetLease() *PeerLease {
 	return nil
 }
 
+func (x *PeerPosition) GetFounding() *PeerFounding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *PeerPosition) GetAdmissions() []*PeerAdmission {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
+func (x *PeerPosition) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xb0\x06\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xf7\b\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1b\n" +
-	"\tfrom_boot\x18\x04 \x01(\x06R\bfromBoot\x12\x17\n" +
-	"\ato_boot\x18\x05 \x01(\x06R\x06toBoot\x12<\n" +
-	"\bstanding\x18\x06 \x01(\x0e2 .bastion.v1.PeerMessage.StandingR\bstanding\x12\x12\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x12\n" +
+	"\x04cell\x18\x12 \x01(\x06R\x04cell\x12\x17\n" +
+	"\afrom_id\x18\x13 \x01(\x06R\x06fromId\x12\x13\n" +
+	"\x05to_id\x18\x14 \x01(\x06R\x04toId\x12\x19\n" +
+	"\bfrom_run\x18\x04 \x01(\x06R\afromRun\x12\x15\n" +
+	"\x06to_run\x18\x05 \x01(\x06R\x05toRun\x12<\n" +
+	"\bstanding\x18\x06 \x01(\x0e2 .bastion.v1.PeerMessage.StandingR\bstanding\x12\x1f\n" +
+	"\vproof_index\x18\x15 \x01(\x04R\n" +
+	"proofIndex\x12\x1d\n" +
+	"\n" +
+	"proof_term\x18\x16 \x01(\x04R\tproofTerm\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x19\n" +
 	"\blog_term\x18\t \x01(\x04R\alogTerm\x12\x16\n" +
@@ -740,11 +1064,16 @@ const file_peer_proto_rawDesc = "" +
 	"\vreject_hint\x18\r \x01(\x04R\n" +
 	"rejectHint\x12\x14\n" +
 	"\x05round\x18\x0e \x01(\x04R\x05round\x12\x16\n" +
-	"\x06proven\x18\x0f \x01(\bR\x06proven\x12\x16\n" +
+	"\x06voters\x18\x17 \x01(\rR\x06voters\x12\x16\n" +
+	"\x06former\x18\x1b \x03(\tR\x06former\x12\x16\n" +
 	"\x06urgent\x18\x10 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vcommit_term\x18\x11 \x01(\x04R\n" +
-	"commitTerm\x12.\n" +
-	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\xc2\x01\n" +
+	"commitTerm\x124\n" +
+	"\bfounding\x18\x18 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x12\x16\n" +
+	"\x06reason\x18\x19 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"has_master\x18\x1a \x01(\bR\thasMaster\x12.\n" +
+	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\xf3\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -760,12 +1089,16 @@ const file_peer_proto_rawDesc = "" +
 	"\aCONFIRM\x10\t\x12\x11\n" +
 	"\rCONFIRM_REPLY\x10\n" +
 	"\x12\v\n" +
-	"\aSUCCEED\x10\v\".\n" +
+	"\aSUCCEED\x10\v\x12\r\n" +
+	"\tINTRODUCE\x10\f\x12\x13\n" +
+	"\x0fINTRODUCE_REPLY\x10\r\x12\v\n" +
+	"\aREFUSAL\x10\x0e\";\n" +
 	"\bStanding\x12\f\n" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
-	"\x04LOST\x10\x02J\x04\bd\x10e\"\x86\x01\n" +
+	"\x04LOST\x10\x02\x12\v\n" +
+	"\aVOUCHED\x10\x03J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\x86\x01\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -778,25 +1111,44 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\bR\n" +
 	"membership\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"N\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"^\n" +
 	"\n" +
 	"PeerMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"B\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\"@\n" +
+	"\fPeerFounding\x12\x18\n" +
+	"\acharter\x18\x01 \x01(\x06R\acharter\x12\x16\n" +
+	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\"c\n" +
+	"\rPeerAdmission\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x84\x01\n" +
+	"\fPeerIdentity\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\x06R\x06member\x124\n" +
+	"\bfounding\x18\x03 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"B\n" +
 	"\x0ePeerMembership\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.bastion.v1.PeerMemberR\amembers\"Q\n" +
 	"\tPeerLease\x12\x14\n" +
 	"\x05nanos\x18\x01 \x01(\x03R\x05nanos\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\bR\breleased\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04note\"\xa1\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\xaa\x02\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1a.bastion.v1.PeerMembershipR\n" +
 	"membership\x12+\n" +
-	"\x05lease\x18\x04 \x01(\v2\x15.bastion.v1.PeerLeaseR\x05leaseB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x05lease\x18\x04 \x01(\v2\x15.bastion.v1.PeerLeaseR\x05lease\x124\n" +
+	"\bfounding\x18\x05 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x129\n" +
+	"\n" +
+	"admissions\x18\x06 \x03(\v2\x19.bastion.v1.PeerAdmissionR\n" +
+	"admissions\x12\x16\n" +
+	"\x06former\x18\a \x03(\tR\x06formerB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -811,7 +1163,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),     // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_Standing)(0), // 1: bastion.v1.PeerMessage.Standing
@@ -819,25 +1171,32 @@ var file_peer_proto_goTypes = []any{
 	(*PeerDigest)(nil),        // 3: bastion.v1.PeerDigest
 	(*PeerEntry)(nil),         // 4: bastion.v1.PeerEntry
 	(*PeerMember)(nil),        // 5: bastion.v1.PeerMember
-	(*PeerMembership)(nil),    // 6: bastion.v1.PeerMembership
-	(*PeerLease)(nil),         // 7: bastion.v1.PeerLease
-	(*PeerPosition)(nil),      // 8: bastion.v1.PeerPosition
-	(*Program)(nil),           // 9: bastion.v1.Program
+	(*PeerFounding)(nil),      // 6: bastion.v1.PeerFounding
+	(*PeerAdmission)(nil),     // 7: bastion.v1.PeerAdmission
+	(*PeerIdentity)(nil),      // 8: bastion.v1.PeerIdentity
+	(*PeerMembership)(nil),    // 9: bastion.v1.PeerMembership
+	(*PeerLease)(nil),         // 10: bastion.v1.PeerLease
+	(*PeerPosition)(nil),      // 11: bastion.v1.PeerPosition
+	(*Program)(nil),           // 12: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
-	0, // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
-	1, // 1: bastion.v1.PeerMessage.standing:type_name -> bastion.v1.PeerMessage.Standing
-	4, // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
-	3, // 3: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	9, // 4: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	5, // 5: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	6, // 6: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	7, // 7: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
+	1,  // 1: bastion.v1.PeerMessage.standing:type_name -> bastion.v1.PeerMessage.Standing
+	4,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
+	6,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
+	3,  // 4: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	12, // 5: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	6,  // 6: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	5,  // 7: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	9,  // 8: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	10, // 9: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	6,  // 10: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	7,  // 11: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -852,7 +1211,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2091,8 +2091,9 @@ type CellStatus struct {
 	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Proxies       []*ProxyStatus         `protobuf:"bytes,5,rep,name=proxies,proto3" json:"proxies,omitempty"`
-	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`      // the master's; 0 if there is none
-	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the highest cell version that a replica reports
+	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`       // the master's; 0 if there is none
+	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"` // those of all the replicas
+	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`  // the highest cell version that a replica reports
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2167,6 +2168,13 @@ func (x *CellStatus) GetSpare() uint32 {
 		return x.Spare
 	}
 	return 0
+}
+
+func (x *CellStatus) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
 }
 
 func (x *CellStatus) GetVersion() uint32 {
@@ -2248,6 +2256,7 @@ type ReplicaStatus struct {
 	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`                       // not zero while it is master
 	Spare         uint32                 `protobuf:"varint,8,opt,name=spare,proto3" json:"spare,omitempty"`                       // while it is master: how many more replicas can fail
 	LogBytes      uint64                 `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // of the log that it keeps in memory
+	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                 // why it has lately refused other replicas, or been refused by them
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                  // the cell version as of the last entry that it applied
 	Program       *Program               `protobuf:"bytes,31,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2345,6 +2354,13 @@ func (x *ReplicaStatus) GetLogBytes() uint64 {
 		return x.LogBytes
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetVersion() uint32 {
@@ -2734,7 +2750,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
-	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xf0\x01\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\x8c\x02\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -2742,12 +2758,13 @@ const file_request_proto_rawDesc = "" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x125\n" +
 	"\breplicas\x18\x04 \x03(\v2\x19.bastion.v1.ReplicaStatusR\breplicas\x121\n" +
 	"\aproxies\x18\x05 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\x12\x14\n" +
-	"\x05spare\x18\x06 \x01(\rR\x05spare\x12\x18\n" +
+	"\x05spare\x18\x06 \x01(\rR\x05spare\x12\x1a\n" +
+	"\brefusals\x18\x14 \x03(\tR\brefusals\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\"Q\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
-	"\aclients\x18\x03 \x01(\rR\aclients\"\xad\x02\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\"\xc9\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -2757,7 +2774,8 @@ const file_request_proto_rawDesc = "" +
 	"\bsessions\x18\x06 \x01(\x04R\bsessions\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05spare\x18\b \x01(\rR\x05spare\x12\x1b\n" +
-	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12\x18\n" +
+	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12\x1a\n" +
+	"\brefusals\x18\x14 \x03(\tR\brefusals\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12-\n" +
 	"\aprogram\x18\x1f \x01(\v2\x13.bastion.v1.ProgramR\aprogram\"q\n" +
 	"\aProgram\x12\x18\n" +

@@ -21,14 +21,15 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	maxClients := wire.MaxClients() // a system call, since the limit may change
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := &pb.Welcome{Cell: p.cell, Replicas: p.replicas, Adrift: p.relay.Master() == "", Error: wire.CheckCell(p.cell, hello)}
+	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, Adrift: p.relay.Master() == ""}
+	w.Error = wire.CheckCell(w, hello)
 	switch {
 	case w.Error != nil:
 	case hello.Role != pb.Hello_CLIENT:
 		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
 	case p.relay.Draining():
 		w.Error = errDraining
-	case p.cell == "":
+	case p.cell == "", w.CellId == 0 && hello.CellId != 0:
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
 	case len(p.clients) >= maxClients:
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", len(p.clients))

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
-// discover learns the cell's name and replicas from whichever address answers.
+// discover learns which cell this is, and its replicas, from an address that
+// answers. The proxy then serves no other cell for as long as it runs (P13), so it
+// first tries each address for one that has a master, which a stray replica has not.
 func (p *Proxy) discover(addrs []string, advertise string) {
 	for attempt := 0; ; attempt++ {
 		ctx, cancel := context.WithTimeout(p.ctx, time.Second)
@@ -18,7 +21,12 @@ func (p *Proxy) discover(addrs []string, advertise string) {
 		cancel()
 		if err == nil {
 			_ = nc.Close()
+			err = errors.New("the replica that answered has no cell yet")
+		}
+		if nc != nil && welcome.CellId != 0 && (!welcome.Adrift || attempt >= len(addrs)) {
 			p.step(func() {
+				p.relay.BelongTo(welcome.CellId)
+				p.links.Caller.CellID = welcome.CellId
 				p.relay.List(p.listing(advertise, nc.LocalAddr()))
 				p.join(welcome.Cell, welcome.Replicas)
 			})
@@ -32,6 +40,9 @@ func (p *Proxy) discover(addrs []string, advertise string) {
 		}
 	}
 }
+
+// BelongTo tells an embedded proxy the id of its replica's cell. Until then it serves only status.
+func (p *Proxy) BelongTo(cell uint64) { p.step(func() { p.relay.BelongTo(cell) }) }
 
 // join starts to keep a link to each replica, so that a new master can
 // announce itself the moment that it may serve. It is used under p.mu.

@@ -27,18 +27,18 @@ func (p *Proxy) watchForOutage() {
 		self := p.Welcome(&pb.Hello{}) // which draws some of the other proxies
 		outage := len(self.Proxies) >= witnesses
 		for i := 0; outage && i < witnesses; i++ {
-			outage = p.isAdrift(self.Proxies[i], self.Cell)
+			outage = p.isAdrift(self.Proxies[i], self)
 		}
 		p.step(func() { p.relay.SetOutage(outage) })
 	}
 }
 
-func (p *Proxy) isAdrift(addr, cell string) bool {
+func (p *Proxy) isAdrift(addr string, self *pb.Welcome) bool {
 	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addr, &pb.Hello{Cell: cell})
+	nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addr, &pb.Hello{Cell: self.Cell, CellId: self.CellId})
 	if err == nil {
 		_ = nc.Close() // we have had all that we came for
 	}
-	return welcome.GetAdrift()
+	return welcome.GetAdrift() && welcome.CellId == self.CellId
 }

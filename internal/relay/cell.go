@@ -10,6 +10,7 @@ import (
 // cell is what the relay knows of the replicas. It answers status requests
 // from that, for they matter most when there is no master to ask.
 type cell struct {
+	id       uint64 // zero until known
 	replicas []*pb.Address
 	applied  uint64                // the index as of which those are the members
 	reports  map[string]*pb.Report // the last from each linked replica
@@ -18,6 +19,32 @@ type cell struct {
 
 	probe   uint64 // the last sent
 	queries []query
+}
+
+// BelongTo says which cell this is. The relay follows no master of any other (P13).
+func (r *Relay) BelongTo(cell uint64) {
+	r.cell.id = cell
+	maps.DeleteFunc(r.cell.reports, func(_ string, report *pb.Report) bool { return r.cell.isForeign(report) })
+	r.cell.applied = 0
+	r.follow()
+}
+
+// Cell returns what BelongTo was told, or zero.
+func (r *Relay) Cell() uint64 { return r.cell.id }
+
+// isForeign reports whether a report is known to come from another cell of the same name.
+func (c *cell) isForeign(report *pb.Report) bool {
+	return c.id != 0 && report.CellId != 0 && report.CellId != c.id
+}
+
+// newestMaster returns the linked replica that claims the highest epoch, if any.
+func (c *cell) newestMaster() (name string, epoch uint64) {
+	for replica, report := range c.reports {
+		if e := report.Status.GetEpoch(); e > epoch { // no two replicas have one epoch
+			name, epoch = replica, e
+		}
+	}
+	return name, epoch
 }
 
 // Replicas returns the members that the caller should keep links to; none until a replica has reported.
@@ -42,11 +69,9 @@ func (r *Relay) LinkDown(name string) {
 
 // follow turns to the newest master, and gives it all that is unanswered.
 func (r *Relay) follow() {
-	master, epoch := "", uint64(0)
-	for name, report := range r.cell.reports {
-		if e := report.Status.GetEpoch(); e > epoch { // no two replicas have one epoch
-			master, epoch = name, e
-		}
+	master, epoch := r.cell.newestMaster()
+	if r.cell.reports[master].GetCellId() != r.cell.id {
+		master, epoch = "", 0
 	}
 	if master == r.master && epoch == r.epoch {
 		return

@@ -65,6 +65,10 @@ func (r *Relay) HoldReads(jammed bool) { r.jammed = jammed }
 // FromReplica takes a batch from a replica. A master that has since been
 // replaced checked its lease before it sent, so its word on leases is passed on too.
 func (r *Relay) FromReplica(name string, d *pb.Downlink) {
+	if d.Report != nil && r.cell.isForeign(d.Report) {
+		r.LinkDown(name)
+		return
+	}
 	if d.Report != nil {
 		r.cell.reports[name] = d.Report
 		r.follow()

@@ -55,18 +55,22 @@ func (c *cell) answered(probe uint64) bool {
 
 func (r *Relay) status(probe uint64) *pb.CellStatus {
 	status := &pb.CellStatus{Proxies: r.cell.proxies}
+	master, epoch := r.cell.newestMaster()
 	for _, a := range r.cell.replicas {
 		rs := &pb.ReplicaStatus{Name: a.Name, Addr: a.Addr, State: "unreachable"}
 		if report := r.cell.reports[a.Name]; report.GetProbe() >= probe && report.Status != nil {
 			rs.State, rs.Applied, rs.Detail = report.Status.State, report.Status.Applied, report.Status.Detail
 			rs.Version, rs.Program = report.Status.Version, report.Status.Program
 			status.Version = max(status.Version, rs.Version)
-			if a.Name == r.master {
-				status.Master, status.Epoch, status.Sessions = a.Name, r.epoch, report.Status.Sessions
+			status.Refusals = append(status.Refusals, report.Status.Refusals...)
+			if a.Name == master {
+				status.Master, status.Epoch, status.Sessions = a.Name, epoch, report.Status.Sessions
 				status.Spare = report.Status.Spare
 			}
 		}
 		status.Replicas = append(status.Replicas, rs)
 	}
+	slices.Sort(status.Refusals)
+	status.Refusals = slices.Compact(status.Refusals)
 	return status
 }

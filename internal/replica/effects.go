@@ -16,6 +16,7 @@ type effects struct{ r *Replica }
 func (e effects) ToPeer(m *pb.PeerMessage) { e.r.toPeer(m) }
 func (e effects) Write(w consensus.Write)  { e.r.writes <- w }
 func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
+func (e effects) Warn(text string)         { e.r.cfg.Logger.Error(text) }
 
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
 	e.r.toProxies.Send(e.r.links[link], d, !d.Bulk)

@@ -3,6 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/state"
@@ -19,7 +22,7 @@ func Found(cfg Config) error {
 }
 
 // FoundWith is Found for a cell that begins with the records that are passed to
-// add, which keeps them. They must be the same on every founder.
+// add, which keeps them. They must be the same on every founder, or the cell will not form.
 func FoundWith(cfg Config, records func(add func(state.Record) error) error) (err error) {
 	if err := cfg.complete(); err != nil {
 		return err
@@ -28,8 +31,7 @@ func FoundWith(cfg Config, records func(add func(state.Record) error) error) (er
 	for i, m := range cfg.Members {
 		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
 	}
-	at, err := consensus.Found(members)
-	if err != nil {
+	if _, err := consensus.Found(members, cfg.Name, 0, 0); err != nil { // to refuse before the disk is touched
 		return err
 	}
 	d, err := lockDisk(cfg)
@@ -45,12 +47,18 @@ func FoundWith(cfg Config, records func(add func(state.Record) error) error) (er
 	}
 	// The position comes with the last chunk: without one the disk counts as empty.
 	var chunk []state.Record
+	var contents uint64 // the same in any order
 	err = records(func(r state.Record) (err error) {
+		contents += xxhash.Sum64(r.Key) * (xxhash.Sum64(r.Value) | 1)
 		if chunk = append(chunk, r); len(chunk) == foundChunk {
 			err, chunk = d.store.Save(nil, 0, chunk), chunk[:0]
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	at, err := consensus.Found(members, cfg.Name, rand.Uint64(), contents)
 	if err != nil {
 		return err
 	}

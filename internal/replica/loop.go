@@ -130,6 +130,9 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.refreshAt = now.Add(pb.Heartbeat)
 	r.node.Durable(r.disk.store.Durable())
 	r.peers.Connect(r.ctx, r.node.Replicas())
+	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {
+		r.proxy.BelongTo(cell)
+	}
 	r.status.Store(r.node.Status(now))
 	r.publishVitals(now)
 }

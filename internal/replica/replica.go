@@ -51,12 +51,13 @@ type Replica struct {
 	intake         intake
 	lastLink       atomic.Uint64
 	status         atomic.Pointer[pb.ReplicaStatus]
+	cell           atomic.Uint64 // its id, once known
 	vitals         atomic.Pointer[Vitals]
 
 	// Only the loop uses these.
 	node       *node.Node
 	links      map[master.LinkID]*wire.Conn
-	callers    map[string]*wire.Conn // peers' connections to us
+	callers    map[uint64]*wire.Conn // peers' connections to us, by the run that speaks on each
 	toPeers    wire.Outbox
 	toProxies  wire.Outbox
 	refreshAt  clock.Instant
@@ -76,7 +77,7 @@ func Start(cfg Config) (r *Replica, err error) {
 		calls: make(chan input, queueLen), reads: make(chan input, queueLen),
 		writes: make(chan consensus.Write, consensus.MaxPendingWrites),
 		saves:  make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
-		links: map[master.LinkID]*wire.Conn{}, callers: map[string]*wire.Conn{},
+		links: map[master.LinkID]*wire.Conn{}, callers: map[uint64]*wire.Conn{},
 	}
 	if r.disk, err = lockDisk(cfg); err != nil {
 		return nil, err
@@ -137,7 +138,7 @@ func (r *Replica) Ready() error {
 	if err := context.Cause(r.ctx); err != nil {
 		return err
 	}
-	if s := r.status.Load(); s.State == string(consensus.Unproven) || s.State == node.StateHalted {
+	if s := r.status.Load(); s.State == string(consensus.Unproven) || s.State == string(consensus.Refused) || s.State == node.StateHalted {
 		return fmt.Errorf("%s: %s", s.State, s.Detail)
 	}
 	return r.proxy.Ready()

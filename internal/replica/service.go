@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -16,7 +15,8 @@ import (
 type service struct{ *Replica }
 
 func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
-	w := &pb.Welcome{Cell: s.cfg.Cell, Error: wire.CheckCell(s.cfg.Cell, hello)}
+	w := &pb.Welcome{Cell: s.cfg.Cell, CellId: s.cell.Load()}
+	w.Error = wire.CheckCell(w, hello)
 	switch refusal := authorize(hello); {
 	case refusal != nil:
 		s.refusals.Log("who", hello.Principal.Name, "error", refusal)
@@ -84,20 +84,27 @@ func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink) bool {
 	})
 }
 
-// toPeer sends by our own connection, or failing that by the peer's. We have none
-// to a master that joined while we were away, and must answer it to learn its address.
+// toPeer sends to the member's address, so that a copy of it which runs
+// elsewhere is never drawn in. But it answers a caller on that caller's own
+// connection if we have no other way to it, as when a master joined while we were
+// away, or if it is being refused. Safety rests on none of this: the ids in the
+// message say whom it is for.
 func (r *Replica) toPeer(m *pb.PeerMessage) {
-	if conn := cmp.Or(r.peers.Conn(m.To), r.callers[m.To]); conn != nil {
+	conn, caller := r.peers.Conn(m.To), r.callers[m.ToRun]
+	if caller != nil && (conn == nil || m.Kind == pb.PeerMessage_REFUSAL || !r.node.IsMember(m.To, m.ToId)) {
+		conn = caller
+	}
+	if conn != nil {
 		r.toPeers.Send(conn, m, false)
 	}
 }
 
 // servePeer takes a peer's messages, and sends it heartbeats.
 func (r *Replica) servePeer(conn *wire.Conn, name string) {
-	r.post(r.urgent, func(clock.Instant) { r.callers[name] = conn })
+	var run uint64 // that of its first message
 	defer r.post(r.urgent, func(clock.Instant) {
-		if r.callers[name] == conn {
-			delete(r.callers, name)
+		if r.callers[run] == conn {
+			delete(r.callers, run)
 		}
 	})
 	ctx, stop := context.WithCancel(r.ctx)
@@ -112,7 +119,14 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 	})
 	for {
 		m := &pb.PeerMessage{}
-		if conn.Receive(m) != nil || !r.fromPeer(name, m) {
+		if conn.Receive(m) != nil {
+			return
+		}
+		if run == 0 && m.FromRun != 0 {
+			run = m.FromRun
+			r.post(r.urgent, func(clock.Instant) { r.callers[m.FromRun] = conn })
+		}
+		if !r.fromPeer(name, m) {
 			return
 		}
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -20,19 +19,19 @@ import (
 )
 
 // A snapshot has a connection of its own, so that it delays no other message.
-// The master sends its term and then its store; one byte back says that the
+// The master sends a header and then its store; one byte back says that the
 // snapshot is on the follower's disk and has been offered to its node.
 const snapshotRate = 256 << 20 // bytes a second
 
 func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Address) {
 	err := errors.New("it is no longer a member")
-	if to := pb.FindAddress(replicas, req.To); to != nil {
-		err = r.streamSnapshot(to, req.Term)
+	if to := pb.FindAddress(replicas, req.Header.To); to != nil {
+		err = r.streamSnapshot(to, req.Header)
 	}
 	if err != nil {
-		r.snapshotFailed("could not send a snapshot", req.To, err)
+		r.snapshotFailed("could not send a snapshot", req.Header.To, err)
 	}
-	r.post(r.urgent, func(now clock.Instant) { r.node.SnapshotSent(now, req.To, err == nil) })
+	r.post(r.urgent, func(now clock.Instant) { r.node.SnapshotSent(now, req.Header.To, err == nil) })
 }
 
 // snapshotFailed stops the replica if the fault is its own disk's.
@@ -44,7 +43,7 @@ func (r *Replica) snapshotFailed(what, peer string, err error) {
 	}
 }
 
-func (r *Replica) streamSnapshot(to *pb.Address, term uint64) error {
+func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 	nc, err := r.peers.Caller.Call(r.ctx, to, pb.Hello_SNAPSHOT)
 	if err != nil {
 		return err
@@ -58,7 +57,7 @@ func (r *Replica) streamSnapshot(to *pb.Address, term uint64) error {
 	defer view.Close()
 
 	conn := wire.Impatient(nc)
-	if err := binary.Write(conn, binary.BigEndian, term); err != nil {
+	if err := wire.WriteMessage(conn, header); err != nil {
 		return err
 	}
 	if err := view.WriteSnapshot(r.ctx, conn, snapshotRate); err != nil {
@@ -96,12 +95,18 @@ func (in *intake) end() {
 
 func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 	conn := wire.Impatient(nc)
-	var term uint64
-	if binary.Read(conn, binary.BigEndian, &term) != nil || !r.intake.admit(nc, term) {
+	header := &pb.PeerMessage{}
+	if wire.ReadMessage(conn, header) != nil || header.From != from {
+		return
+	}
+	if cell := r.cell.Load(); cell != 0 && header.Cell != cell {
+		return // the node would refuse it too, but only after it had been read
+	}
+	if !r.intake.admit(nc, header.Term) {
 		return
 	}
 	defer r.intake.end()
-	switch err := r.stageSnapshot(conn, from, term); {
+	switch err := r.stageSnapshot(conn, header); {
 	case errors.Is(err, version.ErrUnsupported), errors.Is(err, storage.ErrNewerFormat):
 		r.post(r.urgent, func(now clock.Instant) {
 			r.node.Halt(now, fmt.Errorf("cannot read the snapshot from %s: %w", from, err))
@@ -111,7 +116,7 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 	}
 }
 
-func (r *Replica) stageSnapshot(conn io.ReadWriter, from string, term uint64) error {
+func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) error {
 	st := state.NewWith(r.disk.room)
 	staged, err := r.disk.store.Stage(bufio.NewReader(conn), st.Restore)
 	if err != nil {
@@ -124,7 +129,7 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, from string, term uint64) er
 	}
 	accepted := false
 	r.ask(func(now clock.Instant) {
-		if accepted = r.node.OfferSnapshot(now, from, term, at, st); accepted {
+		if accepted = r.node.OfferSnapshot(now, header, at, st); accepted {
 			r.staged <- staged // for the Write that installs it
 		}
 	})

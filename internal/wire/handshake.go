@@ -98,10 +98,14 @@ func WriteMessage(nc net.Conn, m pb.Message) error {
 	return err
 }
 
-// CheckCell refuses a caller that means to reach another cell.
-func CheckCell(ours string, hello *pb.Hello) *pb.Error {
-	if hello.Cell != "" && ours != "" && hello.Cell != ours {
-		return pb.Errorf(pb.Code_INVALID, "this is cell %q, not %q; check the address", ours, hello.Cell)
+// CheckCell refuses a caller that means to reach another cell than the one that would welcome it.
+func CheckCell(ours *pb.Welcome, hello *pb.Hello) *pb.Error {
+	switch {
+	case hello.Cell != "" && ours.Cell != "" && hello.Cell != ours.Cell:
+		return pb.Errorf(pb.Code_INVALID, "this is cell %q, not %q; check the address", ours.Cell, hello.Cell)
+	case hello.CellId != 0 && ours.CellId != 0 && hello.CellId != ours.CellId:
+		return pb.Errorf(pb.Code_INVALID, "this is another cell called %q (its id is %s, not %s); if it has taken the old one's place, start afresh",
+			ours.Cell, pb.CellID(ours.CellId), pb.CellID(hello.CellId))
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ const (
 type Caller struct {
 	Dial    Dialer
 	Cell    string
+	CellID  uint64 // if zero, any cell of that name will do
 	Replica string // its own name, if it is one
 }
 
@@ -34,7 +35,7 @@ type Caller struct {
 func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, redialTimeout)
 	defer cancel()
-	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, &pb.Hello{Role: role, Cell: c.Cell, Replica: c.Replica})
+	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, &pb.Hello{Role: role, Cell: c.Cell, CellId: c.CellID, Replica: c.Replica})
 	if err != nil {
 		return nil, err
 	}

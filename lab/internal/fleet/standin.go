@@ -105,6 +105,9 @@ func (s *standIn) listen(replica string, conn *wire.Conn) {
 		}
 		s.step(func(clock.Instant) {
 			s.census.bytes[replica] += frameHeader + d.SizeVT()
+			if s.relay.Cell() == 0 && d.Report.GetCellId() != 0 {
+				s.relay.BelongTo(d.Report.CellId)
+			}
 			s.relay.FromReplica(replica, d)
 		})
 	}

@@ -34,8 +34,11 @@ func (w *world) changeMembers() {
 		members := m.disk.saved.at.Members()
 		if len(members) == w.settings.replicas {
 			r = w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return !listed(m.node.Replicas(), r.name) })]
-			w.after(0, r.start)
-			w.note("%s adds %s: %v", m.name, r.name, m.node.AddMember(now, r.name, address(r.name).Addr))
+			err := m.node.AddMember(now, r.name, address(r.name).Addr)
+			w.note("%s adds %s: %v", m.name, r.name, err)
+			if err == nil {
+				w.after(0, r.startEmpty)
+			}
 			return
 		}
 		for _, member := range members {
@@ -47,12 +50,21 @@ func (w *world) changeMembers() {
 	})
 }
 
+// startEmpty starts a replica afresh, as it must be if it has been a member before.
+func (r *replica) startEmpty() {
+	if r.boot != 0 {
+		r.crash(true)
+		r.disk.image, r.disk.backups, r.disk.bad = image{}, []image{{}}, false
+	}
+	r.start()
+}
+
 // vouch is an operator's word for a disk, and is true.
 func (w *world) vouch() {
 	r := pick(w.dice, w.replicas...)
-	r.post(func(clock.Instant) {
+	r.post(func(now clock.Instant) {
 		if !r.disk.bad {
-			w.note("an operator vouches for %s: %v", r.name, r.node.Vouch())
+			w.note("an operator vouches for %s: %v", r.name, r.node.Vouch(now))
 		}
 	})
 }

@@ -149,6 +149,9 @@ func (p *proxy) fromReplica(l *line, frame []byte) {
 	l.heard = p.now
 	d := &pb.Downlink{}
 	must(d.UnmarshalVT(frame))
+	if cell := d.Report.GetCellId(); cell != 0 && p.relay.Cell() == 0 {
+		p.relay.BelongTo(cell)
+	}
 	if p.relay.FromReplica(l.to.name, d); d.Report != nil {
 		p.linkTo(p.relay.Replicas())
 	}

@@ -62,9 +62,9 @@ func (w *world) foundCell() {
 		w.replicas, seeds = append(w.replicas, r), append(seeds, address(r.name))
 		members = append(members, consensus.Member{Name: r.name, Addr: seeds[i].Addr})
 	}
-	founding, err := consensus.Found(members[:w.settings.replicas])
-	must(err)
 	for _, r := range w.replicas[:w.settings.replicas] {
+		founding, err := consensus.Found(members[:w.settings.replicas], r.name, w.rand.Uint64(), 0)
+		must(err)
 		r.seeds, r.disk.store.at = seeds[:w.settings.replicas], founding
 		r.disk.backups = []image{r.disk.image}
 	}
@@ -236,16 +236,18 @@ func (r *replica) Fetch(f *node.Fetch) { r.emit(func() { r.fetch(f) }) }
 
 func (r *replica) Notice(text string) { r.note("%s: %s", r.name, text) }
 
+func (r *replica) Warn(text string) { r.note("%s warns: %s", r.name, text) }
+
 func (r *replica) Diverged(err error) { r.fail("P1", "%s: %v", r.name, err) }
 
 func (r *replica) Halted(err error) { r.fail("P12", "%s: %v", r.name, err) }
 
 func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
-	to, view, boot, ended := r.replica(req.To), r.disk.saved, r.boot, false
+	to, view, boot, ended := r.replica(req.Header.To), r.disk.saved, r.boot, false
 	end := func(ok bool) {
 		if !ended && r.boot == boot {
 			ended = true
-			r.post(func(now clock.Instant) { r.node.SnapshotSent(now, req.To, ok) })
+			r.post(func(now clock.Instant) { r.node.SnapshotSent(now, req.Header.To, ok) })
 		}
 	}
 	r.later(snapshotTimeout, func() { end(false) })
@@ -255,7 +257,7 @@ func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 			return
 		}
 		to.post(func(now clock.Instant) {
-			if st := view.load(r.settings.room); to.node.OfferSnapshot(now, r.name, req.Term, view.at, st) {
+			if st := view.load(r.settings.room); to.node.OfferSnapshot(now, req.Header, view.at, st) {
 				to.disk.staged, to.incoming = view, st
 			}
 			to.later(r.net.delay(), func() { end(true) })
