@@ -7,6 +7,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [cores](cores.md) | what is pure, one lease check, one counter |
 | [master-lease](master-lease.md) | the log as the lease |
 | [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
+| [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [lanes](lanes.md) | at most once, without a floor |
 | [watches](watches.md) | a watch is a cache entry that is read again |
 | [locks](locks.md) | a lock belongs to its name |

@@ -422,3 +422,23 @@
 - Symptom: with three logs damaged, nothing could read the other two disks. Also, `backup -` made a file named `-`.
 - Why it was missed: every fault test keeps damage to a minority, which is what the promises assume. The runbook's answer for worse was to restore an older backup, and its test did just that.
 - Fix: `bastion backup --data`; see [restore](restore.md). Tests: `internal/admin/salvage_test.go`, and two new scenes in `TestRunbook`.
+
+## A name was taken for an identity
+
+- Symptom: two masters and lost writes after an operator used a name again, copied a directory, or left a replica of an earlier cell running. A disk that went back to when
+  it was the only voter took over a cell of five.
+- Missed because: every check had one process for each name, and one cell. The simulator and the package's tests even indexed replicas by name, so the faults could not be
+  expressed. Torture gave each new member a fresh name. The journal noted the small past membership as not covered, and nothing followed from that.
+- Fix: see [identity](identity.md). Tests: `internal/consensus/identity_test.go`; the simulator and torture now have an operator who makes mistakes.
+
+## A change of membership with two bad disks lost a write
+
+- Symptom: after a removal and an addition, two rolled-back disks elected a replica under the old membership alone.
+- Missed because: the model had no changes of membership. The simulator only went from five members to six and back, where adjacent majorities overlap more,
+  and torture allowed only one bad disk during a change.
+- Fix: elections and commits need a quorum in both memberships. Tests: `TestElectionNeedsBothMemberships`, `TestChangeOfMembershipIsCommittedInBoth`.
+
+## `member remove` of a mistyped name succeeded
+
+- Missed because: the request must be safe to repeat, and the tests asked only that. A repeat and a mistake look alike to the master.
+- Fix: the command first sees that the name is a member's.

@@ -1,6 +1,7 @@
 # Rejoining with an old, damaged or empty disk (P7)
 
-Code: `internal/consensus/rejoin.go`, `election.go`, `voter.go`.
+This is the design as it was first built. [Identity](identity.md) has since changed how a replica is proven and how votes and copies are counted,
+because a name turned out not to be enough. The confirmation round and the rules on heartbeats and votes still stand.
 
 ## The problem
 
