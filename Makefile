@@ -1,4 +1,4 @@
-.PHONY: build test mutants model demo fencing-demo lint generate clean
+.PHONY: build test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -34,6 +34,14 @@ lint:
 generate:
 	go tool -modfile=tools/go.mod buf generate
 	go tool -modfile=tools/go.mod buf generate --template buf.gateway.yaml
+
+# Records what a new version means: see docs/versions.md. It changes nothing that is recorded already.
+fixtures:
+	go test -count=1 ./internal/compat -record
+
+# Records the newest cell version and protocols afresh. That is only for versions that no release has had.
+refixtures:
+	go test -count=1 ./internal/compat -record -afresh
 
 clean:
 	rm -rf bin

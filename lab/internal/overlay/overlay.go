@@ -1,10 +1,12 @@
-// Package overlay breaks Bastion on purpose, to show that its tests can fail.
+// Package overlay breaks Bastion on purpose, to show that its tests can fail, or
+// makes another release of it, to test an upgrade.
 //
 // A patch is only ever in the go command's overlay. The source is not touched,
 // and the shipped program has no switch that turns a rule off.
 package overlay
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,28 +26,36 @@ type Patch struct {
 // repository at root. It is good until the test ends.
 func (p Patch) Flag(t *testing.T, root string) string {
 	t.Helper()
-	flag, err := p.write(root, t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return flag
+	return Flag(t, root, p)
 }
 
-func (p Patch) write(root, dir string) (flag string, _ error) {
-	original, err := filepath.Abs(filepath.Join(root, p.File))
+// Flag is Patch.Flag for any number of patches, which are applied in order.
+func Flag(t *testing.T, root string, patches ...Patch) string {
+	t.Helper()
+	dir, replace := t.TempDir(), map[string]string{}
+	for i, p := range patches {
+		original, err := filepath.Abs(filepath.Join(root, p.File))
+		patched := filepath.Join(dir, fmt.Sprint(i, "-", filepath.Base(p.File)))
+		if err := errors.Join(err, p.apply(cmp.Or(replace[original], original), patched)); err != nil {
+			t.Fatalf("%v: if the code has changed, change this patch to alter it in the same way", err)
+		}
+		replace[original] = patched
+	}
+	index := filepath.Join(dir, "overlay.json")
+	text, err := json.Marshal(map[string]map[string]string{"Replace": replace})
+	if err := errors.Join(err, os.WriteFile(index, text, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return "-overlay=" + index
+}
+
+func (p Patch) apply(from, to string) error {
+	source, err := os.ReadFile(from)
 	if err != nil {
-		return "", err
+		return err
 	}
-	source, err := os.ReadFile(original)
-	if n := strings.Count(string(source), p.Old); err == nil && n != 1 {
-		err = fmt.Errorf("%s has %q %d times, not once", p.File, p.Old, n)
+	if n := strings.Count(string(source), p.Old); n != 1 {
+		return fmt.Errorf("%s has %q %d times, not once", p.File, p.Old, n)
 	}
-	if err != nil {
-		return "", fmt.Errorf("%w: if the code has changed, change this patch to break it in the same way", err)
-	}
-	patched, index := filepath.Join(dir, filepath.Base(p.File)), filepath.Join(dir, "overlay.json")
-	replace, err := json.Marshal(map[string]map[string]string{"Replace": {original: patched}})
-	return "-overlay=" + index, errors.Join(err,
-		os.WriteFile(patched, []byte(strings.Replace(string(source), p.Old, p.New, 1)), 0o600),
-		os.WriteFile(index, replace, 0o600))
+	return os.WriteFile(to, []byte(strings.Replace(string(source), p.Old, p.New, 1)), 0o600)
 }
