@@ -97,7 +97,7 @@ func (r *Revalidate) validate() *Error {
 
 func (c *Change) validate() *Error {
 	switch {
-	case hasUnknown(c.eachUnknown): // to ignore it might be to ignore a guard
+	case c.hasUnknown(): // to ignore it might be to ignore a guard
 		return Errorf(Code_INVALID, "the change has a field that is unknown to this cell; upgrade the cell, or do without it")
 	case !exactlyOne(c.Txn != nil, c.Acquire != nil, c.Release != 0, c.Close, c.Quota != nil):
 		return Errorf(Code_INVALID, "a change must do exactly one thing")

@@ -8,78 +8,93 @@ package pb
 // reflection. TestUnknownFieldIsFoundAnywhereInABatch fails if a message is left out here.
 
 // HasUnknown reports whether any part of the batch has a field that this program does not know.
-func (b *Batch) HasUnknown() bool { return hasUnknown(b.eachUnknown) }
+func (b *Batch) HasUnknown() bool {
+	var search unknownSearch
+	search.batch(b)
+	return search.found
+}
 
 // DropUnknown removes those fields.
 func (b *Batch) DropUnknown() {
-	b.eachUnknown(func(fields *[]byte) {
-		if len(*fields) > 0 { // the message may be shared, and then has none
-			*fields = nil
-		}
-	})
+	search := unknownSearch{drop: true}
+	search.batch(b)
 }
 
-func hasUnknown(each func(visit func(fields *[]byte))) (found bool) {
-	each(func(fields *[]byte) { found = found || len(*fields) > 0 })
-	return found
+func (c *Change) hasUnknown() bool {
+	var search unknownSearch
+	search.change(c)
+	return search.found
 }
 
-func (b *Batch) eachUnknown(visit func(*[]byte)) {
-	visit(&b.unknownFields)
+type unknownSearch struct{ drop, found bool }
+
+// visit does not write to a message that has no unknown field, since it may be shared.
+func (u *unknownSearch) visit(fields *[]byte) {
+	if len(*fields) == 0 {
+		return
+	}
+	u.found = true
+	if u.drop {
+		*fields = nil
+	}
+}
+
+func (u *unknownSearch) batch(b *Batch) {
+	u.visit(&b.unknownFields)
 	for _, c := range b.Commands {
-		c.eachUnknown(visit)
+		u.command(c)
 	}
 	for _, in := range b.Gained {
-		visit(&in.unknownFields)
+		u.visit(&in.unknownFields)
 	}
 	for _, in := range b.Lost {
-		visit(&in.unknownFields)
+		u.visit(&in.unknownFields)
 	}
 	if b.Audit != nil {
-		visit(&b.Audit.unknownFields)
+		u.visit(&b.Audit.unknownFields)
 	}
 }
 
-func (c *Command) eachUnknown(visit func(*[]byte)) {
-	visit(&c.unknownFields)
+func (u *unknownSearch) command(c *Command) {
+	u.visit(&c.unknownFields)
 	if c.Refusal != nil {
-		visit(&c.Refusal.unknownFields)
+		u.visit(&c.Refusal.unknownFields)
 	}
 	if c.Change != nil {
-		c.Change.eachUnknown(visit)
+		u.change(c.Change)
 	}
 	if c.Open != nil {
-		visit(&c.Open.unknownFields)
+		u.visit(&c.Open.unknownFields)
 	}
 	if p := c.Open.GetPrincipal(); p != nil {
-		visit(&p.unknownFields)
+		u.visit(&p.unknownFields)
 	}
 	if c.EndDelay != nil {
-		visit(&c.EndDelay.unknownFields)
+		u.visit(&c.EndDelay.unknownFields)
 	}
 	if c.Leases != nil {
-		visit(&c.Leases.unknownFields)
+		u.visit(&c.Leases.unknownFields)
 	}
 }
 
-func (c *Change) eachUnknown(visit func(*[]byte)) {
-	visit(&c.unknownFields)
+func (u *unknownSearch) change(c *Change) {
+	u.visit(&c.unknownFields)
 	if c.Acquire != nil {
-		visit(&c.Acquire.unknownFields)
+		u.visit(&c.Acquire.unknownFields)
 	}
 	if c.Quota != nil {
-		visit(&c.Quota.unknownFields)
+		u.visit(&c.Quota.unknownFields)
 	}
 	if c.Txn != nil {
-		visit(&c.Txn.unknownFields)
+		u.visit(&c.Txn.unknownFields)
 	}
 	for _, op := range c.Txn.GetOps() {
-		visit(&op.unknownFields)
+		u.visit(&op.unknownFields)
 		if op.IfHeld != nil {
-			visit(&op.IfHeld.unknownFields)
+			u.visit(&op.IfHeld.unknownFields)
 		}
 		if op.Acl != nil {
-			visit(&op.Acl.unknownFields)
+			u.visit(&op.Acl.unknownFields)
 		}
 	}
 }

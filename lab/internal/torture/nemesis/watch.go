@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
@@ -141,7 +142,8 @@ func (n *Nemesis) excuse(s *cell.Server, failure error) {
 // fatal reports whether a line of a server's log shows what no fault excuses.
 func fatal(line string) bool {
 	return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.HasPrefix(line, "WARNING: DATA RACE") ||
-		strings.Contains(line, node.ErrDiverged.Error())
+		strings.Contains(line, node.ErrDiverged.Error()) || strings.Contains(line, node.ErrDisputed.Error()) ||
+		strings.Contains(line, version.ErrUnsupported.Error())
 }
 
 // panics finds crashes and differing states in the logs, even one that a kill overtook.
