@@ -17,6 +17,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [tickets](tickets.md) | a ticket serves one change, and a release may arrive first |
 | [tls](tls.md) | what a handshake costs, who may resume, and a first way of pacing that failed |
 | [audits](audits.md) | comparing replicas' states |
+| [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |
 | [storage](storage.md) | our own log, and Pebble |
 | [frame-secret](frame-secret.md) | telling the log's frames from a client's imitation, and keeping what is set aside |
 | [restore](restore.md) | what a restored cell waits for, and a backup from a stopped replica |

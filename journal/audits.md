@@ -23,6 +23,8 @@ If the master's hash were the standard, a bad master would stop four good replic
 and a replica stops only when a *majority* agree on another hash. It sets its data aside first, so that its next start
 repairs it instead of serving the same state again (`TestReplicaThatDiffersStopsAndRepairsItself`).
 
+A majority can be wrong, and there may be none: [versions](versions.md) says what was added for those cases.
+
 The wording of remembered errors is left out of the hash, or a rolling upgrade that changed a message would stop replicas.
 
 ## What it does not do

@@ -442,3 +442,17 @@
 
 - Missed because: the request must be safe to repeat, and the tests asked only that. A repeat and a mistake look alike to the master.
 - Fix: the command first sees that the name is a member's.
+
+## A rolling upgrade lost acknowledged writes
+
+- Symptom: old followers applied a newer master's entries differently, outvoted the upgraded replicas in an audit, and had them set aside.
+- Cause: what an entry meant depended on the program that applied it. Unknown fields were ignored, and the audit took any majority to be right.
+- Why the checks missed it: the simulator, torture and the runbook's test all ran one program on every replica. The runbook's "upgrade" replaced that program with itself.
+- Fix: [a version for the cell](versions.md). Tests: `TestRollingUpgradeUnderLoad`, `TestCarelessReleaseHaltsAndLosesNothing`, and `internal/compat`.
+
+## Replicas that could not agree went on serving
+
+- Symptom: two replicas served a file that three denied, with one line at INFO and a healthy status.
+- Cause: an audit acted only when a majority shared a hash. Otherwise it wrote a notice, and only once every replica had answered.
+- Why the checks missed it: the only test damaged one replica of three, with all three up, which always leaves a majority.
+- Fix: the cell halts if no majority can agree, and a replica that is outnumbered does not serve. Tests: `TestCellHaltsIfNoMajorityCanAgree`, `TestOutnumberedMasterStopsServing`.

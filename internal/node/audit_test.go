@@ -142,9 +142,11 @@ func TestOutnumberedMasterStopsServing(t *testing.T) {
 	c, rs := settledCell(t, 5)
 	rs[3].paused, rs[4].paused = true, true
 	rs[0].corrupt(1)
-	c.run(300 * time.Millisecond)
-	if detail := rs[0].node.Status(c.now).Detail; rs[0].serves() || !strings.Contains(detail, "in doubt") {
-		t.Fatalf("the master serves on, or its status says only %q", detail)
+	for end := c.now.Add(time.Second); c.now < end && rs[0].node.Vitals(c.now).Disagreements == 0; {
+		c.run(time.Millisecond)
+	}
+	if status := rs[0].node.Status(c.now); status.Epoch == 0 || rs[0].serves() || !strings.Contains(status.Detail, "in doubt") {
+		t.Fatalf("the master must stop serving at once, and say why; its status is %v", status)
 	}
 	c.run(5 * time.Second)
 	if r := c.server(); r == nil || r == rs[0] {

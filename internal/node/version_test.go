@@ -116,6 +116,9 @@ func TestReplicaHaltsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, rs := settledCell(t, 3)
 			first := c.appendToEntries(rs[1], addition)
+			rs[1].paused = true // so that a save is due in the very step that meets the entry
+			c.run(250 * time.Millisecond)
+			rs[1].paused = false
 			c.run(2 * time.Second)
 			rs[1].wantHalted(version.ErrUnsupported)
 			if rs[1].saved >= *first {

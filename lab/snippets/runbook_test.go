@@ -23,9 +23,10 @@ var scenes = map[string]struct{ before, after string }{
 		bastion --certs certs/scheduler lock /scheduler/leader -- sh -c 'echo $BASTION_SEQUENCER >new; mv new sequencer; exec sleep 600' >&- 2>&- &
 		holder=$!
 		until [[ -e sequencer ]]; do kill -0 $holder; sleep 0.1; done`},
-	"Add a proxy":    {after: `bastion get /scheduler/greeting --pin --cell ${IP[p1]}:7400`},
-	"Upgrade":        {`cat machines/*/*.pid >pids`, `[[ -z $(cat machines/*/*.pid | grep -xFf pids) ]];` + holderIsWell},
-	"Replace a disk": {after: `bastion handover r2;` + holderIsWell},
+	"Add a proxy":       {after: `bastion get /scheduler/greeting --pin --cell ${IP[p1]}:7400`},
+	"Upgrade":           {`cat machines/*/*.pid >pids`, `[[ -z $(cat machines/*/*.pid | grep -xFf pids) ]];` + holderIsWell},
+	"Finish an upgrade": {after: `bastion status | grep "^cell version";` + holderIsWell},
+	"Replace a disk":    {after: `bastion handover r2;` + holderIsWell},
 	"Replace a replica": {after: `
 		bastion handover r6; [[ $(bastion status) != *r5* ]]
 		refused --certs certs/r5;` + holderIsWell},
