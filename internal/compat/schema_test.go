@@ -15,9 +15,12 @@ import (
 	"github.com/tallowmere/bastion/internal/version"
 )
 
-// replicated returns the messages that are logged or stored: all of log.proto, and what consensus keeps.
+// replicated returns the messages that are logged or stored: all of log.proto, and those of peer.proto that do not only travel.
 func replicated() []protoreflect.MessageDescriptor {
-	return append(messagesIn(pb.File_log_proto), descriptors(&pb.PeerPosition{}, &pb.PeerMembership{}, &pb.PeerLease{}, &pb.Quota{})...)
+	travelling := descriptors(&pb.PeerMessage{}, &pb.PeerEntry{}, &pb.PeerDigest{})
+	return slices.DeleteFunc(append(messagesIn(pb.File_log_proto), messagesIn(pb.File_peer_proto)...), func(m protoreflect.MessageDescriptor) bool {
+		return slices.Contains(travelling, m)
+	})
 }
 
 var protocols = []struct {

@@ -255,6 +255,6 @@ func (n *Node) batchOf(e consensus.Entry) (*pb.Batch, error) {
 // Such an entry stops every replica at every start, and the way out needs its index.
 func explainPanic(index uint64) {
 	if cause := recover(); cause != nil {
-		panic(fmt.Sprintf("node: cannot apply log entry %d: %v; the data is intact: see \"A replica has halted\" in docs/runbook.md", index, cause))
+		panic(fmt.Sprintf("node: cannot apply log entry %d: %v; the data is intact: see \"An entry that cannot be applied\" in docs/runbook.md", index, cause))
 	}
 }
