@@ -29,6 +29,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [snippets](snippets.md) | testing the docs |
 | [shape](shape.md) | where the code doubled back, and what was moved |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
+| [lock-descendants](lock-descendants.md) | how it reaches every descendant of the command, and why not with a cgroup, a namespace or ptrace |
 
 | evidence | |
 |---|---|

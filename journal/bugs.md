@@ -456,3 +456,23 @@
 - Cause: an audit acted only when a majority shared a hash. Otherwise it wrote a notice, and only once every replica had answered.
 - Why the checks missed it: the only test damaged one replica of three, with all three up, which always leaves a majority.
 - Fix: the cell halts if no majority can agree, and a replica that is outnumbered does not serve. Tests: `TestCellHaltsIfNoMajorityCanAgree`, `TestOutnumberedMasterStopsServing`.
+
+## Parts of a job ran on without the lock of `bastion lock`
+
+- Symptom: a daemon, a step under timeout(1), the job of a nested lock and a set-uid program were neither stopped nor killed, and `bastion lock` could exit 0.
+  After a long freeze of the guardian, the holder blocked on its socket and stopped nothing.
+- Cause: the job was taken to be one process group, the result of `kill` was ignored, and nothing acted for a frozen guardian but the holder.
+- Found by: an independent review. Every test's job stayed in its group and kept its user. The documents listed both as limits, so no test asked how
+  often a script crosses them. The test of a frozen guardian lasted seconds, and the socket takes minutes to fill.
+- Fix: [lock-descendants](lock-descendants.md). Tests: `cmd/bastion/descendants_linux_test.go`, which tries each fault on each way of leaving the group.
+
+## `bastion lock` and `elect` disturbed the shell around them
+
+- Symptom: a passing jeopardy ended a locked interactive shell, and ^C did not stop the calling script. With nobody reading stderr, jeopardy killed `bastion lock`.
+  `elect` went on leading after its reader had gone. SIGTERM did not end `bastion lock` while the command's exec hung.
+- Cause: the terminal was not given back before the job continued, and only the command's group received the ^C. SIGPIPE was fatal, a closed output was noticed
+  only at the next write, and signals were held for the exec without a time limit.
+- Found by: an independent review, which compared with flock(1). The tests of the terminal had no jeopardy, and the tests of jeopardy had no terminal. The test of ^C
+  trapped SIGINT in the script, and so could not see that none came. Every test read all of the output.
+- Tests: `TestInteractiveShellSurvivesJeopardy`, `TestControlCStopsTheScriptAroundALock`, `TestLockSurvivesJeopardyWithNobodyReadingItsMessages`,
+  `TestElectResignsWhenItsReaderLeaves`, `TestSIGTERMEndsALaunchThatHangs`.

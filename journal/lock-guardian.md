@@ -1,5 +1,8 @@
 # `bastion lock` needs a second process, and the kernel
 
+This is the first design, which guarded one process group. [lock-descendants](lock-descendants.md) replaced its tripwire, its margin
+and its list of what is not covered.
+
 **Problem.** The command must never run without the lock. The process that holds the session can be
 frozen or killed like any other, and a frozen holder is the third of the failures that Bastion is built for.
 

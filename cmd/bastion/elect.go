@@ -29,14 +29,15 @@ func (want candidacy) win(ctx context.Context, c *bastion.Client) (*election.Ter
 
 func (g *globals) elect() *cobra.Command {
 	var want candidacy
+	var job guardedCommand
 	cmd := &cobra.Command{
 		Use:   "elect [flags] PATH ADDRESS [-- COMMAND [ARG...]]",
 		Short: "Wait to be leader, publish an address, and lead",
 		Long: `Wait to be the leader of the election at PATH, and publish ADDRESS for 'bastion leader' and DNS.
 
 With a COMMAND it leads for as long as that runs, which it guards as 'bastion lock' does.
-Without one it leads until interrupted, and prints a line for each state: "leading" and the
-sequencer, "jeopardy" (pause; it may pass), or "lost" (exit status 5).`,
+Without one it leads until it is interrupted or its output is closed, and prints a line for each
+state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost" (exit status 5).`,
 		Example: `  bastion elect /storage/primary 10.0.0.7:9000 -- ./storage-master
   bastion elect --json /storage/primary 10.0.0.7:9000`,
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -47,12 +48,14 @@ sequencer, "jeopardy" (pause; it may pass), or "lost" (exit status 5).`,
 		},
 		RunE: func(_ *cobra.Command, args []string) error {
 			if want.path, want.address = args[0], args[1]; len(args) == 2 {
-				return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error { return g.lead(ctx, c, want) })
+				return g.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.lead(ctx, c, want) })
 			}
-			return g.runHolding(want.path, args[2:], func(ctx context.Context, c *bastion.Client) (grant, error) { return want.win(ctx, c) })
+			job.argv = args[2:]
+			return g.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return want.win(ctx, c) })
 		},
 	}
 	cmd.Flags().Var((*duration)(&want.delay), "lock-delay", "if this leader vanishes, keep others out for this much longer (at most 1m)")
+	job.addFlags(cmd)
 	return cmd
 }
 

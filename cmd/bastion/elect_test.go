@@ -32,6 +32,15 @@ func TestElectFromAShell(t *testing.T) {
 	c.bastion("leader", "/primary").wantFailure(exitNo, "no leader")
 }
 
+func TestElectResignsWhenItsReaderLeaves(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--session-lease=1m")
+	pipeline := start(t, "sh", "-c", `{ bastion --cell $0 elect /primary a:1; echo status $? >&2; } | head -1`, c.Cell)
+	pipeline.stdout.await(t, "leading")
+	pipeline.wantFailure(exitDone, "status 0")
+	c.bastion("leader", "/primary").wantFailure(exitNo, "no leader")
+}
+
 func TestDig(t *testing.T) {
 	t.Parallel()
 	testcell.Tool(t, "dig")

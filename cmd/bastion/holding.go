@@ -17,37 +17,64 @@ const guardianName = "lock-guardian"
 // A grant is a lock, or a term as leader.
 type grant interface{ Sequencer() bastion.Sequencer }
 
+// A guardedCommand is what lock or elect runs.
+type guardedCommand struct {
+	argv        []string
+	allowSetuid bool
+}
+
+func (job *guardedCommand) addFlags(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&job.allowSetuid, "allow-setuid", false, "let the command use sudo and the like, although another user's process cannot be stopped")
+}
+
 // runHolding runs a command for as long as what acquire gets protects it.
-func (g *globals) runHolding(path string, argv []string, acquire func(context.Context, *bastion.Client) (grant, error)) error {
+func (g *globals) runHolding(path string, job guardedCommand, acquire func(context.Context, *bastion.Client) (grant, error)) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	signals := guard.CatchSignals()
+	c, lock, err := g.awaitGrant(signals, acquire)
+	if exitStatus(err) == guard.SignalStatus(syscall.SIGINT) {
+		guard.DieOfInterrupt()
+	}
+	if err != nil {
+		return err
+	}
+
+	cell, _ := g.addresses() // dial has checked them
+	result, err := guard.Run(c, guard.Command{
+		Argv:        job.argv,
+		Env:         append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+g.certsDir, "BASTION_AS="+g.as),
+		Guardian:    []string{self, guardianName},
+		Signals:     signals,
+		AllowSetuid: job.allowSetuid,
+		Notify:      func(message string) { fmt.Fprintln(os.Stderr, "bastion:", message) },
+	})
+	if len(result.Survivors) > 0 {
+		return err // the session is left to expire, so that the lock-delay applies
+	}
+	g.release(c, path)
+	result.PassOnInterrupt()
+	if err == nil && result.Status != exitDone {
+		return exitError{result.Status, errSilent}
+	}
+	return err
+}
+
+// awaitGrant opens a session and calls acquire, unless a signal comes first.
+func (g *globals) awaitGrant(signals <-chan os.Signal, acquire func(context.Context, *bastion.Client) (grant, error)) (*bastion.Client, grant, error) {
 	ctx, stopWaiting := cancelOnSignal(signals)
 	c, err := g.dial(ctx)
 	if err != nil {
-		return stopWaiting(err)
+		return nil, nil, stopWaiting(err)
 	}
 	lock, err := acquire(ctx, c)
 	if err := stopWaiting(err); err != nil {
 		leave(c)
-		return err
+		return nil, nil, err
 	}
-	defer g.release(c, path)
-
-	cell, _ := g.addresses() // dial has checked them
-	status, err := guard.Run(c, guard.Command{
-		Argv:     argv,
-		Env:      append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+g.certsDir, "BASTION_AS="+g.as),
-		Guardian: []string{self, guardianName},
-		Signals:  signals,
-		OnState:  announce,
-	})
-	if err == nil && status != exitDone {
-		return exitError{status, errSilent}
-	}
-	return err
+	return c, lock, nil
 }
 
 // cancelOnSignal returns a context that the next signal cancels. After stop
@@ -82,14 +109,6 @@ func (g *globals) release(c *bastion.Client, path string) {
 	lost := c.Err() != nil
 	if err := shutDown(c, patience); err != nil && !lost {
 		fmt.Fprintf(os.Stderr, "bastion: %s may stay locked until the session expires: %v\n", path, err)
-	}
-}
-
-func announce(state bastion.State) {
-	if state == bastion.Safe {
-		fmt.Fprintln(os.Stderr, "bastion: the lock is safe again; the command continues")
-	} else {
-		fmt.Fprintln(os.Stderr, "bastion: the lock is in jeopardy; the command is stopped until the cell answers")
 	}
 }
 

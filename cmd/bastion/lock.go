@@ -25,6 +25,7 @@ type claim struct {
 
 func (g *globals) lock() *cobra.Command {
 	var want claim
+	var job guardedCommand
 	var nonblock bool
 	cmd := &cobra.Command{
 		Use:   "lock [flags] PATH -- COMMAND [ARG...]",
@@ -32,9 +33,9 @@ func (g *globals) lock() *cobra.Command {
 		Long: `Run a command while holding a lock, as flock(1) does, and exit with its status.
 
 PATH is created if need be. The command finds the lock's sequencer in BASTION_SEQUENCER.
-Its process group is stopped while the lock is in doubt, and continued once it is safe.
-The group is killed if the lock is lost (exit status 5), if bastion dies, and before
-the lock is released.`,
+It and all its descendants are stopped while the lock is in doubt, and continued once it is
+safe. They are killed if the lock is lost (exit status 5) or if bastion dies. The lock is
+held until the last of them has ended.`,
 		Example: `  bastion lock /jobs/backup -- ./backup.sh
   bastion lock -n /jobs/hourly -- ./hourly.sh         # exit 1 if another machine is at it
   bastion lock --lock-delay 10s /db/primary -- ./db    # for a resource that checks no sequencers`,
@@ -48,13 +49,13 @@ the lock is released.`,
 			if want.delay > pb.MaxLockDelay {
 				return fmt.Errorf("--lock-delay may be at most %v", pb.MaxLockDelay)
 			}
-			want.path = args[0]
+			want.path, job.argv = args[0], args[1:]
 			if nonblock {
 				want.wait = 0
 			} else if !cmd.Flags().Changed("wait") {
 				want.wait = forever
 			}
-			return g.runHolding(want.path, args[1:], func(ctx context.Context, c *bastion.Client) (grant, error) { return g.acquire(ctx, c, want) })
+			return g.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return g.acquire(ctx, c, want) })
 		},
 	}
 	flags := cmd.Flags()
@@ -62,6 +63,7 @@ the lock is released.`,
 	flags.BoolVarP(&nonblock, "nonblock", "n", false, "exit 1 at once if the lock is busy")
 	flags.VarP((*duration)(&want.wait), "wait", "w", "exit 1 if the lock is still busy after this long")
 	flags.Var((*duration)(&want.delay), "lock-delay", "if this holder vanishes, keep others out for this much longer (at most 1m)")
+	job.addFlags(cmd)
 	return cmd
 }
 

@@ -6,10 +6,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // A job is bastion lock on /l, running a shell that has a child of its own and
-// ends with status 9 when given a line. Both ignore the SIGHUP that the kernel
+// ends both, with status 9, when given a line. Both ignore the SIGHUP that the kernel
 // sends to an orphaned group, so only we can be the cause of their death.
 type job struct {
 	*process
@@ -20,7 +21,7 @@ type job struct {
 func (c *cell) startJob() job {
 	c.t.Helper()
 	j := job{group: make([]int, 2)}
-	j.process = c.bastion("lock", "/l", "--", "sh", "-c", `trap "" HUP; sleep 300 & echo $PPID $$ $!; read line; exit 9`)
+	j.process = c.bastion("lock", "/l", "--", "sh", "-c", `trap "" HUP; sleep 300 & echo $PPID $$ $!; read line; kill $!; exit 9`)
 	j.stdout.await(c.t, "\n")
 	if _, err := fmt.Sscan(j.stdout.String(), &j.guardian, &j.group[0], &j.group[1]); err != nil {
 		c.t.Fatal(err)
@@ -48,14 +49,35 @@ func (c *cell) awaitWaiters(n int) {
 	eventually(c.t, fmt.Sprintf("%d wait for the lock", n), func() bool { return query[statResult](c, "stat", "/l").LockWaiters == n })
 }
 
-func TestLockKillsLeftoversBeforeTheRelease(t *testing.T) {
+func TestLockWaitsForLeftoversBeforeTheRelease(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	j := c.startJob()
 	witness := c.startWitness(j.group)
-	j.finish()
+	kill(t, j.group[0], syscall.SIGTERM)
+	j.stderr.await(t, "still running")
+	c.awaitWaiters(1)
+	kill(t, j.group[1], syscall.SIGTERM)
+	j.wantExit(143)
 	if states := witness.wantExit(0); states != "" {
 		t.Errorf("the next holder saw processes in states %q", states)
+	}
+}
+
+func TestLockSurvivesJeopardyWithNobodyReadingItsMessages(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--grace=45s")
+	holder := start(t, "sh", "-c", `exec 3>&1; { bastion --cell $0 lock /l -- sh -c 'echo $$; read line' 2>&1 >&3; echo status $? >&3; } | true`, c.Cell)
+	holder.stdout.await(t, "\n")
+	var pid int
+	fmt.Sscan(holder.stdout.String(), &pid)
+	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
+	awaitAll(t, stopped, pid)
+	time.Sleep(2 * time.Second) // the job is stopped at most a second before jeopardy is announced
+	kill(t, c.Processes[0].PID, syscall.SIGCONT)
+	io.WriteString(holder.stdin, "\n")
+	if out := holder.wantExit(0); !strings.HasSuffix(out, "status 0\n") {
+		t.Errorf("got %q, want status 0", out)
 	}
 }
 

@@ -5,22 +5,27 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/testcell"
 )
 
 // A console is a shell script on a terminal of its own.
 type console struct {
 	t        *testing.T
+	cell     *cell
 	keyboard io.Writer
 	screen   transcript
 }
 
-func startConsole(t *testing.T, script string) *console {
+func startConsole(t *testing.T, script string, cellFlags ...string) *console {
+	cell := startCell(t, cellFlags...)
 	sh := exec.Command("sh", "-c", script)
-	sh.Env = append(os.Environ(), "BASTION_CELL="+startCell(t).Cell)
+	sh.Env = append(os.Environ(), "BASTION_CELL="+cell.Cell)
 	tty, inside := openPseudoterminal(t)
 	defer inside.Close()
 	sh.Stdin, sh.Stdout, sh.Stderr = inside, inside, inside
@@ -28,7 +33,7 @@ func startConsole(t *testing.T, script string) *console {
 	if err := sh.Start(); err != nil {
 		t.Fatal(err)
 	}
-	c := &console{t: t, keyboard: tty}
+	c := &console{t: t, cell: cell, keyboard: tty}
 	go io.Copy(&c.screen, tty)
 	t.Cleanup(func() {
 		sh.Process.Kill()
@@ -123,4 +128,61 @@ func TestLockControlZ(t *testing.T) {
 		c.answer("name?", controlZ+"ann\n")
 		c.screen.await(t, "hello ann")
 	})
+}
+
+// The outer shell outlives the ^C, to report how the script ended.
+func TestControlCStopsTheScriptAroundALock(t *testing.T) {
+	t.Parallel()
+	const sleeper = `sh -c "echo held; exec sleep 300"`
+	for name, tc := range map[string]struct{ shell, line string }{
+		"sh":                        {"sh", "bastion lock /l -- " + sleeper},
+		"bash":                      {"bash", "bastion lock /l -- " + sleeper},
+		"through the holder":        {"bash", "bastion lock /l -- " + sleeper + " </dev/null"},
+		"nested":                    {"bash", "bastion lock /l -- bastion lock /inner -- " + sleeper},
+		"a command that cleans up":  {"sh", `bastion lock /l -- sh -c "trap \"exit 1\" INT; echo held; while :; do sleep 0.05; done"`},
+		"a job that ignores SIGINT": {"sh", `bastion lock /l -- sh -c "sleep 300 & echo held; wait"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testcell.Tool(t, tc.shell)
+			c := startConsole(t, fmt.Sprintf(`trap : INT; %s -c '%s; echo next step'; echo status $?; bastion lock /l -- echo free`, tc.shell, tc.line), "--session-lease=1m")
+			c.answer("held", controlC)
+			c.screen.await(t, "free")
+			if screen := c.screen.String(); strings.Contains(screen, "next step") || !strings.Contains(screen, "status 130") {
+				t.Error("the script was not interrupted")
+			}
+		})
+	}
+}
+
+func TestLockDoesNotInterruptTheScriptUnlessTheUserDid(t *testing.T) {
+	t.Parallel()
+	c := startConsole(t, `bastion lock /l -- sh -c 'kill -INT $$'; echo status $?`)
+	c.screen.await(t, "status 130")
+}
+
+func TestInteractiveShellSurvivesJeopardy(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]string{
+		"at its prompt":         "echo ready$((1+1))\n",
+		"with a foreground job": "sh -c 'echo ready$((1+1)); read x; echo got $x'\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testcell.Tool(t, "bash")
+			c := startConsole(t, `HISTFILE= bastion lock /l -- bash --norc; echo status $?; read y; echo goodbye $y`, "--grace=45s")
+			c.answer("bash", first)
+			c.screen.await(t, "ready2")
+			kill(t, c.cell.Processes[0].PID, syscall.SIGSTOP)
+			c.screen.await(t, "jeopardy")
+			kill(t, c.cell.Processes[0].PID, syscall.SIGCONT)
+			c.answer("safe again", "true\necho under $BASTION_SEQUENCER\n")
+			if strings.Contains(first, "read x") {
+				c.screen.await(t, "got true")
+			}
+			c.answer("under /l:exclusive", "exit 7\n")
+			c.answer("status 7", "bob\n")
+			c.screen.await(t, "goodbye bob")
+		})
+	}
 }

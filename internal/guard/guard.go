@@ -1,24 +1,32 @@
-// Package guard runs a command only while a session's lease protects it.
+// Package guard runs a job only while a session's lease protects it. The job is
+// a command and all its descendants, whatever process group or session they move to.
 //
-// The process that holds the lock cannot do this alone: it may be frozen or
-// killed at any instruction. So there are three, each in its own process group:
+// The process that holds the lock cannot do this alone, since it may be frozen
+// or killed at any instruction. So a second process stands between it and the job:
 //
-//	holder ── orders ──> guardian ── parent of ──> command
+//	holder ── orders ──> guardian ── parent of ──> command ──> descendants
 //	(Run)  <─ reports ── (Guardian)
 //
-// The holder never says "run" or "stop". After each renewal it says "the
-// command may run until T", on a clock that all processes of the machine share.
-// An order that is late, or never comes, therefore errs on the safe side:
+// The guardian is a subreaper: the kernel makes it the parent of every orphan
+// below it. No process can therefore leave the job, and the job has ended
+// exactly when the guardian has no children (see tree).
 //
-//   - Jeopardy, or a frozen holder: T passes and the guardian stops the group.
-//     A later T continues it.
-//   - The lock is lost, or the holder dies: the link closes and the guardian
-//     kills the group.
-//   - The guardian dies or is frozen: the holder signals the group itself.
-//   - Both die at once: on Linux the kernel kills the group (see tether).
+// The holder never says "run" or "stop". After each renewal it says when the
+// lease ends, on a clock that all processes of the machine share. An order that
+// is late, or never comes, therefore errs on the safe side:
 //
-// What is left to sequencers: a process that leaves the group or becomes another
-// user, both watchers frozen together, and the moment after a machine wakes.
+//   - In jeopardy, or if the holder is frozen, the guardian stops the job shortly
+//     before the lease ends. It continues the job when it is told of a renewal.
+//   - If the holder dies, the link closes and the guardian kills the job.
+//   - If the lock is lost or the guardian dies, the holder, which is a subreaper
+//     too, kills the job.
+//   - If the job has not been stopped when the lease ends, because the guardian
+//     is frozen or too slow, the kernel kills the guardian (see watchdog).
+//   - When the guardian dies, the kernel kills the job's process groups, so that
+//     the holder need not be alive or awake (see tripwires).
+//
+// All that is for Linux. On other systems the job is only the command's process
+// group, and the holder or the guardian must be running to stop it.
 package guard
 
 import (
@@ -27,13 +35,13 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
-	"time"
 
 	"github.com/tallowmere/bastion"
 )
 
-// ErrLost means that the command was killed because nothing protected it any more.
+// ErrLost means that the job was killed, or should have been, because nothing protected it any more.
 var ErrLost = errors.New("lock lost")
 
 // A StartError means that the command could not be started.
@@ -51,30 +59,46 @@ type Command struct {
 	// Guardian is the command line of a program that calls [Guardian] with
 	// the arguments that Run appends.
 	Guardian []string
-	// Signals, from [CatchSignals], are passed on to the command's group.
+	// Signals, from [CatchSignals], are passed on to the job.
 	Signals <-chan os.Signal
-	// OnState is told when the session goes into jeopardy, and when it is safe again.
-	OnState func(bastion.State)
+	// AllowSetuid lets the job gain privileges from set-uid programs, with which
+	// it may become a user whose processes we are not permitted to stop.
+	AllowSetuid bool
+	// Notify is given messages for the user, such as that the lock is in jeopardy.
+	Notify func(message string)
 }
 
-// Run runs the command under c's lease and returns its exit status, 128+n if
-// signal n ended it. By then the rest of its process group has been killed, so
-// the caller may release the lock.
-func Run(c *bastion.Client, cmd Command) (int, error) {
+// A Result tells how a job ended.
+type Result struct {
+	// Status is the command's exit status, or 128+n if signal n ended the job.
+	Status int
+	// Survivors are the processes that we were not permitted to kill. If there
+	// are any, Run also returns [ErrLost], and the lock should not be released.
+	Survivors []int
+
+	interrupted  bool // the user sent SIGINT, and the job died of it
+	missedSIGINT bool // ^C was typed while the job, and not our own process group, had the terminal
+}
+
+// Run runs the command under c's lease, and returns when the whole job has
+// ended, so that the caller may release the lock. A process may call it once.
+func Run(c *bastion.Client, cmd Command) (Result, error) {
+	below, err := adoptOrphans()
+	if err != nil {
+		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", err)}
+	}
 	link, guardian, err := startGuardian(cmd)
 	if err != nil {
-		return 0, &StartError{statusCannotRun, fmt.Sprintf("starting the guardian process: %v", err)}
+		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("starting the guardian process: %v", err)}
 	}
-	h := &holder{client: c, cmd: cmd, link: link, guardian: guardian, state: bastion.Safe, tty: openTerminal()}
-	status, err := h.supervise()
-	h.tty.reclaim(h.group)
-	h.tty.close()
-	link.close()
-	_ = guardian.Wait() // its report, or the lack of one, has told us everything
-	return status, err
+	defer link.close()
+	h := &holder{client: c, cmd: cmd, link: link, guardian: guardian, job: below, state: bastion.Safe, tty: openTerminal()}
+	defer h.tty.close()
+	go keepAwake(guardian)
+	return h.supervise()
 }
 
-func startGuardian(cmd Command) (*link, *exec.Cmd, error) {
+func startGuardian(cmd Command) (*link, *os.Process, error) {
 	ours, theirs, err := newLink()
 	if err != nil {
 		return nil, nil, err
@@ -84,105 +108,35 @@ func startGuardian(cmd Command) (*link, *exec.Cmd, error) {
 	g := exec.Command(cmd.Guardian[0], cmd.Guardian[1:]...)
 	g.Args = append(append(g.Args, strconv.Itoa(theirs)), cmd.Argv...)
 	g.Env, g.Stdin, g.Stdout, g.Stderr = cmd.Env, os.Stdin, os.Stdout, os.Stderr
-	// Whatever freezes or kills our whole job must miss the guardian.
+	// Whatever freezes or kills our whole process group must miss the guardian.
 	g.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := g.Start(); err != nil {
 		ours.close()
 		return nil, nil, err
 	}
-	return ours, g, nil
+	return ours, g.Process, nil
 }
 
-// holder is the side of the link that has the session.
-type holder struct {
-	client   *bastion.Client
-	cmd      Command
-	link     *link
-	guardian *exec.Cmd
-	tty      terminal
-	group    group // zero until the command has started
-	state    bastion.State
-}
-
-func (h *holder) supervise() (int, error) {
-	reports := receive[report](h.link)
-	changed := h.passOnLease()
+// keepAwake continues the guardian whenever somebody stops it, so that the
+// watchdog has no cause to end a job whose lock is safe. It reaps the guardian at the end.
+func keepAwake(guardian *os.Process) {
 	for {
-		select {
-		case <-changed:
-			changed = h.passOnLease()
-		case sig := <-h.cmd.Signals:
-			h.forward(sig.(syscall.Signal))
-		case r, ok := <-reports:
-			switch {
-			case !ok:
-				h.group.signal(syscall.SIGKILL)
-				return 0, fmt.Errorf("%w: the guardian process died, so the command was killed", ErrLost)
-			case r.Started != 0:
-				h.group = r.Started
-			case r.Stopped != 0:
-				h.followStop(r.Stopped)
-			default:
-				return h.outcome(r)
-			}
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(guardian.Pid, &status, syscall.WUNTRACED, nil)
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case err == nil && status.Stopped():
+			_ = guardian.Signal(syscall.SIGCONT)
+		default:
+			return
 		}
 	}
 }
 
-// passOnLease tells the guardian how things stand, and returns a channel that
-// closes when that changes.
-func (h *holder) passOnLease() <-chan struct{} {
-	// The clock is read first: a pause between these lines shortens the deadline.
-	asked := now()
-	state, left, changed := h.client.Lease()
-	switch state {
-	case bastion.Safe:
-		h.link.send(order{Until: asked + left - margin(left)})
-	case bastion.Jeopardy:
-		h.link.send(order{Until: longAgo})
-		h.group.signal(syscall.SIGSTOP)
-		h.tty.reclaim(h.group) // or ^C would go to a process that cannot hear it
-	default:
-		h.state = state
-		h.kill()
-		return nil
+// describe names processes in a message.
+func describe(pids []int) string {
+	if len(pids) == 1 {
+		return fmt.Sprintf("process %d", pids[0])
 	}
-	if state != h.state {
-		h.state = state
-		h.cmd.OnState(state)
-	}
-	return changed
-}
-
-// margin is how long before the end of the lease the command is stopped: time
-// for the guardian to be scheduled on a busy machine.
-func margin(left time.Duration) time.Duration {
-	return min(max(left/8, 50*time.Millisecond), time.Second)
-}
-
-func (h *holder) kill() {
-	h.group.signal(syscall.SIGKILL)
-	h.link.hangUp()
-	_ = h.guardian.Process.Signal(syscall.SIGCONT) // we are about to wait for it
-}
-
-func (h *holder) forward(sig syscall.Signal) {
-	if h.state == bastion.Jeopardy && (sig == syscall.SIGINT || sig == syscall.SIGTERM) {
-		// The command may not run its handler now, and the user will not wait.
-		h.kill()
-		return
-	}
-	h.link.send(order{Signal: sig})
-}
-
-// outcome interprets the guardian's last report. A command that finished by
-// itself did so under the lock, whatever has happened to the session since.
-func (h *holder) outcome(r report) (int, error) {
-	if r.Failure != "" {
-		return 0, &StartError{r.Status, r.Failure}
-	}
-	if err := h.client.Err(); err != nil && r.Status == SignalStatus(syscall.SIGKILL) {
-		return 0, fmt.Errorf("%w, so the command was killed: %w", ErrLost, err)
-	}
-	return r.Status, nil
+	return "processes " + strings.Trim(fmt.Sprint(pids), "[]")
 }

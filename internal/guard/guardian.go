@@ -5,20 +5,22 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
+	"os/signal"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// recheck is the longest that the guardian sleeps. Go's timers do not count
-// time that the machine spends suspended, and anybody may continue a stopped group.
-const recheck = 50 * time.Millisecond
+const (
+	// recheck is how often the guardian looks at the job. Go's timers do not count
+	// time that the machine spends suspended, and anybody may continue a stopped process.
+	recheck = 50 * time.Millisecond
+	// launchTimeout is how long a request to end waits for the command's exec, which may hang.
+	launchTimeout = time.Second
+)
 
-// Guardian is the main function of the process that [Run] starts. It returns
-// when the command's process group is gone.
+// Guardian is the main function of the process that [Run] starts. It returns when the job has ended.
 func Guardian(args []string) error {
 	self := os.Args[:len(os.Args)-len(args)]
 	launcher := len(args) > 0 && args[0] == launchWord
@@ -32,146 +34,262 @@ func Guardian(args []string) error {
 	if err != nil {
 		return fmt.Errorf("the guardian is started by bastion lock, not by hand: %w", err)
 	}
-	runtime.LockOSThread() // a tether is between threads
 	if launcher {
 		launch(openLink(fd), args[1:])
 		return nil
 	}
 	CatchSignals() // and drop them: a signal to every bastion process reaches the command through the holder
-	g := &guardian{self: self, link: openLink(fd)}
-	g.link.send(g.run(args[1:]))
+	g := &guardian{holder: openLink(fd)}
+	if err := g.start(self, args[1:]); err != nil {
+		g.report(report{Outcome: failure(err)})
+		return nil
+	}
+	g.watch()
 	return nil
 }
 
 type guardian struct {
-	self   []string // the command line that led to Guardian
-	link   *link
-	group  group
-	until  time.Duration // the command may run while now() is below this
-	paused atomic.Bool   // we have stopped the group, and owe it a SIGCONT
+	holder    *link
+	launcher  *link
+	job       *tree
+	group     group // the command's
+	watchdog  watchdog
+	tripwires tripwires
+
+	lease       lease
+	paused      bool  // the job may have been stopped, and is owed a SIGCONT
+	unstoppable []int // the processes that have run on since the job was paused
+
+	launched     <-chan *outcome  // yields when the launcher has become the command or failed; nil afterwards
+	heldSignals  []syscall.Signal // wait for that, since the launcher's runtime would swallow some
+	launchExpiry <-chan time.Time
+	endRequest   syscall.Signal // the last signal that asked the job to end
+	outcome      *outcome       // nil while the command itself runs
 }
 
-func (g *guardian) run(argv []string) report {
-	orders := receive[order](g.link)
-	for now() >= g.until {
-		o, ok := <-orders
-		switch {
-		case !ok:
-			return report{Status: SignalStatus(syscall.SIGKILL)}
-		case o.Signal != 0:
-			return report{Status: SignalStatus(o.Signal)}
-		}
-		g.until = o.Until
-	}
-	launcher, err := g.start(argv)
-	if err != nil {
-		return failure(err)
-	}
-	g.link.send(report{Started: g.group})
-	launcher.send(order{})
+func (g *guardian) report(r report) { _ = g.holder.send(r) } // the holder's death shows when we read
 
-	var failed report
-	launched := make(chan struct{})
-	go func() {
-		defer close(launched)
-		failed = <-receive[report](launcher) // an exec closes the link
-	}()
-	status := g.watch(orders, launched)
-	g.group.exterminate()
-	if <-launched; failed.Failure != "" {
-		return failed
+// start makes the command's process, which waits for an order before it becomes the command (see launch).
+func (g *guardian) start(self, argv []string) error {
+	var err error
+	if g.job, err = adoptOrphans(); err != nil {
+		return err
 	}
-	return report{Status: status}
-}
-
-// start makes the command's process, which waits for an order on the link (see launch).
-func (g *guardian) start(argv []string) (*link, error) {
-	holders, err := syscall.Getpgid(os.Getppid())
-	if err != nil {
-		return nil, err
+	if g.watchdog, err = newWatchdog(); err != nil {
+		return err
 	}
 	ours, theirs, err := newLink()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer syscall.Close(theirs)
-	cmd := exec.Command(g.self[0], slices.Concat(g.self[1:], []string{launchWord, strconv.Itoa(theirs)}, argv)...)
+	cmd := exec.Command(self[0], slices.Concat(self[1:], []string{launchWord, strconv.Itoa(theirs)}, argv)...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Foreground: interactive(group(holders)), Ctty: syscall.Stdin}
-	if err := tether(cmd); err != nil {
-		return nil, err
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		return err
 	}
-	g.group = group(cmd.Process.Pid)
-	return ours, nil
+	g.launcher, g.launched, g.group = ours, receive[*outcome](ours), group(cmd.Process.Pid)
+	g.job.setGroup(g.group)
+	markAsGuardian()
+	return g.tripwires.add(g.group)
 }
 
-// watch obeys orders and the clock until the command itself has ended.
-// Signals are held until launched is closed, or the launcher's runtime would swallow some.
-func (g *guardian) watch(orders <-chan order, launched <-chan struct{}) int {
-	var held []syscall.Signal // each once
-	exited := make(chan int, 1)
-	go func() { exited <- g.reap() }()
+// watch obeys orders and the clock until the job has ended or the holder has died.
+func (g *guardian) watch() {
+	orders := receive[order](g.holder)
+	command, jobEnded := reap(g.group)
+	continued := make(chan os.Signal, 1)
+	signal.Notify(continued, syscall.SIGCONT)
+	var stopNoticed <-chan time.Time
+	g.obey(<-orders) // the first is a lease, without which we would stop the launcher
+	g.report(report{Started: g.group})
 	for {
 		select {
-		case status := <-exited:
-			return status
 		case <-time.After(g.enforce()):
-		case <-launched:
-			launched = nil
-			for _, sig := range held {
-				g.group.signal(sig)
-			}
 		case o, ok := <-orders:
+			if !ok {
+				g.job.kill()
+				return
+			}
+			g.obey(o)
+		case <-continued:
+			g.paused = true // an enclosing guardian has left it to us to continue our job
+		case failed := <-g.launched:
+			g.launchEnded(failed)
+		case <-g.launchExpiry:
+			g.outcome = killedBy(g.endRequest)
+			g.job.kill()
+		case status := <-command:
+			stopNoticed = g.commandChanged(status)
+		case <-stopNoticed:
+			g.reportSIGSTOP()
+		case <-jobEnded:
+			g.finish()
+			return
+		}
+	}
+}
+
+func (g *guardian) obey(o order) {
+	switch {
+	case o.Lease != nil:
+		g.lease = *o.Lease
+	case o.Launch:
+		_ = g.launcher.send(o) // its death shows when it is reaped
+	case o.Signal == syscall.SIGCONT:
+		g.paused = true // enforce continues the job, if it may run
+	case o.Signal != 0:
+		g.passOn(o.Signal)
+	}
+}
+
+// enforce stops or continues the job, and returns how soon to do so again. The
+// watchdog is armed from before the job continues until it is known to be stopped.
+func (g *guardian) enforce() time.Duration {
+	began := now()
+	if began >= g.lease.StopAt {
+		g.pause()
+		g.tripwires.update(g.job)
+		return max(recheck, now()-began)
+	}
+	g.watchdog.arm(g.lease.End)
+	if g.paused {
+		g.job.resume()
+		g.paused, g.unstoppable = false, nil
+	}
+	g.tripwires.update(g.job)
+	return min(g.lease.StopAt-now(), recheck)
+}
+
+func (g *guardian) pause() {
+	g.paused = true
+	stopped, refused := g.job.stop()
+	if stopped {
+		g.watchdog.disarm()
+	}
+	if len(refused) > 0 && g.unstoppable == nil {
+		g.unstoppable = refused
+		g.report(report{Unstoppable: refused})
+	}
+}
+
+// passOn sends a user's signal to the command's group or, once the command has ended, to all that it left.
+func (g *guardian) passOn(sig syscall.Signal) {
+	ends := sig == syscall.SIGINT || sig == syscall.SIGTERM
+	if ends {
+		g.endRequest = sig
+	}
+	switch {
+	case g.launched != nil:
+		if !slices.Contains(g.heldSignals, sig) {
+			g.heldSignals = append(g.heldSignals, sig)
+		}
+		if ends && g.launchExpiry == nil {
+			g.launchExpiry = time.After(launchTimeout)
+		}
+	case g.outcome == nil:
+		g.group.signal(sig)
+	default:
+		if ends {
+			g.outcome = killedBy(sig) // the command's own status would claim that the job was done
+		}
+		g.signalLeftovers(sig, 0)
+	}
+}
+
+// signalLeftovers signals the job's processes outside one group. An interrupt
+// kills them all instead, since a shell's background processes ignore SIGINT.
+func (g *guardian) signalLeftovers(sig syscall.Signal, except group) {
+	if sig == syscall.SIGINT {
+		g.job.kill()
+	} else {
+		g.job.signal(sig, except)
+	}
+}
+
+func (g *guardian) launchEnded(failed *outcome) {
+	g.launched, g.launchExpiry = nil, nil
+	if failed != nil {
+		g.outcome = failed
+		return
+	}
+	for _, sig := range g.heldSignals {
+		g.passOn(sig)
+	}
+}
+
+// commandChanged acts on a stop or the end of the command. After a SIGSTOP it
+// returns a timer, since only time tells whether a guardian sent it.
+func (g *guardian) commandChanged(status syscall.WaitStatus) <-chan time.Time {
+	switch {
+	case !status.Stopped():
+		g.commandEnded(status)
+	case status.StopSignal() == syscall.SIGSTOP:
+		return time.After(2 * recheck)
+	default:
+		g.report(report{Stopped: status.StopSignal()})
+	}
+	return nil
+}
+
+// reportSIGSTOP reports a command that stopped itself, as some editors do on ^Z.
+// If our holder is stopped as well, it was an enclosing guardian's doing.
+func (g *guardian) reportSIGSTOP() {
+	if !g.paused && isStopped(int(g.group)) && !isStopped(os.Getppid()) {
+		g.report(report{Stopped: syscall.SIGSTOP})
+	}
+}
+
+func (g *guardian) commandEnded(status syscall.WaitStatus) {
+	if g.launched != nil {
+		g.launchEnded(<-g.launched)
+	}
+	switch {
+	case g.outcome != nil:
+	case status.Signaled():
+		g.outcome = killedBy(status.Signal())
+	default:
+		g.outcome = &outcome{Status: status.ExitStatus()}
+	}
+	g.report(report{CommandEnded: true})
+	if g.outcome.Signal == syscall.SIGINT {
+		g.endRequest = syscall.SIGINT // a ^C goes straight to a command that has the terminal
+	}
+	if g.endRequest != 0 {
+		g.signalLeftovers(g.endRequest, g.group) // that group has had it
+	}
+}
+
+func (g *guardian) finish() {
+	g.watchdog.disarm()
+	g.tripwires.keepOnly(nil)
+	g.outcome.Unprotected = g.unstoppable != nil
+	g.report(report{Outcome: g.outcome})
+}
+
+// reap collects our children, adopted ones included. It delivers each stop of
+// the command and its end, and after that closes jobEnded once the job is gone.
+func reap(leader group) (command <-chan syscall.WaitStatus, jobEnded <-chan struct{}) {
+	changes, ended := make(chan syscall.WaitStatus), make(chan struct{})
+	go func() {
+		defer close(ended)
+		for awaited := int(leader); ; {
+			var status syscall.WaitStatus
+			pid, err := syscall.Wait4(-1, &status, syscall.WUNTRACED, nil)
 			switch {
-			case !ok:
-				g.group.signal(syscall.SIGKILL)
-				return <-exited
-			case o.Signal == syscall.SIGCONT:
-				g.paused.Store(true) // enforce continues it, if it may run
-			case o.Signal == 0:
-				g.until = o.Until
-			case launched == nil:
-				g.group.signal(o.Signal)
-			case !slices.Contains(held, o.Signal):
-				held = append(held, o.Signal)
+			case errors.Is(err, syscall.ECHILD) && awaited == 0:
+				awaitUnadopted(leader)
+				return
+			case err != nil && !errors.Is(err, syscall.EINTR):
+				panic(fmt.Sprintf("guard: lost track of the command: %v", err))
+			case pid == awaited:
+				changes <- status
+				if !status.Stopped() {
+					awaited = 0 // a later process may be given the same number
+				}
 			}
 		}
-	}
-}
-
-// enforce stops or continues the group, and returns how soon to do so again.
-// Nothing else ever continues it.
-func (g *guardian) enforce() time.Duration {
-	left := g.until - now()
-	if left <= 0 {
-		g.paused.Store(true)
-		g.group.signal(syscall.SIGSTOP)
-		return recheck
-	}
-	if g.paused.Load() {
-		g.group.signal(syscall.SIGCONT)
-		g.paused.Store(false)
-	}
-	return min(left, recheck)
-}
-
-// reap waits for the command to end, collecting adopted orphans meanwhile. It
-// reports the stops that were not our doing.
-func (g *guardian) reap() int {
-	for {
-		var ws syscall.WaitStatus
-		pid, err := syscall.Wait4(-1, &ws, syscall.WUNTRACED, nil)
-		switch {
-		case errors.Is(err, syscall.EINTR):
-		case err != nil:
-			panic(fmt.Sprintf("guard: lost track of the command: %v", err))
-		case pid != int(g.group):
-		case ws.Exited():
-			return ws.ExitStatus()
-		case ws.Signaled():
-			return SignalStatus(ws.Signal())
-		case ws.Stopped() && (ws.StopSignal() != syscall.SIGSTOP || !g.paused.Load()):
-			g.link.send(report{Stopped: ws.StopSignal()})
-		}
-	}
+	}()
+	return changes, ended
 }

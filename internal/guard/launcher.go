@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 )
 
@@ -18,29 +19,32 @@ const (
 const launchWord = "launch"
 
 // launch is the first moment of the command's process. A group has no number
-// until its leader exists, and so cannot be tethered or made known to the holder
-// until then. The launcher waits for both, and only then becomes the command.
-// It returns if it could not.
+// until its leader exists, and so cannot have a tripwire or the terminal until
+// then. The launcher waits for both, and only then becomes the command. It
+// returns if it could not.
 func launch(guardian *link, argv []string) {
-	if _, ok := <-receive[order](guardian); ok {
-		guardian.send(failure(become(argv)))
+	if o, ok := <-receive[order](guardian); ok {
+		_ = guardian.send(failure(become(argv, o.AllowSetuid)))
 	}
 }
 
-func become(argv []string) error {
+func become(argv []string, allowSetuid bool) error {
 	path, err := exec.LookPath(argv[0])
 	if err != nil && !errors.Is(err, exec.ErrDot) { // the user's PATH asks for it, and a shell would obey
 		return err
 	}
-	if err := keepTether(); err != nil {
-		return err
+	if !allowSetuid {
+		runtime.LockOSThread() // the restriction is on a thread, which must be the one that calls exec
+		if err := forbidSetuid(); err != nil {
+			return err
+		}
 	}
 	return &fs.PathError{Op: "exec", Path: path, Err: syscall.Exec(path, argv, os.Environ())}
 }
 
-func failure(err error) report {
+func failure(err error) *outcome {
 	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
-		return report{Status: statusNotFound, Failure: err.Error()}
+		return &outcome{Status: statusNotFound, Failure: err.Error()}
 	}
-	return report{Status: statusCannotRun, Failure: err.Error()}
+	return &outcome{Status: statusCannotRun, Failure: err.Error()}
 }

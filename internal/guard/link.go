@@ -10,22 +10,41 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An order goes from the holder to the guardian, with one field set. An empty one starts a launcher.
+// An order goes from the holder to the guardian, with one of Lease, Signal and Launch set.
 type order struct {
-	Until  time.Duration  // the command may run until this reading of now
-	Signal syscall.Signal // pass this on
+	Lease       *lease         // replaces the last one
+	Signal      syscall.Signal // pass this on
+	Launch      bool           // the launcher may become the command
+	AllowSetuid bool           // goes with Launch
 }
 
-// A report goes from the guardian to the holder. The last has neither Started nor Stopped.
+// A lease says how long the job may run, in readings of now. The zero lease has always run out.
+type lease struct {
+	StopAt time.Duration // the guardian begins to stop the job
+	End    time.Duration // the job must be stopped or dead
+}
+
+// A report goes from the guardian to the holder, with one field set.
 type report struct {
-	Started group          // the command runs, in this group
-	Stopped syscall.Signal // the terminal, or somebody else, stopped it
-	Status  int            // it ended so, and its group is gone
-	Failure string         // why it never ran
+	Started      group          // the launcher waits, in this group
+	Stopped      syscall.Signal // the terminal, or somebody else, stopped the command
+	Unstoppable  []int          // these processes should be stopped, and are not
+	CommandEnded bool           // its descendants may not have
+	Outcome      *outcome       // the whole job has ended; this is the last report
 }
 
-// longAgo is a deadline that has always passed.
-const longAgo time.Duration = 0
+// An outcome is how a job ended.
+type outcome struct {
+	Status      int
+	Signal      syscall.Signal // what ended it, if a signal did
+	Failure     string         // why it never ran
+	Unprotected bool           // it should have been stopped at the time
+}
+
+func killedBy(sig syscall.Signal) *outcome { return &outcome{Status: SignalStatus(sig), Signal: sig} }
+
+// sendTimeout is how long a message waits for room in a socket whose reader is frozen.
+const sendTimeout = 5 * time.Second
 
 // now reads a clock that, unlike Go's own, has the same origin in every process.
 func now() time.Duration {
@@ -53,14 +72,15 @@ func newLink() (ours *link, theirs int, err error) {
 
 func openLink(fd int) *link {
 	syscall.CloseOnExec(fd)
+	_ = syscall.SetNonblock(fd, true) // which deadlines need
 	return &link{os.NewFile(uintptr(fd), "guardian link")}
 }
 
-// send ignores errors: they mean that the other side is dead, which receive tells.
-func (l *link) send(message any) { _ = json.NewEncoder(l.file).Encode(message) }
-
-// hangUp looks to the other side like our death, but its answer can still be read.
-func (l *link) hangUp() { _ = syscall.Shutdown(int(l.file.Fd()), syscall.SHUT_WR) }
+// send fails if the other side is dead, which receive also tells, or has long stopped reading.
+func (l *link) send(message any) error {
+	_ = l.file.SetWriteDeadline(time.Now().Add(sendTimeout))
+	return json.NewEncoder(l.file).Encode(message)
+}
 
 func (l *link) close() { _ = l.file.Close() }
 

@@ -9,6 +9,8 @@ import (
 
 // CatchSignals diverts the signals that are meant for the command. One that was
 // ignored when we started, as under nohup, stays so for the command too.
+//
+// It also makes a write to a closed stderr fail, where SIGPIPE would end this process and the job with it.
 func CatchSignals() <-chan os.Signal {
 	meant := []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
 	caught := make(chan os.Signal, len(meant))
@@ -17,6 +19,7 @@ func CatchSignals() <-chan os.Signal {
 			signal.Notify(caught, sig)
 		}
 	}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the command would inherit an ignored one
 	return caught
 }
 
@@ -32,13 +35,7 @@ func (g group) signal(sig syscall.Signal) {
 	}
 }
 
-// exterminate kills the group, and waits for those members that are our
-// children. On Linux that is all of them, since we adopt the orphans.
-func (g group) exterminate() {
-	g.signal(syscall.SIGKILL)
-	for {
-		if _, err := syscall.Wait4(-int(g), nil, 0, nil); err != nil && !errors.Is(err, syscall.EINTR) {
-			return
-		}
-	}
-}
+func (g group) empty() bool { return !exists(-int(g)) }
+
+// exists takes a process's number or, as kill(2) does, the negative of a group's.
+func exists(pid int) bool { return !errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) }

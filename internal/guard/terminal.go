@@ -54,11 +54,24 @@ func (t terminal) close() {
 
 // pass moves the foreground, if from has it, and reports whether it did.
 func (t terminal) pass(from, to group) bool {
-	return from != 0 && foreground(int(t)) == from && unix.IoctlSetPointerInt(int(t), unix.TIOCSPGRP, int(to)) == nil
+	return from != 0 && to != 0 && foreground(int(t)) == from && unix.IoctlSetPointerInt(int(t), unix.TIOCSPGRP, int(to)) == nil
 }
 
 func (t terminal) lend(to group) bool      { return t.pass(ownGroup(), to) }
 func (t terminal) reclaim(from group) bool { return t.pass(from, ownGroup()) }
+
+// reclaimTerminal takes the terminal from whichever of the job's groups has it or
+// died with it, and returns that group. An interactive shell gives it to groups of its own.
+func (h *holder) reclaimTerminal() group {
+	g := foreground(int(h.tty))
+	if g == 0 || g == ownGroup() {
+		return 0
+	}
+	if (g == h.group || g.empty() || h.job.groups()[g]) && h.tty.reclaim(g) {
+		return g
+	}
+	return 0
+}
 
 // followStop makes a stop of the command look to the shell like a stop of our job.
 func (h *holder) followStop(sig syscall.Signal) {
@@ -74,7 +87,7 @@ func (h *holder) followStop(sig syscall.Signal) {
 	default:
 		return // whoever stopped it will continue it
 	}
-	h.link.send(order{Signal: syscall.SIGCONT})
+	h.send(order{Signal: syscall.SIGCONT})
 }
 
 // suspend stops our job until the shell continues it. If there is no shell to

@@ -15,6 +15,9 @@ type catcher struct{ pkg, test string }
 
 func script(name string) catcher { return catcher{"master", "TestScripts/" + name} }
 
+// command is a test of the bastion program itself.
+func command(test string) catcher { return catcher{"../cmd/bastion", test} }
+
 // An outcome is what came of running a catcher. Only failed is a catch.
 type outcome string
 
