@@ -71,6 +71,8 @@ This rests on the operator keeping `--members` up to date as the cell grows, and
   would not restart with its old command lines. The log now remembers who was removed, and those names are not counted. The price is that a cell which shrinks
   to three and grows again under the same names is not guarded against two disks returning to that time, together with a third that has heard nothing since.
 - **"A client can keep to the first cell that it meets."** A stray replica among its addresses would then capture it for good. It keeps to the cell that opens its session.
+- **"An empty disk is excused until its admission commits."** If that committed before the others' admissions, the cell waited for its snapshot after all. Reading the code
+  beside the model found it (`TestRestartedCellServesBeforeAnEmptyDiskIsFilled`).
 - Random histories found a replica whose log recalled its member's id but not its cell's. It answered, and was never heeded.
 - A directed test found that a founder rolled back to its `init` could not rejoin once all the other founders had been replaced. It now asks whoever calls on it.
 

@@ -10,6 +10,9 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// ErrUnknownEntry means that a later release wrote an entry of the log.
+var ErrUnknownEntry = errors.New("unknown kind of log entry")
+
 // An Entry is a committed entry of the log.
 type Entry struct {
 	Index, Term uint64
@@ -43,7 +46,7 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 	case e.Data[0] == tagAdmission:
 		next.admissions, err = p.admissions.after(e)
 	default:
-		err = errors.New("unknown kind of log entry")
+		err = ErrUnknownEntry
 	}
 	return next, data, err
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -32,14 +33,16 @@ func (n *Node) wellFormed(msg *pb.PeerMessage) bool {
 		(msg.Term != 0 || msg.Kind == pb.PeerMessage_REFUSAL) && max(msg.Term, msg.Index, msg.Commit, msg.RejectHint) <= maxCounter
 }
 
-// entriesFit reports whether a master could have sent m's entries.
-func entriesFit(m *raftpb.Message) bool {
+// checkAppend returns an error unless a master of this release could have sent m's entries.
+func checkAppend(m *raftpb.Message) error {
 	if len(m.Entries) == 0 {
-		return true
+		return nil
 	}
 	// Entry 1 is the founding, which travels only in snapshots.
-	return m.GetIndex() > 0 && m.Entries[len(m.Entries)-1].GetTerm() <= m.GetTerm() &&
-		checkEntries(m.GetIndex(), m.GetLogTerm(), m.Entries) == nil
+	if m.GetIndex() == 0 || m.Entries[len(m.Entries)-1].GetTerm() > m.GetTerm() {
+		return errors.New("log entries are out of range")
+	}
+	return checkEntries(m.GetIndex(), m.GetLogTerm(), m.Entries)
 }
 
 func toRaft(msg *pb.PeerMessage) *raftpb.Message {

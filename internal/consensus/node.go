@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
@@ -134,7 +136,11 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 // follow takes in an append or a heartbeat.
 func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
 	m := toRaft(msg)
-	if !entriesFit(m) || n.master != nil && msg.Term == n.term {
+	err := checkAppend(m)
+	if errors.Is(err, ErrUnknownEntry) && msg.Term >= n.term {
+		n.out.Unreadable = fmt.Errorf("cannot read the entries from %s: %w", msg.From, err)
+	}
+	if err != nil || n.master != nil && msg.Term == n.term {
 		return
 	}
 	if msg.Term >= n.term {

@@ -146,13 +146,18 @@ func (n *Node) isHeldByQuorum(index uint64) bool {
 
 // weighCopy returns what m adds to the commit of the entry at index. No run
 // counts until it holds the entry that admits it, and so all that came before.
+// But one that is lost is excused meanwhile, or a cell that has restarted would
+// have to wait until that run had been sent a snapshot.
 func (n *Node) weighCopy(m Member, index uint64) support {
-	_, match := n.progress(m)
+	latest, match := n.progress(m)
 	weight := n.weighRun(m)
-	if weight != excused && match < max(index, n.electorate.admissions[m.ID].index) {
-		return absent
+	switch {
+	case weight == absent, match >= max(index, n.electorate.admissions[m.ID].index):
+		return weight
+	case latest.standing == lost:
+		return excused
 	}
-	return weight
+	return absent
 }
 
 // progress returns the latest run of m that the master has met, which may be

@@ -34,6 +34,10 @@ type Ready struct {
 	// waiting for an input.
 	More bool
 
+	// Unreadable, unless nil, says that the master has sent what only a later
+	// release can read. This replica can make no progress, and should halt.
+	Unreadable error
+
 	// Notices are changes of role and standing, worded for the operator's log.
 	Notices []string
 

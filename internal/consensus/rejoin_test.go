@@ -310,6 +310,22 @@ func TestTwoRolledBackDisksLoseNothingInAFullRestart(t *testing.T) {
 	c.settle()
 }
 
+// The admission of the replica with the empty disk commits before those of the others.
+func TestRestartedCellServesBeforeAnEmptyDiskIsFilled(t *testing.T) {
+	c, _, _ := servingCell(t, 5)
+	c.crash(c.replicas...)
+	master, empty := c.replicas[0], c.replicas[1]
+	empty.disk, c.streamTime = image{}, time.Hour
+	master.syncTime = 50 * time.Millisecond
+	c.start(c.replicas...)
+	master.forceElection()
+	c.hold(func(m *pb.PeerMessage) bool { return m.To == master.name && m.From != empty.name })
+	c.run(60 * time.Millisecond) // so that the master's disk takes their admissions in a later sync
+	c.intercept = nil
+	c.await("the master serves", master.holdsLease)
+	c.write(master, 1)
+}
+
 func TestOperatorVouchesForAWaitingCell(t *testing.T) {
 	c, _, rest := servingCell(t, 5)
 	c.crash(c.replicas...)

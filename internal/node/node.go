@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // saveEvery is how far the store trails the log. The log alone makes a change
@@ -203,6 +204,9 @@ func (n *Node) advance(now clock.Instant) (more bool) {
 	}
 	for _, text := range rd.Notices {
 		n.out.Notice(text)
+	}
+	if rd.Unreadable != nil {
+		n.Halt(now, fmt.Errorf("%w: %w", version.ErrUnsupported, rd.Unreadable))
 	}
 	for _, text := range rd.Warnings {
 		n.out.Warn(text)

@@ -131,6 +131,19 @@ func TestReplicaHaltsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 	}
 }
 
+func TestReplicaHaltsAtAnUnknownKindOfEntry(t *testing.T) {
+	c, rs := settledCell(t, 3)
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		m = proto.CloneOf(m)
+		if m.To == rs[1].name && len(m.Entries) > 0 {
+			m.Entries[0].Data = []byte{99}
+		}
+		return m
+	}
+	c.run(time.Second)
+	rs[1].wantHalted(version.ErrUnsupported)
+}
+
 // appendToEntries adds bytes to every batch on its way to a replica, and notes the index of the first.
 func (c *cell) appendToEntries(to *replica, addition []byte) (first *uint64) {
 	const batchTag = 1 // see consensus/entry.go
