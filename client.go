@@ -115,6 +115,10 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 // Redial opens a new session in place of this one, which must have ended. It is
 // Dial with the same arguments, and also tries the replicas that this client has
 // learned of, since those that it was given may have been replaced long ago.
+//
+// The new session is with the same cell, never with another of the same name, whose
+// locks would exclude nobody in this one. If most of the addresses given to Dial now
+// lead to another cell, as after a restore, Redial fails with ErrInvalid. Call Dial then.
 func (c *Client) Redial(ctx context.Context) (*Client, error) {
 	if c.Err() == nil {
 		return nil, fmt.Errorf("%w: the session has not ended; use Dial for a second one", ErrInvalid)
@@ -128,11 +132,22 @@ func (c *Client) Redial(ctx context.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	connector.cell, connector.book.replicas = c.connector.cell, slices.Clone(c.connector.book.replicas)
+	connector.caller, connector.book.replicas = c.connector.caller, slices.Clone(c.connector.book.replicas)
 	return open(ctx, c.cell, c.options, connector)
 }
 
+// open returns a session that is Safe. One that took longer than a lease to open begins in
+// jeopardy, and may expire. Nobody has used it, so another can take its place.
 func open(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
+	for {
+		c, err := openOnce(ctx, cell, o, connector)
+		if !errors.Is(err, ErrExpired) {
+			return c, err
+		}
+	}
+}
+
+func openOnce(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -155,7 +170,7 @@ func open(ctx context.Context, cell string, o options, connector *connector) (*C
 
 	if err := c.awaitSafe(ctx); err != nil {
 		c.abandon()
-		if refusal := context.Cause(ctx); errors.Is(refusal, ErrPermission) {
+		if refusal := context.Cause(ctx); errors.Is(refusal, ErrPermission) || errors.Is(refusal, ErrInvalid) {
 			return nil, refusal
 		}
 		if refusal := c.session.Refusal(); refusal != nil {

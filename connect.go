@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -28,7 +29,11 @@ type connector struct {
 	untried []string // in this round
 	rounds  int      // begun since a connection was last of use
 	timeout time.Duration
-	refusal error // of our credentials, or by us of a server's, since a connection was last made
+
+	// These two are about the given addresses only, since a learned one may have passed
+	// to a stranger long ago. Both are forgotten when a server of the cell answers.
+	refusal   error           // why to give up: a want of trust, or that the cell has been replaced
+	otherCell map[string]bool // the addresses that led to another cell when last tried
 
 	metID uint64 // the cell's id in the latest Welcome
 
@@ -52,7 +57,7 @@ type line struct {
 
 func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
-	return &connector{caller: caller{dial: o.dial, principal: o.principal}, book: book, timeout: dialTimeout}, err
+	return &connector{caller: caller{dial: o.dial, principal: o.principal}, book: book, timeout: dialTimeout, otherCell: map[string]bool{}}, err
 }
 
 func (c caller) call(ctx context.Context, addr string, secret uint64) (line, error) {
@@ -81,11 +86,26 @@ func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
 	if err == nil || l.welcome.GetError().GetCode() == pb.Code_OVERLOADED {
 		k.learn(l)
 		k.refusal = nil
-	} else if errors.Is(err, ErrPermission) {
-		k.refusal = err
+		clear(k.otherCell)
+	} else if slices.Contains(k.book.given, addr) {
+		k.noteFailure(l, err)
 	}
 	k.book.tried(addr)
 	return l, err
+}
+
+// noteFailure records whether a failure at a given address is a reason to give up. A minority
+// that lead to another cell is none: our own may only be down, and they may have been reused.
+func (k *connector) noteFailure(l line, err error) {
+	if l.welcome != nil && wire.CheckCell(l.welcome, &pb.Hello{Cell: k.cell, CellId: k.cellID}) != nil {
+		k.otherCell[l.addr] = true
+	} else {
+		delete(k.otherCell, l.addr)
+	}
+	replaced := k.otherCell[l.addr] && 2*len(k.otherCell) > len(k.book.given)
+	if replaced || errors.Is(err, ErrPermission) {
+		k.refusal = err
+	}
 }
 
 func (k *connector) pause(ctx context.Context, secret uint64) {
@@ -116,7 +136,7 @@ func (k *connector) shunned() error {
 func (k *connector) worked() { k.untried, k.rounds, k.timeout = nil, 0, dialTimeout }
 
 // stayConnected keeps the session on some connection until ctx ends. It
-// calls shunned after each round in vain for want of trust, and goes on trying.
+// calls shunned after each round that gave a reason to give up, and goes on trying.
 func (c *Client) stayConnected(ctx context.Context, k *connector, shunned func(error)) {
 	defer close(c.stopped)
 	for ctx.Err() == nil {

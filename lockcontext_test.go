@@ -2,9 +2,6 @@ package bastion_test
 
 import (
 	"context"
-	"net"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,27 +76,4 @@ func TestLockContextNeedsNoTimerToEnd(t *testing.T) {
 	default:
 		t.Error("the lock has moved, and Done is not closed")
 	}
-}
-
-func TestRedialFindsTheCellWithoutTheAddressThatItWasGiven(t *testing.T) {
-	t.Parallel()
-	cell := bastiontest.Start(t)
-	ctx := cell.Context()
-	const given = "gone.invalid:1"
-	first, _, _ := strings.Cut(cell.Addrs(), ",")
-	var gone atomic.Bool
-	dialer := bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr == given && gone.Load() {
-			return nil, net.ErrClosed
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", strings.Replace(addr, given, first, 1))
-	})
-	old := expect.That(bastion.Dial(ctx, given, dialer)).OK(t)
-	expect.That(old.Redial(ctx)).Fails(t, bastion.ErrInvalid)
-	is(t, old.Close(), nil)
-
-	gone.Store(true)
-	c := expect.That(old.Redial(ctx)).OK(t)
-	equal(t, c.ID() > old.ID(), true)
-	is(t, c.Close(), nil)
 }

@@ -55,11 +55,21 @@ type Term struct {
 //
 // The one option of use is bastion.LockDelay.
 func Campaign(ctx context.Context, c *bastion.Client, dir string, opts ...bastion.LockOption) (*Term, error) {
-	if _, err := c.Mkdir(ctx, dir, bastion.Parents()); errors.Is(err, bastion.ErrExists) {
-		return nil, fmt.Errorf("%s: %w; an election needs one", dir, bastion.ErrNotDir)
-	} else if err != nil {
+	if err := makeDir(ctx, c, dir); err != nil {
 		return nil, err
 	}
+	return awaitTurn(ctx, c, dir, opts)
+}
+
+func makeDir(ctx context.Context, c *bastion.Client, dir string) error {
+	_, err := c.Mkdir(ctx, dir, bastion.Parents())
+	if errors.Is(err, bastion.ErrExists) {
+		return fmt.Errorf("%s: %w; an election needs one", dir, bastion.ErrNotDir)
+	}
+	return err
+}
+
+func awaitTurn(ctx context.Context, c *bastion.Client, dir string, opts []bastion.LockOption) (*Term, error) {
 	lock, err := c.Acquire(ctx, dir, opts...)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,10 @@ const (
 	// resignTimeout bounds each of Lead's waits for the cell as it returns.
 	resignTimeout = 5 * time.Second
 	redialPause   = time.Second
+
+	// A write that is refused for a quota is tried again every quotaPause, for quotaTimeout.
+	quotaPause   = 250 * time.Millisecond
+	quotaTimeout = 30 * time.Second
 )
 
 // Lead takes part in the election at dir, and runs serve whenever this program
@@ -32,7 +36,8 @@ const (
 //
 // If serve returns while its context is live, Lead resigns and returns its result.
 // If ctx ends, Lead waits for serve, resigns, and returns an error that wraps ctx's.
-// It also fails if the cell refuses the candidate, or if the session in use is closed.
+// It also fails if the cell refuses the candidate (for a quota, only after 30 s of trying),
+// if another cell has taken its place (see Redial), or if the session in use is closed.
 // If the cell cannot confirm a resignation within seconds, Lead returns without that,
 // and the lock moves on when the cell can be reached or the session ends.
 //
@@ -68,13 +73,13 @@ type candidate struct {
 
 // stand campaigns and leads on one session. It reports whether it stopped because that expired.
 func (k candidate) stand(ctx context.Context, c *bastion.Client) (expired bool, err error) {
-	term, err := Campaign(ctx, c, k.dir, k.opts...)
+	term, err := k.campaign(ctx, c)
 	if err != nil {
 		return errors.Is(err, bastion.ErrExpired), err
 	}
 	defer briefly(ctx, term.Resign)
 	if k.address != "" {
-		err = term.Publish(ctx, k.address)
+		err = retryOverQuota(ctx, func() error { return term.Publish(ctx, k.address) })
 	}
 	for err == nil {
 		var interrupted bool
@@ -90,6 +95,36 @@ func (k candidate) stand(ctx context.Context, c *bastion.Client) (expired bool, 
 		err = term.outwaitJeopardy(ctx)
 	}
 	return errors.Is(err, bastion.ErrExpired), err
+}
+
+// campaign is Campaign with each write retried by itself, since a quota may leave room for only one at a time.
+func (k candidate) campaign(ctx context.Context, c *bastion.Client) (term *Term, err error) {
+	err = retryOverQuota(ctx, func() error { return makeDir(ctx, c, k.dir) })
+	if err != nil {
+		return nil, err
+	}
+	err = retryOverQuota(ctx, func() error {
+		term, err = awaitTurn(ctx, c, k.dir, k.opts)
+		return err
+	})
+	return term, err
+}
+
+// retryOverQuota repeats a write that a quota refuses. A principal's rate of writes is shared
+// by all of its programs, so a busy moment in any of them could otherwise end every candidacy.
+// It gives up in the end, because a winner that can never publish must let the next one try.
+func retryOverQuota(ctx context.Context, write func() error) error {
+	for waited := time.Duration(0); ; waited += quotaPause {
+		err := write()
+		if !errors.Is(err, bastion.ErrLimit) || waited >= quotaTimeout {
+			return err
+		}
+		select {
+		case <-time.After(quotaPause):
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err)
+		}
+	}
 }
 
 // standAndClose is stand on a session that Lead opened.
@@ -129,7 +164,7 @@ func (t *Term) outwaitJeopardy(ctx context.Context) error {
 func redial(ctx context.Context, expired *bastion.Client) (*bastion.Client, error) {
 	for {
 		c, err := expired.Redial(ctx)
-		if !errors.Is(err, bastion.ErrLimit) && !errors.Is(err, bastion.ErrExpired) {
+		if !errors.Is(err, bastion.ErrLimit) {
 			return c, err
 		}
 		select {

@@ -220,3 +220,17 @@ func TestLeadGivesUpWhenItCannotWin(t *testing.T) {
 	stranger := cell.Dial(bastion.WithPrincipal("stranger", false))
 	expect.Is(t, <-startLeader(ctx, t, stranger).result, bastion.ErrPermission)
 }
+
+// Making the directory, taking the lock and publishing are three writes, so at least one is refused.
+func TestLeadOutlastsARefusalForItsRateOfWrites(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, admin := cell.Context(), cell.Dial()
+	expect.That(admin.Mkdir(ctx, dir, bastion.Parents())).OK(t)
+	expect.That(admin.SetACL(ctx, dir, bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone})).OK(t)
+	expect.Is(t, admin.SetQuota(ctx, "a", bastion.Quota{Writes: 1}), nil)
+
+	r := startLeader(ctx, t, cell.Dial(bastion.WithPrincipal("a", false))).nextRun()
+	expect.Is(t, admin.Check(ctx, r.sequencer), nil)
+	expect.Equal(t, expect.That(election.Current(ctx, admin, dir)).OK(t).Address, "a:1")
+}

@@ -316,6 +316,8 @@ var table = []mutant{
 		in("consensus/reconfigure.go", "ID: n.rand.Uint64() | 1", "ID: founderID(name)")},
 	{"identity", "cells of one name have one id", catcher{"consensus", "TestFoundersDoNotJoinAnEarlierCell"},
 		in("consensus/founding.go", "nonce | 1", "nonce*0 + 1")},
+	{"identity", "a client redials into another cell of the same name", catcher{"..", "TestRedialWaitsForItsOwnCell"},
+		in("../client.go", "return open(ctx, c.cell, c.options, connector)", "connector.cellID = 0; return open(ctx, c.cell, c.options, connector)")},
 	{"identity", "a message from another cell is heeded", catcher{"consensus", "TestReplicaOfAnEarlierCellIsRefused"},
 		in("consensus/identity.go", "case me.cell != 0 && msg.Cell != me.cell:", "case false:")},
 	{"identity", "a disk is believed about how small the cell is", catcher{"consensus", "TestDisksRolledBackToASmallerCellDoNotTakeOver"},
