@@ -125,16 +125,30 @@ func (g *Guard) Close() error {
 // are cancelled, with that error as the cause, and it waits for them to return.
 // A write that gives up for that reason should return an error, not nil.
 func (g *Guard) Write(ctx context.Context, s bastion.Sequencer, write func(context.Context) error) error {
-	return g.run(ctx, s, true, func(ctx, _ context.Context) error { return write(ctx) })
+	return g.run(ctx, s, true, write)
 }
 
 // Read is Write for what changes nothing, and so admits shared holders too.
 func (g *Guard) Read(ctx context.Context, s bastion.Sequencer, read func(context.Context) error) error {
-	return g.run(ctx, s, false, func(ctx, _ context.Context) error { return read(ctx) })
+	return g.run(ctx, s, false, read)
 }
 
-// run is Write or Read, for work that also needs to know when it is overtaken.
-func (g *Guard) run(ctx context.Context, s bastion.Sequencer, writes bool, work func(ctx, overtaken context.Context) error) error {
+type overtakenKey struct{}
+
+// Overtaken returns an error of the kind bastion.ErrStale if a successor has come since
+// a request began, given the context of its Write or Read, and otherwise nil. Unlike that
+// context's cause, it also tells of a successor that came after the context had ended.
+func Overtaken(ctx context.Context) error { return context.Cause(overtakenSignal(ctx)) }
+
+// overtakenSignal returns a context that ends when the request of ctx is overtaken, and for no other reason.
+func overtakenSignal(ctx context.Context) context.Context {
+	if signal, ok := ctx.Value(overtakenKey{}).(context.Context); ok {
+		return signal
+	}
+	return context.Background()
+}
+
+func (g *Guard) run(ctx context.Context, s bastion.Sequencer, writes bool, work func(context.Context) error) error {
 	if writes && s.Mode != bastion.ModeExclusive {
 		return ErrShared
 	}
@@ -152,7 +166,7 @@ func (g *Guard) run(ctx context.Context, s bastion.Sequencer, writes bool, work 
 		return err
 	}
 	defer g.leave(r)
-	return work(ctx, r.overtaken)
+	return work(context.WithValue(ctx, overtakenKey{}, r.overtaken))
 }
 
 // check asks the cell, if need be. Its answer may be any age by the time that

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -25,7 +26,8 @@ func Attach(r *http.Request, s bastion.Sequencer) { r.Header.Set(Header, s.Strin
 // then ends, and reading its body and writing its response fail, so that a frozen
 // holder cannot keep the successor waiting. It may or may not have had its effect,
 // and is answered 409, whatever next says. If next had already begun a response,
-// the connection is broken instead, by a panic with http.ErrAbortHandler.
+// the connection is broken instead, by a panic with http.ErrAbortHandler. If middleware
+// hides the connection, the request's goroutine then ends even if the panic is recovered.
 func (g *Guard) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(Header) == "" {
@@ -52,21 +54,32 @@ func (g *Guard) serve(w http.ResponseWriter, r *http.Request, s bastion.Sequence
 	defer x.awaitTransfers() // outside the Guard, so that only this request waits for a frozen peer
 
 	writes := r.Method != http.MethodGet && r.Method != http.MethodHead
-	err := g.run(r.Context(), s, writes, func(ctx, overtaken context.Context) error {
-		return x.serve(next, r.WithContext(ctx), overtaken)
+	err := g.run(r.Context(), s, writes, func(ctx context.Context) error {
+		return x.serve(next, r.WithContext(ctx), overtakenSignal(ctx))
 	})
 	if !errors.Is(err, errOvertaken) {
 		return err
 	}
 	if x.responding {
-		// The deadline breaks the response even if middleware recovers from the panic.
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now())
-		panic(http.ErrAbortHandler)
+		abort(w)
 	}
 	clear(w.Header())
 	maps.Copy(w.Header(), outerHeader)
 	w.Header().Set("Connection", "close") // or the server would first wait for the rest of the body
 	return err
+}
+
+// abort breaks off a response that has begun. It never returns.
+//
+// Middleware may recover from the panic and return as usual, and the server would then
+// finish the response as if it were whole. A deadline in the past prevents that. Where
+// the connection is hidden too, Goexit does: it goes on after a recovery, so the
+// outermost handler never returns, and the server drops the response.
+func abort(w http.ResponseWriter) {
+	defer func() { panic(http.ErrAbortHandler) }()
+	if http.NewResponseController(w).SetWriteDeadline(time.Now()) != nil {
+		runtime.Goexit()
+	}
 }
 
 func statusOf(err error) int {

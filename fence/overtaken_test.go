@@ -35,6 +35,16 @@ var middleware = map[string]func(http.Handler) http.Handler{
 			next.ServeHTTP(w, r)
 		})
 	},
+	"recovery": func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			defer func() {
+				if recover() != nil {
+					w.WriteHeader(http.StatusInternalServerError) // too late, if the response has begun
+				}
+			}()
+			next.ServeHTTP(opaqueWriter{w}, r)
+		})
+	},
 	"TimeoutHandler": func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Hour, "") },
 }
 
@@ -109,7 +119,7 @@ func TestOvertakenWriteIsNotAcknowledged(t *testing.T) {
 }
 
 func TestResponseThatIsCutShortDoesNotLookWhole(t *testing.T) {
-	behindEach(t, []string{"none", "wrapped writer", "TimeoutHandler"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+	behindEach(t, []string{"none", "wrapped writer", "recovery", "TimeoutHandler"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
 		begun := make(chan struct{})
 		r := startRace(t, wrap, wholeBody, func(w http.ResponseWriter, req *http.Request) {
 			io.WriteString(w, "the first half")
@@ -191,4 +201,28 @@ func TestRequestThatIsNotOvertakenPassesUnchanged(t *testing.T) {
 	expect.Equal(t, fmt.Sprint(response.StatusCode, string(echoed) == sent, response.Trailer["Done"]), "201 true [yes]")
 
 	expect.Equal(t, expect.That(send(server, http.MethodPut, exclusive(1).String(), nil)).OK(t), http.StatusTeapot)
+}
+
+// Over HTTP/2 the server resets the one stream, where over HTTP/1 it closes the connection.
+func TestResponseThatIsCutShortDoesNotLookWholeOverHTTP2(t *testing.T) {
+	behindEach(t, []string{"none", "wrapped writer", "recovery"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		begun, result := make(chan struct{}), make(chan error, 1)
+		server := httptest.NewUnstartedServer(wrap(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				w.WriteHeader(http.StatusOK)
+				close(begun)
+				<-r.Context().Done()
+			}
+		}))))
+		server.EnableHTTP2 = true
+		server.StartTLS()
+		defer server.Close()
+		go func() {
+			_, err := send(server, http.MethodPut, exclusive(1).String(), nil)
+			result <- err
+		}()
+		<-begun
+		expect.Equal(t, expect.That(send(server, http.MethodGet, exclusive(2).String(), nil)).OK(t), http.StatusOK)
+		expect.Equal(t, <-result != nil, true)
+	})
 }

@@ -87,7 +87,7 @@ func guard(ctx context.Context, g *fence.Guard, access Access, ifOvertaken codes
 	if err == nil {
 		err = guarded(ctx, s, func(ctx context.Context) error {
 			handled = handle(ctx)
-			if cause := context.Cause(ctx); errors.Is(cause, bastion.ErrStale) {
+			if cause := fence.Overtaken(ctx); cause != nil {
 				handled = status.Errorf(ifOvertaken, "a later holder overtook the call, which may or may not have taken effect: %v", cause)
 			}
 			return nil
@@ -124,12 +124,20 @@ func (b breakable) RecvMsg(m any) error      { return b.unlessOvertaken(b.Server
 func (b breakable) SendMsg(m any) error      { return b.unlessOvertaken(b.ServerStream.SendMsg, m) }
 
 // unlessOvertaken may leave transfer running. It ends with the stream, when the handler returns.
+// A panic in transfer is passed on to the handler, where the server's interceptors can recover from it.
 func (b breakable) unlessOvertaken(transfer func(any) error, m any) error {
 	if b.ctx.Err() == nil {
-		done := make(chan error, 1)
-		go func() { done <- transfer(m) }()
+		var err error
+		finished := make(chan any, 1)
+		go func() {
+			defer func() { finished <- recover() }()
+			err = transfer(m)
+		}()
 		select {
-		case err := <-done:
+		case panicked := <-finished:
+			if panicked != nil {
+				panic(panicked)
+			}
 			return err
 		case <-b.ctx.Done():
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -132,4 +133,41 @@ func TestOvertakenCallIsNotAcknowledged(t *testing.T) {
 	expect.Is(t, guard.Write(t.Context(), successor, func(context.Context) error { return nil }), nil)
 	got := []codes.Code{status.Code(<-unary), status.Code(<-stream)}
 	expect.Equal(t, got, []codes.Code{codes.Aborted, codes.FailedPrecondition})
+}
+
+// An interceptor outside the guard has a time limit, which passes before the successor comes.
+func TestOvertakenCallWhoseContextHadEndedIsNotAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+		defer guard.Close()
+		holder := bastion.Sequencer{Path: lock, Number: 1}
+		ctx, cancel := context.WithTimeout(metadata.NewIncomingContext(t.Context(), metadata.Pairs(grpcfence.Key, holder.String())), time.Second)
+		defer cancel()
+		go func() {
+			time.Sleep(2 * time.Second)
+			guard.Write(t.Context(), bastion.Sequencer{Path: lock, Number: 2}, func(context.Context) error { return nil })
+		}()
+		_, err := grpcfence.Unary(guard, nil)(ctx, nil, &grpc.UnaryServerInfo{}, func(context.Context, any) (any, error) {
+			time.Sleep(3 * time.Second)
+			return &healthpb.HealthCheckResponse{}, nil
+		})
+		synctest.Wait()
+		expect.Equal(t, status.Code(err), codes.Aborted)
+	})
+}
+
+// A panickingStream stands for a codec, or another interceptor's stream, with a bug.
+type panickingStream struct{ callStream }
+
+func (panickingStream) RecvMsg(any) error { panic("a bad message") }
+
+// A panic in any other goroutine would be out of a recovery interceptor's reach, and end the server.
+func TestPanicInATransferReachesTheHandler(t *testing.T) {
+	t.Parallel()
+	guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+	defer guard.Close()
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(grpcfence.Key, bastion.Sequencer{Path: lock, Number: 1}.String()))
+	defer func() { expect.Equal(t, recover(), any("a bad message")) }()
+	handler := func(_ any, s grpc.ServerStream) error { return s.RecvMsg(nil) }
+	grpcfence.Stream(guard, nil)(nil, panickingStream{callStream{ctx: ctx}}, &grpc.StreamServerInfo{}, handler)
 }
