@@ -476,3 +476,18 @@
   trapped SIGINT in the script, and so could not see that none came. Every test read all of the output.
 - Tests: `TestInteractiveShellSurvivesJeopardy`, `TestControlCStopsTheScriptAroundALock`, `TestLockSurvivesJeopardyWithNobodyReadingItsMessages`,
   `TestElectResignsWhenItsReaderLeaves`, `TestSIGTERMEndsALaunchThatHangs`.
+
+## A redialled client joined another cell, and `Lead` gave up too soon or never
+
+- Symptom: `Redial` opened a session in another cell of the same name, failed on a stranger's certificate, or looked for a replaced cell for ever.
+  `Lead` returned when a rate of writes refused it, and `Dial` when its new session expired.
+- Cause: `Redial` and the cell's id were written at the same time, and neither knew of the other. Every error but an expiry was taken to be final.
+- Found by: [an independent review](runs/review-leading.md). No test of the client had two cells, and no test of an election had a rate of writes.
+- Tests: `redial_test.go`, `TestLeadOutlastsARefusalForItsRateOfWrites`.
+
+## An overtaken request was still acknowledged
+
+- Symptom: status 200 behind middleware that hides the connection and recovers from panics, and success for a gRPC call whose context had timed out.
+- Cause: each of the two ways to break a response covered for the other's failure, but not for both. `grpcfence` read the context's cause, which is set only once.
+- Found by: the same review. The tests tried one kind of middleware at a time, and had no interceptor outside the gRPC guard.
+- Tests: `TestResponseThatIsCutShortDoesNotLookWhole`, `TestOvertakenCallWhoseContextHadEndedIsNotAcknowledged`.
