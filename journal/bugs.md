@@ -491,3 +491,11 @@
 - Cause: each of the two ways to break a response covered for the other's failure, but not for both. `grpcfence` read the context's cause, which is set only once.
 - Found by: the same review. The tests tried one kind of middleware at a time, and had no interceptor outside the gRPC guard.
 - Tests: `TestResponseThatIsCutShortDoesNotLookWhole`, `TestOvertakenCallWhoseContextHadEndedIsNotAcknowledged`.
+
+## Salvage chose the wrong copy, or read too little of the right one
+
+- Symptom: the runbook restored an old copy from quarantine, or would have chosen an earlier cell's. One unreadable block cost the rest of a log.
+  A report missed a lost term, and status advised waiting when only salvage could help.
+- Cause: every copy was taken to be a prefix of one history, and damage was taken to be wrong bytes rather than a refused read.
+- Why the checks missed it: each test salvaged copies of one moment of one cell, and made its damage by changing bytes.
+- Fix and tests: [the review](runs/review-storage.md).

@@ -96,6 +96,9 @@ func (g *globals) backUpDirectory(dir string, upTo uint64, file string) error {
 // describeSalvage says how far a backup from one replica goes, and what it may lack.
 func describeSalvage(s admin.Salvaged, upTo uint64) string {
 	lines := []string{fmt.Sprintf("It is from replica %s, and ends at term %d, index %d.", cmp.Or(s.Replica, "unknown"), s.Term, s.Index)}
+	if s.CellID != "" {
+		lines = append(lines, fmt.Sprintf("The cell's id is %s. Compare it only with backups that have the same id.", s.CellID))
+	}
 	lines = append(lines, s.Warnings...)
 	if s.LogIndex > s.Index {
 		why := "do not certainly follow from it, since part of the log is lost"

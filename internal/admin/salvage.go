@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 	"github.com/tallowmere/bastion/internal/storage"
 )
@@ -19,6 +20,9 @@ import (
 type Salvaged struct {
 	Summary
 	Replica string `json:"replica"`
+	// CellID tells apart cells of one name, whose terms and indexes cannot be compared.
+	// It is empty if the cell's founders had not yet met.
+	CellID string `json:"cell_id"`
 	// Term and Index are those of the last log entry in the backup. Of several backups
 	// of one cell, the best has the highest Term, and of those the highest Index.
 	Term  uint64 `json:"term"`
@@ -77,22 +81,34 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 		return Salvaged{}, fmt.Errorf("%s: %w", dir, err)
 	}
 	result := Salvaged{Replica: source.Replica, CommittedIndex: r.at.Index, Warnings: append([]string{}, source.Warnings...)}
+	if cell := r.at.Cell(); cell != 0 {
+		result.CellID = pb.CellID(cell)
+	}
 	if upTo != 0 && upTo < r.at.Index {
 		return Salvaged{}, fmt.Errorf("%s has already saved the effects of log entry %d, and cannot go back to %d; try another replica's directory", dir, r.at.Index, upTo)
 	}
+	last := source.LastEntry()
 	for _, e := range source.EntriesAfter(r.at.Index, r.at.Term) {
 		if upTo != 0 && e.GetIndex() > upTo {
 			break
 		}
-		progress.say("applying log entry %d of %d", e.GetIndex(), source.LastIndex())
+		progress.say("applying log entry %d of %d", e.GetIndex(), last.GetIndex())
 		if err := r.apply(e); err != nil {
 			return Salvaged{}, &EntryError{e.GetIndex(), err}
 		}
 	}
-	result.Term, result.Index, result.LogIndex = r.at.Term, r.at.Index, source.LastIndex()
+	result.Term, result.Index, result.LogIndex = r.at.Term, r.at.Index, last.GetIndex()
+	if last.GetTerm() > result.Term && result.Index != upTo {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(laterTermWarning, last.GetTerm(), last.GetIndex()))
+	}
 	result.Summary, err = r.save(ctx, source, file, progress)
 	return result, err
 }
+
+// laterTermWarning is needed because indexes alone may not show the loss: a later master
+// may have replaced many entries with few.
+const laterTermWarning = "MISSING: beyond the damage the log goes on to term %d, index %d. Those entries may hold " +
+	"acknowledged writes, and may have replaced the last ones in this backup."
 
 var errNeverJoined = errors.New("the replica holds no data, since it has not caught up with its cell")
 

@@ -12,9 +12,12 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/storage"
 	"github.com/tallowmere/bastion/internal/testcell"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -161,6 +164,36 @@ func TestSalvageOfACopyThatWasSetAside(t *testing.T) {
 		expectAbsent(ctx, t, c, path)
 	}
 	if result.Index >= result.LogIndex || !strings.Contains(fmt.Sprint(result.Warnings), "set aside") {
+		t.Errorf("it reports %+v", result)
+	}
+}
+
+// The log held entries that a later master overwrote, and the damage has hit the overwriting.
+// The backup then reaches a higher index than the log does, and yet lacks the log's end.
+func TestSalvageReportsALaterTermBeyondTheDamage(t *testing.T) {
+	t.Parallel()
+	ctx := patiently(t)
+	disk := crash(ctx, t)
+	dir, err := storage.OpenDir(disk.cfg.Dir, storage.Identity{Cell: disk.cfg.Cell, Replica: disk.cfg.Name}, storage.Options{})
+	must(t, err)
+	log, held, err := dir.OpenLog()
+	must(t, err)
+	last := held.Entries[len(held.Entries)-1]
+	add := func(ahead, term uint64, data string) {
+		entry := &raftpb.Entry{Index: new(last.GetIndex() + ahead), Term: &term, Data: []byte(data)}
+		must(t, errors.Join(log.Append(nil, []*raftpb.Entry{entry}, nil), log.Sync()))
+	}
+	for ahead := range uint64(3) {
+		add(ahead+1, last.GetTerm(), "")
+	}
+	add(1, last.GetTerm()+1, "overwriting")
+	add(2, last.GetTerm()+1, "")
+	must(t, errors.Join(log.Close(), dir.Close()))
+	disk.damageLog(t, "overwriting")
+
+	result, err := Salvage(ctx, disk.cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+	must(t, err)
+	if !strings.Contains(fmt.Sprint(result.Warnings), "MISSING") {
 		t.Errorf("it reports %+v", result)
 	}
 }

@@ -359,6 +359,18 @@ func TestDamageIsRememberedUntilMended(t *testing.T) {
 	c.settle()
 }
 
+// The return of the replica that is down would not help, so status must not say to wait for it.
+func TestStatusAdvisesSalvageWhenMostDisksAreLost(t *testing.T) {
+	c, survivor, rest := servingCell(t, 5)
+	c.crash(c.replicas...)
+	for _, r := range rest[:3] {
+		r.disk = image{}
+	}
+	c.start(c.except(rest[3])...)
+	survivor.awaitDetail("backup --data")
+	rest[0].awaitDetail("backup --data") // there may be no survivor to say it
+}
+
 func TestProofOfALostReplicaSurvivesACrash(t *testing.T) {
 	c, _, rest := servingCell(t, 3)
 	r := rest[0]

@@ -2,6 +2,9 @@ package consensus
 
 import "go.etcd.io/raft/v3/raftpb"
 
+// Cell returns the id of the cell whose log this is, or zero if its founders had not yet met.
+func (p Position) Cell() uint64 { return p.founding.cell() }
+
 // Replay is for reading a stopped replica's log without a Node. Given the entry
 // that follows p, it returns the next Position, and the Entry as a Node would hand
 // it out once committed. Whether it was committed, the log alone cannot tell.

@@ -82,7 +82,8 @@ func (n *Node) detail(now clock.Instant) string {
 	case master != "" && !n.isProven():
 		return "catching up with " + master
 	case members == nil:
-		return "the disk is empty: waiting for a master to send the cell's state"
+		return "the disk is empty, or was damaged and set aside: waiting for a master to send the cell's state; " +
+			"if most disks are so, see 'bastion backup --data'"
 	case n.identity.member != 0 && !members.has(n.cfg.Name, n.identity.member):
 		return "not a member of the cell: stop this replica, or start it on an empty directory and add it"
 	case !members.isVoter(n.cfg.Name):
@@ -131,16 +132,16 @@ func (n *Node) explain(e *election) string {
 			usable++
 		}
 	}
-	enough := usable >= n.position.members.majority()
+	majority := n.position.members.majority()
 	names := strings.Join(silent, ", ")
 	switch {
-	case len(silent) > 0 && enough:
+	case usable+len(silent) < majority:
+		return "too many disks have lost data: stop the replicas, save the best disk with 'bastion backup --data', and restore that"
+	case len(silent) > 0 && usable >= majority:
 		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
 			"start the missing replicas, or vouch for the disks of the rest", names)
 	case len(silent) > 0:
 		return fmt.Sprintf("waiting for %s: too few replicas can vote", names)
-	case !enough:
-		return "too many disks have lost data: stop the replicas, save the best disk with 'bastion backup --data', and restore that"
 	}
 	return "waiting for a replica with a longer log to campaign"
 }

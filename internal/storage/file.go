@@ -111,6 +111,23 @@ func (f folder) read(name string) ([]byte, error) {
 	return data, err
 }
 
+// readSoundBlocks is read for a failing disk. Each block that the disk refuses is left as zeros.
+func (f folder) readSoundBlocks(name string) ([]byte, error) {
+	data, err := f.read(name)
+	if err == nil || len(data) == 0 {
+		return data, err
+	}
+	file, err := f.fs.Open(f.join(name))
+	if err != nil {
+		return data, err
+	}
+	const blockSize = 4096
+	for at := 0; at < len(data); at += blockSize {
+		_, _ = file.ReadAt(data[at:min(at+blockSize, len(data))], int64(at))
+	}
+	return data, file.Close()
+}
+
 // A label is a small file that people can read: a line of JSON and a line with
 // its checksum. No format version may change this, since a label states the version.
 const labelSumLen = len("01234567\n")

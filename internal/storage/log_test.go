@@ -309,10 +309,12 @@ func TestLogCutsAndReportsTornTail(t *testing.T) {
 		fs := afterPowerCut(disk.mem)
 		flipBit(fs, file, offset)
 		expectTorn(fs, offset)
+		fs = afterPowerCut(disk.mem)
+		writeFile(fs, file, readFile(fs, file)[:offset])
 		if offset >= whole+lengthAt { // less than a tag leaves no trace
-			fs = afterPowerCut(disk.mem)
-			writeFile(fs, file, readFile(fs, file)[:offset])
 			expectTorn(fs, offset)
+		} else if got := must(recoverLog(fs)); len(got.Entries) != 1 {
+			t.Errorf("cut at %d: %d entries", offset, len(got.Entries))
 		}
 	}
 }
@@ -372,6 +374,7 @@ func FuzzSegment(f *testing.F) {
 		for _, segment := range [][]byte{input, framed} {
 			fs := newLogDisk().mem
 			writeFile(fs, fs.PathJoin(testPath, logName, id.name()), segment)
+			salvagedAfter(fs, 0, 0) // it reads what recovery refuses, and must not panic either
 			got, err := recoverLog(fs)
 			if errors.Is(err, ErrDamaged) {
 				continue

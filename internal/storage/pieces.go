@@ -34,8 +34,7 @@ func (p *logPieces) read(dir folder) error {
 		if !ok {
 			continue
 		}
-		// A file that fails half way through still gives what came before.
-		data, err := dir.read(name)
+		data, err := dir.readSoundBlocks(name)
 		if errors.Is(err, os.ErrPermission) {
 			return err
 		}
@@ -149,10 +148,10 @@ func compareEnds(a, b []*raftpb.Entry) int {
 	return cmp.Or(cmp.Compare(x.GetTerm(), y.GetTerm()), cmp.Compare(x.GetIndex(), y.GetIndex()))
 }
 
-func (p *logPieces) lastIndex() uint64 {
+func (p *logPieces) last() *raftpb.Entry {
 	if len(p.runs) == 0 {
-		return 0
+		return nil
 	}
 	run := p.runs[len(p.runs)-1]
-	return run[len(run)-1].GetIndex()
+	return run[len(run)-1]
 }

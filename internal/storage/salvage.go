@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -53,10 +54,13 @@ func (s *Salvage) warn(format string, args ...any) {
 	s.Warnings = append(s.Warnings, fmt.Sprintf(format, args...))
 }
 
+// isLost reports whether a file could not be read because it is corrupt, missing, or on a bad block.
+func isLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, syscall.EIO) }
+
 func (s *Salvage) readIdentity() error {
 	var label identityLabel
 	err := s.root.readLabel(identityName, &label)
-	if errors.Is(err, ErrDamaged) {
+	if isLost(err) {
 		s.warn("It is not known which cell or replica this is: %v.", err)
 		return nil
 	} else if err != nil {
@@ -79,7 +83,7 @@ func (s *Salvage) readNotes() {
 func (s *Salvage) openStore() error {
 	var label liveStoreLabel
 	err := s.root.readLabel(liveStoreName, &label)
-	if errors.Is(err, ErrDamaged) {
+	if isLost(err) {
 		label.ID, err = s.guessLiveStore(err)
 	}
 	if err != nil {
@@ -132,9 +136,9 @@ func (s *Salvage) readLog() error {
 // certainly follow the committed entry at index, which is of the given term.
 func (s *Salvage) EntriesAfter(index, term uint64) []*raftpb.Entry { return s.log.after(index, term) }
 
-// LastIndex returns the index of the last entry written to the Log that can still
-// be read, whether or not those before it can. It is 0 if there is none.
-func (s *Salvage) LastIndex() uint64 { return s.log.lastIndex() }
+// LastEntry returns the last entry written to the Log that can still be read,
+// whether or not those before it can. It is nil if there is none.
+func (s *Salvage) LastEntry() *raftpb.Entry { return s.log.last() }
 
 // WriteSnapshot streams a snapshot of the Store as it would be after a Save of
 // changes, which must be in key order.

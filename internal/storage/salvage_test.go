@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -168,5 +169,66 @@ func TestSalvagedSnapshotHasTheStoreWithItsChanges(t *testing.T) {
 	}))
 	if fmt.Sprint(got) != "[a=new b=new f=old g=new]" || at.Index != 9 {
 		t.Errorf("got %v at %d", got, at.Index)
+	}
+}
+
+// A badBlockFS refuses to read one block of one file, as a failing disk does.
+type badBlockFS struct {
+	vfs.FS
+	file  string
+	block int64
+}
+
+func (fs badBlockFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, opts...)
+	if err != nil || name != fs.file {
+		return file, err
+	}
+	return &badBlockFile{File: file, from: fs.block * 4096, to: (fs.block + 1) * 4096}, nil
+}
+
+type badBlockFile struct {
+	vfs.File
+	from, to, offset int64
+}
+
+func (f *badBlockFile) Read(p []byte) (int, error) {
+	n, err := f.ReadAt(p, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *badBlockFile) ReadAt(p []byte, offset int64) (int, error) {
+	if offset >= f.to || offset+int64(len(p)) <= f.from {
+		return f.File.ReadAt(p, offset)
+	}
+	n, _ := f.File.ReadAt(p[:max(f.from-offset, 0)], offset)
+	return n, syscall.EIO
+}
+
+func TestSalvageReadsPastABlockThatTheDiskRefuses(t *testing.T) {
+	var frames [][]*raftpb.Entry
+	for index := range uint64(7) {
+		frames = append(frames, entriesOf(index+1, 1, make([]byte, 5000)))
+	}
+	mem, places := writeFrames(1<<20, frames...)
+	for block := range int64(3) { // these hold nothing after entry 3
+		if got := salvagedAfter(badBlockFS{mem, places[0].file, block}, 3, 1); got != "[4/1 5/1 6/1 7/1]" {
+			t.Errorf("without block %d: found %s", block, got)
+		}
+	}
+}
+
+func TestSalvageDoesWithoutLabelsThatTheDiskRefuses(t *testing.T) {
+	for _, label := range []string{identityName, liveStoreName} {
+		s, err := OpenSalvage(testPath, testOptions(badBlockFS{filledDisk(), path.Join(testPath, label), 0}))
+		if err != nil {
+			t.Errorf("without %s: %v", label, err)
+			continue
+		}
+		if s.Store.Index != 1 || len(s.Warnings) != 1 {
+			t.Errorf("without %s: the store is at %d, with warnings %q", label, s.Store.Index, s.Warnings)
+		}
+		check(s.Close())
 	}
 }

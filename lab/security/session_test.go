@@ -2,6 +2,7 @@ package security
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,6 +120,11 @@ func TestNobodyAcknowledgesForAnother(t *testing.T) {
 			check(err)
 		case <-lapse:
 			t.Fatal("the victim's own acknowledgement did not count")
+		}
+		// A lapse would come only a moment after that timer, so the master is asked too.
+		holdups := d.enter(t, holder("admin"), &pb.Hello{}).ask(&pb.Request{Question: &pb.Question{Holdups: true}}).Findings.GetHoldups()
+		if !slices.ContainsFunc(holdups.GetRecent(), func(h *pb.Holdup) bool { return h.Name == v.path && !h.Lapsed }) {
+			t.Errorf("the write did not end with the victim's acknowledgement: %v", holdups)
 		}
 	})
 }

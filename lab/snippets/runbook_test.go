@@ -56,12 +56,19 @@ var scenes = map[string]struct{ before, after string }{
 		bastion get /before-the-damage; bastion get /last
 		grep "log cannot be read whole" salvaged/*-quarantine-1.txt`},
 	"An entry that cannot be applied": {`
+		# An old copy that was set aside stops at an earlier entry, which must not cut the others short.
+		bastion put /early x --timeout 1m
+		stop_all
+		on r1 "cd /var/lib/bastion && cp -r $CELL old && mkdir $CELL/quarantine && mv old $CELL/quarantine/1"
+		` + poisonVariable + `=1 $TEST_PROGRAM machines/*/var/lib/bastion/$CELL/quarantine/1
+		for r in $REPLICAS; do on $r 'systemctl start bastion-replica'; done
 		bastion put /before-the-entry x --timeout 1m
 		stop_all
 		` + poisonVariable + `=1 $TEST_PROGRAM machines/*/var/lib/bastion/$CELL
 		for r in $REPLICAS; do on $r 'systemctl start bastion-replica'; done
 		until grep "cannot apply log entry" machines/*/log; do sleep 0.1; done`, `
-		bastion get /before-the-entry; grep "MISSING: .* left out by --up-to" $best.txt`},
+		bastion get /before-the-entry; grep "MISSING: .* left out by --up-to" $best.txt
+		mkdir mixed; cp salvaged/*.txt shortened/*.txt mixed; if best_of mixed; then false; fi`},
 }
 
 // poisonVariable makes the test's own program do nothing but poisonLogs, with its arguments.
