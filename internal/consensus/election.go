@@ -72,6 +72,7 @@ func (n *Node) campaign(now clock.Instant, urgent bool) {
 		n.waiting = n.explain(n.election)
 	}
 	n.awaitVotes(now)
+	n.warnOfSuspicion()
 	eligible := n.standing != lost && n.electorate.isVoter(n.identity.member) && !n.suspectsOwnMembership()
 	if !eligible || n.installing != nil || n.backlogged() {
 		return

@@ -91,12 +91,24 @@ func (n *Node) detail(now clock.Instant) string {
 	case n.standing == lost:
 		return "the disk has lost data: waiting for the others to elect a master and repair it"
 	case master == "" && n.suspectsOwnMembership():
-		return fmt.Sprintf("the disk lists %d voters but --members lists %d, so the disk may be an old copy: waiting for a master; "+
-			"if the cell really is that small, correct --members or run 'bastion vouch'", members.voters(), len(n.cfg.Listed))
+		return n.suspicionDetail()
 	case master == "" && n.waiting == "":
 		return "waiting to hear from a master"
 	}
 	return n.waiting
+}
+
+func (n *Node) suspicionDetail() string {
+	return fmt.Sprintf("the disk lists %d voters but --members lists %d, so the disk may be an old copy: waiting for a master; "+
+		"if the cell really is that small, correct --members or run 'bastion vouch'", n.position.members.voters(), len(n.cfg.Listed))
+}
+
+// warnOfSuspicion logs once that this voter does not campaign because it suspects its disk's membership.
+func (n *Node) warnOfSuspicion() {
+	if n.standing != lost && n.electorate.isVoter(n.identity.member) && n.suspectsOwnMembership() && n.waiting != n.suspicionDetail() {
+		n.waiting = n.suspicionDetail()
+		n.out.Warnings = append(n.out.Warnings, n.waiting)
+	}
 }
 
 func (n *Node) masterDetail(now clock.Instant) string {
