@@ -61,12 +61,17 @@ type cell struct {
 func startCell(t *testing.T, s setup) *cell {
 	t.Helper()
 	c := planCell(t, s)
+	c.found()
+	return c
+}
+
+func (c *cell) found() {
+	c.t.Helper()
 	for _, r := range c.replicas {
-		command(t, append([]string{"init"}, c.identity(r)...)...).exits(t, 0)
+		command(c.t, append([]string{"init"}, c.identity(r)...)...).exits(c.t, 0)
 	}
 	start(c.replicas...)
 	c.settle()
-	return c
 }
 
 // planCell lays out the replicas, but neither formats nor starts them.

@@ -1,0 +1,142 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+)
+
+const sharesAName = "which only share a name"
+
+// three has the longest lease, as some of its sessions are kept from their cell for a long time.
+var three = setup{lease: 2 * time.Minute, grace: roomy.grace, size: 3}
+
+// eachFounding runs a test for each way in which two cells come to have one name.
+// Each function prepares a planned cell's disks, starts it, and waits until it is well.
+func eachFounding(t *testing.T, test func(ctx context.Context, t *testing.T, first, second func(*cell))) {
+	t.Parallel()
+	for _, name := range []string{"init twice", "init and restore", "restore twice"} {
+		t.Run(name, func(t *testing.T) {
+			ctx := parallel(t)
+			if name == "init twice" {
+				test(ctx, t, (*cell).found, (*cell).found)
+				return
+			}
+			origin, backup := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 1}), filepath.Join(t.TempDir(), "backup")
+			origin.command("backup", backup).exits(t, 0)
+			kill(origin.replicas...)
+			restore := func(c *cell) { c.restore(backup, 1) }
+			if name == "restore twice" {
+				test(ctx, t, restore, restore)
+			} else {
+				test(ctx, t, (*cell).found, restore)
+			}
+		})
+	}
+}
+
+// raiseEpoch makes this cell's masters and logs look newer than those of a fresh one.
+func (c *cell) raiseEpoch() {
+	for range 12 {
+		c.command("handover").exits(c.t, 0)
+	}
+	c.settle()
+}
+
+// A cell is founded again on the same machines, but with r6 in the place of r5,
+// which is switched off. Then r5 boots with its old disk, and masters crash.
+func TestReplicaOfAnEarlierCellIsNeverElected(t *testing.T) {
+	eachFounding(t, func(ctx context.Context, t *testing.T, first, second func(*cell)) {
+		c := planCell(t, roomy)
+		first(c)
+		c.raiseEpoch()
+		kill(c.replicas...)
+		stray := c.replicas[4]
+		c.replicas = append(c.except(stray), c.newProcess("r"))
+		for _, r := range c.replicas {
+			must(t, os.RemoveAll(r.data))
+			c.configure(r)
+		}
+		second(c)
+		generation := got(c.dial().Write(ctx, "/file", nil)).ok(t)
+
+		stray.start()
+		for range 5 {
+			master := c.master()
+			kill(master)
+			eventually(t, "a member is elected", func() bool {
+				equal(t, "whether the stray is master", status(stray).Master == stray.name, false)
+				next := status(c.except(master)...).Master
+				return next != "" && next != master.name
+			})
+			master.start()
+			c.settle()
+		}
+		equal(t, "the file's generation", read(ctx, c.dial().Fetch, "/file").ok(t).Generation, generation)
+		c.refusesStray(stray, sharesAName)
+	})
+}
+
+// Two living cells have the same name and the same members' names, and their
+// r3s take turns at one address. Clients and a proxy keep calling there.
+func TestCellsOfOneNameServeOnlyTheirOwn(t *testing.T) {
+	eachFounding(t, func(ctx context.Context, t *testing.T, first, second func(*cell)) {
+		a, b := planCell(t, three), planCell(t, three)
+		a3, b3 := a.replicas[2], b.replicas[2]
+		b.name, b3.host, b3.addr, b3.http = a.name, a3.host, a3.addr, a3.http
+		for _, r := range b.replicas {
+			b.configure(r)
+		}
+		first(a)
+		proxy := a.addProxy()
+		direct, proxied := a.dialAt(a3.addr, only(a3)), a.dialAt(proxy.addr, only(proxy))
+		kill(a3)
+		second(b)
+		b.raiseEpoch()
+		b.command("handover", "r3").exits(t, 0)
+		ofB := b.dialAt(b3.addr, only(b3))
+		got(ofB.Write(ctx, "/b-early", nil)).ok(t)
+
+		// All that the first cell's proxy and sessions can now reach is the second's master.
+		kill(a.except(a3)...)
+		writes := []<-chan answer[uint64]{create(ctx, direct, "/a-direct"), create(ctx, proxied, "/a-proxied"), writeAmong(ctx, "/a-new", proxy)}
+		staysUnanswered(t, writes...)
+		kill(b3)
+		start(a.replicas...)
+		for _, write := range writes {
+			(<-write).ok(t)
+		}
+
+		late := create(ctx, ofB, "/b-late")
+		staysUnanswered(t, late)
+		a.settle()
+		kill(append(b.except(b3), a3)...)
+		b3.start()
+		a.replicas = a.except(a3)
+		a.refusesStray(b3, sharesAName)
+		start(b.except(b3)...)
+		(<-late).ok(t)
+		equal(t, "the first cell's /", names(ctx, t, proxied, "/"), "a-direct a-new a-proxied")
+		equal(t, "the second cell's /", names(ctx, t, ofB, "/"), "b-early b-late")
+	})
+}
+
+func create(ctx context.Context, client *bastion.Client, path string) <-chan answer[uint64] {
+	return later(func() (uint64, error) { return client.Create(ctx, path, nil) })
+}
+
+func staysUnanswered(t *testing.T, writes ...<-chan answer[uint64]) {
+	t.Helper()
+	time.Sleep(electionTime / 2) // clients try each address at least once a second
+	for _, write := range writes {
+		if len(write) > 0 {
+			t.Fatalf("P13: another cell answered a write (error: %v)", (<-write).err)
+		}
+	}
+}
