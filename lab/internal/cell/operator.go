@@ -7,11 +7,25 @@ import (
 	"time"
 )
 
-// AddSpare adds a replica that is no founder. It begins as if killed, with no disk.
-func (c *Cell) AddSpare(node Node, argv []string) *Server {
-	s := &Server{Node: node, argv: argv, slowable: c.Replicas[0].slowable, failed: c.failed, kills: 1}
+// AddSpare adds a replica that is no founder. It begins as if killed, with no
+// disk, and needs SetCommand before it is restarted.
+func (c *Cell) AddSpare(node Node) *Server {
+	s := &Server{Node: node, slowable: c.Replicas[0].slowable, failed: c.failed, kills: 1}
 	c.Replicas = append(c.Replicas, s)
 	return s
+}
+
+// NewServer returns a server that is no part of any Cell. It begins as if killed.
+// If it exits without being killed, that is sent to failed, if there is room.
+func NewServer(node Node, argv []string, failed chan<- error) *Server {
+	return &Server{Node: node, argv: argv, failed: failed, kills: 1}
+}
+
+// SetCommand changes what the server runs when it is next started.
+func (s *Server) SetCommand(argv []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.argv = argv
 }
 
 // Terminate is Kill, after SIGTERM and some time to act on it. It returns an

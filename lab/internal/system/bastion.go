@@ -28,6 +28,11 @@ func (b Bastion) Serve(self cell.Node, replicas []cell.Node) []string {
 	return b.replica("serve", self, replicas)
 }
 
+// Restore is Found for a cell that begins with a backup.
+func (b Bastion) Restore(backup string, self cell.Node, replicas []cell.Node) []string {
+	return append(b.replica("restore", self, replicas), backup, "--incarnation", "1")
+}
+
 func (b Bastion) replica(command string, self cell.Node, replicas []cell.Node) []string {
 	var members []string
 	for _, r := range replicas {

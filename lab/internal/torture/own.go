@@ -7,40 +7,49 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/torture/nemesis"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
 const (
 	replicas, proxies = 5, 2
-	// The last bytes of the addresses, in the cell's subnet, of the spare and the first client.
-	spareHost, clientHost = 100, 101
-	progressEvery         = 30 * time.Second
+	// The last bytes of the addresses, in the cell's subnet, of the first client,
+	// the first spare machine, and the first machine of a restored cell.
+	clientHost, spareHost, twinHost = 101, 111, 121
+	progressEvery                   = 30 * time.Second
 )
 
-// commands tells every server of the spare, as an operator would before adding it.
+// commands gives replicas the run's timing, and tells proxies of the spare machines.
 type commands struct {
 	system.Bastion
 	timing Timing
 }
 
-func (c commands) Serve(self cell.Node, founders []cell.Node) []string {
-	return append(c.Bastion.Serve(self, withSpare(founders)), c.timing.flags()...)
+func (c commands) Serve(self cell.Node, members []cell.Node) []string {
+	return append(c.Bastion.Serve(self, members), c.timing.flags()...)
 }
 
 func (c commands) Proxy(self cell.Node, founders []cell.Node) []string {
-	return c.Bastion.Proxy(self, withSpare(founders))
+	return c.Bastion.Proxy(self, slices.Concat(founders, spares(founders[0])))
 }
 
-func withSpare(founders []cell.Node) []cell.Node {
-	const name = "r6"
-	first := founders[0]
-	addr := netip.AddrPortFrom(neighbour(first, spareHost), first.Addr.Port())
-	return append(slices.Clip(founders), cell.Node{Name: name, Addr: addr, Data: filepath.Join(filepath.Dir(first.Data), name)})
+// spares returns the machines that the operator has beside the founders'.
+func spares(first cell.Node) []cell.Node { return machines(first, spareHost, "r6", "copy") }
+
+// machines returns new ones of the given names, at one address after another in the subnet of first.
+func machines(first cell.Node, host int, names ...string) (nodes []cell.Node) {
+	for i, name := range names {
+		addr := netip.AddrPortFrom(neighbour(first, host+i), first.Addr.Port())
+		nodes = append(nodes, cell.Node{Name: name, Addr: addr, Data: filepath.Join(filepath.Dir(first.Data), name)})
+	}
+	return nodes
 }
 
 func neighbour(of cell.Node, host int) netip.Addr {
@@ -60,11 +69,19 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 		c.Stop()
 		err = errors.Join(err, r.removeDisks())
 	}()
-	if err := nemesis.AwaitHealth(ctx, nemesis.Addresses(c.Replicas), nil); err != nil {
+	founders := nemesis.Addresses(c.Replicas[:replicas])
+	if err := nemesis.AwaitHealth(ctx, founders, nil); err != nil {
+		return err
+	}
+	if err := r.makeLayout(ctx, founders); err != nil {
+		return err
+	}
+	status, err := bastion.FetchStatus(ctx, founders)
+	if err != nil {
 		return err
 	}
 	// The last process has no proxies of its own to go through, as in a small cell.
-	err = r.startClients(func(i int) (string, netip.Addr) {
+	err = r.startClients(clientProcesses, func(i int) (string, netip.Addr) {
 		servers := c.Proxies
 		if i == clientProcesses-1 {
 			servers = c.Replicas
@@ -75,7 +92,11 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 		return err
 	}
 	return r.strike(ctx, nemesis.New(nemesis.Config{
-		Seed: r.Seed, Program: r.Program, Cell: c, Clients: r.clients, Leases: r.Leases,
+		Seed: r.Seed, Program: r.Program, Commands: r.commands(), Cell: c, CellID: status.CellID, Clients: r.clients, Leases: r.Leases,
+		TwinMachines: machines(c.Replicas[0].Node, twinHost, "twin1", "twin2"),
+		CheckTwin: func(cell, dir string, faults func() error) ([]record.Violation, error) {
+			return r.checkTwin(ctx, cell, dir, faults)
+		},
 		Network: r.permitted("partitions", r.NoNetwork), SlowDisks: slowDisks, Report: r.Report,
 	}))
 }
@@ -88,18 +109,16 @@ func (r *run) permitted(faults string, refusal error) bool {
 	return refusal == nil
 }
 
+func (r *run) commands() commands { return commands{system.Bastion{Program: r.Program}, r.Timing} }
+
 func (r *run) startCell(slowDisks bool) (*cell.Cell, error) {
-	commands := commands{system.Bastion{Program: r.Program}, r.Timing}
-	c, err := cell.Start(cell.Config{Commands: commands, Dir: r.dir, Replicas: replicas, Proxies: proxies, SlowDisks: slowDisks})
+	c, err := cell.Start(cell.Config{Commands: r.commands(), Dir: r.dir, Replicas: replicas, Proxies: proxies, SlowDisks: slowDisks})
 	if err != nil {
 		return nil, err
 	}
-	var founders []cell.Node
-	for _, s := range c.Replicas {
-		founders = append(founders, s.Node)
+	for _, spare := range spares(c.Replicas[0].Node) {
+		c.AddSpare(spare)
 	}
-	spare := withSpare(founders)[replicas]
-	c.AddSpare(spare, commands.Serve(spare, founders))
 	return c, nil
 }
 
@@ -136,7 +155,7 @@ func (r *run) strike(ctx context.Context, n *nemesis.Nemesis) error {
 func (r *run) removeDisks() error {
 	entries, err := os.ReadDir(r.dir)
 	for _, e := range entries {
-		if e.IsDir() && !r.Keep {
+		if e.IsDir() && !r.Keep && !strings.HasPrefix(e.Name(), nemesis.TwinPrefix) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(r.dir, e.Name())))
 		}
 	}

@@ -22,6 +22,8 @@ type Result struct {
 	Violations int `json:"violations"`
 	CheckedOps int `json:"checked_ops"`
 	Faults     int `json:"faults"`
+	// TwinOps is how many more operations were checked in cells that were restored beside the run's own.
+	TwinOps int `json:"checked_ops_in_restored_cells"`
 
 	ViolationsByPromise map[string]int      `json:"violations_by_promise"`
 	ViolationList       []record.Violation  `json:"violation_list,omitempty"`
@@ -96,6 +98,9 @@ func (r *Result) String() string {
 		fmt.Fprintf(&text, "not permitted on this machine: %s\n", strings.Join(r.NotPermitted, ", "))
 	}
 	fmt.Fprintf(&text, "operations checked: %s\n", breakdown(r.CheckedByKind))
+	if r.TwinOps > 0 {
+		fmt.Fprintf(&text, "%d more operations checked in restored cells\n", r.TwinOps)
+	}
 	fmt.Fprintf(&text, "%d cache hits; %d unknown outcomes, of which %d took effect; %d sessions, of which %d expired; slowest recovery %.1f s\n",
 		r.CacheHits, r.UnknownOutcomes, r.UnknownDone, r.Sessions, r.SessionsExpired, r.RecoverySeconds)
 	fmt.Fprintf(&text, "seed %d: faults %d, checked_ops %d, violations %d\n", r.Seed, r.Faults, r.CheckedOps, r.Violations)

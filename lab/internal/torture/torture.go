@@ -61,14 +61,20 @@ type run struct {
 	result  Result
 }
 
-// Run returns an error only if it could reach no verdict. It leaves no process behind.
-func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
-	r := &run{Config: cfg, layout: load.Layout{Root: fmt.Sprintf("/torture/%d-%08x", cfg.Seed, rand.Uint32())}}
+func newRun(cfg Config, dir string) *run {
+	r := &run{Config: cfg, dir: dir, layout: load.Layout{Root: fmt.Sprintf("/torture/%d-%08x", cfg.Seed, rand.Uint32())}}
 	r.history.Leases = cfg.Leases
 	r.result = Result{Seed: cfg.Seed, Timing: cfg.Timing.String(), FaultsByKind: map[string]int{}, ViolationsByPromise: map[string]int{}}
-	if r.dir, err = os.MkdirTemp(cfg.Dir, "bastion-torture-"); err != nil {
+	return r
+}
+
+// Run returns an error only if it could reach no verdict. It leaves no process behind.
+func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
+	dir, err := os.MkdirTemp(cfg.Dir, "bastion-torture-")
+	if err != nil {
 		return nil, err
 	}
+	r := newRun(cfg, dir)
 	if cfg.Cell != "" {
 		err = r.againstOtherCell(ctx)
 	} else {
@@ -90,7 +96,10 @@ func (r *run) againstOtherCell(ctx context.Context) error {
 	if err := nemesis.AwaitHealth(ctx, r.Cell, nil); err != nil {
 		return fmt.Errorf("the cell must be well to begin with: %w", err)
 	}
-	if err := r.startClients(func(int) (string, netip.Addr) { return r.Cell, netip.Addr{} }); err != nil {
+	if err := r.makeLayout(ctx, r.Cell); err != nil {
+		return err
+	}
+	if err := r.startClients(clientProcesses, func(int) (string, netip.Addr) { return r.Cell, netip.Addr{} }); err != nil {
 		return err
 	}
 	begin := history.Now()
@@ -112,10 +121,22 @@ func (r *run) againstOtherCell(ctx context.Context) error {
 	return nil
 }
 
+// makeLayout makes the run's directory, by which its clients know their cell.
+func (r *run) makeLayout(ctx context.Context, cell string) error {
+	ctx, cancel := context.WithTimeout(ctx, nemesis.RecoverWithin)
+	defer cancel()
+	auditor, err := load.NewAuditor(ctx, cell, r.layout)
+	if err != nil {
+		return fmt.Errorf("making %s: %w", r.layout.Root, err)
+	}
+	auditor.Close()
+	return nil
+}
+
 // startClients asks place where each process is to dial, and from which address.
-func (r *run) startClients(place func(i int) (cell string, from netip.Addr)) error {
+func (r *run) startClients(processes int, place func(i int) (cell string, from netip.Addr)) error {
 	cfg := load.Config{Layout: r.layout, Start: history.Now()}
-	for i := range clientProcesses {
+	for i := range processes {
 		cfg.Cell, cfg.From = place(i)
 		cfg.Seed, cfg.Steady = r.Seed*clientProcesses+uint64(i), i%2 == 0
 		if i >= clientProcesses/2 { // so that some stay with a deposed master, or an isolated proxy

@@ -79,6 +79,8 @@ func (t *trial) checkOutcomes() {
 			t.violate("P9", "a watcher was never told of the latest state: %s", op.Describe())
 		case op.Unconfirmed && op.Outcome != record.NoEffect:
 			t.violate("P5", "a client with no lease answered: %s", op.Describe())
+		case op.Kind == record.Acquire && op.Outcome == record.OK && op.Return < t.LocksBarredUntil:
+			t.violate("P2", "a restored cell granted a lock that the old cell's clients may still hold: %s", op.Describe())
 		case op.Kind == record.CatchUp && op.Outcome == record.OK:
 			t.Checked[op.Kind]++
 		}

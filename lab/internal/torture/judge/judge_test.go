@@ -131,6 +131,14 @@ var stories = []struct {
 		s.add(record.Release, 3, 5, 10)
 		s.add(record.Acquire, either(s, 4, 6), 7, 0).Outcome = record.Busy
 	}},
+	{"a free lock is busy, which only a restored cell may say", "P4", func(s *story) {
+		s.LocksBarredUntil = at(5)
+		s.add(record.Acquire, either(s, 4, 6), 7, 0).Outcome = record.Busy
+	}},
+	{"a restored cell grants a lock too soon", "P2", func(s *story) {
+		s.LocksBarredUntil = at(5)
+		s.add(record.Acquire, 1, either(s, 6, 4), 10)
+	}},
 	{"an ephemeral file goes before its session", "P4", func(s *story) {
 		s.write(1, 2, 10).Steps[0] = record.Step{Verb: record.Create, File: record.Ephemeral}
 		s.add(record.List, 3, either(s, 101, 99), 11)

@@ -125,7 +125,7 @@ func (t *trial) checkLockDelays(r *room) {
 // checkRefusals sees that whoever found the lock busy may have had a rival.
 func (t *trial) checkRefusals(r *room) {
 	for _, refused := range r.claims {
-		if refused.Outcome != record.Busy {
+		if refused.Outcome != record.Busy || refused.Call < t.LocksBarredUntil {
 			continue
 		}
 		t.Checked[record.Acquire]++

@@ -21,7 +21,8 @@ const (
 // An Auditor is a new client that looks over the cell once the faults have stopped.
 type Auditor struct{ reader }
 
-// NewAuditor opens a session, and sees that the cell takes a change.
+// NewAuditor opens a session, and sees that the cell takes a change, which makes
+// the layout's directories if they are not there.
 func NewAuditor(ctx context.Context, cell string, layout Layout) (*Auditor, error) {
 	client, err := bastion.Dial(ctx, cell)
 	if err != nil {

@@ -87,7 +87,8 @@ func toOp(step record.Step, path string, data []byte, guard *bastion.Sequencer) 
 }
 
 // contents are unique, and pass the guard on to whoever reads them. A few are
-// large, so that logs are compacted and stores flushed.
+// large, so that logs are compacted and stores flushed. Half end in bytes that
+// look like the log's own.
 func contents(rng *rand.Rand, receipt string, guard *bastion.Sequencer) []byte {
 	var data []byte
 	if guard != nil {
@@ -98,7 +99,11 @@ func contents(rng *rand.Rand, receipt string, guard *bastion.Sequencer) []byte {
 	if rng.IntN(25) == 0 {
 		lines += rng.IntN(bastion.MaxFileSize / len(line))
 	}
-	data = append(data, bytes.Repeat(line, lines)...)
+	if rng.IntN(2) == 0 {
+		data = appendFalseFrames(append(data, line...), rng, lines*len(line))
+	} else {
+		data = append(data, bytes.Repeat(line, lines)...)
+	}
 	return data[:min(len(data), bastion.MaxFileSize)]
 }
 

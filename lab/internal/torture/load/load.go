@@ -38,7 +38,8 @@ type Config struct {
 	Placement bastion.Placement
 }
 
-// A Layout is the directory that a run has to itself.
+// A Layout is the directory that a run has to itself. NewAuditor makes it, and
+// must do so before any client starts.
 type Layout struct{ Root string }
 
 func (l Layout) rooms() string                  { return l.Root + "/rooms" }
@@ -81,6 +82,11 @@ func occupy(working, living context.Context, cfg Config, suite int, log *journal
 			continue
 		}
 		s := &session{Config: cfg, reader: reader{cfg.Layout, client, log}, suite: suite}
+		if !s.atHome(working) {
+			s.crash()
+			sleep(working, 100*time.Millisecond)
+			continue
+		}
 		s.live(working, living, seeds)
 	}
 }

@@ -40,6 +40,13 @@ type visit struct {
 	sequencer atomic.Pointer[bastion.Sequencer]
 }
 
+// atHome reports whether a new session is known to be in the run's own cell. A
+// client that has no session yet takes whichever cell answers at its addresses.
+func (s *session) atHome(ctx context.Context) bool {
+	_, err := s.client.Stat(ctx, s.Root)
+	return err == nil
+}
+
 // live works until the session expires, its time is up or the work is over,
 // and then ends it.
 func (s *session) live(working, living context.Context, seeds *rand.Rand) {

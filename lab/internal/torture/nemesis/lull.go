@@ -42,7 +42,7 @@ func (n *Nemesis) Recover(ctx context.Context) bool {
 	began := time.Now()
 	var names []string
 	for _, m := range n.Members() {
-		names = append(names, m.Name)
+		names = append(names, n.nameOf(m))
 	}
 	err := AwaitHealth(ctx, Addresses(n.Members()), names)
 	if err != nil && ctx.Err() == nil {

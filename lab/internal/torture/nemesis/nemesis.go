@@ -4,6 +4,9 @@
 // the seed, and each undoes one fault before it does the next. So faults
 // overlap in every way but one: there are never more bad disks than the cell
 // promises to survive.
+//
+// A cell.Server here is a machine, with one address and one data directory. The
+// name of the member that runs on it changes as members are replaced.
 package nemesis
 
 import (
@@ -26,14 +29,28 @@ import (
 
 // Config is what there is to strike, and with what.
 type Config struct {
-	Seed    uint64
-	Program string     // bastion, for the operator's commands
-	Cell    *cell.Cell // whose last replica is a spare
+	Seed     uint64
+	Program  string // bastion, for the operator's commands
+	Commands Commands
+	// Cell's last two replicas are spare machines: one for a new member, and one for copies.
+	Cell    *cell.Cell
+	CellID  string
 	Clients []*load.Process
 	Leases  record.Leases
 	// Network and SlowDisks say whether the machine permits those faults.
 	Network, SlowDisks bool
 	Report             func(format string, args ...any)
+
+	// TwinMachines are two more, for a cell that is restored beside the first.
+	TwinMachines []cell.Node
+	// CheckTwin loads that cell while faults runs, and judges it. It may write in dir.
+	CheckTwin func(cell, dir string, faults func() error) ([]record.Violation, error)
+}
+
+// Commands gives the command lines of replicas.
+type Commands interface {
+	cell.Commands
+	Restore(backup string, self cell.Node, replicas []cell.Node) []string
 }
 
 // A Nemesis strikes one cell.
@@ -42,14 +59,24 @@ type Nemesis struct {
 	blameless context.Context // ends at the first violation
 	blame     context.CancelFunc
 	stormy    sync.RWMutex // held to read while a server is struck, and to write in a lull
+	console   sync.RWMutex // held to read by an operator's command, and to write to change lent
+	lent      *cell.Server // the member whose address a restored cell is using, if any
+	copyHost  *cell.Server // the machine on which a copy of a member runs
+
+	// The holder of changing may change the members, and use the three fields after it.
+	changing  sync.Mutex
+	spare     *cell.Server // the machine that is no member's; it may have a removed member's disk
+	lingering bool         // whether that removed member is running
+	namesUsed int
 
 	mu        sync.Mutex
 	members   []*cell.Server
-	spare     *cell.Server // nil while the members are being changed
-	leaver    *cell.Server // the member that is being replaced, if any
+	names     map[*cell.Server]string // of the member on each machine, or the last that was
+	shrunk    bool                    // whether there may be only four voters
+	busy      map[*cell.Server]bool   // a fault has the sole use of its disk
+	bad       map[*cell.Server]*badDisk
+	damaged   map[*cell.Server]bool // its disk may hold damage that it has yet to find
 	sightings map[*cell.Server]sighting
-	bad       map[*cell.Server]history.Time // since when each has been running on its bad disk
-	damaged   map[*cell.Server]bool         // its disk may hold damage that it has yet to find
 	found     Findings
 }
 
@@ -62,13 +89,18 @@ type Findings struct {
 
 // New makes a Nemesis. Watch must be running for the rest to work.
 func New(cfg Config) *Nemesis {
-	last := len(cfg.Cell.Replicas) - 1
-	blameless, blame := context.WithCancel(context.Background())
-	return &Nemesis{
-		blameless: blameless, blame: blame,
-		Config: cfg, members: slices.Clone(cfg.Cell.Replicas[:last]), spare: cfg.Cell.Replicas[last],
-		sightings: map[*cell.Server]sighting{}, bad: map[*cell.Server]history.Time{}, damaged: map[*cell.Server]bool{},
+	founders := len(cfg.Cell.Replicas) - 2
+	n := &Nemesis{
+		Config: cfg, members: slices.Clone(cfg.Cell.Replicas[:founders]), namesUsed: founders,
+		spare: cfg.Cell.Replicas[founders], copyHost: cfg.Cell.Replicas[founders+1],
+		names: map[*cell.Server]string{}, busy: map[*cell.Server]bool{}, bad: map[*cell.Server]*badDisk{},
+		damaged: map[*cell.Server]bool{}, sightings: map[*cell.Server]sighting{},
 	}
+	n.blameless, n.blame = context.WithCancel(context.Background())
+	for _, m := range n.members {
+		n.names[m] = m.Name
+	}
+	return n
 }
 
 // A fault is one entry in a menu. Its do returns once it is undone.
@@ -116,6 +148,8 @@ func (n *Nemesis) Strike(ctx context.Context) error {
 		{disks, 4 * time.Second, true},
 		{operatorFaults, 5 * time.Second, true},
 		{clients, 4 * time.Second, false},
+		{mistakes, 8 * time.Second, true},
+		{twinFaults, time.Minute, false},
 	} {
 		s := newStriker()
 		group.Go(func() error { return s.work(shift) })
@@ -188,10 +222,10 @@ func (s *striker) hold() {
 
 // Findings returns those so far.
 func (n *Nemesis) Findings() Findings {
-	panics := n.panics()
+	crashes := panics(n.Cell.Servers())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return Findings{slices.Clone(n.found.Faults), slices.Concat(n.found.Violations, panics), n.found.SlowestRecovery}
+	return Findings{slices.Clone(n.found.Faults), slices.Concat(n.found.Violations, crashes), n.found.SlowestRecovery}
 }
 
 func (n *Nemesis) violate(promise string, what error) {

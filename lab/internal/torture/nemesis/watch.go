@@ -51,29 +51,47 @@ func (n *Nemesis) Watch(ctx context.Context) {
 	}
 }
 
-func (n *Nemesis) poll(ctx context.Context, r *cell.Server) {
+// statusAt reports false if the server does not answer, or belongs to another cell or none.
+func (n *Nemesis) statusAt(ctx context.Context, s *cell.Server) (bastion.Status, bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	status, err := bastion.FetchStatus(ctx, s.Addr.String())
+	return status, err == nil && status.CellID == n.CellID
+}
+
+func (n *Nemesis) poll(ctx context.Context, r *cell.Server) {
 	asked := history.Now()
-	if status, err := bastion.FetchStatus(ctx, r.Addr.String()); err == nil {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.sightings[r] = sighting{asked, status}
-		if since, bad := n.bad[r]; bad && n.sightings[r].shows(r, since) {
-			delete(n.bad, r)
-		}
+	status, ok := n.statusAt(ctx, r)
+	if !ok {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.sightings[r] = sighting{asked, status}
+	if disk := n.bad[r]; disk != nil && disk.isMended(n.sightings[r], n.names[r]) {
+		delete(n.bad, r)
 	}
 }
 
-// shows reports whether r was seen to be proven after a time.
-func (s sighting) shows(r *cell.Server, since history.Time) bool {
-	return s.asked > since && slices.ContainsFunc(s.Replicas, func(rs bastion.ReplicaStatus) bool { return rs.Name == r.Name && proven(rs) })
+// of returns the zero value for a replica that the status does not have.
+func (s sighting) of(name string) bastion.ReplicaStatus {
+	if i := slices.IndexFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == name }); i >= 0 {
+		return s.Replicas[i]
+	}
+	return bastion.ReplicaStatus{}
 }
 
 func (n *Nemesis) provenSince(r *cell.Server, since history.Time) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.sightings[r].shows(r, since)
+	return n.sightings[r].asked > since && proven(n.sightings[r].of(n.names[r]))
+}
+
+// nameOf returns the name of the member on a machine.
+func (n *Nemesis) nameOf(r *cell.Server) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.names[r]
 }
 
 // Members returns the replicas that should now be in the cell.
@@ -94,7 +112,7 @@ func (s *striker) masterFirst() []*cell.Server {
 			latest = seen.Status
 		}
 	}
-	if i := slices.IndexFunc(members, func(r *cell.Server) bool { return r.Name == latest.Master }); i >= 0 {
+	if i := slices.IndexFunc(members, func(r *cell.Server) bool { return s.names[r] == latest.Master }); i >= 0 {
 		members[0], members[i] = members[i], members[0]
 	}
 	return members
@@ -130,8 +148,12 @@ func (n *Nemesis) excuse(s *cell.Server, failure error) {
 	lastWords := log[strings.LastIndexByte(log, '\n')+1:]
 	n.mu.Lock()
 	excused := n.damaged[s] && strings.Contains(lastWords, "damaged") && !fatal(lastWords)
-	if excused {
-		n.bad[s] = max(n.bad[s], history.Now())
+	if excused && s != n.copyHost { // a copy is counted against its original
+		since := history.Now()
+		if disk := n.bad[s]; disk != nil {
+			since = max(since, disk.since)
+		}
+		n.bad[s] = &badDisk{harm: loses, since: since}
 	}
 	n.mu.Unlock()
 	if !excused {
@@ -147,8 +169,8 @@ func fatal(line string) bool {
 }
 
 // panics finds crashes and differing states in the logs, even one that a kill overtook.
-func (n *Nemesis) panics() (found []record.Violation) {
-	for _, s := range n.Cell.Servers() {
+func panics(servers []*cell.Server) (found []record.Violation) {
+	for _, s := range servers {
 		for line := range strings.Lines(s.Log()) {
 			if fatal(line) {
 				found = append(found, record.Violation{Promise: "exit", What: fmt.Sprintf("%s's log says %q", s.Name, strings.TrimSpace(line))})

@@ -24,6 +24,8 @@ type History struct {
 	Ops      []Op
 	Sessions []Session
 	Faults   []Fault
+	// LocksBarredUntil, if not zero, is a time before which a restored cell must grant no lock.
+	LocksBarredUntil history.Time
 	// Receipts are those found once every session had ended, by path.
 	Receipts map[string]Receipt
 }

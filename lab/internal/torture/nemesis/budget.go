@@ -1,0 +1,112 @@
+package nemesis
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/history"
+)
+
+// maxBad is how many disks may be bad at once. It is fewer than a majority of
+// every membership that the cell ever has, which has four, five or six voters.
+const maxBad = 2
+
+// A harm is what a fault does to a member's disk.
+type harm int
+
+const (
+	harmless harm = iota // it only needs the disk to be left alone
+	forgets              // the disk is rolled back or copied, and cannot tell
+	loses                // the disk is emptied or damaged, and may not vote until it is repaired
+)
+
+// A badDisk counts against maxBad until its replica is seen to be mended.
+type badDisk struct {
+	harm  harm
+	since history.Time // when the fault ended, or Never
+	mark  uint64       // what a master had applied after that, or zero if none has been seen
+}
+
+// isMended takes in a sighting, and reports whether the member is proven and has
+// applied an entry that was committed after the fault. To say that it is proven is
+// not enough: it may not have heard that a copy of it has been admitted since.
+func (d *badDisk) isMended(seen sighting, member string) bool {
+	if seen.asked <= d.since {
+		return false
+	}
+	if d.mark == 0 {
+		d.mark = seen.of(seen.Master).Applied
+		return false
+	}
+	return proven(seen.of(member)) && seen.of(member).Applied > d.mark
+}
+
+// reserve chooses members with sound disks, and gives the fault in hand the sole
+// use of those until it releases them. It returns nil if that cannot be done now.
+func (s *striker) reserve(count int, h harm) []*cell.Server {
+	members := s.someMembers()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	members = slices.DeleteFunc(members, func(r *cell.Server) bool {
+		return s.busy[r] || s.bad[r] != nil || !slices.Contains(s.members, r)
+	})
+	if len(members) < count || h != harmless && len(s.bad)+count > maxBad || h == loses && s.shrunk && s.lost()+count > 1 {
+		return nil
+	}
+	for _, r := range members[:count] {
+		s.claim(r, h)
+	}
+	return s.aim(members[:count]...)
+}
+
+// claim is used under n.mu.
+func (n *Nemesis) claim(r *cell.Server, h harm) {
+	n.busy[r] = true
+	if h != harmless {
+		n.bad[r] = &badDisk{harm: h, since: history.Never}
+	}
+}
+
+// lost counts the disks that may not vote. It is used under n.mu. Four voters of
+// whom two have lost their data are safe, but can never elect a master again.
+func (n *Nemesis) lost() (count int) {
+	for _, disk := range n.bad {
+		if disk.harm == loses {
+			count++
+		}
+	}
+	return count
+}
+
+// release undoes reserve. A disk that was harmed stays bad until it is mended.
+func (n *Nemesis) release(machines ...*cell.Server) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range machines {
+		delete(n.busy, r)
+		if disk := n.bad[r]; disk != nil {
+			disk.since = history.Now()
+		}
+	}
+}
+
+// soon reports whether try, which is made again and again, succeeds within a few
+// seconds. Rare faults use it to compete with common ones for the bad disks.
+func (s *striker) soon(try func() bool) bool {
+	for giveUp := time.Now().Add(4 * time.Second); !try(); {
+		if time.Now().After(giveUp) || !sleep(s.ctx, 10*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+// reserveSoon is reserve, with a wait for room.
+func (s *striker) reserveSoon(count int, h harm) (members []*cell.Server) {
+	s.soon(func() bool {
+		members = s.reserve(count, h)
+		return members != nil
+	})
+	return members
+}
