@@ -129,18 +129,24 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 	for _, sh := range m.shares.endRests(now) {
 		m.includeWaiting(sh)
 	}
-	for now >= m.ProposeAt() {
-		p := m.unproposed[0]
-		p.batch.Version, p.batch.Gained = m.version, gained(p.reads)
-		p.batch.DropUnknown() // or every follower would halt (V2)
-		p.encoded = p.batch.SizeVT()
-		m.encoding = slices.Grow(m.encoding[:0], p.encoded)[:p.encoded]
-		if pb.EncodeInto(m.encoding, &p.batch); !appendToLog(m.encoding) {
-			return
-		}
+	for now >= m.ProposeAt() && m.offer(m.unproposed[0], appendToLog) {
 		m.unproposed[0], m.proposedAt = nil, now
-		m.unproposed, m.proposed = m.unproposed[1:], append(m.proposed, p)
+		m.unproposed = m.unproposed[1:]
 	}
+}
+
+// offer encodes a proposal, and reports whether the log took it.
+func (m *Master) offer(p *proposal, appendToLog func(data []byte) bool) bool {
+	p.batch.Version, p.batch.Gained = m.version, gained(p.reads)
+	p.batch.DropUnknown() // or every follower would halt (V2)
+	p.encoded = p.batch.SizeVT()
+	m.encoding = slices.Grow(m.encoding[:0], p.encoded)[:p.encoded]
+	pb.EncodeInto(m.encoding, &p.batch)
+	if !appendToLog(m.encoding) {
+		return false
+	}
+	m.proposed = append(m.proposed, p)
+	return true
 }
 
 // Committed returns the oldest batch that this master has proposed and not yet

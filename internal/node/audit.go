@@ -12,16 +12,21 @@ package node
 //	no hash can reach a majority               it halts, and so do all that it tells
 //	too few have answered                      it does not serve while as many share
 //	                                           some other hash as share its own
+//
+// In that last case it is in doubt. A doubt ends when more digests of that audit come. They may
+// never come, so it also ends when later audits have gone round the whole state and raised no other.
 
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -30,7 +35,11 @@ func (n *Node) audit(now clock.Instant, index uint64, a *pb.Audit) {
 	digest := &pb.PeerDigest{Index: index, Hash: n.state.Audit(a), Program: n.program}
 	n.broadcast(digest)
 	record := n.audits.at(index)
-	record.own = digest
+	record.own, record.progress = digest, n.audits.progress
+	n.audits.progress.audits++
+	if n.state.AuditedAll() {
+		n.audits.progress.tours++
+	}
 	for _, m := range n.consensus.Position().Members() {
 		if !m.Learner {
 			record.voters = append(record.voters, m.Name)
@@ -63,11 +72,15 @@ func (n *Node) hearDigest(now clock.Instant, from string, d *pb.PeerDigest) {
 
 // judge acts on the digests of one audit, as the table above says.
 func (n *Node) judge(now clock.Instant, a *auditRecord) {
-	if a.own == nil || !a.differs() {
+	if a.own == nil {
+		return
+	}
+	if !a.differs() {
+		n.endOldDoubts(a)
 		return
 	}
 	if !a.counted {
-		a.counted = true
+		a.counted, n.audits.differed = true, a
 		n.audits.disagreements++
 	}
 	allies, rivals, unheard := a.sides()
@@ -81,10 +94,24 @@ func (n *Node) judge(now clock.Instant, a *auditRecord) {
 	case max(len(allies), len(rivals))+unheard < majority:
 		n.haltCell(now, a.own.Index, a.String())
 	case len(rivals) >= max(len(allies), 1):
-		n.audits.doubts[a.own.Index] = a
+		n.audits.raiseDoubt(a)
 	default:
 		delete(n.audits.doubts, a.own.Index)
+		n.endOldDoubts(a)
 	}
+}
+
+// endOldDoubts ends those that the audits have gone all round since, given one in which
+// another replica shares our hash. Had the difference lasted, there would be a newer doubt.
+func (n *Node) endOldDoubts(agreed *auditRecord) {
+	if len(agreed.digests) < 2 {
+		return
+	}
+	now := agreed.progress
+	maps.DeleteFunc(n.audits.doubts, func(_ uint64, doubt *auditRecord) bool {
+		then := doubt.progress
+		return now.tours > then.tours+1 && now.audits > then.audits+2*master.AuditsOfSessions(n.state)
+	})
 }
 
 // haltCell halts this replica, which then tells the others to do the same.
@@ -99,10 +126,13 @@ func (n *Node) repeatDigests(now clock.Instant) {
 		return
 	}
 	n.audits.repeatAt = now.Add(pb.Heartbeat)
-	if n.audits.verdict != nil {
+	switch as := &n.audits; {
+	case as.verdict != nil:
 		n.broadcast(n.audits.verdict)
-	} else if n.audits.inDoubt() {
+	case as.inDoubt():
 		n.broadcast(n.audits.oldestDoubt().own)
+	case as.differed != nil && as.records[as.differed.own.Index] != nil:
+		n.broadcast(as.differed.own) // others may be in doubt for want of it
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,21 +17,28 @@ const maxAudits = 64
 // audits is what a replica knows of the newest audits. audit.go says what it does about them.
 type audits struct {
 	records map[uint64]*auditRecord // by log index
-	doubts  map[uint64]*auditRecord // those of the records that keep this replica from serving
+	doubts  map[uint64]*auditRecord // the records that keep this replica from serving; they outlast the others
 	yieldAt clock.Instant           // when a master that is in doubt hands over
 
+	progress progress
+	differed *auditRecord // the last in which some hash was not ours
+
 	verdict  *pb.PeerDigest // that no majority can agree, once that is known
-	repeatAt clock.Instant  // when that, or a digest that is in doubt, is next sent again
+	repeatAt clock.Instant  // when that, or the digest of an audit that differed, is next sent again
 
 	disagreements uint64 // audits in which some hash was not ours
 }
 
+// progress counts the audits that this replica has applied, and their complete tours of the tree.
+type progress struct{ audits, tours int }
+
 // An auditRecord holds the digests of one audit. Others' may come before we have applied it.
 type auditRecord struct {
-	digests map[string]*pb.PeerDigest // by replica, ours included
-	own     *pb.PeerDigest            // nil until we have applied it
-	voters  []string                  // as they were then
-	counted bool                      // in disagreements
+	digests  map[string]*pb.PeerDigest // by replica, ours included
+	own      *pb.PeerDigest            // nil until we have applied it
+	voters   []string                  // as they were then
+	progress progress                  // before it
+	counted  bool                      // in disagreements
 }
 
 func newAudits() audits {
@@ -39,13 +47,11 @@ func newAudits() audits {
 
 // at returns the record of the audit at an index. To make room it forgets the oldest other one.
 func (as *audits) at(index uint64) *auditRecord {
-	if as.records[index] != nil {
-		return as.records[index]
+	if known := cmp.Or(as.records[index], as.doubts[index]); known != nil {
+		return known
 	}
 	if len(as.records) == maxAudits {
-		oldest := slices.Min(slices.Collect(maps.Keys(as.records)))
-		delete(as.records, oldest)
-		delete(as.doubts, oldest)
+		delete(as.records, slices.Min(slices.Collect(maps.Keys(as.records))))
 	}
 	as.records[index] = &auditRecord{digests: map[string]*pb.PeerDigest{}}
 	return as.records[index]
@@ -53,19 +59,29 @@ func (as *audits) at(index uint64) *auditRecord {
 
 func (as *audits) inDoubt() bool { return len(as.doubts) > 0 }
 
+// raiseDoubt makes room, if need be, by dropping the oldest doubt: the newer ones last longer.
+func (as *audits) raiseDoubt(a *auditRecord) {
+	as.doubts[a.own.Index] = a
+	if len(as.doubts) > maxAudits {
+		delete(as.doubts, as.oldestDoubt().own.Index)
+	}
+}
+
 func (as *audits) oldestDoubt() *auditRecord {
 	return as.doubts[slices.Min(slices.Collect(maps.Keys(as.doubts)))]
 }
 
 func (as *audits) describeDoubt() string {
 	a := as.oldestDoubt()
-	return fmt.Sprintf("this replica's state is in doubt: at log entry %d the hashes are %v; start the missing replicas", a.own.Index, a)
+	return fmt.Sprintf("this replica's state is in doubt: at log entry %d the hashes are %v; "+
+		`start the missing replicas, or see "A replica has halted" in docs/runbook.md`, a.own.Index, a)
 }
 
 // forget is for when a snapshot has replaced the state that was audited.
 func (as *audits) forget() {
 	clear(as.records)
 	clear(as.doubts)
+	as.differed = nil
 }
 
 // programAfter returns what a replica ran at its newest audit after an index. It

@@ -54,6 +54,16 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at conse
 	return true
 }
 
+// sendSnapshot lets no copy be made of a state that is in doubt. The copy would side
+// with its source in the next audit, and the two could outvote a correct replica (V4).
+func (n *Node) sendSnapshot(now clock.Instant, s consensus.SnapshotRequest) {
+	if n.audits.inDoubt() || n.halted != nil {
+		n.consensus.SnapshotSent(now, s.Header.To, false)
+		return
+	}
+	n.out.SendSnapshot(s)
+}
+
 // SnapshotSent reports the end of a SendSnapshot.
 func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
 	n.consensus.SnapshotSent(now, peer, ok)

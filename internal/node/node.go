@@ -170,18 +170,23 @@ func (n *Node) Deadline() clock.Instant {
 
 // propose gives the log the master's work, and reports whether there was any.
 func (n *Node) propose(now clock.Instant) (proposed bool) {
-	if !n.serving(now) {
+	if !n.holdsLease(now) {
 		return false
+	}
+	appendToLog := func(data []byte) bool {
+		ok := n.consensus.Propose(now, data)
+		proposed = proposed || ok
+		return ok
+	}
+	if n.audits.inDoubt() {
+		n.master.ProposeAudit(now, appendToLog)
+		return proposed
 	}
 	if n.ticked {
 		n.ticked = false
 		n.master.Tick(now)
 	}
-	n.master.Propose(now, func(data []byte) bool {
-		ok := n.consensus.Propose(now, data)
-		proposed = proposed || ok
-		return ok
-	})
+	n.master.Propose(now, appendToLog)
 	return proposed
 }
 
@@ -200,7 +205,7 @@ func (n *Node) advance(now clock.Instant) (more bool) {
 		}
 	}
 	for _, s := range rd.Snapshots {
-		n.out.SendSnapshot(s)
+		n.sendSnapshot(now, s)
 	}
 	for _, text := range rd.Notices {
 		n.out.Notice(text)

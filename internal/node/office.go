@@ -7,13 +7,15 @@ import (
 
 // A replica is in office, and has a master.Master, from when it first holds the
 // master lease in a term until it stops leading. It is serving at those moments
-// in between at which the lease holds.
+// in between at which the lease holds, and its state is not in doubt.
 
 // serving is the one place where the master lease is checked (L1). Nothing that
 // the master decides or reads is let out until this has been true after it.
-func (n *Node) serving(now clock.Instant) bool {
+func (n *Node) serving(now clock.Instant) bool { return n.holdsLease(now) && !n.audits.inDoubt() }
+
+func (n *Node) holdsLease(now clock.Instant) bool {
 	m := n.consensus.Mastership(now)
-	return n.master != nil && m.Holds(now) && n.masterOf(m.Term) && !n.audits.inDoubt()
+	return n.master != nil && m.Holds(now) && n.masterOf(m.Term)
 }
 
 // masterOf reports whether the master, which must exist, is that of a term.

@@ -48,6 +48,9 @@ func (s *State) Audit(a *pb.Audit) uint64 {
 	return h.sum.Sum64()
 }
 
+// AuditedAll reports whether the last audit reached the end of the tree, so that the next begins a new tour of it.
+func (s *State) AuditedAll() bool { return s.audited == "" }
+
 type auditor struct {
 	state *State
 	sum   *xxhash.Digest
