@@ -42,6 +42,7 @@ type generator struct {
 func generateCorpus(t *testing.T, version uint32) []string {
 	g := &generator{t: t, version: version, state: state.New(), rand: rand.New(rand.NewPCG(uint64(version), 0))}
 	g.deleteALockedFile()
+	g.reachRareRules()
 	g.play(3000)
 	g.reachLimits()
 	g.play(200)
@@ -220,8 +221,7 @@ func (g *generator) vary(message proto.Message) {
 
 // asRoot opens an administrator's session, and returns a function that proposes its changes in one entry.
 func (g *generator) asRoot() (do func(...*pb.Change)) {
-	g.propose(&pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{Principal: principals[0]}}}})
-	root := g.sessions[len(g.sessions)-1]
+	root := g.open(principals[0]).sess
 	return func(changes ...*pb.Change) {
 		b := &pb.Batch{Audit: &pb.Audit{Sessions: []uint64{root.Token}}}
 		for _, change := range changes {

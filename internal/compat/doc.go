@@ -5,6 +5,7 @@
 //	testdata/cell-N/         what cell version N means
 //	    schema.txt           the fields of entries and records
 //	    entries.txt.gz       some thousands of entries, with hashes of each one's outcomes, records and audit
+//	    limits.txt           the limits on what an entry or a record may hold
 //	    storage.txt          hashes of the bytes of a label, a log and a snapshot
 //	    directory.zip        a data directory, which must start
 //	    cell.backup          a backup, which must restore

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 	"github.com/tallowmere/bastion/internal/version"
@@ -123,6 +124,22 @@ func TestEntriesMeanWhatTheyDid(t *testing.T) {
 			}
 		}
 	})
+}
+
+// No corpus reaches these limits. An older replica would apply an entry that is past one of the first
+// two differently, and could not load a record whose path is past the next three.
+func TestLimitsAreWhatTheyWere(t *testing.T) {
+	now := []string{
+		fmt.Sprint("a session's claims ", state.MaxClaims),
+		fmt.Sprint("a session's interests ", state.MaxInterests),
+		fmt.Sprint("bytes in a path ", name.MaxPath),
+		fmt.Sprint("bytes in a part of a path ", name.MaxComponent),
+		fmt.Sprint("parts in a path ", name.MaxDepth),
+	}
+	recorded := readLines(t, cellFixture(t, version.Cell.Newest, "limits.txt", func() []byte { return text(now) }))
+	if changed := without(now, recorded); changed != "" {
+		t.Errorf("these have changed:\n%s%s", changed, advice)
+	}
 }
 
 func TestCorpusUsesEveryFieldAndOperation(t *testing.T) {

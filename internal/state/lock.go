@@ -9,10 +9,10 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	maxClaims    = 1 << 14 // that one session holds or waits for
-	maxInspected = 10_000  // holders, and waiters, that Inspect lists
-)
+// MaxClaims is how many locks one session may hold or wait for.
+const MaxClaims = 1 << 14
+
+const maxInspected = 10_000 // holders, and waiters, that Inspect lists
 
 // A lock belongs to a path, not to the node there: deleting the node takes
 // the lock from nobody (P6), and so cannot let a second holder in (P2).
@@ -81,8 +81,8 @@ func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer,
 		return nil, notFound(a.Path)
 	case sess.claims[id] != nil:
 		return nil, pb.Errorf(pb.Code_INVALID, "request %d has already made a claim in another lane", id)
-	case len(sess.claims) >= maxClaims:
-		return nil, pb.Errorf(pb.Code_LIMIT, "%s: a session may hold or wait for %d locks at most", a.Path, maxClaims)
+	case len(sess.claims) >= MaxClaims:
+		return nil, pb.Errorf(pb.Code_LIMIT, "%s: a session may hold or wait for %d locks at most", a.Path, MaxClaims)
 	}
 	l := s.locks[a.Path]
 	if l == nil {

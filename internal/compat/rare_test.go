@@ -1,0 +1,137 @@
+package compat
+
+// These steps of a corpus reach the rules that random changes do not. To find others, look at the
+// coverage of internal/state under TestEntriesMeanWhatTheyDid: every line that Apply can run should be run.
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// An actor is a session whose changes are proposed one at a time.
+type actor struct {
+	*generator
+	sess *state.Session
+}
+
+func (g *generator) open(p *pb.Principal) actor {
+	g.propose(&pb.Batch{Commands: []*pb.Command{{Open: &pb.Open{Principal: p}}}})
+	return actor{g, g.sessions[len(g.sessions)-1]}
+}
+
+// do proposes a change under a new request number, which it returns.
+func (a actor) do(change *pb.Change) (request uint64) {
+	a.request++
+	a.doAs(a.request, change)
+	return a.request
+}
+
+func (a actor) doAs(request uint64, change *pb.Change) {
+	c := &pb.Command{Session: a.sess.Token, Request: request, Change: change}
+	c.Invalidated = a.state.Touches(c)
+	a.propose(&pb.Batch{Commands: []*pb.Command{c}})
+}
+
+func (g *generator) reachRareRules() {
+	root, carol := g.open(principals[0]), g.open(&pb.Principal{Name: "carol"})
+	root.do(txnOf(&pb.Op{Kind: pb.Op_MKDIR, Path: "/rare"}))
+	root.do(txnOf(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/rare", Acl: &pb.ACL{Read: "*", Write: "*"}}))
+	carol.reuseRequestNumbers()
+	carol.cancelClaims()
+	carol.forgeSequencers()
+	carol.exceedQuota(root)
+	carol.loseRightWhileWaiting(root)
+	g.open(principals[0]).expireWithALockDelay(root)
+	root.holdManyInterests()
+}
+
+func acquire(path string) *pb.Change {
+	return &pb.Change{Acquire: &pb.Acquire{Path: path, Create: true, Wait: true}}
+}
+
+func (a actor) reuseRequestNumbers() {
+	claim := a.do(acquire("/rare/reused"))
+	a.doAs(claim, &pb.Change{Close: true, Fingerprint: 1})
+	inAnotherLane := acquire("/rare/reused")
+	inAnotherLane.Lane = 1
+	a.doAs(claim, inAnotherLane)
+}
+
+// cancelClaims releases more claims ahead of their Acquires than a session remembers.
+func (a actor) cancelClaims() {
+	const many = 100
+	first := a.request + 3*many
+	for i := range uint64(many) {
+		a.do(&pb.Change{Release: first + 2*i, Cancel: true})
+		a.do(&pb.Change{Release: first + 2*i, Cancel: true})
+	}
+	for a.request = first; a.request < first+2*many; {
+		a.do(acquire("/rare/cancelled"))
+	}
+}
+
+func (a actor) forgeSequencers() {
+	a.do(acquire("/rare/guard"))
+	held := a.grants[len(a.grants)-1]
+	for _, guard := range []*pb.Sequencer{
+		held,
+		{Path: held.Path, Number: held.Number, Tag: held.Tag + 1},
+		{Path: held.Path, Number: held.Number, Tag: held.Tag, Shared: true},
+	} {
+		a.do(write(&pb.Op{Path: "/rare/guarded", IfHeld: guard}))
+	}
+}
+
+// exceedQuota comes up to each limit one step at a time, and goes past it.
+func (a actor) exceedQuota(root actor) {
+	root.do(&pb.Change{Quota: &pb.Quota{Principal: a.sess.Principal(), Files: 10, Bytes: 5}})
+	for size := range 8 {
+		a.do(write(&pb.Op{Path: "/rare/growing", Contents: make([]byte, size)}))
+	}
+	for i := range 10 {
+		a.do(write(&pb.Op{Path: fmt.Sprint("/rare/e", i), Ephemeral: true}))
+	}
+	a.do(txnOf(&pb.Op{Kind: pb.Op_DELETE, Path: "/rare/e0"}))
+}
+
+// loseRightWhileWaiting has a waiter turned away when another session releases the lock, and when its own session ends.
+func (a actor) loseRightWhileWaiting(root actor) {
+	root.do(write(&pb.Op{Path: "/rare/own"}))
+	held := root.do(acquire("/rare/others"))
+	a.do(acquire("/rare/others"))
+	older := a.request + 1
+	a.request++
+	a.do(acquire("/rare/own"))
+	waiter := acquire("/rare/own")
+	waiter.Lane = 2
+	a.doAs(older, waiter)
+	root.do(txnOf(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/rare/others"}))
+	root.do(txnOf(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/rare/own"}))
+	root.do(&pb.Change{Release: held})
+	a.do(&pb.Change{Close: true})
+}
+
+// expireWithALockDelay leaves a claim that guards nothing, and keeps a waiter from a lock whose file has gone.
+func (a actor) expireWithALockDelay(waiter actor) {
+	const path = "/rare/delayed"
+	a.do(&pb.Change{Acquire: &pb.Acquire{Path: path, Create: true, LockDelay: 1}})
+	held := a.grants[len(a.grants)-1]
+	waiter.do(acquire(path))
+	waiter.do(txnOf(&pb.Op{Kind: pb.Op_DELETE, Path: path}))
+	a.propose(&pb.Batch{Commands: []*pb.Command{{EndDelay: held}, {Session: a.sess.Token, Expire: true}}})
+	waiter.do(write(&pb.Op{Path: "/rare/guarded", IfHeld: held}))
+	a.propose(&pb.Batch{Commands: []*pb.Command{{EndDelay: held}}})
+}
+
+// holdManyInterests gives the sweep of the interests a session that takes it several entries' worth of work.
+func (a actor) holdManyInterests() {
+	for round := range uint64(4) {
+		for i := range 200 {
+			in := &pb.Interest{Session: a.sess.Token, Name: fmt.Sprint("/rare/", i), Number: round + 1}
+			a.propose(&pb.Batch{Gained: []*pb.Interest{in}})
+		}
+	}
+	a.do(&pb.Change{Close: true})
+}
