@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/node"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/wire"
@@ -54,6 +55,9 @@ func (c Cell) HandOver(ctx context.Context, to string) (master string, err error
 func (c Cell) AddMember(ctx context.Context, name, addr string) error {
 	return c.retry(ctx, func(status bastion.Status) error {
 		joiner := statusOf(status, name)
+		if joiner.State == node.StateHalted && joiner.Addr == addr {
+			return pb.Errorf(pb.Code_CONFLICT, "%s has halted: %s; put that right and add it again, or remove it", name, joiner.Detail)
+		}
 		c.Progress.say("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
 		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
 		return err

@@ -48,7 +48,7 @@ func Restore(file string, incarnation uint64, cfg replica.Config, progress Progr
 		return summary, err
 	}
 	progress.say("writing %d nodes to %s", summary.Nodes, cfg.Dir)
-	return summary, replica.FoundWith(cfg, func(add func(state.Record) error) error {
+	return summary, replica.FoundWith(cfg, st.Version(), func(add func(state.Record) error) error {
 		for r := range st.TakeChanges().Records() {
 			if err := add(r); err != nil {
 				return err

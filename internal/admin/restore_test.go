@@ -10,7 +10,9 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/storage"
 	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 func must(t *testing.T, err error) {
@@ -100,6 +102,32 @@ func expectAccessKept(ctx context.Context, t *testing.T, admin *bastion.Client, 
 		t.Errorf("alice's usage is %+v, %v", usage, err)
 	}
 	expectAbsent(ctx, t, admin, "/leader/leader") // it was ephemeral
+}
+
+// An older program must refuse the directory before it opens the store, as it does after a raise.
+func TestRestoredDirectoryStatesItsBackupsVersion(t *testing.T) {
+	ctx, shipped := patiently(t), version.Cell
+	t.Cleanup(func() { version.Cell = shipped })
+	version.Cell.Newest++
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	c, err := bastion.Dial(ctx, cell.Addrs())
+	must(t, err)
+	backup := filepath.Join(t.TempDir(), "backup")
+	_, err = Cell{Addrs: cell.Addrs()}.Backup(ctx, ctx, backup)
+	must(t, errors.Join(err, c.Close(), cell.Close()))
+	cfg := replica.Config{Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: "127.0.0.1:1"}}, Dir: t.TempDir()}
+	_, err = Restore(backup, 1, cfg, nil)
+	must(t, err)
+
+	version.Cell = shipped
+	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{})
+	if err == nil {
+		must(t, dir.Close())
+	}
+	if !errors.Is(err, version.ErrUnsupported) {
+		t.Errorf("an older program opens the directory: %v", err)
+	}
 }
 
 func TestStatusSaysWhatARestoredCellWaitsFor(t *testing.T) {

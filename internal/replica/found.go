@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // foundChunk is how many records are saved at a time.
@@ -18,12 +19,12 @@ const foundChunk = 128
 // It is a step of its own so that a replica that has lost its disk, and is
 // started as before, can never begin a second cell.
 func Found(cfg Config) error {
-	return FoundWith(cfg, func(func(state.Record) error) error { return nil })
+	return FoundWith(cfg, version.Cell.Oldest, func(func(state.Record) error) error { return nil })
 }
 
-// FoundWith is Found for a cell that begins with the records that are passed to
-// add, which keeps them. They must be the same on every founder, or the cell will not form.
-func FoundWith(cfg Config, records func(add func(state.Record) error) error) (err error) {
+// FoundWith is Found for a cell that begins with the records, of a cell version, that are
+// passed to add, which keeps them. They must be the same on every founder, or the cell will not form.
+func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Record) error) error) (err error) {
 	if err := cfg.complete(); err != nil {
 		return err
 	}
@@ -43,6 +44,9 @@ func FoundWith(cfg Config, records func(add func(state.Record) error) error) (er
 		return fmt.Errorf("%s already holds this replica's data; to found a new cell, use a new directory", cfg.Dir)
 	}
 	if _, _, err := d.load(); err != nil {
+		return err
+	}
+	if err := d.dir.RaiseVersion(cellVersion); err != nil {
 		return err
 	}
 	// The position comes with the last chunk: without one the disk counts as empty.

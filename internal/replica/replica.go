@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/bastion/internal/storage"
 	"github.com/tallowmere/bastion/internal/tally"
 	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
@@ -117,7 +116,7 @@ func (r *Replica) open() (err error) {
 			Consensus: consensus.Config{Name: r.cfg.Name, Seed: rand.Uint64(), ElectionTimeout: r.cfg.ElectionTimeout, LogBytes: r.cfg.LogBytes},
 			Leases:    r.cfg.leases(),
 			Seeds:     r.cfg.seeds(),
-			Release:   version.Release(),
+			Release:   release(),
 			Disputed:  dispute,
 		}, found, st, effects{r})
 	}

@@ -57,11 +57,14 @@ func CheckCell(v uint32) error {
 	return fmt.Errorf("%w: it is of cell version %d, and this program supports %v; %s", ErrUnsupported, v, Cell, advice)
 }
 
+// Unnamed is what Go calls a build whose tag or commit it could not tell.
+const Unnamed = "(devel)"
+
 // Release names this build: the module's version, which Go takes from the tag or
-// the commit that it was built from, or "(devel)" if it could not tell.
+// the commit that it was built from, or else Unnamed.
 func Release() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}
-	return "(devel)"
+	return Unnamed
 }

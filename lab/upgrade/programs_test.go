@@ -49,14 +49,14 @@ func nextRelease() []overlay.Patch {
 	})
 }
 
-// carelessRelease adds them with no new version.
-func carelessRelease() []overlay.Patch { return append(features("s != nil"), named("careless")) }
+// carelessRelease adds them with no new version, and with no name to tell it from the shipped program.
+func carelessRelease() []overlay.Patch { return features("s != nil") }
 
-// build returns the path of bastion, built with some patches.
+// build returns the path of bastion, built with some patches, and as if outside a checkout.
 func build(t *testing.T, patches ...overlay.Patch) string {
 	t.Helper()
 	program := filepath.Join(t.TempDir(), "bastion")
-	cmd := exec.Command("go", "build", overlay.Flag(t, repository, patches...), "-o", program, "./cmd/bastion")
+	cmd := exec.Command("go", "build", "-buildvcs=false", overlay.Flag(t, repository, patches...), "-o", program, "./cmd/bastion")
 	cmd.Dir = repository
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
