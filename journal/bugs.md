@@ -499,3 +499,11 @@
 - Cause: every copy was taken to be a prefix of one history, and damage was taken to be wrong bytes rather than a refused read.
 - Why the checks missed it: each test salvaged copies of one moment of one cell, and made its damage by changing bytes.
 - Fix and tests: [the review](runs/review-storage.md).
+
+## What an audit had found was forgotten, or never settled
+
+- Symptom: a replica that was outnumbered served again 13 s later. Two replicas of three stayed in doubt for good after digests were lost.
+  Two unnamed builds passed for one release, and changes to rules that the corpus never ran passed for compatible.
+- Cause: a doubt was dropped with the record of its audit, and a master in doubt proposed no more audits.
+- Found by: [an independent review](runs/review-upgrade.md). Every test's state fitted in one audit, so each audit found the damage again.
+  Every test of two programs gave the second a name. The corpus was checked for using every field, and not for running every rule.

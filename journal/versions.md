@@ -68,5 +68,5 @@ Its check that every field is used failed on its first run, for a command that h
 
 - A replica that catches up by snapshot copies its master's state, right or wrong, and then votes for it in audits.
 - Doubt is kept in memory. A restart ends it until an audit reaches the same part again.
-- Builds that Go cannot name, such as those made outside a checkout, all count as one release.
+- All builds that Go cannot name counted as one release, until [a review](runs/review-upgrade.md).
 - The simulator runs one program, so it does not exercise versions.

@@ -117,6 +117,23 @@ func TestRunbook(t *testing.T) {
 	}
 }
 
+// A release that the replicas refuse must not reach the proxies, whose clients would lose their sessions.
+func TestUpgradeStopsAtTheFirstReplicaThatIsNotReady(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile(filepath.Join(repository, "docs", "runbook.md"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, _ := strings.Cut(string(page), "\n## Upgrade\n")
+	const standIns = `REPLICAS="r1 r2"; make() { :; }; sleep() { :; }; on() { :; }; ready() { false; }
+		bastion() { echo "it can take 2 more failures"; }; send_program() { echo "sent to $1"; }
+		`
+	out, _ := exec.Command(testcell.Tool(t, "bash"), "-c", standIns+blocksOf(section)[0].text).CombinedOutput()
+	if string(out) != "sent to r1\n" {
+		t.Errorf("the program must go to r1 alone:\n%s", out)
+	}
+}
+
 func TestUnitsAreSound(t *testing.T) {
 	needTools(t, "systemd-analyze")
 	units, _ := filepath.Glob(filepath.Join(repository, "deploy", "*.service"))
