@@ -80,7 +80,7 @@ func (n *Node) judge(now clock.Instant, a *auditRecord) {
 		return
 	}
 	if !a.counted {
-		a.counted, n.audits.differed = true, a
+		a.counted = true
 		n.audits.disagreements++
 	}
 	allies, rivals, unheard := a.sides()
@@ -126,13 +126,10 @@ func (n *Node) repeatDigests(now clock.Instant) {
 		return
 	}
 	n.audits.repeatAt = now.Add(pb.Heartbeat)
-	switch as := &n.audits; {
-	case as.verdict != nil:
+	if n.audits.verdict != nil {
 		n.broadcast(n.audits.verdict)
-	case as.inDoubt():
-		n.broadcast(n.audits.oldestDoubt().own)
-	case as.differed != nil && as.records[as.differed.own.Index] != nil:
-		n.broadcast(as.differed.own) // others may be in doubt for want of it
+	} else if a := n.audits.nextToRepeat(); a != nil {
+		n.broadcast(a.own)
 	}
 }
 

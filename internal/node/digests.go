@@ -21,10 +21,10 @@ type audits struct {
 	yieldAt clock.Instant           // when a master that is in doubt hands over
 
 	progress progress
-	differed *auditRecord // the last in which some hash was not ours
 
 	verdict  *pb.PeerDigest // that no majority can agree, once that is known
 	repeatAt clock.Instant  // when that, or the digest of an audit that differed, is next sent again
+	repeated uint64         // the index of the last such audit
 
 	disagreements uint64 // audits in which some hash was not ours
 }
@@ -77,11 +77,28 @@ func (as *audits) describeDoubt() string {
 		`start the missing replicas, or see "A replica has halted" in docs/runbook.md`, a.own.Index, a)
 }
 
+// nextToRepeat returns each of the audits that differed in turn, or nil if there is none.
+// Even if we have no doubt about one, another replica may be in doubt for want of our digest.
+func (as *audits) nextToRepeat() *auditRecord {
+	differed := slices.Collect(maps.Keys(as.doubts))
+	for index, a := range as.records {
+		if a.counted {
+			differed = append(differed, index)
+		}
+	}
+	if len(differed) == 0 {
+		return nil
+	}
+	slices.Sort(differed)
+	next, _ := slices.BinarySearch(differed, as.repeated+1)
+	as.repeated = differed[next%len(differed)]
+	return as.at(as.repeated)
+}
+
 // forget is for when a snapshot has replaced the state that was audited.
 func (as *audits) forget() {
 	clear(as.records)
 	clear(as.doubts)
-	as.differed = nil
 }
 
 // programAfter returns what a replica ran at its newest audit after an index. It
