@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/wire"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
 
@@ -23,10 +24,14 @@ var mistakes = []fault{
 	{"rollback_across_change", 3, true, changing((*striker).rollBackAcrossChange)},
 }
 
+// separation is time for replicas to give up their connections to a member that they
+// cannot reach, after which they answer a stray of that name, and then to hold an election.
+const separation = wire.Silence + 2*time.Second
+
 // separate cuts two sides apart for a while, where the machine permits that.
 func (s *striker) separate(side, other []*cell.Server) error {
 	wait := func() {
-		sleep(s.ctx, time.Second) // time for an election on each side
+		sleep(s.ctx, separation)
 		s.hold()
 	}
 	if !s.Network {
