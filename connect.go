@@ -1,6 +1,7 @@
 package bastion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type connector struct {
 	refusal   error           // why to give up: a want of trust, or that the cell has been replaced
 	otherCell map[string]bool // the addresses that led to another cell when last tried
 
-	metID uint64 // the cell's id in the latest Welcome
+	metID uint64 // the cell's id in the latest Welcome that had one
 
 	settledUntil clock.Instant // a move has failed, and till then only a drain prompts another
 }
@@ -79,7 +80,7 @@ func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
 
 	ctx, cancel := context.WithTimeout(ctx, k.timeout)
 	defer cancel()
-	l, err := k.call(ctx, addr, secret)
+	l, err := k.callerFor(addr).call(ctx, addr, secret)
 	if ctx.Err() != nil { // it may be we who are slow, and hurrying on would not help
 		k.timeout = min(k.timeout*3/2, maxDialTimeout)
 	}
@@ -92,6 +93,16 @@ func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
 	}
 	k.book.tried(addr)
 	return l, err
+}
+
+// callerFor returns how to call addr. Until there is a session, a given address may lead to any
+// cell. But a learned one must lead to the cell that named it, as it may since have passed to another (P13).
+func (k *connector) callerFor(addr string) caller {
+	c := k.caller
+	if c.cellID == 0 && !slices.Contains(k.book.given, addr) {
+		c.cellID = k.metID
+	}
+	return c
 }
 
 // noteFailure records whether a failure at a given address is a reason to give up. A minority
@@ -121,7 +132,7 @@ func (k *connector) learn(l line) {
 	if k.cell == "" {
 		k.cell = l.welcome.Cell
 	}
-	k.metID = l.welcome.CellId
+	k.metID = cmp.Or(l.welcome.CellId, k.metID)
 	k.book.learn(l.welcome, l.addr, l.remote)
 }
 

@@ -4,8 +4,10 @@ package promises
 
 import (
 	"context"
+	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,16 +85,22 @@ func TestReplicaOfAnEarlierCellIsNeverElected(t *testing.T) {
 	})
 }
 
-// Two living cells have the same name and the same members' names, and their
-// r3s take turns at one address. Clients and a proxy keep calling there.
+// planTwins lays out two cells with the same name and the same members' names, whose r3s have one address.
+func planTwins(t *testing.T) (a, b *cell) {
+	a, b = planCell(t, three), planCell(t, three)
+	a3, b3 := a.replicas[2], b.replicas[2]
+	b.name, b3.host, b3.addr, b3.http = a.name, a3.host, a3.addr, a3.http
+	for _, r := range b.replicas {
+		b.configure(r)
+	}
+	return a, b
+}
+
+// The r3s of two living cells take turns at their address. Clients and a proxy keep calling there.
 func TestCellsOfOneNameServeOnlyTheirOwn(t *testing.T) {
 	eachFounding(t, func(ctx context.Context, t *testing.T, first, second func(*cell)) {
-		a, b := planCell(t, three), planCell(t, three)
+		a, b := planTwins(t)
 		a3, b3 := a.replicas[2], b.replicas[2]
-		b.name, b3.host, b3.addr, b3.http = a.name, a3.host, a3.addr, a3.http
-		for _, r := range b.replicas {
-			b.configure(r)
-		}
 		first(a)
 		proxy := a.addProxy()
 		direct, proxied := a.dialAt(a3.addr, only(a3)), a.dialAt(proxy.addr, only(proxy))
@@ -125,6 +133,36 @@ func TestCellsOfOneNameServeOnlyTheirOwn(t *testing.T) {
 		equal(t, "the first cell's /", names(ctx, t, proxied, "/"), "a-direct a-new a-proxied")
 		equal(t, "the second cell's /", names(ctx, t, ofB, "/"), "b-early b-late")
 	})
+}
+
+// A client is given the address of one replica, which has no master. Before it has
+// a session it turns to the other members, one of whose addresses is now another cell's.
+func TestNewClientIsNotLedToAnotherCell(t *testing.T) {
+	ctx := parallel(t)
+	a, b := planTwins(t)
+	b.found()
+	kill(b.replicas[1:]...)
+	a.found()
+	var calledA atomic.Bool
+	dialer := bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		calledA.CompareAndSwap(false, addr == a.replicas[2].addr)
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})
+	write := later(func() (uint64, error) {
+		client, err := bastion.Dial(ctx, b.replicas[0].addr, dialer)
+		if err != nil {
+			return 0, err
+		}
+		defer abandon(client)
+		return client.Create(ctx, "/b", nil)
+	})
+	eventually(t, "the client calls at the shared address", calledA.Load)
+	staysUnanswered(t, write)
+
+	kill(a.replicas[2])
+	start(b.replicas[1:]...)
+	generation := (<-write).ok(t)
+	equal(t, "the file's generation", read(ctx, b.dial().Fetch, "/b").ok(t).Generation, generation)
 }
 
 func create(ctx context.Context, client *bastion.Client, path string) <-chan answer[uint64] {
