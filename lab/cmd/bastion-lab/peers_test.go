@@ -85,6 +85,9 @@ func TestPeakChecksItsTrials(t *testing.T) {
 		t.Fatalf("exit status %d, %v, %+v\n%s", status, err, r, log)
 	}
 	trial := r.Trials[0]
+	if trial.FailedWrites > 0 || strings.Contains(trial.Failure, "lost sessions") { // either may make a trial slow too
+		t.Errorf("the trial was worse than slow: %+v\n%s", trial, log)
+	}
 	wantStatus, wantRate := 0, trial.WritesPerS
 	if slow := trial.P99Ms >= 100 || trial.Elections > 0; slow {
 		wantStatus, wantRate = trouble, 0
