@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -177,6 +178,8 @@ func TestHTTPDirectoriesHonourPreconditions(t *testing.T) {
 	s.want(200, "GET", d, "", "If-Match", full)
 	s.want(409, "DELETE", d, "", "If-Match", "*")
 	s.want(409, "PUT", d, "x", "If-Match", "*")
+	s.want(409, "DELETE", d, "", "If-Match", full) // 412 would send the caller to fetch the same ETag again
+	s.want(409, "PUT", d, "x", "If-Match", full)
 	s.want(204, "DELETE", d+"/f", "")
 	s.want(412, "DELETE", d, "", "If-Match", full)
 	s.want(412, "DELETE", d, "", "If-None-Match", "*")
@@ -214,6 +217,25 @@ func TestHTTPCompareAndSwapLosesNoUpdate(t *testing.T) {
 	wg.Wait()
 	if got := first.want(200, "GET", counter, "").body; got != strconv.Itoa(writers*each) {
 		t.Errorf("the counter is %s after %d increments", got, writers*each)
+	}
+}
+
+func TestHTTPTellsOnlyOneWriterThatItCreatedAFile(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	s := site{t, c.Processes[0].HTTP}
+	const files, writers = 10, 8
+	for file := range files {
+		statuses := make([]int, writers)
+		var wg sync.WaitGroup
+		for i := range statuses {
+			wg.Go(func() { statuses[i] = s.do("PUT", "/v1/files/"+strconv.Itoa(file), "x").status })
+		}
+		wg.Wait()
+		slices.Sort(statuses)
+		if want := append([]int{201}, slices.Repeat([]int{204}, writers-1)...); !slices.Equal(statuses, want) {
+			t.Fatalf("got statuses %v, want %v", statuses, want)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/identity"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/sessionpool"
 )
 
@@ -117,6 +118,8 @@ func remove(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req r
 
 // change tests the preconditions on the node as it is, and has apply act on
 // that very generation. If another change slips between, it tests them again.
+// An absence is guarded even without preconditions, so that only the request
+// that creates a file is told that it did.
 func change(ctx context.Context, c *bastion.Client, req request, apply func(existed bool, opts []bastion.WriteOption) error) error {
 	for {
 		node, err := stat(ctx, c, req.path)
@@ -124,18 +127,31 @@ func change(ctx context.Context, c *bastion.Client, req request, apply func(exis
 		unreadable := errors.Is(err, bastion.ErrPermission)
 		tag := tagForChange(req.path, node)
 		switch {
-		case !req.conditional() && (err == nil || !existed || unreadable):
+		case !req.conditional() && (err == nil || unreadable):
 			return apply(existed, req.guards())
 		case err != nil && existed:
 			return err
 		case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
-			return errPrecondition(req.path)
+			return refusal(ctx, c, req.path, node)
 		}
 		err = apply(existed, append(req.guards(), bastion.IfGeneration(node.GetGeneration())))
 		if !errors.Is(err, bastion.ErrConflict) {
 			return err
 		}
 	}
+}
+
+// refusal says why a change whose preconditions failed is not made. A directory that has
+// children can be neither written nor deleted, so no ETag would do (RFC 9110, section 13.2.1).
+func refusal(ctx context.Context, c *bastion.Client, path string, node *pb.Stat) error {
+	if node.GetDir() {
+		for _, err := range c.Entries(ctx, path) {
+			if err == nil {
+				return pb.Errorf(pb.Code_NOT_EMPTY, "%s is a directory that is not empty", path)
+			}
+		}
+	}
+	return errPrecondition(path)
 }
 
 func errPrecondition(path string) error {
