@@ -507,3 +507,14 @@
 - Cause: a doubt was dropped with the record of its audit, and a master in doubt proposed no more audits.
 - Found by: [an independent review](runs/review-upgrade.md). Every test's state fitted in one audit, so each audit found the damage again.
   Every test of two programs gave the second a name. The corpus was checked for using every field, and not for running every rule.
+
+## The gateway dropped a field that it did not know, and misreported what a call had done
+
+- Symptom: over gRPC, a change with a field from a newer schema took effect without it. An `Acquire` that had taken the lock failed with `OVERLOADED`.
+  Every one of several concurrent PUTs got 201, and a directory's current ETag got 412.
+- Cause: the gateway builds a new change from the fields that it knows, so the cell's check never saw the others. The other three reported the result of
+  one step (a second connection, a look before the write) as that of the whole call.
+- Found by: [an independent review](runs/review-gateway.md). Unknown fields were tested in JSON and in frames only. No test refused a call's second connection,
+  raced PUTs without preconditions, or sent a full directory its own ETag.
+- Tests: `TestAChangeWithAnUnknownFieldIsRefused`, `TestAnAcquireThatTookTheLockNeverSaysThatItDidNothing`,
+  `TestHTTPTellsOnlyOneWriterThatItCreatedAFile`, `TestHTTPDirectoriesHonourPreconditions`.

@@ -51,7 +51,7 @@ func Register(mux *http.ServeMux, cfg Config) {
 		connect.WithReadMaxBytes(maxMessage),
 		connect.WithCodec(strictJSON("json")),
 		connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithInterceptors(translator{}),
+		connect.WithInterceptors(translator{}, connect.UnaryInterceptorFunc(refuseUnknownFields)),
 	)
 	d := newDoor()
 	mux.Handle(path, d.admit(d.limit(handler)))

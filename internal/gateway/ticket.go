@@ -43,10 +43,14 @@ func (s service) change(ctx context.Context, t *api.Ticket, c *pb.Change) (*pb.R
 func fingerprint(c *pb.Change) uint64 { return xxhash.Sum64(pb.Encode(c)) }
 
 // requestWithTicket makes a request that the caller can safely repeat, and says
-// so if there is no answer.
+// so if there is no answer. It does not pass on the proxy's refusal of a connection,
+// which says that nothing was done: an earlier request of this call may have taken a lock.
 func (s service) requestWithTicket(ctx context.Context, t *api.Ticket, r *pb.Request) (*pb.Reply, error) {
 	r.Id = t.Number
 	reply, err := s.request(ctx, t.Session, r)
+	if errors.Is(err, bastion.ErrOverloaded) {
+		err = fmt.Errorf("%w: %w", bastion.ErrUnavailable, err)
+	}
 	if errors.Is(err, bastion.ErrUnavailable) {
 		return nil, fmt.Errorf("%w (%w); call again with the same ticket", bastion.ErrUnknownOutcome, err)
 	}

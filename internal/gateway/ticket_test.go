@@ -3,14 +3,21 @@ package gateway_test
 import (
 	"context"
 	"math"
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/web"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // longLease spares a test the KeepAlives.
@@ -175,4 +182,65 @@ func TestNoTicketCanStandInTheWayOfClose(t *testing.T) {
 	must(g.Close(c.ctx, session))
 	c.fails(errOf(g.KeepAlive(c.ctx, session)), connect.CodeFailedPrecondition, pb.Code_EXPIRED)
 	c.fails(err, connect.CodeInvalidArgument, pb.Code_INVALID)
+}
+
+// refusingAfter returns a dialer whose proxy takes some connections and then
+// turns the rest away, as one does that is full or has begun to shut down.
+func refusingAfter(taken int32, dial wire.Dialer) wire.Dialer {
+	var dialled atomic.Int32
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		if dialled.Add(1) <= taken {
+			return dial(ctx, addr)
+		}
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			wire.ReadMessage(far, &pb.Hello{})
+			wire.WriteMessage(far, &pb.Welcome{Error: pb.Errorf(pb.Code_OVERLOADED, "this proxy is shutting down")})
+		}()
+		return near, nil
+	}
+}
+
+// OVERLOADED says that the call did nothing, so a caller whose first attempt gets it need not release.
+func TestAnAcquireThatTookTheLockNeverSaysThatItDidNothing(t *testing.T) {
+	c := startCell(t, 1, longLease)
+	g, r := c.gateways[0], c.Replicas[0]
+	closing := c.startGateway(r, web.Config{Timeout: testcell.Patience, Dial: refusingAfter(1, r.Dialer())})
+	acquire := &api.AcquireRequest{Ticket: c.open(g)(1), Path: "/"}
+	err := errOf(closing.Acquire(c.ctx, acquire))
+	equal(c, len(must(g.Inspect(c.ctx, &api.ReadRequest{Path: "/"})).Holders), 1)
+	c.fails(err, connect.CodeUnavailable, pb.Code_UNKNOWN_OUTCOME)
+	must(g.Acquire(c.ctx, acquire))
+}
+
+// fromANewerSchema adds a field that this release does not know.
+func fromANewerSchema[M proto.Message](m M) M {
+	m.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 100, protowire.VarintType), 1))
+	return m
+}
+
+func TestAChangeWithAnUnknownFieldIsRefused(t *testing.T) {
+	c := startCell(t, 1, longLease)
+	g, ctx := c.gateways[0], c.ctx
+	ticket := c.open(g)
+	kept := must(g.Write(ctx, &api.WriteRequest{Path: "/f"})).Revision
+	write := func() *pb.Op { return &pb.Op{Kind: pb.Op_WRITE, Path: "/f"} }
+	for name, err := range map[string]error{
+		"a write":      errOf(g.Write(ctx, fromANewerSchema(&api.WriteRequest{Path: "/f"}))),
+		"a ticket":     errOf(g.Write(ctx, &api.WriteRequest{Ticket: fromANewerSchema(ticket(1)), Path: "/f"})),
+		"a commit":     errOf(g.Commit(ctx, fromANewerSchema(&api.CommitRequest{Ops: []*pb.Op{write()}}))),
+		"an operation": errOf(g.Commit(ctx, &api.CommitRequest{Ops: []*pb.Op{fromANewerSchema(write())}})),
+		"a deletion":   errOf(g.Delete(ctx, fromANewerSchema(&api.DeleteRequest{Path: "/f"}))),
+		"an acquire":   errOf(g.Acquire(ctx, fromANewerSchema(&api.AcquireRequest{Ticket: ticket(2), Path: "/"}))),
+		"a release":    errOf(g.Release(ctx, fromANewerSchema(&api.ReleaseRequest{Ticket: ticket(3), Claim: 2}))),
+	} {
+		if connect.CodeOf(err) != connect.CodeInvalidArgument {
+			t.Errorf("%s with an unknown field got %v", name, err)
+		}
+	}
+	// A read has no guard to lose, and is answered.
+	node, err := g.Stat(ctx, fromANewerSchema(&api.ReadRequest{Path: "/f"}))
+	c.ok(err)
+	equal(c, node.Version, kept)
 }
