@@ -2,7 +2,7 @@ package proxy
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,25 +11,14 @@ import (
 	"github.com/tallowmere/bastion/internal/wire"
 )
 
-// discover learns which cell this is, and its replicas, from an address that
-// answers. The proxy then serves no other cell for as long as it runs (P13), so it
-// first tries each address for one that has a master, which a stray replica has not.
-func (p *Proxy) discover(addrs []string, advertise string) {
+// discover learns which cell this is. The proxy then serves no other for as long
+// as it runs (P13), so it waits for an answer from a server that has a master,
+// which a stray replica of another cell has not. Until then it serves only status.
+func (p *Proxy) discover(given []string, advertise string) {
 	for attempt := 0; ; attempt++ {
-		ctx, cancel := context.WithTimeout(p.ctx, time.Second)
-		nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addrs[attempt%len(addrs)], &pb.Hello{})
-		cancel()
+		addrs := p.knownAddrs(given)
+		err := p.meet(addrs[attempt%len(addrs)], advertise)
 		if err == nil {
-			_ = nc.Close()
-			err = errors.New("the replica that answered has no cell yet")
-		}
-		if nc != nil && welcome.CellId != 0 && (!welcome.Adrift || attempt >= len(addrs)) {
-			p.step(func() {
-				p.relay.BelongTo(welcome.CellId)
-				p.links.Caller.CellID = welcome.CellId
-				p.relay.List(p.listing(advertise, nc.LocalAddr()))
-				p.join(welcome.Cell, welcome.Replicas)
-			})
 			return
 		}
 		if attempt == 50 {
@@ -41,13 +30,57 @@ func (p *Proxy) discover(addrs []string, advertise string) {
 	}
 }
 
-// BelongTo tells an embedded proxy the id of its replica's cell. Until then it serves only status.
-func (p *Proxy) BelongTo(cell uint64) { p.step(func() { p.relay.BelongTo(cell) }) }
+// knownAddrs returns the given addresses, and those of the replicas that the proxy has heard of.
+func (p *Proxy) knownAddrs(given []string) []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	addrs := slices.Clone(given)
+	for _, r := range p.replicas {
+		if !slices.Contains(addrs, r.Addr) {
+			addrs = append(addrs, r.Addr)
+		}
+	}
+	return addrs
+}
 
-// join starts to keep a link to each replica, so that a new master can
-// announce itself the moment that it may serve. It is used under p.mu.
-func (p *Proxy) join(cell string, replicas []*pb.Address) {
-	p.cell, p.links.Caller.Cell = cell, cell
+// meet greets the server at addr, and returns nil if the proxy now belongs to its cell.
+func (p *Proxy) meet(addr, advertise string) error {
+	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
+	defer cancel()
+	nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addr, &pb.Hello{})
+	if err != nil {
+		return err
+	}
+	_ = nc.Close() // we have had all that we came for
+	p.step(func() {
+		p.relay.List(p.listing(advertise, nc.LocalAddr()))
+		if !welcome.Adrift {
+			p.join(welcome.Cell, welcome.CellId, welcome.Replicas)
+		} else if p.cell == "" {
+			p.join(welcome.Cell, 0, welcome.Replicas)
+		}
+	})
+	if welcome.Adrift {
+		return fmt.Errorf("%s is not in touch with a master", addr)
+	}
+	return nil
+}
+
+// BelongTo tells an embedded proxy the id of its replica's cell, and the members.
+// Until then it serves only status, and may have heard of another cell's members.
+func (p *Proxy) BelongTo(id uint64, replicas []*pb.Address) {
+	p.step(func() {
+		p.relay.BelongTo(id)
+		p.linkTo(replicas)
+	})
+}
+
+// join starts to keep a link to each replica, so that a new master can announce
+// itself the moment that it may serve. The id may be zero. It is used under p.mu.
+func (p *Proxy) join(cell string, id uint64, replicas []*pb.Address) {
+	p.cell = cell
+	p.relay.BelongTo(id)
+	p.links.SetCell(cell, id)
 	p.linkTo(replicas)
 }
 
@@ -74,8 +107,10 @@ func (p *Proxy) listen(replica string, conn *wire.Conn) {
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.relay.FromReplica(replica, d); d.Report != nil {
-			p.linkTo(p.relay.Replicas())
+		p.relay.FromReplica(replica, d)
+		// The relay knows of no members if all its reports so far came from another cell.
+		if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
+			p.linkTo(members)
 		}
 		return nil
 	})

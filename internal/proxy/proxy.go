@@ -92,7 +92,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	p.links = wire.Mesh{Caller: wire.Caller{Dial: creds.ServerDialer(wire.DialerFrom(addr))}, Role: pb.Hello_PROXY, Log: log, Listen: p.listen}
 	p.running.Go(func() { creds.Watch(p.ctx, log) })
 	p.relay = relay.New(outbox{p})
-	p.step(func() { p.join(cell, replicas) })
+	p.step(func() { p.join(cell, 0, replicas) })
 	p.running.Go(p.tick)
 	p.running.Go(p.turnOutSquatters)
 	return p, nil

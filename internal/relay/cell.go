@@ -25,7 +25,7 @@ type cell struct {
 func (r *Relay) BelongTo(cell uint64) {
 	r.cell.id = cell
 	maps.DeleteFunc(r.cell.reports, func(_ string, report *pb.Report) bool { return r.cell.isForeign(report) })
-	r.cell.applied = 0
+	r.cell.replicas, r.cell.applied = nil, 0 // they may have been another cell's
 	r.follow()
 }
 
@@ -47,7 +47,7 @@ func (c *cell) newestMaster() (name string, epoch uint64) {
 	return name, epoch
 }
 
-// Replicas returns the members that the caller should keep links to; none until a replica has reported.
+// Replicas returns the members that the caller should keep links to; none until a replica of this cell has reported.
 func (r *Relay) Replicas() []*pb.Address { return r.cell.replicas }
 
 // learnReplicas believes the master, or else whoever has applied the most: the

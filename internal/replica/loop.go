@@ -131,7 +131,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.node.Durable(r.disk.store.Durable())
 	r.peers.Connect(r.ctx, r.node.Replicas())
 	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {
-		r.proxy.BelongTo(cell)
+		r.proxy.BelongTo(cell, r.node.Replicas())
 	}
 	r.status.Store(r.node.Status(now))
 	r.publishVitals(now)
