@@ -41,6 +41,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-leading](runs/review-leading.md) | an independent attack on elections, redialling and fencing |
 | [review-gateway](runs/review-gateway.md) | an independent attack on tickets, files over HTTP and the command line |
 | [review-upgrade](runs/review-upgrade.md) | an independent attack on upgrades and audits |
+| [review-identity](runs/review-identity.md) | an independent attack on the ids of cells and members, and on changes of membership |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

@@ -306,7 +306,7 @@ func (c *cell) checkMaster(r *replica) {
 	c.committed = n.commit
 	holders := map[string]bool{}
 	for _, holder := range c.replicas {
-		if n.position.members.isVoter(holder.as) && holder.hasSynced(n.commit, n.term) {
+		if n.position.members.isVoter(holder.as) && !holder.isStranger(n.position) && holder.hasSynced(n.commit, n.term) {
 			holders[holder.as] = true
 		}
 	}

@@ -35,13 +35,18 @@ func newElection(term uint64, expect pb.PeerMessage_Kind) *election {
 
 // sufficient reports whether votes, by name, elect us.
 func (n *Node) sufficient(votes map[string]*pb.PeerMessage) bool {
-	return votes[n.cfg.Name] != nil && n.electorate.quorum(func(m Member) support {
+	return votes[n.cfg.Name] != nil && n.electorate.quorum(n.weighVotes(votes))
+}
+
+// weighVotes returns a function that says what each member adds to an election with these votes.
+func (n *Node) weighVotes(votes map[string]*pb.PeerMessage) func(Member) support {
+	return func(m Member) support {
 		vote := votes[m.Name]
 		if vote.GetFromId() != m.ID {
 			return absent
 		}
 		return n.electorate.weighVote(m, claimOf(vote))
-	})
+	}
 }
 
 // awaitMaster restarts the election timer. Replicas take turns, beginning after

@@ -126,15 +126,26 @@ func (n *Node) objection(now clock.Instant, candidate *pb.PeerMessage) string {
 		}
 		return ""
 	}
-	if n.master == nil {
-		return ""
-	}
-	f := n.master.followers[candidate.From]
-	if f != nil && f.run != candidate.FromRun && n.answers(now, f) && now.Sub(f.heard) < n.cfg.loyalty() {
+	if run := n.liveRun(now, candidate.From); run != 0 && run != candidate.FromRun {
 		return fmt.Sprintf("two processes run as %s, so its data directory has been copied: stop the one that is not at %s",
-			f.name, n.position.members[n.position.members.find(f.name)].Addr)
+			candidate.From, n.position.members[n.position.members.find(candidate.From)].Addr)
 	}
 	return ""
+}
+
+// liveRun returns the run of a member that we heard from a moment ago, or zero.
+// A master hears from its followers, and a follower from its master.
+func (n *Node) liveRun(now clock.Instant, name string) uint64 {
+	if n.master == nil && n.following.name == name && n.loyal(now) {
+		return n.following.run
+	}
+	if n.master == nil {
+		return 0
+	}
+	if f := n.master.followers[name]; f != nil && now.Sub(f.heard) < n.cfg.loyalty() {
+		return f.run
+	}
+	return 0
 }
 
 func removed(name string) string {

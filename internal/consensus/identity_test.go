@@ -332,3 +332,38 @@ func TestChangeOfMembershipIsCommittedInBoth(t *testing.T) {
 	c.split(master, leaving, rest[1]) // three of the five, but two of the four
 	c.never("the old majority alone committed it", func() bool { return master.node.commit >= removal })
 }
+
+func TestCopyOfTheMasterIsToldWhy(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	duplicate := c.addNamesake(master, master.disk)
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if m.To != master.name || m.Kind == pb.PeerMessage_REFUSAL {
+			return false
+		}
+		c.deliver(m)
+		return true
+	}
+	duplicate.start()
+	duplicate.awaitDetail("its data directory has been copied")
+	if role, shown := duplicate.status().Role, rest[0].status().Refusals; role != Refused || len(shown) != 1 {
+		c.fail("the copy is %s, and a follower's refusals are %q", role, shown)
+	}
+	c.write(master, 1)
+}
+
+// The others hold a learner's promotion, and have not heard that it is committed.
+func TestStatusNamesAVoterWhosePromotionIsPending(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	joiner := c.addReplica()
+	joiner.start()
+	c.check(master.node.AddMember(master.clock(), joiner.name, joiner.addr()))
+	c.await("the promotion is proposed", func() bool { return master.node.electorate.isVoter(joiner.node.identity.member) })
+	c.hold(func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_APPEND_REPLY })
+	c.run(timeout / 4)
+	c.intercept = nil
+	c.crash(c.replicas...)
+	c.start(master, rest[0], rest[1])
+	master.awaitDetail("waiting for " + joiner.name + ":")
+	joiner.start()
+	c.settle()
+}

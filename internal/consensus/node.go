@@ -61,6 +61,7 @@ type Node struct {
 // following is what a follower knows of its master.
 type following struct {
 	name  string
+	run   uint64
 	term  uint64
 	round uint64 // the highest seen in term
 	heard clock.Instant
@@ -144,7 +145,7 @@ func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	}
 	if msg.Term >= n.term {
-		n.hearMaster(now, msg.From, msg.Term)
+		n.hearMaster(now, msg)
 		n.following.round = max(n.following.round, msg.Round)
 		if len(msg.Entries) > 0 {
 			n.received = now
@@ -174,9 +175,9 @@ func (n *Node) answer(now clock.Instant, request *pb.PeerMessage, m *raftpb.Mess
 	n.drain(now)
 }
 
-func (n *Node) hearMaster(now clock.Instant, name string, term uint64) {
-	if term != n.following.term {
-		n.following = following{name: name, term: term}
+func (n *Node) hearMaster(now clock.Instant, msg *pb.PeerMessage) {
+	if msg.Term != n.following.term {
+		n.following = following{name: msg.From, run: msg.FromRun, term: msg.Term}
 	}
 	n.following.heard = now
 	n.fruitless, n.waiting = 0, ""

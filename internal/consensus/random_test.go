@@ -83,7 +83,20 @@ func runStorm(t *testing.T, seed uint64) *cell {
 	s.loss = 0
 	s.prepareAgain()
 	s.settle()
+	s.awaitMembers()
 	return s.cell
+}
+
+// awaitMembers waits until every member is a proven voter, on the machine that the
+// operator means. To settle, a cell need only wait for machines that have the right ids.
+func (s *storm) awaitMembers() {
+	s.await("every member is a proven voter", func() bool {
+		m := s.master()
+		return m != nil && !slices.ContainsFunc(s.machines, func(r *replica) bool {
+			members := m.node.position.members
+			return members.find(r.as) >= 0 && !(members.isVoter(r.as) && members.has(r.as, r.node.identity.member) && r.proven())
+		})
+	})
 }
 
 func pick[T any](s *storm, from ...T) T { return from[s.rand.IntN(len(from))] }
@@ -171,9 +184,10 @@ func (s *storm) startForeigner() {
 }
 
 // prepareAgain is what an operator must do if a founder lost its disk before the cell was founded.
+// A cell that has ever had a master gets no help.
 func (s *storm) prepareAgain() {
 	founders := s.replicas[:s.size]
-	if slices.ContainsFunc(founders, func(r *replica) bool { return r.node.Cell() != 0 }) {
+	if len(s.masters) > 0 || slices.ContainsFunc(founders, func(r *replica) bool { return r.node.Cell() != 0 }) {
 		return
 	}
 	for _, r := range founders {

@@ -91,8 +91,8 @@ func TestLostCopyDoesNotCount(t *testing.T) {
 		if c.within(timeout/2, func() bool { return c.lastData > before }) {
 			c.fail("committed on two real copies")
 		}
-		if !other.hasSynced(entry, master.node.term) {
-			c.fail("the second copy was never made")
+		if !other.hasSynced(entry, master.node.term) || master.node.master.followers[other.name].match < entry {
+			c.fail("the master never heard of the second copy")
 		}
 	}
 }
@@ -119,8 +119,14 @@ func TestHeartbeatDoesNotCommitARolledBackLog(t *testing.T) {
 }
 
 // A voter votes, is rolled back, and is proven again by the old master. Then
-// the candidate gets what would be its third vote.
+// the candidate gets what would be its third vote. It cannot win, whether or not
+// it can ask the voter's new run to confirm.
 func TestVoteFromBeforeACrashCannotCompleteAQuorum(t *testing.T) {
+	completeQuorumAfterACrash(t, false)
+	completeQuorumAfterACrash(t, true)
+}
+
+func completeQuorumAfterACrash(t *testing.T, reachesVoter bool) {
 	c, master, rest := servingCell(t, 5)
 	candidate, voter, third := rest[0], rest[1], rest[2]
 	old := voter.disk
@@ -138,6 +144,9 @@ func TestVoteFromBeforeACrashCannotCompleteAQuorum(t *testing.T) {
 	c.await("the old master proves the voter", voter.proven)
 	c.split(candidate, third)
 	c.write(master, 1)
+	if reachesVoter {
+		c.split(candidate, third, voter)
+	}
 
 	// The third voter's log must not give the game away.
 	stale := (*request)[0]
@@ -381,4 +390,45 @@ func TestProofOfALostReplicaSurvivesACrash(t *testing.T) {
 	if r.start(); r.node.standing == lost {
 		c.fail("it is lost again")
 	}
+}
+
+// After a restart of the whole cell, the first commit may cover the empty
+// replica's admission but not those of the others, whose disks differ in speed.
+func TestRestartedCellServesWhileAnEmptyDiskIsRefilled(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for seed := range uint64(20) {
+			c := newCell(t, seed, size)
+			c.start(c.replicas...)
+			c.settle()
+			c.crash(c.replicas...)
+			for _, r := range c.replicas {
+				r.syncTime = time.Millisecond + c.upTo(timeout/6)
+			}
+			c.replicas[int(seed)%size].disk = image{}
+			c.streamTime = time.Hour
+			c.start(c.replicas...)
+			c.write(c.awaitMaster(), 1)
+		}
+	}
+}
+
+// A commit by every voter waits for one that needs a snapshot, unless an operator vouches for the rest.
+func TestOperatorVouchesForACellThatWaitsForASnapshot(t *testing.T) {
+	c := newCell(t, 1, 5)
+	for _, r := range c.replicas {
+		r.cfg.LogBytes = 1 << 10
+	}
+	c.start(c.replicas...)
+	master := c.settle()
+	behind := c.except(master)[0]
+	behind.crash()
+	c.write(master, 200)
+	c.crash(c.replicas...)
+	c.streamTime = time.Hour
+	c.start(c.replicas...)
+	c.never("four doubtful copies made a commit", c.hasMaster)
+	for _, r := range c.except(behind)[:3] {
+		c.check(r.node.Vouch(r.clock()))
+	}
+	c.write(c.awaitMaster(), 1)
 }

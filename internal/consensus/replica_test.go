@@ -68,6 +68,13 @@ func (r *replica) mayBeIn(at Position) bool {
 		r.node.founding() && r.node.ownFounding().agrees(at.founding) && at.members.has(r.as, me.member))
 }
 
+// isStranger reports whether r's disk says that it is not the member of its name at a position.
+func (r *replica) isStranger(at Position) bool {
+	var saved pb.PeerIdentity
+	r.check(saved.UnmarshalVT(r.disk.log.Meta))
+	return saved.Cell != 0 && saved.Member != 0 && (saved.Cell != at.founding.cell() || !at.members.has(r.as, saved.Member))
+}
+
 func (r *replica) holdsLease() bool {
 	return r.node != nil && r.node.Mastership(r.clock()).Holds(r.clock())
 }

@@ -86,7 +86,7 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 	if stale || malformed || n.installing != nil || n.backlogged() {
 		return false
 	}
-	n.hearMaster(now, from, term)
+	n.hearMaster(now, header)
 	n.received = now
 
 	needed := at.Index > n.commit && !n.tail.holds(at.Index, at.Term)

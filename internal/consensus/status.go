@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -131,20 +132,26 @@ func (n *Node) masterDetail(now clock.Instant) string {
 	return strings.Join(parts, "; ")
 }
 
-// explain says why e has not been won.
+// explain says why e has not been won, by the first membership in which it lacks a quorum.
 func (n *Node) explain(e *election) string {
+	memberships := n.electorate.memberships
+	lacking := slices.IndexFunc(memberships, func(members membership) bool { return !members.quorum(n.weighVotes(e.votes)) })
+	members := memberships[max(lacking, 0)]
+
 	var silent []string
-	usable := len(e.refusers)
-	for _, m := range n.position.members {
+	usable := 0
+	for _, m := range members {
 		switch vote := e.votes[m.Name]; {
-		case m.Learner || e.refusers[m.Name]:
+		case m.Learner:
+		case e.refusers[m.Name]:
+			usable++
 		case vote == nil:
 			silent = append(silent, m.Name)
 		case vote.Standing != lost:
 			usable++
 		}
 	}
-	majority := n.position.members.majority()
+	majority := members.majority()
 	names := strings.Join(silent, ", ")
 	switch {
 	case usable+len(silent) < majority:

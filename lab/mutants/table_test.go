@@ -311,6 +311,8 @@ var table = []mutant{
 		in("consensus/election.go", "e.confirmed[voter] = e.votes[voter]", "e.confirmed = e.votes")},
 	{"rejoin", "a commit by every voter needs no confirmation", catcher{"consensus", "TestAcknowledgementsForgottenInTurnCommitNothing"},
 		in("consensus/quorum.go", "f != nil && f.echo < n.master.round", "f != nil && false")},
+	{"rejoin", "a learner is promoted before it is proven", catcher{"consensus", "TestPowerCutAsLearnerIsPromoted"},
+		in("consensus/reconfigure.go", "f.standing != proven || ", "")},
 	{"rejoin", "a replica votes in its present term", catcher{"consensus", "TestRolledBackMasterDoesNotLeadItsTermAgain"},
 		in("consensus/voter.go", "case msg.Term <= n.term:", "case msg.Term < n.term:")},
 	{"rejoin", "a heartbeat meant for an earlier run commits", catcher{"consensus", "TestHeartbeatDoesNotCommitARolledBackLog"},
