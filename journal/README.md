@@ -38,6 +38,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
 | [review-storage](runs/review-storage.md) | an independent attack on the log's recovery, salvage and restore |
+| [review-guard](runs/review-guard.md) | an independent attack on how `bastion lock` stops a job |
 | [review-leading](runs/review-leading.md) | an independent attack on elections, redialling and fencing |
 | [review-gateway](runs/review-gateway.md) | an independent attack on tickets, files over HTTP and the command line |
 | [review-upgrade](runs/review-upgrade.md) | an independent attack on upgrades and audits |

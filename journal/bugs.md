@@ -518,3 +518,10 @@
   raced PUTs without preconditions, or sent a full directory its own ETag.
 - Tests: `TestAChangeWithAnUnknownFieldIsRefused`, `TestAnAcquireThatTookTheLockNeverSaysThatItDidNothing`,
   `TestHTTPTellsOnlyOneWriterThatItCreatedAFile`, `TestHTTPDirectoriesHonourPreconditions`.
+
+## A job outran its guardian, or was not continued
+
+- Symptom: a job that continued itself, forked fast or was hidden in `/proc` ran beside the next holder, once with exit status 0. script(1) hung after a jeopardy.
+- Cause: the guardian trusted that a stopped job stays stopped, that a continued one stays running, and that `/proc` shows all of it for long enough.
+- Why the checks missed it: each test had one difficulty, in a small job of `sh` and `sleep`, on a plain `/proc`.
+- Fix and tests: [the review](runs/review-guard.md).

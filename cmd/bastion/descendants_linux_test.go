@@ -201,10 +201,7 @@ func TestLockStopsAJobThatKeepsChangingItsProcess(t *testing.T) {
 	holder := c.bastion("lock", "/l", "--", "sh", dir+"/hop")
 	holder.stderr.await(t, "still running")
 	holder.signal(syscall.SIGSTOP)
-	sizes := strings.Fields(c.bastion("lock", "/l", "--", "sh", "-c", "wc -c <$0; sleep 1; wc -c <$0", dir+"/log").wantExit(0))
-	if sizes[0] != sizes[1] {
-		t.Errorf("the job wrote beside the next holder: sizes %q", sizes)
-	}
+	c.wantNoWrites(dir + "/log")
 }
 
 func TestLockSparesChildrenThatItInherited(t *testing.T) {

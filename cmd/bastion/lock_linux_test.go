@@ -11,7 +11,8 @@ import (
 
 // A job is bastion lock on /l, running a shell that has a child of its own and
 // ends both, with status 9, when given a line. Both ignore the SIGHUP that the kernel
-// sends to an orphaned group, so only we can be the cause of their death.
+// sends to an orphaned group, and the child outlives the end of the shell's
+// input, so only we can be the cause of its death.
 type job struct {
 	*process
 	guardian int
@@ -21,7 +22,7 @@ type job struct {
 func (c *cell) startJob() job {
 	c.t.Helper()
 	j := job{group: make([]int, 2)}
-	j.process = c.bastion("lock", "/l", "--", "sh", "-c", `trap "" HUP; sleep 300 & echo $PPID $$ $!; read line; kill $!; exit 9`)
+	j.process = c.bastion("lock", "/l", "--", "sh", "-c", `trap "" HUP; sleep 300 & echo $PPID $$ $!; read line && kill $!; exit 9`)
 	j.stdout.await(c.t, "\n")
 	if _, err := fmt.Sscan(j.stdout.String(), &j.guardian, &j.group[0], &j.group[1]); err != nil {
 		c.t.Fatal(err)
@@ -54,11 +55,11 @@ func TestLockWaitsForLeftoversBeforeTheRelease(t *testing.T) {
 	c := startCell(t)
 	j := c.startJob()
 	witness := c.startWitness(j.group)
-	kill(t, j.group[0], syscall.SIGTERM)
+	j.stdin.Close()
 	j.stderr.await(t, "still running")
 	c.awaitWaiters(1)
 	kill(t, j.group[1], syscall.SIGTERM)
-	j.wantExit(143)
+	j.wantExit(9) // the command's status, not that of the last process
 	if states := witness.wantExit(0); states != "" {
 		t.Errorf("the next holder saw processes in states %q", states)
 	}
@@ -138,6 +139,21 @@ func TestLockIsLostAfterTheGracePeriod(t *testing.T) {
 			j.wantFailure(5, "lock lost")
 			awaitAll(t, dead, j.group...)
 		})
+	}
+}
+
+// The holder continues a guardian that a signal has stopped, so it takes a debugger to keep one frozen.
+func TestLockIsLostWhileTheGuardianStaysFrozen(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	j := c.startJob()
+	trace(t, j.guardian, 0)
+	kill(t, c.Processes[0].PID, syscall.SIGKILL)
+	j.wantFailure(5, "lock lost")
+	for _, pid := range j.group {
+		if state := livenessOf(pid); state != dead {
+			t.Errorf("bastion lock has exited, and process %d is %s", pid, state)
+		}
 	}
 }
 

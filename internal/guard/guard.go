@@ -17,6 +17,7 @@
 //
 //   - In jeopardy, or if the holder is frozen, the guardian stops the job shortly
 //     before the lease ends. It continues the job when it is told of a renewal.
+//   - If the job does not stay stopped, or /proc hides a part of it, the guardian kills it.
 //   - If the holder dies, the link closes and the guardian kills the job.
 //   - If the lock is lost or the guardian dies, the holder, which is a subreaper
 //     too, kills the job.

@@ -56,9 +56,11 @@ type guardian struct {
 	watchdog  watchdog
 	tripwires tripwires
 
-	lease       lease
-	paused      bool  // the job may have been stopped, and is owed a SIGCONT
-	unstoppable []int // the processes that have run on since the job was paused
+	lease     lease
+	paused    bool          // the job may have been stopped, and is owed a SIGCONT
+	pause     pauseRecord   // what has happened since then
+	resumedAt time.Duration // when the job was last continued; zero if the terminal has stopped it since
+	killedFor string        // why we killed a job that we could not keep stopped
 
 	launched     <-chan *outcome  // yields when the launcher has become the command or failed; nil afterwards
 	heldSignals  []syscall.Signal // wait for that, since the launcher's runtime would swallow some
@@ -144,36 +146,6 @@ func (g *guardian) obey(o order) {
 	}
 }
 
-// enforce stops or continues the job, and returns how soon to do so again. The
-// watchdog is armed from before the job continues until it is known to be stopped.
-func (g *guardian) enforce() time.Duration {
-	began := now()
-	if began >= g.lease.StopAt {
-		g.pause()
-		g.tripwires.update(g.job)
-		return max(recheck, now()-began)
-	}
-	g.watchdog.arm(g.lease.End)
-	if g.paused {
-		g.job.resume()
-		g.paused, g.unstoppable = false, nil
-	}
-	g.tripwires.update(g.job)
-	return min(g.lease.StopAt-now(), recheck)
-}
-
-func (g *guardian) pause() {
-	g.paused = true
-	stopped, refused := g.job.stop()
-	if stopped {
-		g.watchdog.disarm()
-	}
-	if len(refused) > 0 && g.unstoppable == nil {
-		g.unstoppable = refused
-		g.report(report{Unstoppable: refused})
-	}
-}
-
 // passOn sends a user's signal to the command's group or, once the command has ended, to all that it left.
 func (g *guardian) passOn(sig syscall.Signal) {
 	ends := sig == syscall.SIGINT || sig == syscall.SIGTERM
@@ -228,6 +200,7 @@ func (g *guardian) commandChanged(status syscall.WaitStatus) <-chan time.Time {
 	case status.StopSignal() == syscall.SIGSTOP:
 		return time.After(2 * recheck)
 	default:
+		g.resumedAt = 0
 		g.report(report{Stopped: status.StopSignal()})
 	}
 	return nil
@@ -264,7 +237,7 @@ func (g *guardian) commandEnded(status syscall.WaitStatus) {
 func (g *guardian) finish() {
 	g.watchdog.disarm()
 	g.tripwires.keepOnly(nil)
-	g.outcome.Unprotected = g.unstoppable != nil
+	g.outcome.Unprotected = g.whyUnprotected()
 	g.report(report{Outcome: g.outcome})
 }
 

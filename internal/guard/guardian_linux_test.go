@@ -48,15 +48,9 @@ func startStuckLaunch(t *testing.T) (*link, <-chan report) {
 
 func wantOutcome(t *testing.T, reports <-chan report, want *outcome) {
 	t.Helper()
-	for r := range reports {
-		if r.Outcome != nil {
-			if *r.Outcome != *want {
-				t.Errorf("got %+v, want %+v", r.Outcome, want)
-			}
-			return
-		}
+	if first, last := <-reports, <-reports; !first.CommandEnded || last.Outcome == nil || *last.Outcome != *want {
+		t.Errorf("got %+v and then the outcome %+v, want the command's end and %+v", first, last.Outcome, want)
 	}
-	t.Error("the guardian reported no outcome")
 }
 
 func TestSignalDuringTheLaunchReachesTheCommand(t *testing.T) {

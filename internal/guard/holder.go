@@ -111,6 +111,7 @@ func (h *holder) passOnLease() <-chan struct{} {
 		h.borrowed = 0
 		h.send(order{Lease: &lease{StopAt: asked + left - margin(left), End: asked + left}})
 		if previous != state {
+			h.job.resume() // what we stopped outside the guardian's tree, such as an orphan of an inherited child
 			h.cmd.Notify("the lock is safe again; the command continues")
 		}
 	case bastion.Jeopardy:
@@ -126,7 +127,7 @@ func (h *holder) passOnLease() <-chan struct{} {
 }
 
 func (h *holder) enterJeopardy() {
-	_, refused := h.job.stop()       // the guardian should have, but may be in a state that not even SIGKILL ends
+	refused := h.job.stop().refused  // the guardian should have, but may be in a state that not even SIGKILL ends
 	h.borrowed = h.reclaimTerminal() // or ^C would go to processes that cannot act on it
 	if len(refused) > 0 {
 		h.cmd.Notify("the lock is in jeopardy")
@@ -184,20 +185,20 @@ func (h *holder) killJob() (Result, error) {
 	return Result{}, fmt.Errorf("%w: the guardian process died or did not act in time, so the command was killed", ErrLost)
 }
 
-// finish interprets the guardian's last report. A job that ended by itself did
-// so under the lock, whatever has happened to the session since.
+// finish interprets the guardian's last report. Unless that says otherwise, the
+// job ended under the lock, whatever has happened to the session since.
 func (h *holder) finish(o outcome) (Result, error) {
 	h.commandEnded()
 	switch {
 	case o.Failure != "":
 		return Result{}, &StartError{o.Status, o.Failure}
-	case o.Unprotected:
-		return Result{}, fmt.Errorf("%w: the job could not be stopped, and ended while the lock was in doubt", ErrLost)
+	case o.Unprotected != "":
+		return Result{}, fmt.Errorf("%w: %s", ErrLost, o.Unprotected)
 	}
 	return Result{
 		Status:       o.Status,
 		interrupted:  o.Signal == syscall.SIGINT && (h.gotSIGINT || h.jobGotSIGINT),
-		missedSIGINT: h.jobGotSIGINT && !h.gotSIGINT,
+		missedSIGINT: h.jobGotSIGINT && !h.gotSIGINT && o.Status != statusTimedOut,
 	}, nil
 }
 

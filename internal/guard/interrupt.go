@@ -13,6 +13,10 @@ import (
 	"time"
 )
 
+// statusTimedOut is how timeout(1) exits when its time is up. It has then signalled
+// its whole process group, so a SIGINT there did not come from the terminal.
+const statusTimedOut = 124
+
 // An interruptListener is an idle process in the command's group, which dies if the group is sent SIGINT.
 // The command's own status does not tell us that, since it may catch the signal.
 type interruptListener struct {

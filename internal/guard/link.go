@@ -38,7 +38,7 @@ type outcome struct {
 	Status      int
 	Signal      syscall.Signal // what ended it, if a signal did
 	Failure     string         // why it never ran
-	Unprotected bool           // it should have been stopped at the time
+	Unprotected string         // why it cannot be said to have ended under the lock
 }
 
 func killedBy(sig syscall.Signal) *outcome { return &outcome{Status: SignalStatus(sig), Signal: sig} }

@@ -22,7 +22,11 @@ func (t *tree) setGroup(g group)       { t.group = g }
 func (t *tree) groups() map[group]bool { return map[group]bool{t.group: true} }
 func (t *tree) resume()                { t.group.signal(syscall.SIGCONT) }
 func (t *tree) kill() []int            { return t.refusals(syscall.SIGKILL) }
-func (t *tree) stop() (bool, []int)    { return true, t.refusals(syscall.SIGSTOP) }
+func (t *tree) resumeParents()         {}
+
+func (t *tree) stop() stopResult {
+	return stopResult{stopped: true, refused: t.refusals(syscall.SIGSTOP)}
+}
 
 func (t *tree) signal(sig syscall.Signal, except group) {
 	if t.group != except {

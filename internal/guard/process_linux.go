@@ -104,12 +104,25 @@ func numbers(words []string) (result []int) {
 // alive looks at every thread, since the state of a process is only that of its first.
 func (p *process) alive() bool {
 	if p.state == 0 {
-		return exists(p.pid)
+		return exists(p.pid) && !isOurZombie(p.pid)
 	}
 	return !p.dead() || slices.ContainsFunc(p.threadIDs(), func(tid int) bool {
 		thread := readStat(p.threadDir(tid))
 		return thread.state != 0 && !thread.dead()
 	})
+}
+
+// isOurZombie reports whether pid is a child of ours that has ended. It needs no /proc, and reaps nothing.
+func isOurZombie(pid int) bool {
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+	return err == nil && info.Signo != 0
+}
+
+// hidden reports whether p exists although /proc says nothing of it, and so nothing of its children.
+// With the mount option hidepid that is true of a process that forbids tracing, such as ssh-agent.
+func (p *process) hidden() bool {
+	return p.state == 0 && readProcess(p.pid).state == 0 && p.alive()
 }
 
 // mayControl reports whether p could be a shell of which child is a job.

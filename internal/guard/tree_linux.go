@@ -3,6 +3,7 @@ package guard
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"os"
 	"slices"
@@ -14,11 +15,14 @@ import (
 )
 
 // guardianName is a guardian's process name, by which an enclosing guardian knows it.
-const guardianName = "bastion-guard"
+// Other processes are named after their files, so the slash keeps one from being taken for a guardian.
+const guardianName = "bastion/guard"
 
 const (
 	// stopPasses bounds one attempt to stop a job that somebody keeps continuing.
 	stopPasses = 100
+	// childListReads bounds how often one walk reads the children of a process that keeps getting new ones.
+	childListReads = 100
 	// shellTimeout is how long one attempt waits for shells to stop before their jobs.
 	shellTimeout = 50 * time.Millisecond
 )
@@ -60,13 +64,33 @@ func awaitUnadopted(group)   {}
 // walk visits the processes, parents before their children. It skips what is below one for which visit returns false.
 func (t *tree) walk(visit func(p, parent *process) bool) {
 	for queue := []*process{readProcess(os.Getpid())}; len(queue) > 0; queue = queue[1:] {
-		for _, pid := range queue[0].children() {
+		for pid := range newestChildren(queue[0]) {
 			p := readProcess(pid)
 			if started, ok := t.inherited[pid]; ok && started == p.started {
 				continue
 			}
 			if visit(p, queue[0]) {
 				queue = append(queue, p)
+			}
+		}
+	}
+}
+
+// newestChildren yields each child once, the newest first, and then those that have come meanwhile.
+// A process that forks and exits at once, as its child will too, can be caught only while the list is fresh.
+func newestChildren(parent *process) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		seen := map[int]bool{}
+		for range childListReads {
+			before := len(seen)
+			for _, pid := range slices.Backward(parent.children()) {
+				if !seen[pid] && !yield(pid) {
+					return
+				}
+				seen[pid] = true
+			}
+			if len(seen) == before {
+				return
 			}
 		}
 	}
@@ -106,13 +130,13 @@ func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, er
 	return false, refused
 }
 
-// stop stops the job, and reports whether none of it can run any more, apart from the processes that refused.
+// stop stops the job.
 //
 // The guardian of a nested lock is left running, or its watchdog would kill it.
 // It does nothing while its holder is stopped, except to stop its own job.
-func (t *tree) stop() (stopped bool, refused []int) {
+func (t *tree) stop() (result stopResult) {
 	deadline := now() + shellTimeout
-	return t.converge(stopPasses, func(p, parent *process) (bool, error) {
+	result.stopped, result.refused = t.converge(stopPasses, func(p, parent *process) (bool, error) {
 		if p.name == guardianName {
 			return false, nil
 		}
@@ -120,8 +144,16 @@ func (t *tree) stop() (stopped bool, refused []int) {
 		for parent.mayControl(p) && now() < deadline && !isStopped(parent.pid) {
 			time.Sleep(100 * time.Microsecond)
 		}
-		return p.stop()
+		acted, err := p.stop()
+		if err == nil && !parent.refused {
+			result.wasRunning = result.wasRunning || acted
+			if p.hidden() {
+				result.hidden = p.pid
+			}
+		}
+		return acted, err
 	})
+	return result
 }
 
 // resume continues the job, children first so that no parent sees one stopped.
@@ -135,6 +167,16 @@ func (t *tree) resume() {
 	for _, pid := range slices.Backward(pids) {
 		_ = syscall.Kill(pid, syscall.SIGCONT) // it has died, or we could not stop it either
 	}
+}
+
+// resumeParents continues each stopped process that has a child. It leaves the job of a nested lock to that lock's guardian.
+func (t *tree) resumeParents() {
+	t.walk(func(p, parent *process) bool {
+		if parent.stopped() {
+			_ = syscall.Kill(parent.pid, syscall.SIGCONT)
+		}
+		return p.name != guardianName
+	})
 }
 
 // kill returns when the job is dead, apart from the processes that we are not permitted to kill.

@@ -1,0 +1,203 @@
+package main
+
+// These are jobs that are hard to stop, or hard to continue.
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/testcell"
+)
+
+// wantNoWrites takes /l, and checks that a log does not grow while it is held.
+func (c *cell) wantNoWrites(log string) {
+	c.t.Helper()
+	sizes := strings.Fields(c.bastion("lock", "/l", "--", "sh", "-c", "wc -c <$0; sleep 1; wc -c <$0", log).wantExit(0))
+	if sizes[0] != sizes[1] {
+		c.t.Errorf("the job wrote beside the next holder: sizes %q", sizes)
+	}
+}
+
+// passThroughJeopardy silences the cell until the worker is stopped and the holder has said why.
+func (c *cell) passThroughJeopardy(holder *process, worker int) {
+	c.t.Helper()
+	kill(c.t, c.Processes[0].PID, syscall.SIGSTOP)
+	holder.stderr.await(c.t, "jeopardy")
+	awaitAll(c.t, stopped, worker)
+	kill(c.t, c.Processes[0].PID, syscall.SIGCONT)
+	holder.stderr.await(c.t, "safe again")
+}
+
+// chainLength is the number of generations after which a chain ends by itself.
+const chainLength = 8000
+
+// startChain runs a job in which each generation appends a byte to a log, starts the next in a new session, and
+// exits. Many idle orphans come before it, so that a generation is over long before a walk has seen them all.
+func (c *cell) startChain() (holder *process, guardian int, log string) {
+	dir := c.t.TempDir() // whose removal ends the chain, if nothing else has
+	script := fmt.Sprintf("echo >>%[1]s/log && [ $1 -lt %[2]d ] && { setsid sh %[1]s/hop $(($1+1)) & }", dir, chainLength)
+	if err := os.WriteFile(dir+"/hop", []byte(script), 0o600); err != nil {
+		c.t.Fatal(err)
+	}
+	holder, guardian, _ = c.startWorker(fmt.Sprintf("(for i in $(seq 300); do sleep 60 & done); sh %s/hop 1; %s", dir, worker))
+	return holder, guardian, dir + "/log"
+}
+
+func TestLockCatchesAChainOfProcessesInALargeJob(t *testing.T) {
+	t.Parallel()
+	t.Run("the holder is frozen", func(t *testing.T) {
+		c := startCell(t)
+		holder, _, log := c.startChain()
+		holder.signal(syscall.SIGSTOP)
+		c.wantNoWrites(log)
+	})
+	t.Run("the guardian is killed", func(t *testing.T) {
+		holder, guardian, log := startCell(t).startChain()
+		kill(t, guardian, syscall.SIGKILL)
+		holder.wantFailure(exitLockLost, "guardian")
+		if text, _ := os.ReadFile(log); len(text) == chainLength {
+			t.Error("the chain ran to its end")
+		}
+	})
+}
+
+func TestLockKillsAJobThatKeepsBeingContinued(t *testing.T) {
+	t.Parallel()
+	holder, _, pid := startCell(t).startWorker(worker)
+	holder.signal(syscall.SIGSTOP)
+	eventually(t, "the worker is killed", func() bool {
+		if livenessOf(pid) == stopped {
+			_ = syscall.Kill(pid, syscall.SIGCONT) // it may have been killed since
+		}
+		return livenessOf(pid) == dead
+	})
+	holder.signal(syscall.SIGCONT)
+	holder.wantFailure(exitLockLost, "lock lost")
+}
+
+// The job needs so little time that it may end before the guardian sees it running.
+func TestLockFailsIfTheJobEndsWhileTheLockIsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--grace=5m")
+	j := c.startJob()
+	kill(t, c.Processes[0].PID, syscall.SIGKILL)
+	j.stderr.await(t, "jeopardy")
+	io.WriteString(j.stdin, "\n")
+	eventually(t, "bastion lock exits", func() bool {
+		_ = syscall.Kill(-j.group[0], syscall.SIGCONT) // the group may have ended
+		return j.exited()
+	})
+	j.wantFailure(exitLockLost, "in doubt")
+}
+
+func TestProgramWithTheGuardiansNameIsStopped(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	_, guardian, _ := startCell(t).startWorker(worker)
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", guardian))
+	program := filepath.Join(t.TempDir(), strings.TrimSpace(string(name)))
+	start(t, "sh", "-ec", `mkdir -p "${0%/*}"; printf '#!/bin/sh\necho $$; read line\n' >"$0"; chmod +x "$0"`, program).wantExit(0)
+	holder, _, pid := c.startWorker(program)
+	holder.signal(syscall.SIGSTOP)
+	awaitAll(t, stopped, pid)
+}
+
+// Run under this name, the test binary does what ssh-agent does, which hides it where /proc is mounted
+// with hidepid. It then runs its arguments.
+const likeAgent = "like-agent"
+
+func init() {
+	if filepath.Base(os.Args[0]) == likeAgent {
+		unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
+		child := exec.Command(os.Args[1], os.Args[2:]...)
+		child.Stdout = os.Stdout
+		child.Run()
+		os.Exit(0)
+	}
+}
+
+// startHiddenJob runs bastion lock as an ordinary user, on a worker whose parent /proc does not show to that user.
+func (c *cell) startHiddenJob() (holder *process, guardian, pid int) {
+	t := c.t
+	const hide = `mount -t proc -o hidepid=2 proc /proc && exec setpriv --reuid=65534 --regid=65534 --clear-groups "$@"`
+	if exec.Command("unshare", "--mount", "sh", "-c", hide, "sh", "true").Run() != nil {
+		t.Skip("needs unshare, setpriv and permission to mount /proc")
+	}
+	self, _ := os.Executable()
+	dir := t.TempDir()
+	start(t, "sh", "-ec", "cd $1; chmod 755 . ..; install $0 bastion; ln bastion "+likeAgent, self, dir).wantExit(0)
+	holder = start(t, "env", "PATH="+dir+":"+os.Getenv("PATH"), "unshare", "--mount", "sh", "-c", hide, "sh",
+		"bastion", "--cell", c.Cell, "lock", "/l", "--", "sh", "-c", "echo $PPID; "+likeAgent+" "+worker)
+	eventually(t, "the worker runs", func() bool { return strings.Count(holder.stdout.String(), "\n") >= 2 })
+	fmt.Sscan(holder.stdout.String(), &guardian, &pid)
+	killAtTheEnd(t, pid)
+	return holder, guardian, pid
+}
+
+func TestLockKillsAJobThatItCannotSee(t *testing.T) {
+	t.Parallel()
+	t.Run("the holder is frozen", func(t *testing.T) {
+		t.Parallel()
+		c := startCell(t)
+		holder, _, pid := c.startHiddenJob()
+		witness := c.startWitness([]int{pid, pid})
+		holder.signal(syscall.SIGSTOP)
+		if states := witness.wantExit(0); strings.Trim(states, "ZX\n") != "" {
+			t.Errorf("the next holder saw the worker in states %q, want it dead", states)
+		}
+		holder.signal(syscall.SIGCONT)
+		holder.wantFailure(exitLockLost, "lock lost")
+	})
+	t.Run("the guardian is killed", func(t *testing.T) {
+		t.Parallel()
+		holder, guardian, pid := startCell(t).startHiddenJob()
+		kill(t, guardian, syscall.SIGKILL)
+		holder.wantFailure(exitLockLost, "guardian")
+		awaitAll(t, dead, pid)
+	})
+}
+
+// script(1) stops itself when it is told that its child has stopped, which is after both have been continued.
+func TestParentThatFollowsItsChildsStopIsContinued(t *testing.T) {
+	t.Parallel()
+	if exec.Command("script", "-qec", "true", "/dev/null").Run() != nil {
+		t.Skip("needs the script(1) of util-linux, and a pseudoterminal")
+	}
+	c := startCell(t, "--grace=45s")
+	holder, _, pid := c.startWorker(`script -qec 'echo $$; read line; exit 7' /dev/null`)
+	c.passThroughJeopardy(holder, pid)
+	io.WriteString(holder.stdin, "\n")
+	holder.wantExit(7)
+}
+
+// The holder adopts the orphans of a child that it had before its exec, and cannot tell them from the job's.
+func TestAdoptedBystanderIsContinuedAfterJeopardy(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--grace=45s")
+	const script = `mkfifo $1; (read line <$1; sleep 60 >&- 2>&- & echo $!) & exec bastion --cell $0 lock /l -- sh -c 'echo $$; echo >$0; read line' $1`
+	holder := start(t, "sh", "-c", script, c.Cell, filepath.Join(t.TempDir(), "started"))
+	eventually(t, "both run", func() bool { return strings.Count(holder.stdout.String(), "\n") == 2 })
+	pids := strings.Fields(holder.stdout.String())
+	command, _ := strconv.Atoi(pids[0])
+	bystander, _ := strconv.Atoi(pids[1])
+	killAtTheEnd(t, bystander)
+	c.passThroughJeopardy(holder, command)
+	awaitAll(t, running, command, bystander)
+}
+
+// timeout(1) sends its signal to its whole process group, as a terminal does with ^C.
+func TestTimeoutsSIGINTDoesNotInterruptTheScript(t *testing.T) {
+	t.Parallel()
+	testcell.Tool(t, "timeout")
+	c := startConsole(t, `bastion lock /l -- timeout -s INT 1 sleep 60; echo status $?`)
+	c.screen.await(t, "status 124")
+}
