@@ -37,6 +37,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [checker](checker.md), [simulator](simulator.md), [torture](torture.md) | how each judges, and what each cannot see |
 | [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
+| [identity-model](runs/identity-model.md) | the model of admissions and changes of membership, and the hole that it showed |
 | [review-storage](runs/review-storage.md) | an independent attack on the log's recovery, salvage and restore |
 | [review-guard](runs/review-guard.md) | an independent attack on how `bastion lock` stops a job |
 | [review-leading](runs/review-leading.md) | an independent attack on elections, redialling and fencing |

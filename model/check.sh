@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks the models with Spin.
+# Checks the models: lease.pml with Spin, and identity/ with its own checker.
 #
-#   check.sh                 the quick and the broken runs of runs.txt
-#   check.sh deep            its deep runs
+#   check.sh                 the quick, reach and broken runs of runs.txt
+#   check.sh TIER            the runs of one tier, such as deep
 #   check.sh TIER MODEL ...  one run, written as a line of runs.txt
 #
 # JOBS is how many to run at once.
@@ -16,7 +16,7 @@ fi
 
 if (($# < 2)); then
 	cores=$(nproc)
-	grep -E "^(${1:-quick|broken}) " "$here/runs.txt" | xargs -L1 -P"${JOBS:-$((cores < 4 ? cores : 4))}" "$0"
+	grep -E "^(${1:-quick|reach|broken}) " "$here/runs.txt" | xargs -L1 -P"${JOBS:-$((cores < 4 ? cores : 4))}" "$0"
 	exit
 fi
 
@@ -25,24 +25,37 @@ shift 2
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
 cd "$dir"
-cp "$here/$model.pml" "$here/symmetry.h" .
 
-# Most broken runs take longer to compile than to search.
-case $tier in
-broken) optimise=-O1 megabytes=1500 slots=22 ;;
-quick) optimise=-O2 megabytes=1500 slots=23 ;;
-*) optimise=-O2 megabytes=7000 slots=26 ;;
-esac
-spin "${@/#/-D}" -a "$model.pml"
-# With one process, partial-order reduction has nothing to reduce.
-cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=$megabytes -o pan pan.c
-./pan -n -m1000000 -w$slots >report
+# Each of these leaves its output in the file called report. If the outcome is
+# the expected one, it prints that in a line; if not, it fails.
 
-states=$(awk '/states, stored/ { print $1 }' report)
-if [[ $tier == broken ]] && grep -q 'assertion violated' report; then
-	echo "ok    $model $*: violated, as it should be"
-elif [[ $tier != broken ]] && grep -q 'errors: 0' report && ! grep -qE 'not completed|too small|MEMLIM' report; then
-	echo "ok    $model $*: safe in all $states states (${SECONDS}s)"
+check_identity() {
+	go run -C "$here/identity" . "${@/#/-}" >report && tail -1 report
+}
+
+check_lease() {
+	cp "$here/lease.pml" "$here/symmetry.h" .
+	# Most broken runs take longer to compile than to search.
+	case $tier in
+	broken) optimise=-O1 megabytes=1500 slots=22 ;;
+	quick) optimise=-O2 megabytes=1500 slots=23 ;;
+	*) optimise=-O2 megabytes=7000 slots=26 ;;
+	esac
+	spin "${@/#/-D}" -a lease.pml >report || return
+	# With one process, partial-order reduction has nothing to reduce.
+	cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=$megabytes -o pan pan.c || return
+	./pan -n -m1000000 -w$slots >report || return
+
+	if [[ $tier == broken ]]; then
+		grep -q 'assertion violated' report && echo "violated, as it should be"
+	else
+		grep -q 'errors: 0' report && ! grep -qE 'not completed|too small|MEMLIM' report &&
+			awk '/states, stored/ { print "safe in all", $1, "states" }' report
+	fi
+}
+
+if outcome=$("check_$model" "$@"); then
+	echo "ok    $model $*: $outcome (${SECONDS}s)"
 else
 	cat report
 	echo "FAIL  $tier $model $*"

@@ -1,7 +1,7 @@
 /*
  * The master lease (L1), as in internal/consensus/lease.go and handover.go.
  *
- * Consensus is reduced to the one thing that rejoin.pml shows of it: a master
+ * Consensus is reduced to the one thing that identity/ shows of it: a master
  * holds every entry that an earlier master commits, however late. Subject to
  * that, anyone is elected at any moment, and a deposed master need never hear.
  *

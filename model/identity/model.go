@@ -1,0 +1,128 @@
+package main
+
+// A model is the rules together with the bounds of one search.
+type model struct {
+	bounds
+	weakened weakening
+
+	size    int   // voters and learners
+	terms   uint8 // how many have a master; the next one's election is only checked
+	firstOf [maxTerms + 2]entry
+	termOf  [maxEntries]uint8
+}
+
+// The flags in main.go describe the bounds.
+type bounds struct {
+	voters, learners int
+	termEntries      []int
+	maxAdmissions    int
+	maxChanges       int
+	minVoters        int
+	minority         bool
+	maxBad           int
+
+	restarts, rollbacks, wipes bool
+	coldStart                  bool
+	emptyDisks                 int
+	stepwise, lateReplies      bool
+}
+
+func newModel(b bounds, weakened weakening) *model {
+	m := &model{bounds: b, weakened: weakened, size: b.voters + b.learners, terms: uint8(len(b.termEntries))}
+	next := entry(1)
+	for t, count := range b.termEntries {
+		m.firstOf[t+1] = next
+		for range count {
+			m.termOf[next] = uint8(t + 1)
+			next++
+		}
+	}
+	m.firstOf[m.terms+1] = next
+	if !b.coldStart {
+		m.termOf[0] = 1
+	}
+	return m
+}
+
+// initial returns the first state. Usually the first member is master of term 1,
+// and the founding entry has proven every run. In a cold start the whole cell has
+// just restarted: nobody is proven, and there is no master.
+func (m *model) initial() state {
+	var s state
+	for i := range m.size {
+		mem := &s.members[i]
+		mem.admittedBy = only(0)
+		if i < m.voters {
+			mem.changedBy = only(0)
+		}
+		mem.runs[0] = run{role: follower, term: 1, admittedBy: only(0), proof: 0}
+		if m.coldStart {
+			mem.bad = i < m.emptyDisks
+			mem.runs[0] = run{role: follower, proof: noProof, lost: mem.bad}
+		}
+	}
+	if !m.coldStart {
+		s.members[0].runs[0].role = master
+		s.terms[1].log = only(0)
+	}
+	return s
+}
+
+// An expansion makes the successors of one state.
+type expansion struct {
+	*model
+	from  *state
+	next  state
+	yield func(next *state, how step)
+}
+
+// expand yields each state that one step leads to. The pointer is good only for the call.
+func (x *expansion) expand(from *state) {
+	x.from = from
+	x.elections()
+	x.proposals()
+	x.appends()
+	x.recoveries()
+	if x.stepwise {
+		x.campaigns()
+	}
+	if x.lateReplies {
+		x.lateArrivals()
+	}
+	if x.weakened == clonedMemory {
+		x.clones()
+	}
+}
+
+// begin returns a copy of the state for a step to change.
+func (x *expansion) begin() *state {
+	x.next = *x.from
+	return &x.next
+}
+
+// finish ends a step with all that follows from it at once.
+func (x *expansion) finish(how step) {
+	s := &x.next
+	if s.violation == none {
+		x.runMasters(s)
+		x.proveAll(s)
+		if x.stepwise {
+			x.forgetCampaign(s)
+		}
+		x.recover(s)
+		s.violation = x.judge(s)
+	}
+	x.yield(s, how)
+}
+
+func (m *model) runMasters(s *state) {
+	for term := uint8(1); term <= m.terms; term++ {
+		_, r := m.find(s, master, term)
+		if r != nil {
+			m.hearEchoes(s, term)
+			for m.commit(s, term) { // a commit may settle an admission, and so allow another
+			}
+		}
+		m.forgetProgress(s, term, r != nil)
+	}
+}

@@ -1,0 +1,69 @@
+package main
+
+// An answer is how a vote or an acknowledgement counts. The greater counts for more.
+type answer uint8
+
+const (
+	silent answer = iota
+	lost
+	doubtful
+	sure
+)
+
+// A tally holds the answers to one election, or for one entry.
+type tally struct {
+	sure memberSet
+	// These two hold only answers that are known to have stood at one moment.
+	answered, notLost memberSet
+}
+
+func (t *tally) add(i int, a answer) {
+	if a >= lost {
+		t.answered |= onlyMember(i)
+	}
+	if a >= doubtful {
+		t.notLost |= onlyMember(i)
+	}
+	if a == sure {
+		t.sure |= onlyMember(i)
+	}
+}
+
+func (t tally) without(members memberSet) tally {
+	return tally{t.sure &^ members, t.answered &^ members, t.notLost &^ members}
+}
+
+// A configuration is the memberships in which a quorum must hold. There are at
+// most two, since a change is proposed only after the last one is committed.
+type configuration struct {
+	applied, latest memberSet
+}
+
+func (c configuration) voters() memberSet { return c.applied | c.latest }
+
+// configurationOf returns the configuration of a replica that has applied part of its log.
+func (m *model) configurationOf(s *state, log, applied entrySet, forElection bool) configuration {
+	c := configuration{m.votersAfter(s, applied), m.votersAfter(s, log)}
+	switch {
+	case m.weakened == switchOnAppend:
+		c.applied = c.latest
+	case m.weakened == appliedMembership,
+		m.weakened == jointElections && !forElection,
+		m.weakened == jointCommits && forElection:
+		c.latest = c.applied
+	}
+	return c
+}
+
+// quorum is the one rule for both elections and commits. In internal/consensus it
+// is electorate.quorum.
+func (m *model) quorum(c configuration, t tally) bool {
+	return m.quorumOf(c.applied, t) && m.quorumOf(c.latest, t)
+}
+
+func (m *model) quorumOf(voters memberSet, t tally) bool {
+	majority := voters.count()/2 + 1
+	missing := (voters &^ t.answered).count()
+	everyVoter := missing == 0 || missing == 1 && m.weakened == allButOne
+	return (voters&t.sure).count() >= majority || everyVoter && (voters&t.notLost).count() >= majority
+}
