@@ -56,7 +56,7 @@ probation, are gone, and elections and commits share one definition of a quorum.
 
 ## A disk from when the cell was small
 
-No rule within the cell can stop this: the disk says truthfully that it once was a majority. So an unproven replica takes no part in an election
+No rule within the cell can stop this: the disk says truthfully that it once was a majority. So an unproven replica counts for nothing in a membership
 whose majority is no larger than the number of bad disks that its `--members` would allow for. A sole voter also waits one election timeout
 before it campaigns, which costs nothing, since it must outwait its old lease anyway.
 
@@ -73,6 +73,10 @@ This rests on the operator keeping `--members` up to date as the cell grows, and
 - **"A client can keep to the first cell that it meets."** A stray replica among its addresses would then capture it for good. It keeps to the cell that opens its session.
 - **"An empty disk is excused until its admission commits."** If that committed before the others' admissions, the cell waited for its snapshot after all. Reading the code
   beside the model found it (`TestRestartedCellServesBeforeAnEmptyDiskIsFilled`).
+- **"Only elections need ask whether a membership is too small."** A master that was paused while the cell grew needs no election: two rolled-back disks gave it every
+  voter that it knew of. An unproven run now sends its `--members`, and whoever counts it judges, for votes and acknowledgements alike. That also took the check out of the voter.
+- **"A run that is vouched for is simply proven."** The operator's word was true, and then a copy was started and admitted, and both counted. The word now covers only admissions
+  up to the latest entry that the replica had heard of when it was given. This and the last were found while the simulator's operator was being written, and each has a directed test.
 - Random histories found a replica whose log recalled its member's id but not its cell's. It answered, and was never heeded.
 - A directed test found that a founder rolled back to its `init` could not rejoin once all the other founders had been replaced. It now asks whoever calls on it.
 

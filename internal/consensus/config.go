@@ -33,7 +33,7 @@ type Config struct {
 	Name string
 
 	// Listed names the members that the operator says the cell has. It may be empty.
-	// See [Node.suspectsMembership] for its one use.
+	// See electorate.isSuspect for its one use.
 	Listed []string
 
 	// Seed is the source of all randomness. It must be drawn afresh for every

@@ -104,7 +104,7 @@ func (n *Node) canvass(kind pb.PeerMessage_Kind) {
 		ask := n.message(kind, m.peer(), n.election.term)
 		ask.Index, ask.LogTerm = n.tail.last(), n.tail.lastTerm()
 		ask.Commit, ask.CommitTerm = n.position.Index, n.position.Term
-		ask.Urgent, ask.Voters, ask.Former = n.election.urgent, uint32(n.electorate.size()), n.position.former
+		ask.Urgent = n.election.urgent
 		n.send(ask)
 	}
 }
@@ -160,7 +160,7 @@ func (n *Node) countConfirmation(now clock.Instant, msg *pb.PeerMessage) {
 	if e == nil || e.confirmed == nil || msg.Term != e.term || msg.ToRun != n.run || msg.Round != uint64(len(e.votes)) {
 		return
 	}
-	if vote := e.votes[msg.From]; vote != nil && claimOf(vote) == claimOf(msg) {
+	if vote := e.votes[msg.From]; vote != nil && claimOf(vote).equal(claimOf(msg)) {
 		n.confirm(now, msg.From)
 	}
 }

@@ -367,3 +367,94 @@ func TestStatusNamesAVoterWhosePromotionIsPending(t *testing.T) {
 	joiner.start()
 	c.settle()
 }
+
+// The master of a cell of three is paused while the others grow it to five. They
+// go back to their old disks, and are all the voters that it knows of when it wakes.
+func TestSleepingMasterOfASmallerCellCommitsNothing(t *testing.T) {
+	c, sleeper, rest := servingCell(t, 3)
+	old := []image{rest[0].disk, rest[1].disk}
+	sleeper.tickAt += time.Hour // paused
+	c.split(sleeper)
+	var master *replica
+	c.await("a successor", func() bool {
+		for _, r := range rest {
+			if r.node.serving(r.clock()) {
+				master = r
+			}
+		}
+		return master != nil
+	})
+	for _, name := range []string{"d", "e"} {
+		r := c.addReplica()
+		c.split(sleeper)
+		r.start()
+		c.await("added "+name, func() bool {
+			_ = master.node.AddMember(master.clock(), r.name, r.addr())
+			return master.store.at.members.isVoter(r.name)
+		})
+	}
+	c.write(master, 1)
+	c.split(sleeper, rest[0], rest[1])
+	for i, r := range rest {
+		r.cfg.Listed = []string{"a", "b", "c", "d", "e"}
+		r.restartWith(old[i])
+	}
+	before := sleeper.node.commit
+	sleeper.tickAt -= time.Hour
+	c.never("the old master committed", func() bool { return sleeper.node.commit > before })
+}
+
+// The operator's word was true when it was given.
+func TestVouchDoesNotCoverALaterCopy(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	original := rest[0]
+	c.split(original)
+	original.restartWith(original.disk)
+	c.check(original.node.Vouch(original.clock()))
+	c.run(timeout)
+	duplicate := c.addNamesake(original, original.disk)
+	c.split(original)
+	duplicate.start()
+	c.await("the copy is proven", duplicate.proven)
+	c.run(timeout / 2)
+	c.split(original, rest[1], rest[2])
+	c.write(master, 1)
+	c.never("the original made a second majority", leads(original, rest[1], rest[2]))
+}
+
+// The original is admitted again by a master that then loses its majority to the copy.
+func TestVouchDoesNotServeForAnAdmissionAfterACopy(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	original := rest[0]
+	c.split(original)
+	original.restartWith(original.disk)
+	c.check(original.node.Vouch(original.clock()))
+	original.tickAt += time.Hour
+	duplicate := c.addNamesake(original, original.disk)
+	c.split(original)
+	duplicate.start()
+	c.await("the copy is proven", duplicate.proven)
+	c.run(timeout / 2)
+
+	c.split(master, rest[1], original)
+	before := c.lastData
+	master.propose()
+	c.never("the original helped to commit", func() bool { return c.lastData > before })
+}
+
+// The others hold the admission of a run that died before it could write it.
+func TestVouchCoversAnAdmissionThatTheDiskNeverGot(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	r := rest[0]
+	c.split(master, r, rest[2])
+	c.hold(func(m *pb.PeerMessage) bool { return m.To == r.name && m.Kind == pb.PeerMessage_APPEND })
+	r.restartWith(r.disk)
+	c.await("another holds the admission", func() bool { return rest[2].node.electorate.admissions[founderID(r.name)].run == r.node.run })
+	c.intercept = nil
+	c.crash(master, rest[1], r)
+	c.heal()
+	r.start()
+	c.never("there was an election", leads(c.replicas...))
+	c.check(r.node.Vouch(r.clock()))
+	c.settle()
+}

@@ -124,7 +124,7 @@ func (n *Node) message(kind pb.PeerMessage_Kind, to peer, term uint64) *pb.PeerM
 		Kind: kind, Term: term, Cell: n.identity.cell,
 		From: n.cfg.Name, FromId: n.identity.member, FromRun: n.run,
 		To: to.name, ToId: to.id, ToRun: to.run,
-		Standing: n.standing, ProofIndex: n.proof.index, ProofTerm: n.proof.term,
+		Standing: n.standing, ProofIndex: n.proof.index, ProofTerm: n.proof.term, Listed: n.listed,
 	}
 }
 

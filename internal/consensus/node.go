@@ -23,6 +23,7 @@ type Node struct {
 	disputes disputes
 	claim              // what this run says of itself in every message
 	proving  admission // the last for which it has begun to prove itself
+	heardOf  admission // the end of the latest log that a candidate has shown; it names no run
 	mended   bool      // it was lost, and the Write that says otherwise is under way or done
 
 	raft         *raft.RawNode

@@ -1,6 +1,10 @@
 package consensus
 
-import "slices"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // An electorate is who has a say in elections and commits, according to a
 // replica's whole log, committed or not.
@@ -15,6 +19,10 @@ type electorate struct {
 	// admissions has each member's last. While that is not known to be committed,
 	// neither the run that it names nor the one before is sure.
 	admissions admissions
+	// replaced has those that pending ones have taken the place of, by member.
+	replaced map[uint64][]admission
+
+	former []string // see Position
 }
 
 // survey works out the electorate afresh. It must be called whenever the
@@ -24,7 +32,7 @@ func (n *Node) survey() {
 	if n.installing != nil {
 		at = *n.installing
 	}
-	found := electorate{memberships: []membership{at.members}, admissions: at.admissions}
+	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, former: at.former}
 	for _, e := range n.tail.between(at.Index, n.tail.last()) {
 		var err error
 		if changesMembers(e) {
@@ -32,11 +40,23 @@ func (n *Node) survey() {
 			members, err = decodeMembership(e.Data)
 			found.memberships = append(found.memberships, members)
 		} else if changesElectorate(e) {
-			found.admissions, err = found.admissions.after(e)
+			err = found.admit(e)
 		}
 		must(err) // entries are checked as they arrive
 	}
 	n.electorate = found
+}
+
+// admit takes in a pending admission.
+func (e *electorate) admit(entry *raftpb.Entry) error {
+	next, err := e.admissions.after(entry)
+	for member, a := range e.admissions {
+		if next[member] != a {
+			e.replaced[member] = append(e.replaced[member], a)
+		}
+	}
+	e.admissions = next
+	return err
 }
 
 // voters returns the members who vote in any of the memberships.
@@ -99,13 +119,43 @@ func (ms membership) quorum(weigh func(Member) support) bool {
 // weighVote returns the worth of a vote from a run of m.
 func (e electorate) weighVote(m Member, voter claim) support {
 	switch {
+	case voter.provenBy(e.admissions[m.ID]), voter.standing == vouched && !e.admitsAnotherSince(m, voter.proof):
+		return sure
+	case e.isSuspect(voter.listed):
+		return absent
 	case voter.standing == lost:
 		return excused
-	case voter.standing == vouched, voter.provenBy(e.admissions[m.ID]):
-		return sure
 	}
 	return doubtful
 }
+
+// admitsAnotherSince reports whether a run of m other than that of word was
+// admitted after word's entry. An operator's word for a disk cannot cover a copy
+// that was started later.
+func (e electorate) admitsAnotherSince(m Member, word admission) bool {
+	supersedes := func(a admission) bool { return a.run != word.run && a.isAfter(word) }
+	return supersedes(e.admissions[m.ID]) || slices.ContainsFunc(e.replaced[m.ID], supersedes)
+}
+
+// isSuspect reports whether the electorate is too small to be believed by a run
+// that is not yet proven, and whose operator lists these members.
+//
+// If the cell was once so small that the bad disks which it now allows for would
+// have been a majority, they could return to that time together and support a
+// master of their own. Nothing on those disks can show it, so we go by the list.
+// One that still has former members is let pass in a cell of three or more, so
+// that a cell which has shrunk can restart unattended.
+func (e electorate) isSuspect(listed []string) bool {
+	voters, count := e.size(), 0
+	for _, name := range listed {
+		if voters < 3 || !slices.Contains(e.former, name) {
+			count++
+		}
+	}
+	return voters/2+1 <= (count-1)/2
+}
+
+func (n *Node) suspectsOwnMembership() bool { return n.electorate.isSuspect(n.listed) }
 
 // weighRun returns what the master may expect of m, once that has caught up.
 func (n *Node) weighRun(m Member) support {

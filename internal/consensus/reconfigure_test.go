@@ -64,13 +64,14 @@ func TestPowerCutAsLearnerIsPromoted(t *testing.T) {
 	r := c.addReplica()
 	r.syncTime = timeout / 4
 	r.start()
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	added := master.node.master.changed
 	c.intercept = func(msg *pb.PeerMessage) bool { // it is slow to learn that it is proven
 		if msg.To == r.name && c.now < 5*time.Second {
-			msg.Commit = min(msg.Commit, master.node.master.changed)
+			msg.Commit = min(msg.Commit, added)
 		}
 		return false
 	}
-	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
 	c.await("it is a voter", func() bool { return master.disk.store.at.members.isVoter(r.name) })
 	c.crash(c.replicas...)
 	c.start(c.replicas...)

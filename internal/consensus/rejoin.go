@@ -46,6 +46,10 @@ const (
 // An admission is an entry of the log that names the run which speaks for a member.
 type admission struct{ run, index, term uint64 }
 
+func (a admission) isAfter(other admission) bool {
+	return a.term > other.term || a.term == other.term && a.index > other.index
+}
+
 // admissions holds members' last admissions, by their ids. It is never changed in place.
 type admissions map[uint64]admission
 
@@ -92,11 +96,19 @@ func admissionsFrom(list []*pb.PeerAdmission) admissions {
 type claim struct {
 	run      uint64 // never zero
 	standing standing
-	proof    admission // the last that proved it; it is committed
+	// proof is the last admission that proved it, and is committed. For a run that
+	// is vouched for, it is instead the latest entry that the run then knew of.
+	proof admission
+	// listed is Config.Listed while it is unproven or lost, and nil afterwards.
+	listed []string
+}
+
+func (c claim) equal(other claim) bool {
+	return c.run == other.run && c.standing == other.standing && c.proof == other.proof
 }
 
 func claimOf(msg *pb.PeerMessage) claim {
-	c := claim{run: msg.FromRun, standing: msg.Standing}
+	c := claim{run: msg.FromRun, standing: msg.Standing, listed: msg.Listed}
 	if msg.ProofIndex != 0 {
 		c.proof = admission{run: msg.FromRun, index: msg.ProofIndex, term: msg.ProofTerm}
 	}
@@ -105,7 +117,9 @@ func claimOf(msg *pb.PeerMessage) claim {
 
 // provenBy reports whether a is the very entry that proved the run. That it was
 // proven by an earlier one is not enough: another run may have come in between.
-func (c claim) provenBy(a admission) bool { return a.index != 0 && c.proof == a }
+func (c claim) provenBy(a admission) bool {
+	return c.standing == proven && a.index != 0 && c.proof == a
+}
 
 // isProven reports whether our own vote is sure, going by our own log.
 func (n *Node) isProven() bool {
@@ -121,7 +135,7 @@ func (n *Node) proveIfAdmitted(commit uint64) {
 	}
 	n.proving = last
 	n.ceaseToBeLost(func() {
-		n.standing, n.proof = proven, last
+		n.claim = claim{run: n.run, standing: proven, proof: last}
 		n.notice("proven: this run was admitted by log entry %d", last.index)
 	})
 }
@@ -148,11 +162,20 @@ func (n *Node) Vouch(now clock.Instant) error {
 			"a majority, or else save the best disk with 'bastion backup --data' and restore that")
 	}
 	n.proving = admission{} // so that the next commit puts a proof in place of the word
+	n.hearOfEntry(n.tail.last(), n.tail.lastTerm())
+	word := admission{run: n.run, index: n.heardOf.index, term: n.heardOf.term}
 	n.ceaseToBeLost(func() {
-		n.standing = vouched
+		n.claim = claim{run: n.run, standing: vouched, proof: word}
 		n.notice("proven: an operator vouches for its disk")
 	})
 	return nil
+}
+
+// hearOfEntry notes that an entry exists, so that an operator's word may cover it.
+func (n *Node) hearOfEntry(index, term uint64) {
+	if entry := (admission{index: index, term: term}); entry.isAfter(n.heardOf) {
+		n.heardOf = entry
+	}
 }
 
 // admitRuns proposes an admission for each run that needs one, the master's own included.

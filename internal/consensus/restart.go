@@ -61,7 +61,7 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 		disputes:  disputes{},
 		streaming: map[string]bool{},
 	}
-	n.run = n.rand.Uint64() | 1
+	n.claim = claim{run: n.rand.Uint64() | 1, listed: cfg.Listed}
 	if disk.lost() {
 		n.standing = lost
 	}

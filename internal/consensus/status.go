@@ -147,6 +147,9 @@ func (n *Node) explain(e *election) string {
 			usable++
 		case vote == nil:
 			silent = append(silent, m.Name)
+		case n.electorate.isSuspect(vote.Listed):
+			return fmt.Sprintf("%s is told by --members of more members than this disk lists, so the disks may be old copies: "+
+				"waiting for a master; if the cell really is that small, correct --members or run 'bastion vouch'", m.Name)
 		case vote.Standing != lost:
 			usable++
 		}

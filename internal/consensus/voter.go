@@ -14,13 +14,14 @@ type candidacy struct{ run, term uint64 }
 
 // considerCandidate answers a request for a pre-vote or a vote.
 func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
+	n.hearOfEntry(msg.Index, msg.LogTerm)
 	pre := msg.Kind == pb.PeerMessage_PRE_VOTE
 	reply := pb.PeerMessage_VOTE_REPLY
 	if pre {
 		reply = pb.PeerMessage_PRE_VOTE_REPLY
 	}
 	switch {
-	case n.backlogged(), pre && !msg.Urgent && n.loyal(now), n.suspectsMembership(int(msg.Voters), msg.Former):
+	case n.backlogged(), pre && !msg.Urgent && n.loyal(now):
 	case n.standing == lost:
 		n.send(n.reply(reply, msg, msg.Term))
 	case msg.Term <= n.term:
@@ -42,29 +43,6 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 			n.awaitMaster(now)
 		}
 	}
-}
-
-// suspectsMembership reports whether to have no part in an election among so
-// few voters, who know of those former members.
-//
-// If the cell was once so small that the bad disks which it now allows for would
-// have been a majority, they could return to that time together and elect a
-// master of their own. Nothing on those disks can show it, so a replica that is
-// not yet proven goes by the members that its operator lists. A list that still
-// has former members is let pass in a cell of three or more, so that one which
-// has shrunk can restart unattended.
-func (n *Node) suspectsMembership(voters int, former []string) bool {
-	listed := 0
-	for _, name := range n.cfg.Listed {
-		if voters < 3 || !slices.Contains(former, name) {
-			listed++
-		}
-	}
-	return (n.standing == unproven || n.standing == lost) && voters/2+1 <= (listed-1)/2
-}
-
-func (n *Node) suspectsOwnMembership() bool {
-	return n.suspectsMembership(n.electorate.size(), n.position.former)
 }
 
 // yield puts our own campaign off, to let another finish. It does so only once,

@@ -184,10 +184,13 @@ type PeerMessage struct {
 	FromRun uint64 `protobuf:"fixed64,4,opt,name=from_run,json=fromRun,proto3" json:"from_run,omitempty"`
 	// The receiver's run as far as the sender knows, or zero.
 	ToRun uint64 `protobuf:"fixed64,5,opt,name=to_run,json=toRun,proto3" json:"to_run,omitempty"`
-	// The sender's standing, and the entry that last admitted its run.
+	// The sender's standing, and the entry that last admitted its run. If it is
+	// vouched for, the entry is instead the latest that it knew of at the time.
 	Standing   PeerMessage_Standing `protobuf:"varint,6,opt,name=standing,proto3,enum=bastion.v1.PeerMessage_Standing" json:"standing,omitempty"`
 	ProofIndex uint64               `protobuf:"varint,21,opt,name=proof_index,json=proofIndex,proto3" json:"proof_index,omitempty"`
 	ProofTerm  uint64               `protobuf:"varint,22,opt,name=proof_term,json=proofTerm,proto3" json:"proof_term,omitempty"`
+	// From a run that is unproven or lost: the members that its operator says the cell has.
+	Listed []string `protobuf:"bytes,23,rep,name=listed,proto3" json:"listed,omitempty"`
 	// These have the meanings of raftpb.Message.
 	Term       uint64       `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	Index      uint64       `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
@@ -199,9 +202,6 @@ type PeerMessage struct {
 	// A rising number from a master or candidate. Replies echo it, to show that
 	// they were sent after it was drawn.
 	Round uint64 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
-	// On PRE_VOTE and VOTE: how many voters the candidate's cell has, and who has left it.
-	Voters uint32   `protobuf:"varint,23,opt,name=voters,proto3" json:"voters,omitempty"`
-	Former []string `protobuf:"bytes,27,rep,name=former,proto3" json:"former,omitempty"`
 	// On PRE_VOTE: the master has left office, so don't wait for it.
 	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On PRE_VOTE and its reply: the term of the entry at commit.
@@ -324,6 +324,13 @@ func (x *PeerMessage) GetProofTerm() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetListed() []string {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -378,20 +385,6 @@ func (x *PeerMessage) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
-}
-
-func (x *PeerMessage) GetVoters() uint32 {
-	if x != nil {
-		return x.Voters
-	}
-	return 0
-}
-
-func (x *PeerMessage) GetFormer() []string {
-	if x != nil {
-		return x.Former
-	}
-	return nil
 }
 
 func (x *PeerMessage) GetUrgent() bool {
@@ -1039,7 +1032,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xf7\b\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xdf\b\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1053,7 +1046,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vproof_index\x18\x15 \x01(\x04R\n" +
 	"proofIndex\x12\x1d\n" +
 	"\n" +
-	"proof_term\x18\x16 \x01(\x04R\tproofTerm\x12\x12\n" +
+	"proof_term\x18\x16 \x01(\x04R\tproofTerm\x12\x16\n" +
+	"\x06listed\x18\x17 \x03(\tR\x06listed\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x19\n" +
 	"\blog_term\x18\t \x01(\x04R\alogTerm\x12\x16\n" +
@@ -1064,8 +1058,6 @@ const file_peer_proto_rawDesc = "" +
 	"\vreject_hint\x18\r \x01(\x04R\n" +
 	"rejectHint\x12\x14\n" +
 	"\x05round\x18\x0e \x01(\x04R\x05round\x12\x16\n" +
-	"\x06voters\x18\x17 \x01(\rR\x06voters\x12\x16\n" +
-	"\x06former\x18\x1b \x03(\tR\x06former\x12\x16\n" +
 	"\x06urgent\x18\x10 \x01(\bR\x06urgent\x12\x1f\n" +
 	"\vcommit_term\x18\x11 \x01(\x04R\n" +
 	"commitTerm\x124\n" +

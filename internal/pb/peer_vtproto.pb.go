@@ -61,17 +61,6 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
-	if len(m.Former) > 0 {
-		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Former[iNdEx])
-			copy(dAtA[i:], m.Former[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Former[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xda
-		}
-	}
 	if m.HasMaster {
 		i--
 		if m.HasMaster {
@@ -105,12 +94,16 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.Voters != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voters))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb8
+	if len(m.Listed) > 0 {
+		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Listed[iNdEx])
+			copy(dAtA[i:], m.Listed[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Listed[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.ProofTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProofTerm))
@@ -882,8 +875,11 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.ProofTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProofTerm))
 	}
-	if m.Voters != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Voters))
+	if len(m.Listed) > 0 {
+		for _, s := range m.Listed {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Founding != nil {
 		l = m.Founding.SizeVT()
@@ -895,12 +891,6 @@ func (m *PeerMessage) SizeVT() (n int) {
 	}
 	if m.HasMaster {
 		n += 3
-	}
-	if len(m.Former) > 0 {
-		for _, s := range m.Former {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.Digest != nil {
 		l = m.Digest.SizeVT()
@@ -1541,10 +1531,10 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
 			}
-			m.Voters = 0
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1554,11 +1544,24 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Voters |= uint32(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Listed = append(m.Listed, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 24:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
@@ -1647,38 +1650,6 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMaster = bool(v != 0)
-		case 27:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Former", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Former = append(m.Former, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 101:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
