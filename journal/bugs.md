@@ -525,3 +525,9 @@
 - Cause: the guardian trusted that a stopped job stays stopped, that a continued one stays running, and that `/proc` shows all of it for long enough.
 - Why the checks missed it: each test had one difficulty, in a small job of `sh` and `sleep`, on a plain `/proc`.
 - Fix and tests: [the review](runs/review-guard.md).
+
+## A replica that restarted with its log at the bound never served again
+
+- Cause: a full log refused votes, heartbeats and snapshots as well as entries. The commit index is not saved, so after a restart the replica could not learn that its entries were committed, and so could never drop them.
+- Missed because: the bound is over 128 MiB whatever the settings, which no random history reached, and the directed test of it did not restart.
+- Fix: only committed entries count toward the bound, and a full log refuses only entries. Tests: `internal/consensus/backlog_test.go`.

@@ -80,8 +80,14 @@ This rests on the operator keeping `--members` up to date as the cell grows, and
 - Random histories found a replica whose log recalled its member's id but not its cell's. It answered, and was never heeded.
 - A directed test found that a founder rolled back to its `init` could not rejoin once all the other founders had been replaced. It now asks whoever calls on it.
 
+## Tried, and unsafe
+
+After a restart of the whole cell, the first commit waits for a replica that is intact but needs a snapshot. We argued that it could be excused as an empty one is, since its
+earlier run is dead. The model refuted that in six steps, with three voters: the excused run is then proven by an admission that it does hold, and elects a master together with
+the surviving original of a copied member. The change to the model was to report `r.proof == noProof` where it reports `r.lost`. So the cell waits, or an operator vouches.
+
 ## What it costs
 
 - A removed replica's directory can never be a member again, and `init` on a wiped member is refused, where both used to work. Both say what to do.
-- After a restart of the whole cell every voter must be up for the first commit, and not only for the election: one more round trip and sync.
+- After a restart of the whole cell every voter must be up for the first commit, and not only for the election: one more round trip and sync, or a snapshot if one of them is far behind.
 - Each message between replicas is about 35 bytes longer.

@@ -159,7 +159,10 @@ func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
 		m.Commit = nil
 	}
 	// Only a heartbeat of the present term needs nothing of the disk.
-	if needsDisk := !beat || msg.Term != n.term; needsDisk && (n.backlogged() || n.installing != nil) {
+	if needsDisk := !beat || msg.Term != n.term; needsDisk && (n.diskIsBehind() || n.installing != nil) {
+		return
+	}
+	if len(m.Entries) > 0 && n.storeIsBehind() {
 		return
 	}
 	n.answer(now, msg, m)

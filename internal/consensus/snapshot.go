@@ -83,7 +83,7 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 	from, term := header.From, header.Term
 	stale := term < n.term || term == n.term && n.master != nil
 	malformed := at.founding.cell() != n.identity.cell || at.Term > term
-	if stale || malformed || n.installing != nil || n.backlogged() {
+	if stale || malformed || n.installing != nil || n.diskIsBehind() {
 		return false
 	}
 	n.hearMaster(now, header)

@@ -21,7 +21,7 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 		reply = pb.PeerMessage_PRE_VOTE_REPLY
 	}
 	switch {
-	case n.backlogged(), pre && !msg.Urgent && n.loyal(now):
+	case n.diskIsBehind(), pre && !msg.Urgent && n.loyal(now):
 	case n.standing == lost:
 		n.send(n.reply(reply, msg, msg.Term))
 	case msg.Term <= n.term:

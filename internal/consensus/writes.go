@@ -76,12 +76,24 @@ func (n *Node) write(w Write) *pendingWrite {
 }
 
 // backlogged reports whether the disk or the store is so far behind that we
-// must take on nothing more. It leaves room for the few Writes that cannot be
-// refused.
-func (n *Node) backlogged() bool {
+// must take on no more entries.
+func (n *Node) backlogged() bool { return n.diskIsBehind() || n.storeIsBehind() }
+
+// diskIsBehind reports whether so many Writes are waiting that we must ask for no
+// more. It leaves room for the few that cannot be refused.
+func (n *Node) diskIsBehind() bool {
 	q := &n.writes
-	return max(len(q.pending), q.held) >= MaxPendingWrites/2 || q.bytes > maxBacklogBytes ||
-		n.tail.bytes() > n.cfg.catchUpBytes()+maxBacklogBytes
+	return max(len(q.pending), q.held) >= MaxPendingWrites/2 || q.bytes > maxBacklogBytes
+}
+
+// storeIsBehind reports whether the log is at its bound, for want of a flush of the store.
+//
+// It counts only the entries that are known to be committed, as waiting helps only
+// with those. After a restart none is, and the replica must take part in order to
+// learn that they are. The others are bounded by what a master may have in flight.
+func (n *Node) storeIsBehind() bool {
+	committed := min(max(n.commit, n.tail.base), n.tail.last())
+	return n.tail.bytes()-n.tail.bytesAfter(committed) > n.cfg.catchUpBytes()+maxBacklogBytes
 }
 
 // persist turns raft's request to its storage into a Write.
