@@ -130,7 +130,8 @@ func (c *client) steal(victim *client) {
 	p, secret := pick(c.dice, c.proxies...), victim.session.Secret()
 	thief := pick(c.dice, &pb.Principal{Name: "mallory", Role: victim.who.Role}, &pb.Principal{Name: victim.who.Name, Role: pb.Principal_PROXY})
 	c.dial(&p.process, func(near, far *end) {
-		if near == nil {
+		if near == nil || p.serves != c.world {
+			near.abandon()
 			return
 		}
 		c.reach(SecretStolen)

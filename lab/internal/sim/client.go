@@ -19,6 +19,8 @@ type client struct {
 	state     session.State
 	conn      *end // nil between connections
 	nextProxy int
+	cellID    uint64 // of the cell that opened its session; zero until then
+	metID     uint64 // of the cell whose proxy last welcomed it
 	timerAt   clock.Instant
 
 	mute     bool          // it never acknowledges
@@ -99,11 +101,16 @@ func (c *client) send(f *pb.ClientFrame, urgent bool) {
 func (c *client) connect() {
 	p, secret := c.proxies[c.nextProxy], c.session.Secret()
 	c.nextProxy = (c.nextProxy + 1) % len(c.proxies)
+	if other := c.neighbour; other != nil && len(other.proxies) > 0 && c.cellID != 0 && c.chance(0.2) {
+		p = other.someProxy()
+	}
 	c.dial(&p.process, func(near, far *end) {
-		if near == nil {
-			c.connect()
+		if near == nil || !p.welcomes(c) {
+			near.abandon()
+			c.later(c.about(redialPause), c.connect)
 			return
 		}
+		c.metID = p.relay.Cell()
 		near.receive = c.receive
 		near.broken = func(now clock.Instant) {
 			c.disconnected()
@@ -135,6 +142,9 @@ func (c *client) receive(now clock.Instant, frame []byte) {
 	must(f.UnmarshalVT(frame))
 	c.note("%s gets %v", c.name, f)
 	c.session.Receive(now, f)
+	if c.cellID == 0 && c.session.Secret() != 0 {
+		c.cellID = c.metID
+	}
 	c.overhear(f) // only now: a renewal that is read after the grace period comes too late
 	c.flush(now)
 }
@@ -153,5 +163,9 @@ func (c *client) exit(powerCut bool) {
 		return
 	}
 	c.halt(powerCut)
-	c.after(c.upTo(500*ms), func() { c.clients[c.place] = newClient(c.world, c.machine, c.place) })
+	c.after(c.upTo(500*ms), func() {
+		if !c.abandoned {
+			c.clients[c.place] = newClient(c.world, c.machine, c.place)
+		}
+	})
 }

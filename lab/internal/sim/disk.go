@@ -18,9 +18,8 @@ import (
 type disk struct {
 	image           // what is sure to survive a power cut
 	backups []image // for rolling back to
-	// bad lasts from when the disk forgets something until its replica is proven.
-	// Only a minority may be bad at once.
-	bad bool
+	bad     bool    // it may lack something that its member has said; see assumption.go
+	holder
 
 	failing       bool          // its next sync fails, which stops the replica
 	slowness      time.Duration // added to each operation
@@ -40,9 +39,10 @@ type cache struct {
 }
 
 type image struct {
-	store   store
-	log     logFile
-	damaged bool
+	store    store
+	log      logFile
+	damaged  bool
+	spurious bool // init was run on it after the cell was founded
 }
 
 // A store is a replica's records at one position. It never changes.
@@ -148,6 +148,9 @@ func (r *replica) persist(n int) {
 		}
 		d.log.append(w)
 		d.damaged = false
+		if w.Meta != nil {
+			r.identify()
+		}
 		if w.Compact > d.store.at.Index {
 			r.fail("P1", "%s drops its log up to %d, but its store is durable only to %d", r.name, w.Compact, d.store.at.Index)
 		}

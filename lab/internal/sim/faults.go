@@ -33,7 +33,8 @@ var replicaFaults = []fault{
 	{"handover", (*world).handOver},
 	{"longest lease cut off", (*world).cutOffLongestLease},
 	{"longest lease cut off", (*world).cutOffLongestLease},
-	{"membership", (*world).changeMembers},
+	{"membership", (*world).addMember},
+	{"membership", (*world).removeMember},
 	{"vouch", (*world).vouch},
 }
 
@@ -66,9 +67,13 @@ func (w *world) storm() {
 		from = replicaFaults
 	}
 	w.faults = mix(w.dice, 2+w.rand.IntN(8), from)
+	if w.settings.careless {
+		w.faults = slices.Concat(w.faults[:len(w.faults)/2], w.drawMistakes())
+	}
 	if w.settings.sheltered {
 		w.faults = append(w.faults, fault{"cell wakes before its proxies", (*world).pauseCellAndProxies})
 	}
+	w.grow()
 	w.pass(w.upTo(1500 * ms))
 	for w.now < w.settings.storm {
 		w.strike(nil)
@@ -134,7 +139,20 @@ func (w *world) victim() *replica {
 	if m := w.master(); m != nil && w.chance(0.5) {
 		return m
 	}
-	return pick(w.dice, w.replicas...)
+	return w.someReplica()
+}
+
+// someReplica returns one that runs, or will again.
+func (w *world) someReplica() *replica {
+	inUse := w.replicasWhere(func(r *replica) bool { return r.inUse })
+	if len(inUse) == 0 {
+		return w.replicas[0]
+	}
+	return pick(w.dice, inUse...)
+}
+
+func (w *world) replicasWhere(match func(*replica) bool) []*replica {
+	return slices.DeleteFunc(slices.Clone(w.replicas), func(r *replica) bool { return !match(r) })
 }
 
 func (w *world) someClient() *client { return pick(w.dice, w.clients...) }

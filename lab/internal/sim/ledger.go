@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
@@ -28,7 +29,6 @@ type ledger struct {
 	entries  []*raftpb.Entry // from firstIndex on
 	digests  []uint64        // of the records after each
 	revealed uint64
-	reformed uint64 // the last index that changed the members
 
 	model   *model
 	names   []string // that clients read
@@ -56,8 +56,9 @@ const (
 	firstIndex = 2 // the founding is in no log
 
 	// The first byte of an entry's data, as internal/consensus writes it.
-	batchTag = 1
-	leaseTag = 2
+	batchTag     = 1
+	leaseTag     = 2
+	admissionTag = 3
 )
 
 func newLedger(w *world) *ledger {
@@ -79,12 +80,13 @@ func (l *ledger) applied(r *replica, e *raftpb.Entry) {
 		}
 		return
 	}
-	l.checkCopies(r, e)
+	l.checkCopies(r, e, l.roll.members)
 	l.followTerm(e)
-	if e.GetType() == raftpb.EntryConfChange {
-		l.reach(MembersChanged)
-		l.reformed = e.GetIndex()
+	if members, ok := membershipIn(e); ok {
+		l.checkCopies(r, e, members)
+		l.checkChange(members)
 	}
+	l.roll.committed(e)
 	l.entries = append(l.entries, e)
 	if data, ok := payload(e, batchTag); ok {
 		batch := &pb.Batch{}
@@ -103,15 +105,13 @@ func payload(e *raftpb.Entry, tag byte) ([]byte, bool) {
 }
 
 // checkCopies is P1. A disk that has gone bad may have had a copy.
-func (l *ledger) checkCopies(r *replica, e *raftpb.Entry) {
-	copies := 0
-	for _, holder := range l.replicas {
-		if holder.disk.bad || holder.disk.holds(e) {
-			copies++
-		}
-	}
-	if copies <= l.settings.replicas/2 {
-		l.fail("P1", "%s applied index %d, which is on %d disks", r.name, e.GetIndex(), copies)
+func (l *ledger) checkCopies(r *replica, e *raftpb.Entry, members membership) {
+	copies := members.count(func(m consensus.Member) bool {
+		holder := l.soundDisk(m)
+		return holder == nil || holder.disk.holds(e)
+	})
+	if copies < members.majority() {
+		l.fail("P1", "%s applied index %d, which is on %d disks of %v", r.name, e.GetIndex(), copies, members)
 	}
 }
 

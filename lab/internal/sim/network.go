@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxMachines = 16
+	maxMachines = 32
 	dialTimeout = time.Second
 	redialPause = 50 * ms
 	retransmit  = 100 * ms
@@ -18,7 +18,8 @@ const (
 // The network carries connections, which keep order and lose nothing until they
 // break, and the replicas' messages to each other, which are promised nothing.
 type network struct {
-	*world
+	*universe
+	latency  time.Duration
 	machines []*machine
 	cuts     [maxMachines][maxMachines]int // how many faults block the way from one to another
 	peerAt   [maxMachines][maxMachines]time.Duration
@@ -35,7 +36,7 @@ func (n *network) blocked(from, to *machine) bool { return n.cuts[from.id][to.id
 
 func (n *network) reachable(a, b *machine) bool { return !n.blocked(a, b) && !n.blocked(b, a) }
 
-func (n *network) delay() time.Duration { return n.about(n.settings.latency) }
+func (n *network) delay() time.Duration { return n.about(n.latency) }
 
 func (n *network) lateness() time.Duration {
 	if n.chance(n.weather.mishap) {
@@ -144,6 +145,13 @@ func (e *end) arrive() {
 		case e.owner.up && !e.peer.closed:
 			e.transmit(nil, true) // a machine that knows of no such connection says so
 		}
+	}
+}
+
+// abandon ends a connection, if there is one, whose handshake has failed.
+func (e *end) abandon() {
+	if e != nil {
+		e.closed, e.peer.closed = true, true
 	}
 }
 

@@ -46,15 +46,18 @@ func (o *office) allow(l *pb.Leases) {
 }
 
 // inOffice takes a step of a master's. It may not serve once a later one has begun (L1).
-func (l *ledger) inOffice(r *replica, epoch uint64) {
+func (l *ledger) inOffice(r *replica, term uint64) {
 	i := len(l.offices) - 1
-	for l.offices[i].term != epoch {
+	for l.offices[i].term != term {
 		i--
 	}
 	o := l.offices[i]
 	if !o.taken {
 		l.take(i, r.reading.at)
 		l.provoke(r)
+		if l.restored && l.neighbour.master() != nil {
+			l.reach(RestoredBeside)
+		}
 	}
 	if g := r.granted; g.GetSession() > o.longest.Session || g.GetCache() > o.longest.Cache || g.GetGrace() > o.longest.Grace {
 		l.fail("L1", "%s grants %v, but only %v is committed", r.name, g, o.longest)

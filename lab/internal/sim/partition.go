@@ -49,8 +49,8 @@ func (w *world) across(side, all []*machine) []way {
 // split divides all machines, so that an old master may keep proxies and clients.
 func (w *world) split() []way {
 	side := []*machine{w.victim().machine}
-	for i, m := range w.net.machines {
-		if m != side[0] && w.chance(0.4) && (i >= len(w.replicas) || w.chance(0.5)) {
+	for _, m := range w.net.machines {
+		if m != side[0] && w.chance(0.4) && (!m.hasReplica || w.chance(0.5)) {
 			side = append(side, m)
 		}
 	}
@@ -66,18 +66,22 @@ func (w *world) cutOffMaster() {
 
 // apart returns ways between some replicas and the others.
 func (w *world) apart(replicas ...*replica) []way {
-	var side []*machine
+	return w.across(machinesOf(replicas), machinesOf(w.replicas))
+}
+
+func machinesOf(replicas []*replica) []*machine {
+	var machines []*machine
 	for _, r := range replicas {
-		side = append(side, r.machine)
+		machines = append(machines, r.machine)
 	}
-	return w.across(side, w.net.machines[:len(w.replicas)])
+	return machines
 }
 
 // cutOffLongestLease is the hard case of L1: the master's lease outlasts the
 // others' election timeouts. Such a replica seldom wins an election by itself.
 func (w *world) cutOffLongestLease() {
 	r := slices.MaxFunc(w.replicas, func(a, b *replica) int { return cmp.Compare(a.timing.election, b.timing.election) })
-	w.handOverTo(r.name)
+	w.handOverTo(r.member)
 	w.follow(w.upTo(500*ms), func() {
 		if w.chance(0.5) {
 			w.handOver()

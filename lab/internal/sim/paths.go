@@ -20,6 +20,28 @@ const (
 	CrashInInstall    Path = "crash between a snapshot and its log"
 	BadDiskRepaired   Path = "bad disk repaired"
 
+	NameReused         Path = "name used again while the removed replica ran"
+	RemovedStarted     Path = "removed replica started"
+	CopyProven         Path = "copy proven while another run of its member lived"
+	OriginalReadmitted Path = "run proven again after its copy"
+	DirectoriesSwapped Path = "directories swapped"
+	PreparedAgain      Path = "wiped member prepared as a founder"
+	EarlierCellRefused Path = "replica of an earlier cell refused"
+	OtherCellRefused   Path = "replica of a living cell refused by the other"
+	RestoredBeside     Path = "restored cell served beside the living one"
+	ProxyMetOtherCell  Path = "proxy linked to a replica of another cell"
+	ProxyRefused       Path = "proxy refused by another cell"
+	SessionRefused     Path = "session refused by another cell's proxy"
+	AddedFirst         Path = "cell one voter above its size"
+	RemovedFirst       Path = "cell one voter below its size"
+	ChangedWithBadDisk Path = "membership changed while a voter was bad"
+	MostBadDisks       Path = "as many voters bad as are allowed for"
+	BackToSmallerCell  Path = "disks rolled back to a cell of which they were a majority"
+	StrayShown         Path = "stray shown in status, and stopped"
+	MissingShown       Path = "missing member named in status, and brought back"
+	SilentStray        Path = "stray left running, as no member could notice it"
+	NeedsRestore       Path = "half of the voters bad, and the cell beyond repair"
+
 	ReadFetched    Path = "read waited for contents from the store"
 	FetchOvertaken Path = "fetch found a later generation"
 	FetchInInstall Path = "fetch ended while a snapshot was installed"
@@ -63,4 +85,4 @@ const (
 	LockDelayInherited Path = "lock-delay outlived a failover"
 )
 
-func (w *world) reach(p Path) { w.Reached[p]++ }
+func (u *universe) reach(p Path) { u.Reached[p]++ }

@@ -23,10 +23,15 @@ type machine struct {
 	id     int
 	origin clock.Instant
 	gain   time.Duration
+
+	hasReplica bool
 }
 
 func (w *world) newMachine(name string) *machine {
-	m := &machine{name, len(w.net.machines), clock.Instant(1 + w.upTo(time.Hour)), pick(w.dice, 0, maxGain, 0, maxGain, w.upTo(maxGain))}
+	m := &machine{
+		name: w.prefix + name, id: len(w.net.machines),
+		origin: clock.Instant(1 + w.upTo(time.Hour)), gain: pick(w.dice, 0, maxGain, 0, maxGain, w.upTo(maxGain)),
+	}
 	w.net.machines = append(w.net.machines, m)
 	return m
 }

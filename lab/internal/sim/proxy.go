@@ -28,6 +28,7 @@ type proxy struct {
 	acks         []*pb.Acks    // the first that it passed on in each epoch
 	refusingTill time.Duration // it acts as if it were full
 
+	serves     *world // by mistake, the other cell; nil until it has found one
 	relay      *relay.Relay
 	lines      []*line // one for each replica that it knows of
 	conns      map[relay.ClientID]*end
@@ -37,14 +38,15 @@ type proxy struct {
 
 // A line is a standing connection to a replica.
 type line struct {
-	to    *replica
-	conn  *end // nil while it is down
-	heard time.Duration
+	member string
+	to     *replica // the last that answered
+	conn   *end     // nil while it is down
+	heard  time.Duration
 }
 
 func newProxy(w *world, i int) *proxy {
 	p := &proxy{process: process{world: w}}
-	if i < w.settings.replicas && !w.settings.sheltered && w.chance(0.4) {
+	if i < w.settings.founders && !w.settings.sheltered && w.chance(0.4) {
 		p.host = w.replicas[i]
 		p.machine = p.host.machine
 	} else {
@@ -60,16 +62,42 @@ func (p *proxy) start() {
 	}
 	p.launch()
 	p.relay, p.lines, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
-	informant := p.host
-	if informant == nil {
-		informant = pick(p.dice, p.replicas[:p.settings.replicas]...)
-	}
-	if informant.up {
-		p.linkTo(informant.node.Replicas())
-	} else {
-		p.linkTo(informant.seeds)
-	}
+	p.serves = nil
 	p.watchLines()
+	if p.host == nil {
+		p.discover(0)
+		return
+	}
+	p.serves = p.world
+	p.linkTo(p.host.node.Replicas())
+}
+
+// discover learns which cell this is from the first replica that is in touch with a master.
+func (p *proxy) discover(attempt int) {
+	names := memberNames(p.settings.replicas + 1)
+	p.later(p.about(redialPause/2), func() {
+		r := p.addresses[names[attempt%len(names)]]
+		if r == nil || !r.up || r.paused || !p.net.reachable(p.machine, r.machine) || !r.reachesMaster() {
+			p.discover(attempt + 1)
+			return
+		}
+		cell, replicas := r.node.Cell(), r.node.Replicas()
+		p.post(func(clock.Instant) {
+			p.serves = r.world
+			p.belongTo(cell, replicas)
+		})
+	})
+}
+
+// reachesMaster stands in for the proxy that every real replica has.
+func (r *replica) reachesMaster() bool {
+	m := r.master()
+	return m != nil && r.node.Cell() != 0 && listed(r.node.Replicas(), m.member) && r.site.addresses[m.member] == m
+}
+
+func (p *proxy) belongTo(cell uint64, replicas []*pb.Address) {
+	p.relay.BelongTo(cell)
+	p.linkTo(replicas)
 }
 
 func (p *proxy) crash(powerCut bool) {
@@ -80,7 +108,7 @@ func (p *proxy) crash(powerCut bool) {
 
 func (p *proxy) linkTo(replicas []*pb.Address) {
 	p.lines = slices.DeleteFunc(p.lines, func(l *line) bool {
-		if listed(replicas, l.to.name) {
+		if listed(replicas, l.member) {
 			return false
 		}
 		p.drop(l)
@@ -88,7 +116,7 @@ func (p *proxy) linkTo(replicas []*pb.Address) {
 	})
 	for _, a := range replicas {
 		if p.line(a.Name) == nil {
-			l := &line{to: p.replica(a.Name)}
+			l := &line{member: a.Name}
 			p.lines = append(p.lines, l)
 			p.redial(l)
 		}
@@ -96,7 +124,7 @@ func (p *proxy) linkTo(replicas []*pb.Address) {
 }
 
 func (p *proxy) line(name string) *line {
-	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.to.name == name }); i >= 0 {
+	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.member == name }); i >= 0 {
 		return p.lines[i]
 	}
 	return nil
@@ -106,14 +134,22 @@ func (p *proxy) redial(l *line) {
 	if !slices.Contains(p.lines, l) {
 		return
 	}
-	p.dial(&l.to.process, func(near, far *end) {
+	to := p.book()[l.member]
+	if to == nil {
+		p.later(p.about(redialPause), func() { p.redial(l) })
+		return
+	}
+	p.dial(&to.process, func(near, far *end) {
 		switch {
 		case near == nil:
 			p.redial(l)
 		case !slices.Contains(p.lines, l):
-			near.closed, far.closed = true, true
+			near.abandon()
+		case to.member != l.member || !to.welcomes(p):
+			near.abandon()
+			p.later(p.about(redialPause), func() { p.redial(l) })
 		default:
-			l.conn, l.heard = near, p.now
+			l.to, l.conn, l.heard = to, near, p.now
 			near.receive = func(_ clock.Instant, frame []byte) { p.fromReplica(l, frame) }
 			near.broken = func(clock.Instant) {
 				p.drop(l)
@@ -124,20 +160,28 @@ func (p *proxy) redial(l *line) {
 	})
 }
 
+// book returns where the members' addresses lead from this proxy's machine.
+func (p *proxy) book() map[string]*replica {
+	if p.host != nil {
+		return p.host.site.addresses
+	}
+	return p.addresses
+}
+
 func (p *proxy) drop(l *line) {
 	if l.conn != nil {
 		l.conn.hangUp()
 		l.conn = nil
-		p.relay.LinkDown(l.to.name)
+		p.relay.LinkDown(l.member)
 	}
 }
 
-// watchLines gives up on the connections that have gone silent.
+// watchLines gives up on the connections that have gone silent, and in time on those whose address has moved.
 func (p *proxy) watchLines() {
 	p.later(wire.Silence/5, p.watchLines)
 	p.post(func(clock.Instant) {
 		for _, l := range p.lines {
-			if l.conn != nil && p.now-l.heard > wire.Silence {
+			if l.conn != nil && (p.now-l.heard > wire.Silence || p.book()[l.member] != l.to && p.chance(3*lineDrift)) {
 				p.drop(l)
 				p.redial(l)
 			}
@@ -149,11 +193,9 @@ func (p *proxy) fromReplica(l *line, frame []byte) {
 	l.heard = p.now
 	d := &pb.Downlink{}
 	must(d.UnmarshalVT(frame))
-	if cell := d.Report.GetCellId(); cell != 0 && p.relay.Cell() == 0 {
-		p.relay.BelongTo(cell)
-	}
-	if p.relay.FromReplica(l.to.name, d); d.Report != nil {
-		p.linkTo(p.relay.Replicas())
+	p.relay.FromReplica(l.member, d)
+	if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
+		p.linkTo(members)
 	}
 }
 
@@ -217,6 +259,7 @@ func (p *proxy) ToReplica(name string, batch *pb.Uplink) {
 			p.acks = append(p.acks, acks)
 		}
 	}
+	p.checkServes(p.line(name).to, batch)
 	p.line(name).conn.send(batch, !batch.IsBulk())
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
 	"github.com/tallowmere/bastion/internal/state"
@@ -26,35 +25,70 @@ const (
 	recoveryPoll  = 100 * ms
 )
 
-// awaitRecovery stops the faults, and waits for the cell to put all to rights unattended.
+// awaitRecovery stops the faults, and waits for the cell to put all to rights,
+// with no help but what its status asks for.
 func (w *world) awaitRecovery() {
 	for w.unhealed > 0 {
 		w.pass(recoveryPoll)
 	}
 	w.note("CALM")
-	w.phase = calm
-	for deadline := w.now + recoveryLimit; ; w.pass(recoveryPoll) {
-		amiss := w.amiss()
-		if amiss == "" {
-			break
+	w.phase, w.calmAt = calm, w.now
+	for deadline := w.now + recoveryLimit; !w.recovered(w.now > deadline); {
+		w.pass(recoveryPoll)
+	}
+}
+
+// recovered lets the operator act on what status says. It reports whether all is
+// well in every cell, or as well as it can be made without a backup.
+func (u *universe) recovered(overdue bool) bool {
+	living := slices.DeleteFunc(slices.Clone(u.worlds), func(w *world) bool { return w.abandoned })
+	well := true
+	for _, w := range living {
+		w.attend()
+		if w.needsRestore() {
+			w.reach(NeedsRestore)
+			return true
 		}
-		if w.now > deadline {
-			for _, r := range w.replicas {
-				amiss += fmt.Sprintf("\n\t%s: %v", r.name, r.status)
-			}
-			w.fail("recovery", "%v after the last fault, %s", recoveryLimit, amiss)
+		amiss := w.amiss()
+		if amiss != "" && overdue {
+			w.fail("recovery", "%v after the last fault, %s%s", recoveryLimit, amiss, w.describe())
+		}
+		well = well && amiss == ""
+	}
+	if well {
+		for _, w := range living {
+			w.checkOutcome()
 		}
 	}
+	return well
+}
+
+func (w *world) checkOutcome() {
 	for _, r := range w.members() {
 		w.compare(r.name+" in memory", r.state, r.disk.saved)
 		w.compare(r.name+" on disk", r.disk.saved.load(w.settings.room), r.disk.saved)
 	}
+	if len(w.strays()) > 0 {
+		w.reach(SilentStray)
+	}
 }
 
+func (w *world) describe() string {
+	text := fmt.Sprintf("\n\tmembers: %v", w.roll.members)
+	for _, each := range w.worlds {
+		for _, r := range each.replicas {
+			text += fmt.Sprintf("\n\t%s (%+v, bad: %v, at an address: %v): %s %q %q", r.name, r.disk.holder, r.disk.bad, w.holdsAddress(r),
+				r.status.GetState(), r.status.GetDetail(), r.status.GetRefusals())
+		}
+	}
+	return text
+}
+
+// members returns the replicas to which the members' addresses lead.
 func (w *world) members() []*replica {
 	var members []*replica
-	for _, a := range w.master().node.Replicas() {
-		members = append(members, w.replica(a.Name))
+	for _, m := range w.roll.members {
+		members = append(members, w.addresses[m.Name])
 	}
 	return members
 }
@@ -64,8 +98,13 @@ func (w *world) amiss() string {
 	if w.master() == nil {
 		return "there is no master"
 	}
+	for _, r := range w.strays() {
+		if w.isNoticeable(r) {
+			return r.name + " is a stray that status does not show (P13)"
+		}
+	}
 	for _, p := range w.proxies {
-		if !p.up || p.relay.Master() != w.master().name {
+		if !p.up || p.serves != w || p.relay.Master() != w.master().member {
 			return p.name + " has not found the master"
 		}
 	}
@@ -81,7 +120,7 @@ func (w *world) amiss() string {
 		return fmt.Sprintf("a claim is left that nobody wants: %+v", *left[0])
 	}
 	for _, r := range w.members() {
-		if !r.up || r.status.State == string(consensus.Unproven) || r.disk.saved.digest != w.ledger.records.digest ||
+		if !r.up || !takesPart(r.status) || r.disk.saved.digest != w.ledger.records.digest ||
 			r.status.Applied < w.ledger.changed {
 			return r.name + " has not caught up"
 		}

@@ -1,8 +1,7 @@
 package sim
 
 import (
-	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -20,21 +19,25 @@ const (
 	probeLink = master.LinkID(0)
 )
 
-// A replica drives a node, and is its node.Effects.
+// A replica is a data directory on a machine of its own. While it is in use it
+// drives a node, and is its node.Effects. Several may go by one member's name.
 type replica struct {
 	process
-	disk  disk
-	seeds []*pb.Address
+	member string // the name that it is started with
+	disk   disk
+	inUse  bool   // it is started again if it crashes
+	site   *world // whose addresses it calls; by mistake, that may be the other cell's
 	run
 }
 
 // A run is what a replica has from one start to the next crash.
 type run struct {
-	timing    timing
-	node      *node.Node
-	links     map[master.LinkID]*end
-	lastLink  master.LinkID
-	peers     []*pb.Address // those that it has connections to
+	timing   timing
+	node     *node.Node
+	links    map[master.LinkID]*end
+	lastLink master.LinkID
+	seeds    []*pb.Address // the members that it was started with
+	peering
 	refreshAt clock.Instant
 	ticking   bool // a tick is in the inbox
 
@@ -42,42 +45,60 @@ type run struct {
 	state, incoming *state.State
 	log             logFile // as it will be once the disk has caught up
 	status          *pb.ReplicaStatus
-	owed            uint64     // what had been revealed when it started
-	served          bool       // it has spoken as master in this step
-	granted         *pb.Leases // in this step, if any
+	id              uint64        // of this run, once it has sent a message
+	proof           admission     // the last that proved it, as its messages say
+	vouched         bool          // and it has not been proven since
+	spokeAt         time.Duration // when it last called on a member that could tell whether it is a stray
+	owed            uint64        // what had been revealed when it started
+	served          bool          // it has spoken as master in this step
+	granted         *pb.Leases    // in this step, if any
 }
 
-func address(name string) *pb.Address { return &pb.Address{Name: name, Addr: name + ":1"} }
-
-func listed(addresses []*pb.Address, name string) bool {
-	return slices.ContainsFunc(addresses, func(a *pb.Address) bool { return a.Name == name })
+func (w *world) foundCell(first store) {
+	founders := memberNames(w.settings.founders)
+	for _, name := range founders {
+		r := w.newReplica(name)
+		r.disk.image = w.prepare(name, founders, first)
+		r.disk.backups, r.inUse, w.addresses[name] = []image{r.disk.image}, true, r
+	}
+	w.roll.found(w.replicas[0].disk.store.at.Members())
+	for _, r := range w.replicas {
+		r.identify()
+	}
 }
 
-func (w *world) foundCell() {
-	var seeds []*pb.Address
+// prepare returns what init or restore leaves in a founder's directory.
+func (w *world) prepare(name string, founders []string, first store) image {
 	var members []consensus.Member
-	for i := range w.settings.replicas + 1 {
-		r := &replica{process: process{world: w, machine: w.newMachine(fmt.Sprint("r", i+1))}}
-		r.settle = r.settleNode
-		w.replicas, seeds = append(w.replicas, r), append(seeds, address(r.name))
-		members = append(members, consensus.Member{Name: r.name, Addr: seeds[i].Addr})
+	for _, a := range addressesOf(founders) {
+		members = append(members, consensus.Member{Name: a.Name, Addr: a.Addr})
 	}
-	for _, r := range w.replicas[:w.settings.replicas] {
-		founding, err := consensus.Found(members[:w.settings.replicas], r.name, w.rand.Uint64(), 0)
-		must(err)
-		r.seeds, r.disk.store.at = seeds[:w.settings.replicas], founding
-		r.disk.backups = []image{r.disk.image}
-	}
-	w.replicas[w.settings.replicas].seeds = seeds
+	var err error
+	first.at, err = consensus.Found(members, name, w.rand.Uint64(), first.digest)
+	must(err)
+	return image{store: first}
 }
 
-func (w *world) replica(name string) *replica { return w.replicas[name[1]-'1'] }
+// newReplica returns an empty directory that is not yet in use. In the trace,
+// the second for member r1 is called r1', and so on.
+func (w *world) newReplica(member string) *replica {
+	primes := strings.Repeat("'", len(w.named(member)))
+	r := &replica{process: process{world: w, machine: w.newMachine(member + primes)}, member: member, site: w}
+	r.settle, r.hasReplica = r.settleNode, true
+	w.replicas = append(w.replicas, r)
+	return r
+}
+
+func (w *world) named(member string) []*replica {
+	return w.replicasWhere(func(r *replica) bool { return r.member == member })
+}
 
 func (r *replica) start() {
-	if r.up {
+	if r.up || !r.inUse {
 		return
 	}
 	r.launch()
+	r.outdateCopies()
 	t := r.settings.timing
 	if r.settings.varied {
 		t = r.settings.drawTiming(r.dice)
@@ -85,10 +106,11 @@ func (r *replica) start() {
 	}
 	found := r.disk.open()
 	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings.room), log: r.disk.log, owed: r.ledger.revealed}
+	r.seeds, r.callers, r.lines = r.listFor(r.member), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
-		Consensus: consensus.Config{Name: r.name, Seed: r.rand.Uint64(), ElectionTimeout: t.election, LogBytes: t.logBytes},
+		Consensus: consensus.Config{Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, LogBytes: t.logBytes},
 		Leases:    t.leases(),
 		Seeds:     r.seeds,
 
@@ -131,10 +153,21 @@ func (r *replica) tick() {
 			r.node.FromProxy(now, probeLink, &pb.Uplink{Epoch: epoch, KeepAlives: &pb.KeepAlives{Sessions: []uint64{0}, Stamps: []int64{0}}})
 		}
 		if now >= r.refreshAt {
-			r.refreshAt, r.peers = now.Add(pb.Heartbeat), r.node.Replicas()
-			r.node.Durable(r.disk.store.at.Index)
+			r.refresh(now)
 		}
 	})
+}
+
+func (r *replica) refresh(now clock.Instant) {
+	r.refreshAt = now.Add(pb.Heartbeat)
+	r.node.Durable(r.disk.store.at.Index)
+	r.connect(r.node.Replicas())
+	for _, p := range r.proxies {
+		if cell := r.node.Cell(); p.host == r && p.up && p.relay.Cell() != cell {
+			replicas := r.peers
+			p.post(func(clock.Instant) { p.belongTo(cell, replicas) })
+		}
+	}
 }
 
 func (r *replica) settleNode(now clock.Instant) {
@@ -151,17 +184,23 @@ func (r *replica) observe(status *pb.ReplicaStatus) {
 		r.ledger.applied(r, r.log.at(index))
 	}
 	if status.Epoch != 0 {
-		r.ledger.inOffice(r, status.Epoch)
+		r.ledger.inOffice(r, status.Epoch-r.ledger.state.Epoch(0))
 		r.ledger.reveal(status.Applied)
 	}
-	if status.State != string(consensus.Unproven) && r.disk.bad {
+	if r.checkCell(); r.disk.bad && takesPart(status) {
 		if have := max(r.disk.log.last(), r.disk.store.at.Index); have < r.owed {
 			r.fail("P7", "%s is proven with a disk that ends at %d, though %d was revealed before it started", r.name, have, r.owed)
 		}
-		r.reach(BadDiskRepaired)
-		r.disk.bad = false
+		if r.isRepaired() {
+			r.reach(BadDiskRepaired)
+			r.disk.bad = false
+		}
 	}
 	r.status = status
+}
+
+func takesPart(status *pb.ReplicaStatus) bool {
+	return status.State != string(consensus.Unproven) && status.State != string(consensus.Refused)
 }
 
 func (r *replica) written(now clock.Instant, w consensus.Write) {
@@ -191,18 +230,6 @@ func (r *replica) accept(e *end) {
 	})
 }
 
-func (r *replica) ToPeer(m *pb.PeerMessage) {
-	to := r.replica(m.To)
-	if !listed(r.peers, to.name) && !listed(to.peers, r.name) {
-		return // neither has called the other
-	}
-	r.emit(func() {
-		r.net.datagram(r.machine, to.machine, func() {
-			to.post(func(now clock.Instant) { to.node.FromPeer(now, m) })
-		})
-	})
-}
-
 func (r *replica) ToProxy(link master.LinkID, d *pb.Downlink) {
 	if r.served = r.served || d.Epoch != 0; link == probeLink {
 		return
@@ -220,6 +247,9 @@ func (r *replica) ToProxy(link master.LinkID, d *pb.Downlink) {
 func (r *replica) Write(w consensus.Write) {
 	if len(w.Entries) > 0 && w.Entries[0].GetIndex() <= r.log.last() {
 		r.reach(LogOverwritten)
+	}
+	for _, e := range w.Entries {
+		r.roll.written(e)
 	}
 	if r.log.append(w); w.Install || w.HardState.GetVote() != 0 {
 		r.provoke(r)
@@ -243,7 +273,7 @@ func (r *replica) Diverged(err error) { r.fail("P1", "%s: %v", r.name, err) }
 func (r *replica) Halted(err error) { r.fail("P12", "%s: %v", r.name, err) }
 
 func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
-	to, view, boot, ended := r.replica(req.Header.To), r.disk.saved, r.boot, false
+	to, view, boot, ended := r.line(req.Header.To), r.disk.saved, r.boot, false
 	end := func(ok bool) {
 		if !ended && r.boot == boot {
 			ended = true
@@ -252,12 +282,12 @@ func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 	}
 	r.later(snapshotTimeout, func() { end(false) })
 	r.after(r.upTo(50*r.settings.latency)+r.net.lateness(), func() {
-		if !to.up || !r.net.reachable(r.machine, to.machine) {
+		if to == nil || !to.up || !r.net.reachable(r.machine, to.machine) {
 			end(false)
 			return
 		}
 		to.post(func(now clock.Instant) {
-			if st := view.load(r.settings.room); to.node.OfferSnapshot(now, req.Header, view.at, st) {
+			if st := view.load(r.settings.room); to.hears(r) && to.node.OfferSnapshot(now, req.Header, view.at, st) {
 				to.disk.staged, to.incoming = view, st
 			}
 			to.later(r.net.delay(), func() { end(true) })

@@ -19,6 +19,7 @@ const musteredEvery = 4
 // than a real cell's, so that many run out in a few seconds.
 type settings struct {
 	replicas, proxies, clients int
+	founders                   int // if fewer than replicas, the cell grows in the storm
 
 	timing timing
 	varied bool // each start of a replica draws a timing of its own
@@ -40,6 +41,9 @@ type settings struct {
 	// enough for a proxy to find a new master. Then no session may be lost.
 	sheltered bool
 	guarded   bool // see access.go
+
+	careless  bool // the operator makes mistakes
+	neighbour neighbourKind
 }
 
 // timing is what replicas are configured with, and need not agree on.
@@ -52,7 +56,7 @@ func (t timing) leases() *pb.Leases {
 	return &pb.Leases{Session: int64(t.session), Cache: int64(t.cache), Grace: int64(t.grace)}
 }
 
-func drawSettings(d dice) settings {
+func drawSettings(d dice, seed uint64) settings {
 	s := settings{
 		replicas:   pick(d, 1, 3, 3, 3, 5, 5, 5),
 		proxies:    pick(d, 1, 2, 2, 3),
@@ -69,6 +73,15 @@ func drawSettings(d dice) settings {
 		outage:     pick(d, 200*ms, time.Second, 2*time.Second, 4*time.Second),
 		provocable: pick(d, 0, 0.1, 0.4),
 		sheltered:  d.chance(0.08),
+		guarded:    seed%guardedEvery == 0,
+	}
+	if seed%musteredEvery == 0 {
+		s.musterPart = 1
+	}
+	s.founders, s.careless = s.replicas, !s.sheltered && d.chance(0.5)
+	if s.careless {
+		s.founders = min(s.replicas, pick(d, 1, 3, 5, 5, 5))
+		s.neighbour = pick(d, noNeighbour, noNeighbour, noNeighbour, noNeighbour, earlierCell, restoredCell)
 	}
 	if d.chance(0.05) {
 		s.storm *= 4

@@ -2,11 +2,12 @@
 // simulated clock, network and disk, strikes them with faults, and holds every
 // answer to the promises. All that happens follows from one seed.
 //
-//	the world    schedule.go process.go network.go disk.go settings.go
+//	the world    schedule.go process.go network.go address.go disk.go settings.go
 //	the drivers  replica.go proxy.go client.go: what internal/replica,
 //	             internal/proxy and the root package do with real I/O
-//	the trials   workload.go claim.go faults.go baddisk.go partition.go operator.go recovery.go
-//	the oracles  ledger.go office.go belief.go, against model.go locks.go view.go
+//	the trials   workload.go claim.go faults.go baddisk.go partition.go recovery.go
+//	the operator operator.go mistakes.go neighbour.go repair.go, within assumption.go
+//	the oracles  ledger.go office.go belief.go identity.go, against model.go locks.go view.go
 //
 // The oracles see only what goes into and out of the cores, but they see it in
 // true time, which no core knows. docs/simulation.md says how to use all this.
@@ -25,7 +26,7 @@ import (
 // A Violation is a broken promise.
 type Violation struct {
 	Seed uint64 `json:"seed"`
-	// Promise is P1 to P9, a rule such as L1, "recovery" or "panic".
+	// Promise is P1 to P13, a rule such as L1, "recovery" or "panic".
 	Promise string        `json:"promise"`
 	At      time.Duration `json:"at_ns"` // in simulated time
 	Detail  string        `json:"detail"`
@@ -46,32 +47,53 @@ type Result struct {
 	Reached   map[Path]int
 }
 
-// A world is one seed's cell, its clients and all around them.
-type world struct {
+// A universe is all that one seed simulates, which may include a second cell.
+type universe struct {
 	schedule
 	dice
 	Result
-	settings settings
-	seed     uint64
-	trace    io.Writer // nil unless somebody is reading
-	hash     *xxhash.Digest
+	seed  uint64
+	trace io.Writer // nil unless somebody is reading
+	hash  *xxhash.Digest
 
-	net      network
-	replicas []*replica // the last is a spare, which an operator may add
-	proxies  []*proxy
-	clients  []*client // the latest in each place
-	ledger   *ledger
+	net    network
+	worlds []*world
+	runs   map[uint64]*world // whose each run of a replica is, by its id
 
 	phase     phase
-	faults    []fault  // this seed's mix
-	target    *replica // the victim of the fault being struck, if it was provoked
-	unhealed  int      // faults that are yet to be undone
-	lastValue int      // written to a file
+	calmAt    time.Duration
+	unhealed  int // faults that are yet to be undone
+	lastValue int // written to a file
+}
+
+// A world is one cell, with its proxies, its clients and its own oracles.
+type world struct {
+	*universe
+	settings settings
+	prefix   string // of its machines' names
+	cell     uint64 // its id, once a replica knows it
+
+	replicas  []*replica          // every data directory, whether or not it is in use
+	addresses map[string]*replica // where each member's address now leads
+	proxies   []*proxy
+	clients   []*client // the latest in each place
+	ledger    *ledger
+	roll      roll
+
+	neighbour *world // the other cell of the same name, if there is one
+	restored  bool   // it began from a backup
+	abandoned bool   // it has been shut down, and its replicas start only by mistake
+
+	faults   []fault       // this seed's mix
+	target   *replica      // the victim of the fault being struck, if it was provoked
+	moments  []moment      // to which disks can be rolled back together
+	servedAt time.Duration // when the operator last saw a master
 }
 
 // Run simulates one seed. If trace is not nil, it is told all that happens.
 func Run(seed uint64, trace io.Writer) (result Result) {
-	w := &world{
+	u := &universe{
+		runs:   map[uint64]*world{},
 		dice:   dice{rand.New(rand.NewPCG(seed, 0))},
 		Result: Result{Faults: map[string]int{}, Reached: map[Path]int{}},
 		seed:   seed, trace: trace, hash: xxhash.New(),
@@ -80,36 +102,43 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		switch p := recover().(type) {
 		case nil:
 		case *Violation:
-			w.Violation = p
+			u.Violation = p
 		default:
-			w.Violation = &Violation{seed, "panic", w.now, fmt.Sprintf("%v\n%s", p, debug.Stack())}
+			u.Violation = &Violation{seed, "panic", u.now, fmt.Sprintf("%v\n%s", p, debug.Stack())}
 		}
-		w.Hash, w.Simulated = w.hash.Sum64()^w.fingerprint, w.now
-		result = w.Result
+		u.Hash, u.Simulated = u.hash.Sum64()^u.fingerprint, u.now
+		result = u.Result
 	}()
-	w.build()
+	u.net.universe = u
+	w := u.newWorld(drawSettings(u.dice, seed), "")
+	u.net.latency = w.settings.latency
+	u.note("settings: %+v", w.settings)
+	if w.settings.neighbour == earlierCell {
+		w.runEarlierCell()
+	}
+	w.open(store{})
 	w.storm()
 	w.awaitRecovery()
-	return w.Result
+	return u.Result
 }
 
-func (w *world) build() {
-	w.settings = drawSettings(w.dice)
-	w.settings.guarded = w.seed%guardedEvery == 0
-	if w.seed%musteredEvery == 0 {
-		w.settings.musterPart = 1
-	}
-	w.note("settings: %+v", w.settings)
+func (u *universe) newWorld(s settings, prefix string) *world {
+	w := &world{universe: u, settings: s, prefix: prefix, addresses: map[string]*replica{}, roll: newRoll()}
 	w.ledger = newLedger(w)
-	w.net.world = w
-	w.foundCell()
+	u.worlds = append(u.worlds, w)
+	return w
+}
+
+// open founds the cell with some first records, and starts it, its proxies and its clients.
+func (w *world) open(first store) {
+	w.foundCell(first)
 	for i := range w.settings.proxies {
 		w.proxies = append(w.proxies, newProxy(w, i))
 	}
 	for i := range w.settings.clients {
 		w.clients = append(w.clients, newClient(w, w.newMachine(fmt.Sprint("c", i+1)), i))
 	}
-	for _, r := range w.replicas[:w.settings.replicas] {
+	for _, r := range w.replicas {
 		r.start()
 	}
 	for _, p := range w.proxies {
@@ -118,14 +147,14 @@ func (w *world) build() {
 }
 
 // fail ends the run with a violation.
-func (w *world) fail(promise, format string, args ...any) {
-	panic(&Violation{w.seed, promise, w.now, fmt.Sprintf(format, args...)})
+func (u *universe) fail(promise, format string, args ...any) {
+	panic(&Violation{u.seed, promise, u.now, fmt.Sprintf(format, args...)})
 }
 
 // note adds a line to the trace.
-func (w *world) note(format string, args ...any) {
-	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+func (u *universe) note(format string, args ...any) {
+	if u.trace != nil {
+		fmt.Fprintf(u.trace, "%10.6f %s\n", u.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 

@@ -37,9 +37,11 @@ type application struct {
 }
 
 func (c *client) drawHabits() {
-	c.habits = mix(c.dice, 2+c.rand.IntN(6), []input{
-		c.read, c.read, c.read, c.fetch, c.watch, c.write, c.write, c.transact, c.acquire, c.acquire, c.check, c.inspect,
-	})
+	habits := []input{c.read, c.read, c.read, c.fetch, c.watch, c.write, c.write, c.transact, c.check, c.inspect}
+	if !c.restored { // which grants no lock for minutes
+		habits = append(habits, c.acquire, c.acquire)
+	}
+	c.habits = mix(c.dice, 2+c.rand.IntN(6), habits)
 	if c.settings.guarded {
 		c.habits = append(c.habits, c.govern)
 	}

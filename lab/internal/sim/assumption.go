@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// P7 and P13 assume that in every membership that the cell has ever had, fewer
+// than a majority of the voters are bad at once. The faults go up to that limit,
+// and this file keeps them from going beyond it.
+//
+// A member is bad from when a run starts on a rolled-back, copied or empty disk
+// under its name, until isRepaired. A removed member's own sound disk is never
+// bad. An empty disk counts for every member that has had its name, until it takes
+// a new id. A removed member's bad disk counts until it is stopped.
+//
+// There is one exception, without which a cell that began with one replica could
+// never have a bad disk. A replica takes no part in elections among far fewer
+// voters than it was started with, and so does not count in such memberships.
+
+// A holder is what a directory says of whose it is.
+type holder struct {
+	id   uint64 // its member's; zero if it has none
+	lost bool   // it is known to have forgotten something
+}
+
+// nobody is the id of a directory that was prepared for a cell that will never form.
+const nobody = 2 // those of later members are odd, and a founder's is large
+
+func (w *world) holderOf(member string, i image) holder {
+	var meta pb.PeerIdentity
+	must(meta.UnmarshalVT(i.log.meta))
+	switch {
+	case i.spurious:
+		return holder{id: nobody}
+	case meta.Cell == 0 && i.store.at.Index == 1:
+		return holder{w.roll.past[0].find(member).ID, meta.Lost}
+	case meta.Cell == 0:
+		return holder{lost: true}
+	}
+	return holder{meta.Member, meta.Lost}
+}
+
+// identify reads whose the disk is. The first to hold an id has forgotten nothing of that member's.
+func (r *replica) identify() {
+	d := &r.disk
+	d.holder = r.holderOf(r.member, d.image)
+	if d.id == 0 || d.id == nobody {
+		return
+	}
+	if !r.roll.adopted[d.id] {
+		r.roll.adopted[d.id], d.bad = true, false
+	}
+	r.outdateCopies()
+}
+
+// outdateCopies marks the member's other directories, which will lack what this one goes on to say.
+func (r *replica) outdateCopies() {
+	for _, other := range r.replicas {
+		if other != r && other.disk.id == r.disk.id {
+			other.disk.bad = true
+		}
+	}
+}
+
+// isRepaired reports whether r is its member's only run, is proven by the last
+// admission, and has reached every term in which a copy may have voted.
+func (r *replica) isRepaired() bool {
+	d := &r.disk
+	if !r.roll.isLast(d.id, r.proof) || d.log.hard.GetTerm() < r.roll.voted[r.member] {
+		return false
+	}
+	return !slices.ContainsFunc(r.replicas, func(other *replica) bool { return other != r && other.mayActAs(r.member, d.id) })
+}
+
+func (r *replica) mayActAs(member string, id uint64) bool {
+	return r.inUse && r.member == member && (r.disk.id == id || r.disk.id == 0)
+}
+
+// soundDisk returns the replica whose disk has all that m ever said, or nil.
+func (w *world) soundDisk(m consensus.Member) *replica {
+	for _, r := range w.replicas {
+		if r.disk.id == m.ID && r.member == m.Name && !r.disk.bad {
+			return r
+		}
+	}
+	return nil
+}
+
+// isBad reports whether m counts as bad in a membership that is large enough for it to vote in.
+func (w *world) isBad(m consensus.Member) bool { return w.isBadAmong(m, w.settings.replicas) }
+
+func (w *world) isBadAmong(m consensus.Member, voters int) bool {
+	abstains := func(list []*pb.Address) bool { return voters/2+1 <= (len(list)-1)/2 }
+	for _, r := range w.replicas {
+		list := r.seeds
+		if !r.up {
+			list = w.listFor(r.member)
+		}
+		if r.disk.bad && r.mayActAs(m.Name, m.ID) && !abstains(list) {
+			return true
+		}
+	}
+	// A present member that has no sound disk will have to be started on a bad one, perhaps an empty one.
+	now := w.roll.members.find(m.Name)
+	if !w.roll.adopted[now.ID] || abstains(w.listFor(m.Name)) {
+		return false
+	}
+	gone := !slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.disk.id == now.ID })
+	return gone || now.ID == m.ID && w.soundDisk(now) == nil
+}
+
+// allows reports whether few enough of the members are bad, now and once a learner has become a voter.
+func (w *world) allows(members membership) bool {
+	voters := members.voters()
+	bad := members.count(func(m consensus.Member) bool { return w.isBadAmong(m, voters) })
+	if bad >= members.majority() {
+		return false
+	}
+	i := slices.IndexFunc(members, func(m consensus.Member) bool { return m.Learner })
+	if i < 0 || !w.mayBePromotedBad(members[i]) {
+		return true
+	}
+	promoted := slices.Clone(members)
+	promoted[i].Learner = false
+	return w.allows(promoted)
+}
+
+// mayBePromotedBad is false for a learner that has only one directory, which has yet to take its id.
+func (w *world) mayBePromotedBad(learner consensus.Member) bool {
+	return w.roll.adopted[learner.ID] || len(w.replicasWhere(func(r *replica) bool { return r.mayActAs(learner.Name, 0) })) > 1
+}
+
+// allowsImage reports whether the assumption would still hold if r were started on a disk that may be bad.
+func (w *world) allowsImage(r *replica, i image) bool {
+	if len(w.ledger.entries) == 0 {
+		return false // a cell that loses a founder before it has formed must be founded again
+	}
+	before := *r
+	defer func() {
+		r.disk.holder, r.disk.bad, r.inUse, r.seeds = before.disk.holder, before.disk.bad, before.inUse, before.seeds
+	}()
+	r.disk.holder, r.disk.bad, r.inUse, r.seeds = w.holderOf(r.member, i), true, true, w.listFor(r.member)
+	return !slices.ContainsFunc(w.roll.past, func(members membership) bool { return !w.allows(members) })
+}

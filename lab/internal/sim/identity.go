@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// The oracle for P13. A lost write shows in the ledger, and a second master that
+// serves shows in its office. Here are the faults that come before those: two
+// leaders of one term, an id used twice, and one cell that takes part in another.
+
+// checkCell holds a replica to the id of the cell whose directory it has, which no other cell may share.
+func (r *replica) checkCell() {
+	id := r.node.Cell()
+	switch {
+	case r.disk.spurious && id != r.cell: // if each member is prepared again in turn, one may found a cell that nobody else is in
+	case r.disk.spurious:
+		r.fail("P13", "%s was prepared to found a new cell, and has joined this one", r.name)
+	case id == 0 || id == r.cell:
+	case r.neighbour != nil && id == r.neighbour.cell:
+		r.fail("P13", "%s has the id of the other cell", r.name)
+	case r.cell != 0:
+		r.fail("P13", "%s takes itself for a replica of cell %s, not %s", r.name, pb.CellID(id), pb.CellID(r.cell))
+	default:
+		r.cell = id
+	}
+}
+
+// checkMessage takes each message that a replica sends to another.
+func (r *replica) checkMessage(m *pb.PeerMessage) {
+	if r.id == 0 {
+		r.id, r.runs[m.FromRun] = m.FromRun, r.world
+	}
+	r.followProof(m)
+	if asker := r.runs[m.ToRun]; asker != nil && asker != r.world {
+		r.checkAnswerToOtherCell(m, asker)
+	}
+	switch m.Kind {
+	case pb.PeerMessage_VOTE:
+		r.countVote(candidacy{m.FromRun, m.Term}, m)
+	case pb.PeerMessage_VOTE_REPLY:
+		r.countVote(candidacy{m.ToRun, m.Term}, m)
+	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:
+		r.checkLeader(m)
+	default:
+	}
+}
+
+// followProof notes the admission by which a run says that it is proven.
+func (r *replica) followProof(m *pb.PeerMessage) {
+	proof := admission{position{m.ProofIndex, m.ProofTerm}, m.FromRun}
+	if m.Standing != pb.PeerMessage_PROVEN || proof == r.proof {
+		return
+	}
+	if r.proof.index != 0 {
+		r.reach(OriginalReadmitted)
+	} else if slices.ContainsFunc(r.replicas, func(other *replica) bool { return other != r && other.up && other.disk.id == m.FromId }) {
+		r.reach(CopyProven)
+	}
+	r.proof, r.vouched = proof, false
+}
+
+func (r *replica) checkAnswerToOtherCell(m *pb.PeerMessage, asker *world) {
+	switch {
+	case m.Kind == pb.PeerMessage_INTRODUCE: // a founder asks anybody who calls
+	case m.Kind != pb.PeerMessage_REFUSAL:
+		r.fail("P13", "%s answers a replica of the other cell with %v", r.name, m.Kind)
+	case r.abandoned || asker.abandoned:
+		r.reach(EarlierCellRefused)
+	default:
+		r.reach(OtherCellRefused)
+	}
+}
+
+func (r *replica) countVote(c candidacy, m *pb.PeerMessage) {
+	if m.Reject || m.Standing == pb.PeerMessage_LOST {
+		return
+	}
+	if r.roll.votes[c] == nil {
+		r.roll.votes[c] = map[uint64]bool{}
+	}
+	r.roll.votes[c][m.FromId], r.roll.voted[r.member] = true, max(r.roll.voted[r.member], m.Term)
+}
+
+// checkLeader allows one run to lead each term. It must have had the votes of a
+// majority of each membership in its log that it has yet to apply.
+func (r *replica) checkLeader(m *pb.PeerMessage) {
+	switch leader := r.roll.leaders[m.Term]; {
+	case leader == m.FromRun:
+		return
+	case leader != 0:
+		r.fail("P13", "%s is the second master of term %d", r.name, m.Term)
+	}
+	r.roll.leaders[m.Term] = m.FromRun
+	voted := func(voter consensus.Member) bool {
+		return voter.ID == m.FromId || r.roll.votes[candidacy{m.FromRun, m.Term}][voter.ID]
+	}
+	for index := max(r.status.Applied, r.log.base) + 1; index <= r.log.last(); index++ {
+		e := r.log.at(index)
+		if members, ok := membershipIn(e); ok && e.GetTerm() < m.Term && members.count(voted) < members.majority() {
+			r.fail("P13", "%s leads term %d without the votes of a majority of %v", r.name, m.Term, members)
+		}
+	}
+}
+
+// checkChange takes a membership that has just been committed.
+func (l *ledger) checkChange(members membership) {
+	l.reach(MembersChanged)
+	l.note("the members of %scell are now %v", l.prefix, members)
+	for _, m := range members {
+		if l.roll.members.find(m.Name).ID == m.ID {
+			continue
+		}
+		if l.roll.used[m.ID] {
+			l.fail("P13", "%s is added with the id of an earlier member", m.Name)
+		}
+		if slices.ContainsFunc(l.named(m.Name), func(r *replica) bool { return r.up && l.roll.used[r.disk.id] }) {
+			l.reach(NameReused)
+		}
+	}
+	if members.count(l.isBad) > 0 {
+		l.reach(ChangedWithBadDisk)
+	}
+	switch voters := members.voters(); {
+	case voters > l.settings.replicas:
+		l.reach(AddedFirst)
+	case voters < l.roll.members.voters() && voters < l.settings.replicas:
+		l.reach(RemovedFirst)
+	}
+}
+
+// welcomes is the handshake of a proxy with a replica. An embedded proxy names no
+// cell in it, and leaves it to its relay to tell whose the replica is.
+func (r *replica) welcomes(p *proxy) bool {
+	hello := &pb.Hello{}
+	if p.host == nil {
+		hello.CellId = p.relay.Cell()
+	}
+	if wire.CheckCell(&pb.Welcome{CellId: r.node.Cell()}, hello) != nil {
+		r.reach(ProxyRefused)
+		return false
+	}
+	if r.world != p.serves {
+		r.reach(ProxyMetOtherCell)
+	}
+	return true
+}
+
+// welcomes is the handshake of a client with a proxy. One that has no session yet
+// could rightly open it in either cell, but is kept to its own for the oracles' sake.
+func (p *proxy) welcomes(c *client) bool {
+	switch id := p.relay.Cell(); {
+	case id == 0:
+		return false
+	case wire.CheckCell(&pb.Welcome{CellId: id}, &pb.Hello{CellId: c.cellID}) != nil:
+		p.reach(SessionRefused)
+		return false
+	case p.serves != c.world && c.cellID != 0:
+		p.fail("P13", "%s takes the session of %s, which another cell opened", p.name, c.name)
+	}
+	return p.serves == c.world
+}
+
+// checkServes holds a proxy to passing its clients' traffic to its own cell only.
+func (p *proxy) checkServes(to *replica, batch *pb.Uplink) {
+	if batch.Epoch != 0 && to.world != p.serves {
+		p.fail("P13", "%s takes %s, of the other cell, for its master", p.name, to.name)
+	}
+}
