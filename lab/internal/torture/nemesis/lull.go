@@ -28,8 +28,8 @@ func (s *striker) keepLulls() (err error) {
 		s.stormy.Lock()
 		if s.Recover(s.ctx) && n%3 == 1 {
 			err = s.strike(fault{kind: "pause_clients_through_blackout", silences: true, do: (*striker).pauseThroughBlackout})
-		} else {
-			sleep(s.ctx, lull)
+		} else if sleep(s.ctx, lull) {
+			err = s.strike(s.draw(strayTraps))
 		}
 		s.stormy.Unlock()
 	}

@@ -15,13 +15,18 @@ import (
 
 // mistakes are what an operator should not do, and P13 allows for. Most leave a
 // stray: a process that claims to be a member, and is not the one that the cell has.
-var mistakes = []fault{
-	{"reuse_name", 3, true, changing((*striker).reuseName)},
+var mistakes = slices.Concat(strayTraps, []fault{
 	{"start_removed_replica", 2, true, changing((*striker).startRemoved)},
-	{"copy_directory", 3, true, (*striker).copyDirectory},
 	{"swap_directories", 2, true, changing((*striker).swapDirectories)},
 	{"init_wiped_member", 1, false, onDisk(loses, (*striker).initAgain)},
 	{"rollback_across_change", 3, true, changing((*striker).rollBackAcrossChange)},
+})
+
+// strayTraps are also done alone, at the end of a lull. Two masters need all six
+// processes to be well for some seconds, which among other faults they seldom are.
+var strayTraps = []fault{
+	{"reuse_name", 3, true, changing((*striker).reuseName)},
+	{"copy_directory", 3, true, (*striker).copyDirectory},
 }
 
 // separation is time for replicas to give up their connections to a member that they
@@ -44,7 +49,9 @@ func (s *striker) separate(side, other []*cell.Server) error {
 // tempt gives a stray two members to itself. If it counted as a member, they would
 // be a majority, and so would the rest, among whom is the member whose name it has.
 func (s *striker) tempt(stray, namesake *cell.Server) error {
-	side := append(except(s.someMembers(), namesake)[:2], stray)
+	others := except(s.someMembers(), namesake)
+	slices.Reverse(others) // so that the stray's side more often has an election
+	side := append(others[:2], stray)
 	return s.separate(side, except(s.Members(), side...))
 }
 
