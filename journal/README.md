@@ -45,6 +45,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-upgrade](runs/review-upgrade.md) | an independent attack on upgrades and audits |
 | [review-identity](runs/review-identity.md) | an independent attack on the ids of cells and members, and on changes of membership |
 | [simulator-operator](runs/simulator-operator.md) | the simulator's operator who makes mistakes: its runs, the mutants that it catches, and what it found |
+| [torture-operator](runs/torture-operator.md) | the same operator on real processes: its runs, what it found, and the mutants that it misses |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

@@ -531,3 +531,10 @@
 - Cause: a full log refused votes, heartbeats and snapshots as well as entries. The commit index is not saved, so after a restart the replica could not learn that its entries were committed, and so could never drop them.
 - Missed because: the bound is over 128 MiB whatever the settings, which no random history reached, and the directed test of it did not restart.
 - Fix: only committed entries count toward the bound, and a full log refuses only entries. Tests: `internal/consensus/backlog_test.go`.
+
+## A new client could be led to another cell
+
+- Symptom: `bastion --cell B1 put` succeeded, and the file was in another cell of the same name. B1 had no master, and one of its members' addresses had passed to that cell.
+- Cause: a client kept to a cell's id only once it had a session. Until then it called the addresses that it had learned from B1 with only the cell's name.
+- Found by: torture's restored cell ([the runs](runs/torture-operator.md)). No test had let a client without a session meet both cells.
+- Fix: a learned address is called with the id of the cell that named it. Test: `TestNewClientIsNotLedToAnotherCell`.
