@@ -10,6 +10,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [lanes](lanes.md) | at most once, without a floor |
 | [watches](watches.md) | a watch is a cache entry that is read again |
+| [watch-bounds](watch-bounds.md) | one read for all the watches of a name, and removals of interest that cannot be lost |
 | [locks](locks.md) | a lock belongs to its name |
 | [acls](acls.md) | revocation is invalidation; who pays for a file |
 | [proxies](proxies.md) | proxies spread the clients, and a client moves only once it has arrived |

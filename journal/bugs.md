@@ -538,3 +538,11 @@
 - Cause: a client kept to a cell's id only once it had a session. Until then it called the addresses that it had learned from B1 with only the cell's name.
 - Found by: torture's restored cell ([the runs](runs/torture-operator.md)). No test had let a client without a session meet both cells.
 - Fix: a learned address is called with the id of the cell that named it. Test: `TestNewClientIsNotLedToAnotherCell`.
+
+## Watches overflowed their own connection, and interests leaked
+
+- Symptom: one write to a large file with hundreds of watchers cost their client its lock. A client that went through many names could soon cache and watch nothing.
+- Cause: each watch had a read of its own, outside any window. Removals of interest were dropped when there were many, and lost in faults.
+- Found by: an independent review. Tests of fan-out had many clients with one watch each, and the simulator's clients have a few watches and a few names.
+  A leaked interest breaks no promise until there are 65,536, and no test counted what the cell held after a client had dropped thousands of entries.
+- Fix: [watch-bounds](watch-bounds.md). Tests: `TestWatchesOfOneNameShareOneRead`, `TestAnswersInFlightFitInTheProxysQueue`, `TestEveryDroppedEntryLosesItsInterest`.

@@ -41,7 +41,7 @@ var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try a
 // welcome says what proxies may send more of. Reads are held back only by a
 // backlog that they have a part in, or a flood of changes would starve them.
 func (m *Master) welcome() (reads, calls bool) {
-	ofReads := func(p *proposal) bool { return len(p.reads)+len(p.batch.Lost) > 0 }
+	ofReads := func(p *proposal) bool { return len(p.reads)+len(p.removals)+len(p.batch.Lost) > 0 }
 	backlog := len(m.unproposed)
 	return backlog <= readsBacklog || !slices.ContainsFunc(m.unproposed, ofReads), backlog <= callsBacklog
 }

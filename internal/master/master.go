@@ -165,6 +165,8 @@ func (m *Master) call(l *link, call *pb.Call) {
 		m.read(read{Read: r.Read, caller: from, session: token, kept: call.Kept})
 	case r.Revalidate != nil:
 		m.revalidate(from, sess, r.Revalidate.Entries)
+	case len(r.Forgets) > 0:
+		m.removeInterests(removal{caller: from, session: token, forgets: r.Forgets})
 	case r.Change != nil:
 		m.change(from, sess, &pb.Command{Session: token, Request: r.Id, Change: r.Change})
 	case r.Await != nil:

@@ -33,8 +33,8 @@ const (
 	maxGap        = 2 * time.Millisecond
 	// With this many changes waiting, half the gap will do.
 	worthAnEntry = 5
-	// maxBacklog is the number of full batches past which Forgets are dropped.
-	// That costs no more than a needless invalidation.
+	// maxBacklog is the number of full batches past which the Forgets that
+	// came in frames, not in requests, are dropped.
 	maxBacklog = 1024
 )
 
@@ -43,6 +43,7 @@ type proposal struct {
 	batch    pb.Batch
 	changes  []*change // one for each of batch.Commands
 	reads    []read    // whose interests become batch.Gained
+	removals []removal // answered, or looked at again, once it is applied
 	size     int
 	contents int // of that size
 	encoded  int // bytes, once it is proposed
@@ -170,6 +171,9 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	}
 	for i, ch := range p.changes {
 		m.finish(ch, outcomes[i])
+	}
+	for _, r := range p.removals {
+		m.removeInterests(r)
 	}
 	if m.resume(p.reads); cap(p.reads) > cap(m.spareReads) {
 		clear(p.reads)

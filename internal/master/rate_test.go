@@ -60,8 +60,9 @@ func TestFloodOfFutileChangesStaysOutOfTheLog(t *testing.T) {
 // Or a principal could fill the log whatever its quota of sessions.
 func TestNothingIsLoggedForAConnectionWithNoSession(t *testing.T) {
 	for what, frame := range map[string]*pb.ClientFrame{
-		"a first read": {Requests: []*pb.Request{{Id: 1, Read: &pb.Read{Name: "/f", Interest: 1, First: true}}}},
-		"a Forget":     {Forgets: []*pb.Forget{{Name: "/f", Interest: 1}}},
+		"a first read":        {Requests: []*pb.Request{{Id: 1, Read: &pb.Read{Name: "/f", Interest: 1, First: true}}}},
+		"a request to forget": {Requests: []*pb.Request{{Id: 1, Forgets: []*pb.Forget{{Name: "/f", Interest: 1}}}}},
+		"a Forget":            {Forgets: []*pb.Forget{{Name: "/f", Interest: 1}}},
 	} {
 		c := newCell(t)
 		c.settle()

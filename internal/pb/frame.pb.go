@@ -412,7 +412,7 @@ type ClientFrame struct {
 	// A KeepAlive: the client's own clock as it sent it. The renewal echoes it.
 	KeepAlive     int64     `protobuf:"varint,2,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
 	Acks          []*Ack    `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
-	Forgets       []*Forget `protobuf:"bytes,4,rep,name=forgets,proto3" json:"forgets,omitempty"`
+	Forgets       []*Forget `protobuf:"bytes,4,rep,name=forgets,proto3" json:"forgets,omitempty"`  // these are not answered and may be lost: prefer Request.forgets
 	Ping          bool      `protobuf:"varint,5,opt,name=ping,proto3" json:"ping,omitempty"`       // the proxy itself answers
 	Routine       bool      `protobuf:"varint,6,opt,name=routine,proto3" json:"routine,omitempty"` // with ping: no answer is overdue, so it is no sign that the proxy is busy
 	unknownFields protoimpl.UnknownFields
@@ -787,60 +787,6 @@ func (x *Ack) GetRound() uint64 {
 	return 0
 }
 
-// Forget removes the session's interest in a name, unless a higher-numbered
-// one has taken its place.
-type Forget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Interest      uint64                 `protobuf:"varint,2,opt,name=interest,proto3" json:"interest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Forget) Reset() {
-	*x = Forget{}
-	mi := &file_frame_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Forget) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Forget) ProtoMessage() {}
-
-func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_frame_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Forget.ProtoReflect.Descriptor instead.
-func (*Forget) Descriptor() ([]byte, []int) {
-	return file_frame_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Forget) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Forget) GetInterest() uint64 {
-	if x != nil {
-		return x.Interest
-	}
-	return 0
-}
-
 var File_frame_proto protoreflect.FileDescriptor
 
 const file_frame_proto_rawDesc = "" +
@@ -914,10 +860,7 @@ const file_frame_proto_rawDesc = "" +
 	"\x03all\x18\x04 \x01(\bR\x03all\"1\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"8\n" +
-	"\x06Forget\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\binterest\x18\x02 \x01(\x04R\binterestB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x05round\x18\x02 \x01(\x04R\x05roundB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_frame_proto_rawDescOnce sync.Once
@@ -932,7 +875,7 @@ func file_frame_proto_rawDescGZIP() []byte {
 }
 
 var file_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_frame_proto_goTypes = []any{
 	(Hello_Role)(0),      // 0: bastion.v1.Hello.Role
 	(*Hello)(nil),        // 1: bastion.v1.Hello
@@ -944,22 +887,22 @@ var file_frame_proto_goTypes = []any{
 	(*Renewal)(nil),      // 7: bastion.v1.Renewal
 	(*Invalidation)(nil), // 8: bastion.v1.Invalidation
 	(*Ack)(nil),          // 9: bastion.v1.Ack
-	(*Forget)(nil),       // 10: bastion.v1.Forget
-	(*Principal)(nil),    // 11: bastion.v1.Principal
-	(*Error)(nil),        // 12: bastion.v1.Error
-	(*Request)(nil),      // 13: bastion.v1.Request
+	(*Principal)(nil),    // 10: bastion.v1.Principal
+	(*Error)(nil),        // 11: bastion.v1.Error
+	(*Request)(nil),      // 12: bastion.v1.Request
+	(*Forget)(nil),       // 13: bastion.v1.Forget
 	(*Reply)(nil),        // 14: bastion.v1.Reply
 	(*Leases)(nil),       // 15: bastion.v1.Leases
 }
 var file_frame_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.Hello.role:type_name -> bastion.v1.Hello.Role
-	11, // 1: bastion.v1.Hello.principal:type_name -> bastion.v1.Principal
-	12, // 2: bastion.v1.Welcome.error:type_name -> bastion.v1.Error
+	10, // 1: bastion.v1.Hello.principal:type_name -> bastion.v1.Principal
+	11, // 2: bastion.v1.Welcome.error:type_name -> bastion.v1.Error
 	4,  // 3: bastion.v1.Welcome.replicas:type_name -> bastion.v1.Address
 	3,  // 4: bastion.v1.Welcome.move:type_name -> bastion.v1.Move
-	13, // 5: bastion.v1.ClientFrame.requests:type_name -> bastion.v1.Request
+	12, // 5: bastion.v1.ClientFrame.requests:type_name -> bastion.v1.Request
 	9,  // 6: bastion.v1.ClientFrame.acks:type_name -> bastion.v1.Ack
-	10, // 7: bastion.v1.ClientFrame.forgets:type_name -> bastion.v1.Forget
+	13, // 7: bastion.v1.ClientFrame.forgets:type_name -> bastion.v1.Forget
 	14, // 8: bastion.v1.ServerFrame.replies:type_name -> bastion.v1.Reply
 	7,  // 9: bastion.v1.ServerFrame.renewal:type_name -> bastion.v1.Renewal
 	8,  // 10: bastion.v1.ServerFrame.invalidations:type_name -> bastion.v1.Invalidation
@@ -986,7 +929,7 @@ func file_frame_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_frame_proto_rawDesc), len(file_frame_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,7 @@ const (
 	MaxLockDelay = time.Minute      // as in Chubby
 
 	MaxRevalidate = 256 // entries in a Revalidate
+	MaxForgets    = 512 // Forgets in a Request
 
 	MaxFrameRequests = 4096           // requests in a frame from a client
 	MaxClientFrame   = 2 * MaxRequest // bytes in a frame to or from a client
@@ -43,7 +44,7 @@ const Heartbeat = 100 * time.Millisecond
 // Validate says what is wrong with a request, whatever the cell's state.
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {
-	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil) {
+	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0) {
 		return Errorf(Code_INVALID, "a request must ask exactly one thing")
 	}
 	var err *Error
@@ -56,6 +57,8 @@ func (r *Request) Validate() *Error {
 		err = checkName(r.Read.Name)
 	case r.Revalidate != nil:
 		err = r.Revalidate.validate()
+	case len(r.Forgets) > 0:
+		err = validateForgets(r.Forgets)
 	case r.Change != nil:
 		err = r.Change.validate()
 	case r.Check != nil:
@@ -75,7 +78,7 @@ func (r *Request) Validate() *Error {
 // a request until it is answered, which for an Await may be never.
 func (r *Request) maxSize() int {
 	switch {
-	case r.Change.GetTxn() != nil, r.Revalidate != nil:
+	case r.Change.GetTxn() != nil, r.Revalidate != nil, len(r.Forgets) > 0:
 		return MaxRequest
 	case r.Await != nil:
 		return 128
@@ -90,6 +93,18 @@ func (r *Revalidate) validate() *Error {
 	for _, e := range r.Entries {
 		if err := checkName(e.GetName()); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+func validateForgets(forgets []*Forget) *Error {
+	if n := len(forgets); n > MaxForgets {
+		return Errorf(Code_TOO_LARGE, "%d interests to forget is over the limit of %d; split them", n, MaxForgets)
+	}
+	for _, f := range forgets {
+		if n := len(f.GetName()); n > MaxName {
+			return Errorf(Code_TOO_LARGE, "a name of %d bytes is over the limit of %d", n, MaxName)
 		}
 	}
 	return nil

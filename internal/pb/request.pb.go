@@ -234,7 +234,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16, 0}
+	return file_request_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
@@ -254,6 +254,7 @@ type Request struct {
 	// Nanoseconds for which the caller will wait, if not for ever. A proxy sheds a call that it could not pass on in time.
 	Patience      int64       `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
 	Revalidate    *Revalidate `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
+	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"` // answered once the interests are gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +369,13 @@ func (x *Request) GetPatience() int64 {
 func (x *Request) GetRevalidate() *Revalidate {
 	if x != nil {
 		return x.Revalidate
+	}
+	return nil
+}
+
+func (x *Request) GetForgets() []*Forget {
+	if x != nil {
+		return x.Forgets
 	}
 	return nil
 }
@@ -1079,6 +1087,60 @@ func (x *Revalidated) GetGood() []bool {
 	return nil
 }
 
+// Forget removes the session's interest in a name, unless a higher-numbered
+// one has taken its place.
+type Forget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Interest      uint64                 `protobuf:"varint,2,opt,name=interest,proto3" json:"interest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forget) Reset() {
+	*x = Forget{}
+	mi := &file_request_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forget) ProtoMessage() {}
+
+func (x *Forget) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forget.ProtoReflect.Descriptor instead.
+func (*Forget) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Forget) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Forget) GetInterest() uint64 {
+	if x != nil {
+		return x.Interest
+	}
+	return 0
+}
+
 type Stat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           bool                   `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -1095,7 +1157,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1169,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1182,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stat) GetDir() bool {
@@ -1192,7 +1254,7 @@ type ACL struct {
 
 func (x *ACL) Reset() {
 	*x = ACL{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1266,7 @@ func (x *ACL) String() string {
 func (*ACL) ProtoMessage() {}
 
 func (x *ACL) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1279,7 @@ func (x *ACL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACL.ProtoReflect.Descriptor instead.
 func (*ACL) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ACL) GetRead() string {
@@ -1252,7 +1314,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1326,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1339,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirEntry) GetName() string {
@@ -1324,7 +1386,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1398,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1411,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -1418,7 +1480,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1492,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1505,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -1471,7 +1533,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1545,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1558,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1583,7 +1645,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1657,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1670,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Acquire) GetPath() string {
@@ -1664,7 +1726,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1738,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1751,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -1711,7 +1773,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1785,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1798,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -1776,7 +1838,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1850,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1863,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Inspect) GetPath() string {
@@ -1822,7 +1884,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1896,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1909,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -1886,7 +1948,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1960,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1973,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Quota) GetPrincipal() string {
@@ -1965,7 +2027,7 @@ type UsageQuery struct {
 
 func (x *UsageQuery) Reset() {
 	*x = UsageQuery{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2039,7 @@ func (x *UsageQuery) String() string {
 func (*UsageQuery) ProtoMessage() {}
 
 func (x *UsageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2052,7 @@ func (x *UsageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
 func (*UsageQuery) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UsageQuery) GetPrincipal() string {
@@ -2014,7 +2076,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2088,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2101,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Usage) GetPrincipal() string {
@@ -2100,7 +2162,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2174,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2187,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -2196,7 +2258,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2270,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2283,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -2265,7 +2327,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2339,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2352,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27}
+	return file_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -2389,7 +2451,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2463,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2476,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{28}
+	return file_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Program) GetRelease() string {
@@ -2449,7 +2511,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2523,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2572,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2584,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2597,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21, 0}
+	return file_request_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -2571,7 +2633,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\xe2\x03\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\x90\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -2587,7 +2649,8 @@ const file_request_proto_rawDesc = "" +
 	"\bpatience\x18\v \x01(\x03R\bpatience\x126\n" +
 	"\n" +
 	"revalidate\x18\f \x01(\v2\x16.bastion.v1.RevalidateR\n" +
-	"revalidate\"\xf3\x03\n" +
+	"revalidate\x12,\n" +
+	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\"\xf3\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2651,7 +2714,10 @@ const file_request_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\binterest\x18\x03 \x01(\x04R\binterest\"!\n" +
 	"\vRevalidated\x12\x12\n" +
-	"\x04good\x18\x01 \x03(\bR\x04good\"\xec\x01\n" +
+	"\x04good\x18\x01 \x03(\bR\x04good\"8\n" +
+	"\x06Forget\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\binterest\x18\x02 \x01(\x04R\binterest\"\xec\x01\n" +
 	"\x04Stat\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x1c\n" +
 	"\tephemeral\x18\x02 \x01(\bR\tephemeral\x12\x1a\n" +
@@ -2824,7 +2890,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
@@ -2840,74 +2906,76 @@ var file_request_proto_goTypes = []any{
 	(*Answer)(nil),           // 11: bastion.v1.Answer
 	(*Revalidate)(nil),       // 12: bastion.v1.Revalidate
 	(*Revalidated)(nil),      // 13: bastion.v1.Revalidated
-	(*Stat)(nil),             // 14: bastion.v1.Stat
-	(*ACL)(nil),              // 15: bastion.v1.ACL
-	(*DirEntry)(nil),         // 16: bastion.v1.DirEntry
-	(*Change)(nil),           // 17: bastion.v1.Change
-	(*Txn)(nil),              // 18: bastion.v1.Txn
-	(*Op)(nil),               // 19: bastion.v1.Op
-	(*Acquire)(nil),          // 20: bastion.v1.Acquire
-	(*Await)(nil),            // 21: bastion.v1.Await
-	(*Sequencer)(nil),        // 22: bastion.v1.Sequencer
-	(*Inspect)(nil),          // 23: bastion.v1.Inspect
-	(*LockInfo)(nil),         // 24: bastion.v1.LockInfo
-	(*Quota)(nil),            // 25: bastion.v1.Quota
-	(*UsageQuery)(nil),       // 26: bastion.v1.UsageQuery
-	(*Usage)(nil),            // 27: bastion.v1.Usage
-	(*CellStatus)(nil),       // 28: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),      // 29: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 30: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 31: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 32: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 33: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 34: bastion.v1.Question
-	(*Findings)(nil),         // 35: bastion.v1.Findings
+	(*Forget)(nil),           // 14: bastion.v1.Forget
+	(*Stat)(nil),             // 15: bastion.v1.Stat
+	(*ACL)(nil),              // 16: bastion.v1.ACL
+	(*DirEntry)(nil),         // 17: bastion.v1.DirEntry
+	(*Change)(nil),           // 18: bastion.v1.Change
+	(*Txn)(nil),              // 19: bastion.v1.Txn
+	(*Op)(nil),               // 20: bastion.v1.Op
+	(*Acquire)(nil),          // 21: bastion.v1.Acquire
+	(*Await)(nil),            // 22: bastion.v1.Await
+	(*Sequencer)(nil),        // 23: bastion.v1.Sequencer
+	(*Inspect)(nil),          // 24: bastion.v1.Inspect
+	(*LockInfo)(nil),         // 25: bastion.v1.LockInfo
+	(*Quota)(nil),            // 26: bastion.v1.Quota
+	(*UsageQuery)(nil),       // 27: bastion.v1.UsageQuery
+	(*Usage)(nil),            // 28: bastion.v1.Usage
+	(*CellStatus)(nil),       // 29: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),      // 30: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 31: bastion.v1.ReplicaStatus
+	(*Program)(nil),          // 32: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 33: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 34: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 35: bastion.v1.Question
+	(*Findings)(nil),         // 36: bastion.v1.Findings
 }
 var file_request_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
 	10, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	17, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	21, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	22, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	23, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	34, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
-	26, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
+	18, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	22, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	23, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	24, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	35, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	27, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
 	12, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
-	5,  // 9: bastion.v1.Reply.error:type_name -> bastion.v1.Error
-	8,  // 10: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
-	11, // 11: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	22, // 12: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	24, // 13: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	28, // 14: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	35, // 15: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
-	27, // 16: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	13, // 17: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
-	0,  // 18: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 19: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	6,  // 20: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	9,  // 21: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	14, // 22: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	16, // 23: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	32, // 24: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	15, // 25: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	18, // 26: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	20, // 27: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	25, // 28: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	19, // 29: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 30: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	22, // 31: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	15, // 32: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	33, // 33: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	33, // 34: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	25, // 35: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	30, // 36: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	29, // 37: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	31, // 38: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	14, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
+	5,  // 10: bastion.v1.Reply.error:type_name -> bastion.v1.Error
+	8,  // 11: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
+	11, // 12: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
+	23, // 13: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	25, // 14: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	29, // 15: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	36, // 16: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
+	28, // 17: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	13, // 18: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	0,  // 19: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 20: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	6,  // 21: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	9,  // 22: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	15, // 23: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	17, // 24: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	33, // 25: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	16, // 26: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	19, // 27: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	21, // 28: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	26, // 29: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	20, // 30: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 31: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	23, // 32: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	16, // 33: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	34, // 34: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	34, // 35: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	26, // 36: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	31, // 37: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	30, // 38: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	32, // 39: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -2916,14 +2984,14 @@ func file_request_proto_init() {
 		return
 	}
 	file_question_proto_init()
-	file_request_proto_msgTypes[16].OneofWrappers = []any{}
+	file_request_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

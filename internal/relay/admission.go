@@ -39,7 +39,7 @@ var (
 
 // overhead is what it takes to hold a request, beyond its size on the wire.
 func overhead(request *pb.Request) int {
-	return callOverhead + opOverhead*(len(request.Change.GetTxn().GetOps())+len(request.Revalidate.GetEntries()))
+	return callOverhead + opOverhead*(len(request.Change.GetTxn().GetOps())+len(request.Revalidate.GetEntries())+len(request.Forgets))
 }
 
 // refusal returns the reply that turns a new request away, or nil if it may come in.

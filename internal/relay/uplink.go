@@ -12,7 +12,7 @@ const (
 	window     = 4
 	batchCalls = 256
 	batchBytes = 512 << 10
-	maxForgets = 4096 // past it they are dropped, and clients send them again
+	maxForgets = 4096 // of those that came in frames, not in requests; past it they are dropped
 
 	// Many proxies send smaller batches of reads, so that the master's queue has
 	// about cellReads in all. There they wait in order, and none can overtake.
@@ -48,7 +48,7 @@ const (
 
 func kindOf(request *pb.Request) int {
 	switch {
-	case request.Revalidate != nil:
+	case request.Revalidate != nil, len(request.Forgets) > 0: // a Forget stays behind the read that showed its interest
 		return kindFill
 	case request.Read == nil:
 		return kindPrompt

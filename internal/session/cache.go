@@ -16,7 +16,6 @@ const (
 	// that writers stop waiting for a client that no longer cares.
 	staleFor     = 10 * time.Second
 	sweepEntries = 64 // looked at with each KeepAlive
-	maxForgets   = 512
 )
 
 // An Answer is what was read under a name. It never changes.
@@ -49,6 +48,7 @@ type entry struct {
 	behind  []*Call  // those that wait to see if its answer is kept
 	queued  *suspect // unless nil, it waits to be revalidated
 	watches []*Watch
+	poll    *Call         // the read for its watches, if one is under way
 	newsBy  clock.Instant // until then a watch's read is likely to be answered at any moment
 }
 
@@ -59,6 +59,9 @@ type cache struct {
 	doubt  uint64 // raised to distrust every entry at once
 	voided int    // of all, so many may still need revalidating since then
 	room   int    // bytes
+
+	forgets    []*pb.Forget // not yet sent
+	forgetting bool         // a batch of them is in flight
 
 	awaited      []*entry // those with reads behind a watch's
 	awaitedUntil clock.Instant
@@ -215,15 +218,6 @@ func (s *Session) drop(e *entry) {
 	delete(c.byName, e.name)
 	c.room += e.size
 	s.forget(e.name)
-}
-
-// forget removes any interest that we have shown so far in a name without an
-// entry. A later entry has a higher number, and is safe from it (C1). If the
-// message is lost or left out, the next invalidation prompts another.
-func (s *Session) forget(name string) {
-	if f := s.frame(); len(f.Forgets) < maxForgets {
-		f.Forgets = append(f.Forgets, &pb.Forget{Name: name, Interest: s.calls.lastID})
-	}
 }
 
 // invalidate distrusts a name, or all of them, then acknowledges.

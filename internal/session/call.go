@@ -12,7 +12,9 @@ import (
 )
 
 const (
-	maxReads    = 128      // in flight; their answers must fit in the proxy's queue
+	// maxReads is how many reads may be in flight for the application, and how many
+	// for watches. All their answers together must fit in the proxy's queue.
+	maxReads    = 128
 	windowBytes = 16 << 20 // of requests in flight
 
 	minBackoff = 10 * time.Millisecond
@@ -69,7 +71,10 @@ type calls struct {
 	launched       map[uint64]*Call // by id
 	prompt         int              // how many of them are not patient
 	reads, changes window
-	unsent         []*Call
+	// The polls of watches have a window of their own. The master may hold them back,
+	// which must not delay other reads, and jeopardy does not fail them.
+	polls  window
+	unsent []*Call
 
 	refused []*Call // by an overloaded cell; all go again at retryAt
 	retryAt clock.Instant
@@ -80,6 +85,7 @@ func newCalls() calls {
 	return calls{
 		launched: map[uint64]*Call{},
 		reads:    window{limit: maxReads},
+		polls:    window{limit: maxReads},
 		changes:  window{limit: pb.MaxLanes},
 		retryAt:  clock.Never,
 	}
@@ -229,7 +235,7 @@ func (s *Session) Cancel(c *Call, cause error) {
 // abort cancels the calls that match: first those that wait, lest they be
 // launched into the lanes that the others free.
 func (s *Session) abort(cause error, match func(*Call) bool) {
-	for _, c := range slices.Concat(s.calls.reads.queued(), s.calls.changes.queued(), s.inFlight()) {
+	for _, c := range slices.Concat(s.calls.reads.queued(), s.calls.polls.queued(), s.calls.changes.queued(), s.inFlight()) {
 		if match(c) {
 			s.Cancel(c, cause)
 		}

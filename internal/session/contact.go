@@ -101,6 +101,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		s.calls.unsent = nil // Connected sends them all
 		return
 	}
+	s.sendForgets()
 	f, urgent := s.out, s.out != nil
 	size := f.SizeVT()
 	for _, c := range s.calls.unsent {

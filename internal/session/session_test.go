@@ -40,7 +40,12 @@ func open(cacheBytes int) *client {
 // sent returns the requests and removals of interest since it was last called.
 func (c *client) sent() (requests []*pb.Request, forgets []*pb.Forget) {
 	c.Flush(func(f *pb.ClientFrame, _ bool) {
-		requests, forgets = append(requests, f.Requests...), append(forgets, f.Forgets...)
+		for _, r := range f.Requests {
+			if len(r.Forgets) == 0 {
+				requests = append(requests, r)
+			}
+			forgets = append(forgets, r.Forgets...)
+		}
 	})
 	return requests, forgets
 }
@@ -184,8 +189,11 @@ func TestReadWaitsForItsWatchButNotForLong(t *testing.T) {
 func TestNoFrameHasMoreRequestsThanAProxyTakes(t *testing.T) {
 	c := open(0)
 	for range 2 * pb.MaxFrameRequests {
-		c.Watch(c.now, "/f", func(*session.Answer, error) {})
+		c.Acquire(c.now, &pb.Acquire{Path: "/l", Wait: true}, func(*pb.Sequencer, error) {})
+		asked, _ := c.sent()
+		c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: asked[len(asked)-1].Id}}}) // the claim is queued
 	}
+	c.Connected(c.now) // it sends every Await again
 	all := &pb.ClientFrame{}
 	c.Flush(func(f *pb.ClientFrame, _ bool) {
 		if _, err := pb.DecodeClientFrame(pb.Encode(f)); err != nil {
@@ -216,5 +224,18 @@ func TestSessionThatOpensLateRenewsRatherThanExpires(t *testing.T) {
 	c.Receive(c.now, &pb.ServerFrame{Renewal: renewal})
 	if err := c.Err(c.now); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestForgetsGoInAFrameIfTheMasterDoesNotKnowTheRequest(t *testing.T) {
+	c := open(1)
+	c.fill("/f")
+	var id uint64
+	c.Flush(func(f *pb.ClientFrame, _ bool) { id = f.Requests[0].Id })
+	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: id, Error: (&pb.Request{}).Validate()}}})
+	var forgets []*pb.Forget
+	c.Flush(func(f *pb.ClientFrame, _ bool) { forgets = f.Forgets })
+	if len(forgets) != 1 || forgets[0].Name != "/f" {
+		t.Errorf("the frame removes interest in %v", forgets)
 	}
 }

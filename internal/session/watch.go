@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -9,29 +10,41 @@ import (
 
 // A Watch follows one name.
 //
-// The cell keeps nothing for it but interest. At every moment a watch either
-// has a good cache entry, which the cell must invalidate before a change, or a
-// read in flight, which is sent again until it is answered, or waits for a
+// The cell keeps nothing for it but interest. At every moment a watch's entry is
+// either good, and the cell must invalidate it before a change, or has a read
+// under way, which is sent again until it is answered, or waits for a
 // revalidation, which leaves it with one of the two. So no change can
 // pass it by, across failovers too (P9, F4): that follows from P4.
+//
+// The read that an entry makes for its watches is called its poll. It has at most
+// one at a time, however many watches it has.
 type Watch struct {
 	entry *entry
 	tell  func(*Answer, error)
 	last  *Answer // told
-	call  *Call   // in flight, or nil
-	ended bool
+	// polled says that the entry's poll was made after the watch began. Only then
+	// may the watch be given its answer (P4).
+	polled bool
+	ended  bool
 }
+
+// errReplaced cancels a poll in favour of another. No watch is told of it.
+var errReplaced = errors.New("the poll was replaced")
 
 // Watch tells of the present answer under a name, then of each later one that
 // it sees, and last of the error that ends it, if one does.
 func (s *Session) Watch(now clock.Instant, name string, tell func(*Answer, error)) *Watch {
 	s.advance(now)
-	w := &Watch{entry: s.entry(name), tell: tell}
-	w.entry.watches = append(w.entry.watches, w)
-	if a := s.current(s.now, w.entry, false); a != nil {
+	e := s.entry(name)
+	w := &Watch{entry: e, tell: tell}
+	e.watches = append(e.watches, w)
+	switch a := s.current(s.now, e, false); {
+	case a != nil:
 		w.see(a)
-	} else {
-		s.poll(w)
+	case e.poll == nil:
+		s.poll(e)
+	case e.poll.request.Read.Wait: // the master may hold it for as long as a change takes
+		s.Cancel(e.poll, errReplaced)
 	}
 	return w
 }
@@ -42,9 +55,10 @@ func (s *Session) EndWatch(w *Watch, cause error) {
 		return
 	}
 	w.ended = true
-	w.entry.watches = slices.DeleteFunc(w.entry.watches, func(other *Watch) bool { return other == w })
-	if w.call != nil {
-		s.Cancel(w.call, cause)
+	e := w.entry
+	e.watches = slices.DeleteFunc(e.watches, func(other *Watch) bool { return other == w })
+	if len(e.watches) == 0 && e.poll != nil {
+		s.Cancel(e.poll, cause)
 	}
 	w.tell(nil, cause)
 }
@@ -56,34 +70,58 @@ func (w *Watch) see(a *Answer) {
 	}
 }
 
-// poll asks for news, or else for leave to cache again.
-func (s *Session) poll(w *Watch) {
-	e := w.entry
-	w.call = s.read(e, &pb.Read{Wait: w.last != nil}, w.last, nil, func(a *Answer, err error) {
-		defer s.follow(e)
-		if w.call, e.newsBy = nil, 0; err != nil {
-			s.EndWatch(w, err)
-			return
+// poll asks for news, or else for leave to cache again, for all of an entry's watches.
+// The master may hold the answer back only if they have all been told of the same version.
+func (s *Session) poll(e *entry) {
+	known := e.watches[0].last
+	wait := known != nil
+	for _, w := range e.watches {
+		w.polled = true
+		wait = wait && w.last != nil && w.last.Version == known.Version
+	}
+	e.poll = s.read(e, &pb.Read{Wait: wait}, known, &s.calls.polls, func(a *Answer, err error) {
+		e.poll, e.newsBy = nil, 0
+		if !errors.Is(err, errReplaced) {
+			s.tellWatches(e, a, err)
 		}
-		w.see(a)
-		if !s.covered(w) {
-			s.poll(w)
+		if s.needsPoll(e) {
+			s.poll(e)
 		}
+		s.follow(e)
 	})
-	s.begin(w.call)
+	s.begin(e.poll)
+}
+
+// tellWatches passes on the result of a poll. A watch that began after the poll
+// can have its answer only as a cache hit.
+func (s *Session) tellWatches(e *entry, a *Answer, err error) {
+	cached := s.current(s.now, e, false)
+	for _, w := range slices.Clone(e.watches) {
+		switch {
+		case w.polled && err != nil:
+			s.EndWatch(w, err)
+		case w.polled:
+			w.see(a)
+		case cached != nil:
+			w.see(cached)
+		}
+	}
 }
 
 // covered reports whether the cell must tell us before the name differs from what the watch last told.
 func (s *Session) covered(w *Watch) bool {
-	return s.cache.good(w.entry) && w.entry.answer.Version == w.last.Version
+	return w.last != nil && s.cache.good(w.entry) && w.entry.answer.Version == w.last.Version
+}
+
+// needsPoll reports whether an entry has no poll, and a watch that could miss a change without one.
+func (s *Session) needsPoll(e *entry) bool {
+	return e.poll == nil && slices.ContainsFunc(e.watches, func(w *Watch) bool { return !s.covered(w) })
 }
 
 func (s *Session) rewatch(e *entry) {
-	for _, w := range e.watches {
-		if w.call == nil && !s.covered(w) {
-			e.newsBy = s.now.Add(watchWait)
-			s.poll(w)
-		}
+	if s.needsPoll(e) {
+		e.newsBy = s.now.Add(watchWait)
+		s.poll(e)
 	}
 }
 

@@ -46,6 +46,12 @@ func (l Lookup) HasInterest(sess *Session, number uint64) bool {
 	return ok && sess.interests[i].number >= number
 }
 
+// WouldForget reports whether a Forget of that number would remove an interest of the session's.
+func (l Lookup) WouldForget(sess *Session, number uint64) bool {
+	i, ok := sess.findTopic(l.topic)
+	return ok && sess.interests[i].number <= number
+}
+
 // Read answers a read. Whether the answer may be given, or cached, is the master's to say.
 // Contents that have spilled must be fetched first.
 func (s *State) Read(r *pb.Read) *pb.Answer {

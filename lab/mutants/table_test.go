@@ -81,6 +81,8 @@ var table = []mutant{
 
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
 		in("master/read.go", "interest != 0 && found.HasInterest(sess, interest) &&", "interest != 0 &&")},
+	{"C1", "a removal is answered though its interest was added after it", catcher{"master", "TestInterestIsRemovedThoughItWasStillOnItsWay"},
+		in("master/forget.go", "r.proposed && !slices.ContainsFunc(r.forgets, remains)", "r.proposed || slices.ContainsFunc(r.forgets[:0], remains)")},
 	{"C1", "a removal removes any interest", catcher{"state", "TestRemovalSparesALaterInterest"},
 		in("state/interest.go", "ok && sess.interests[i].number <= in.Number {", "ok {")},
 
@@ -162,6 +164,8 @@ var table = []mutant{
 		in("session/revalidate.go", "s.rewatch(e) // F4", "")},
 	{"F4", "a watch is content with a good entry of another version", catcher{"session", "TestWatchHearsWhatAReadFoundWhileItWaitedForRevalidation"},
 		in("session/watch.go", " && w.entry.answer.Version == w.last.Version", "")},
+	{"F4", "a watch is given the answer to a read that was made before it began", catcher{"session", "TestWatchIsNotGivenTheAnswerToAnEarlierRead"},
+		in("session/watch.go", "case w.polled:", "case err == nil:")},
 
 	{"F5", "a declared wait is taken to be over", script("failover_wait"),
 		in("master/wait.go", "now.Add(time.Duration(st.Leases().GetCache()))", "now")},

@@ -89,10 +89,10 @@ func (c *client) send(f *pb.ClientFrame, urgent bool) {
 		f.Acks = nil
 	}
 	c.note("%s sends %v", c.name, f)
-	if len(f.Forgets) > 0 {
-		c.reach(InterestDropped)
-	}
 	for _, r := range f.Requests {
+		if len(r.Forgets) > 0 {
+			c.reach(InterestDropped)
+		}
 		c.sending(r)
 	}
 	c.conn.send(f, urgent)
