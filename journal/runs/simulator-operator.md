@@ -12,7 +12,8 @@ Seeds are those of the commit that added this file, or of drafts shortly before 
 | 1 to 600, first draft | 37 failures to recover: the three faults below, and gaps in what the operator did in the calm |
 | 1 to 30,000, a later draft | 13 failures: one of P13, which was the oracle's mistake, and 12 to recover |
 | 30,001 to 50,000, with the mends | clean |
-| 1 to 50,000, final | clean: 178 simulated hours, 1.7 million faults and 11.8 million checked answers |
+| 1 to 50,000, with the operator complete | clean: 178 simulated hours, 1.7 million faults and 11.8 million checked answers |
+| 1 to 19,500, after the last two faults below were mended, with a fault aimed at each | clean |
 
 A seed took 45 ms of CPU before the change, over the first 1,000, and takes 57 ms now. Both were measured on a busy machine.
 
@@ -46,12 +47,15 @@ For the rules L1, L5, C1 to C8, F1 to F5, A1 to A4, Q1, Q2 and rejoin, at least 
 - Status explained a failed election by the applied membership alone. With a change pending it waited "for a replica with a longer log" for ever.
 - An embedded proxy whose first report came from another cell dropped all its links, or kept that cell's list of members.
 
-Two more came from working out the count of bad disks, not from a seed. Directed tests reproduced both.
+Two more came from working out the count of bad disks, not from a seed. Directed tests reproduced both, and both have been mended.
 
 - A master of three is paused while the cell grows to five, and the other two founders are then rolled back. It wakes, and commits with
-  "every voter" of its own membership. The check against `--members` guarded elections only. No seed has lined this up.
-- A replica is truly vouched for while it is cut off, and a copy of it is started afterwards. Both then count as sure. The simulator's operator
-  starts no copy until the vouched replica has been proven.
+  "every voter" of its own membership. The check against `--members` guarded elections only.
+- A replica is truly vouched for while it is cut off, and a copy of it is started afterwards. Both then counted as sure.
+
+The simulator now aims a fault at each. It catches the mutant that undoes the first mend at seed 64 (two different entries at one index), and the
+one that undoes the second at seed 460 (a second master, after which the cell never recovers). My first two versions of the paused master caught nothing in 1,000
+seeds. In the first, nothing kept news of the later term from it. In the second, one master after another was paused, and the cell seldom grew.
 
 ## Limits that the runs showed
 

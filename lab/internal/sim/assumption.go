@@ -17,7 +17,7 @@ import (
 // a new id. A removed member's bad disk counts until it is stopped.
 //
 // There is one exception, without which a cell that began with one replica could
-// never have a bad disk. A replica takes no part in elections among far fewer
+// never have a bad disk. Until it is proven, a replica has no say among far fewer
 // voters than it was started with, and so does not count in such memberships.
 
 // A holder is what a directory says of whose it is.

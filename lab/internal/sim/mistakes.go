@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/consensus"
 )
@@ -123,8 +124,7 @@ func (w *world) stopStray() {
 
 // startCopy starts a copy of a directory, as it is or was, on another machine. It returns nil if that is not allowed for.
 func (w *world) startCopy(original *replica) *replica {
-	vouched := slices.ContainsFunc(w.named(original.member), func(r *replica) bool { return r.vouched })
-	if vouched || original.disk.spurious { // to vouch is to say that no copy will run
+	if original.disk.spurious {
 		return nil
 	}
 	copied := original.disk.image
@@ -170,6 +170,9 @@ func (w *world) splitAroundCopy() {
 	voters := w.shuffledVoters()
 	if len(voters) < 3 {
 		return
+	}
+	if w.chance(0.3) {
+		w.vouchFor(voters[0])
 	}
 	original, duplicate := voters[0], w.startCopy(voters[0])
 	if duplicate == nil {
@@ -247,6 +250,26 @@ func (w *world) rollBackChange() {
 				w.cutPower()
 			}
 		})
+	})
+}
+
+const sleptThroughGrowth = "master paused while the cell grew"
+
+// sleepThroughGrowth pauses a master of three while the cell grows. As it wakes,
+// the other two go back to when it fell asleep, and can reach only it.
+func (w *world) sleepThroughGrowth(sleeper *replica, then moment) {
+	const sleep = 3 * time.Second
+	w.count(sleptThroughGrowth)
+	sleeper.pause(atOnce, sleep)
+	var deaf []way                // or it would wake to news of a later term
+	for id := range maxMachines { // some of which are yet to be added
+		deaf = append(deaf, way{&machine{id: id}, sleeper.machine})
+	}
+	w.block(deaf, 1)
+	w.follow(sleep-w.upTo(20*ms), func() {
+		w.block(deaf, -1)
+		others := slices.DeleteFunc(w.shuffledVoters(), func(r *replica) bool { return r == sleeper })
+		w.cut(w.isolate(append(w.rollBackTogether(then, others), sleeper)...))
 	})
 }
 

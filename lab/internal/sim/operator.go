@@ -44,9 +44,14 @@ func (w *world) grow() {
 	if w.roll.largest >= w.settings.replicas || w.now >= w.settings.storm {
 		return
 	}
-	w.backUp()
-	w.addMember()
-	w.after(w.upTo(600*ms), w.grow)
+	now := w.backUp()
+	m, ofThree := w.master(), len(w.roll.members) == 3 && w.roll.members.voters() == 3
+	if m != nil && !m.paused && ofThree && w.Faults[sleptThroughGrowth] == 0 && w.chance(0.5) {
+		w.sleepThroughGrowth(m, now)
+	} else if m != nil && !m.paused {
+		w.addMember()
+	}
+	w.after(w.upTo(400*ms), w.grow)
 }
 
 // addMember adds the first name that is free, up to one more than the cell's size.
@@ -168,9 +173,10 @@ func (w *world) remove(member string) {
 	})
 }
 
-// vouch is an operator's word for a disk, and is true.
-func (w *world) vouch() {
-	r := w.someReplica()
+func (w *world) vouch() { w.vouchFor(w.someReplica()) }
+
+// vouchFor is an operator's word for a disk, and is true when it is given.
+func (w *world) vouchFor(r *replica) {
 	r.post(func(now clock.Instant) {
 		if !r.disk.bad && !w.hasEmptyNamesake(r) {
 			err := r.node.Vouch(now)

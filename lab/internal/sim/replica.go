@@ -187,7 +187,7 @@ func (r *replica) observe(status *pb.ReplicaStatus) {
 		r.ledger.inOffice(r, status.Epoch-r.ledger.state.Epoch(0))
 		r.ledger.reveal(status.Applied)
 	}
-	if r.checkCell(); r.disk.bad && takesPart(status) {
+	if r.checkCell(); r.disk.bad && !r.vouched && takesPart(status) {
 		if have := max(r.disk.log.last(), r.disk.store.at.Index); have < r.owed {
 			r.fail("P7", "%s is proven with a disk that ends at %d, though %d was revealed before it started", r.name, have, r.owed)
 		}
