@@ -14,6 +14,9 @@ Seeds are those of the commit that added this file, or of drafts shortly before 
 | 30,001 to 50,000, with the mends | clean |
 | 1 to 50,000, with the operator complete | clean: 178 simulated hours, 1.7 million faults and 11.8 million checked answers |
 | 1 to 19,500, after the last two faults below were mended, with a fault aimed at each | clean |
+| 1 to 8,000, with a handover aimed at lock-delays | clean |
+
+That handover was added because only one seed in a hundred had a lock-delay outlive its master, and a change elsewhere left none among the 300 of `make test`.
 
 A seed took 45 ms of CPU before the change, over the first 1,000, and takes 57 ms now. Both were measured on a busy machine.
 

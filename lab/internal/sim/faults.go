@@ -103,6 +103,13 @@ func (w *world) provoke(r *replica) {
 	})
 }
 
+// interruptLockDelay may change the master just after a lock-delay has begun, which chance seldom does.
+func (w *world) interruptLockDelay() {
+	if w.now < w.settings.storm && w.chance(0.5) {
+		w.after(w.upTo(100*ms), func() { w.handOverTo("") })
+	}
+}
+
 // count notes a fault that has struck. Some that are drawn find nothing to strike.
 func (w *world) count(kind string) { w.Faults[kind]++ }
 

@@ -121,6 +121,7 @@ func (l *ledger) expire(r *replica, token uint64) {
 	l.model.end(token, true)
 	for _, claim := range l.model.claims(func(c *modelClaim) bool { return c.session == token }) {
 		claim.delayFrom = r.reading.at
+		l.interruptLockDelay()
 	}
 }
 
