@@ -546,3 +546,14 @@
 - Found by: an independent review. Tests of fan-out had many clients with one watch each, and the simulator's clients have a few watches and a few names.
   A leaked interest breaks no promise until there are 65,536, and no test counted what the cell held after a client had dropped thousands of entries.
 - Fix: [watch-bounds](watch-bounds.md). Tests: `TestWatchesOfOneNameShareOneRead`, `TestAnswersInFlightFitInTheProxysQueue`, `TestEveryDroppedEntryLosesItsInterest`.
+
+## Revocation was not final
+
+- Symptom: whoever had a proxy's `ticket.key` could open an administrator's session, and kept it after the proxy was revoked. An expired proxy's key worked
+  for good. A revoked administrator's name, issued again, was an administrator.
+- Cause: a resumed connection was checked against the certificate in its ticket, which the forger chooses, and not against the secret that sealed the ticket.
+  The rule "only a client resumes" looked at the kind of connection, and not at the certificate's role. `certs issue` copied the role of a revoked certificate.
+- Found by: an independent review. The test of forged tickets tried the servers' and operators' protocols, and not an administrator on the clients' protocol.
+  The test of a revoked server tried only new connections. No test let a server expire, or issued a name after revoking it.
+- Tests: `TestAForgedTicketMakesNoAdministrator`, `TestRevokingAProxyEndsWhatWasForgedWithItsKeys`, `TestAnExpiredProxyForgesNoTicket`,
+  `TestARevokedNameLosesItsRole`. [revocation.md](revocation.md) has the design.

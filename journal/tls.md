@@ -43,6 +43,7 @@ default 8 threads and full handshakes, the slowest ping was 13 and 20 ms in two 
 Keys could come from the master, or be derived from a secret that the servers are given. Deriving needs no protocol, and works
 while there is no master. Its price is that whoever has the secret can forge a ticket in any name, so a proxy could have become
 a replica. Hence a resumed connection is only a client's, and revoking a server makes a new secret.
+That was not enough: see [revocation.md](revocation.md).
 
 ## Certificates
 

@@ -84,7 +84,8 @@ func (c *certsCommand) issue() *cobra.Command {
 		Long: `Make credentials for new holders, or renew those of old ones.
 
 NAME is the principal, as ACLs and logs know it. A renewal keeps the role and hosts, and
-leaves the earlier certificate good until it expires or is revoked.`,
+leaves the earlier certificate good until it expires or is revoked. A name whose
+latest certificate is revoked starts afresh: it is a client, unless --role says otherwise.`,
 		Example: `  bastion certs issue scheduler
   bastion certs issue p1 --role proxy --host 10.0.1.1,p1.example.net`,
 		Args: cobra.MinimumNArgs(1),

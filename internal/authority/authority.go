@@ -34,6 +34,9 @@ const (
 	ownLife = 10 * DefaultLife
 	skew    = time.Hour // a certificate is good at once on a machine whose clock is behind
 	home    = "authority"
+	// seedFile holds the ticket secret that does not expire, from which each
+	// server's is derived. It never leaves the authority's directory.
+	seedFile = "ticket.seed"
 )
 
 // An Authority issues and revokes the certificates of one cell.
@@ -62,7 +65,7 @@ func Create(dir, cell string) (*Authority, error) {
 	}
 	err = write(own, map[string][]byte{
 		trust.CertificateFile: cert, trust.KeyFile: key,
-		trust.AuthorityFile: cert, trust.RevokedFile: nil, trust.TicketFile: newTicketSecret(),
+		trust.AuthorityFile: cert, trust.RevokedFile: nil, seedFile: newTicketSeed(),
 	})
 	if err != nil {
 		return nil, err
@@ -87,7 +90,7 @@ func (a *Authority) own(file string) string { return filepath.Join(a.dir, home, 
 func (a *Authority) Dir(name string) string { return filepath.Join(a.dir, name) }
 
 // A Request asks for a certificate. A Role or Hosts left empty are those of the
-// name's latest certificate. Failing that the role is "client".
+// name's latest certificate, unless that is revoked. Failing that the role is "client".
 type Request struct {
 	Role, Name string
 	// Hosts are a server's names and IP addresses. Only callers of its HTTP port look at them.
@@ -98,7 +101,11 @@ type Request struct {
 // Issue writes a holder's credentials, with a new key. A certificate that it
 // had stays good until it expires or is revoked.
 func (a *Authority) Issue(r Request) (Issued, error) {
-	if latest, err := os.ReadFile(filepath.Join(a.Dir(r.Name), trust.CertificateFile)); err == nil {
+	revoked, err := a.revoked()
+	if err != nil {
+		return Issued{}, err
+	}
+	if latest, ok := a.latest(r.Name); ok && !revoked[latest.Serial] {
 		r.inherit(latest)
 	}
 	id, err := trust.NewIdentity(a.pair.Leaf.Subject.Organization[0], cmp.Or(r.Role, "client"), r.Name)
@@ -116,15 +123,24 @@ func (a *Authority) Issue(r Request) (Issued, error) {
 	if err != nil {
 		return Issued{}, err
 	}
-	return issued, errors.Join(a.share(id), write(a.Dir(id.Name), map[string][]byte{trust.CertificateFile: cert, trust.KeyFile: key}))
+	pair := map[string][]byte{trust.CertificateFile: cert, trust.KeyFile: key}
+	return issued, errors.Join(a.shareLists(id.Name), a.shareSecret(issued), write(a.Dir(id.Name), pair))
 }
 
-func (r *Request) inherit(certPEM []byte) {
-	if before, err := describe(certPEM); err == nil {
-		r.Role = cmp.Or(r.Role, strings.ToLower(before.Role.String()))
-		if len(r.Hosts) == 0 {
-			r.Hosts = before.hosts
-		}
+// latest describes the certificate in a holder's directory, if it has one.
+func (a *Authority) latest(name string) (Issued, bool) {
+	text, err := os.ReadFile(filepath.Join(a.Dir(name), trust.CertificateFile))
+	if err != nil {
+		return Issued{}, false
+	}
+	issued, err := describe(text)
+	return issued, err == nil
+}
+
+func (r *Request) inherit(before Issued) {
+	r.Role = cmp.Or(r.Role, strings.ToLower(before.Role.String()))
+	if len(r.Hosts) == 0 {
+		r.Hosts = before.hosts
 	}
 }
 
@@ -168,7 +184,7 @@ func sign(template *x509.Certificate, signer *tls.Certificate) (certPEM, keyPEM 
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), err
 }
 
-func newTicketSecret() []byte { return []byte(rand.Text() + rand.Text() + "\n") }
+func newTicketSeed() []byte { return []byte(rand.Text() + rand.Text() + "\n") }
 
 // write replaces each file in one step, since a running server may be reading
 // it. Only their owner can read them.

@@ -50,8 +50,17 @@ func (a *Authority) record(certPEM []byte) (Issued, error) {
 // List returns the register, by name.
 func (a *Authority) List() ([]Issued, error) { return a.list("*") }
 
+// revoked returns the serial numbers that have been revoked.
+func (a *Authority) revoked() (map[string]bool, error) {
+	text, err := os.ReadFile(a.own(trust.RevokedFile))
+	if err != nil {
+		return nil, err
+	}
+	return trust.ParseRevoked(string(text))
+}
+
 func (a *Authority) list(name string) (list []Issued, err error) {
-	revoked, err := os.ReadFile(a.own(trust.RevokedFile))
+	revoked, err := a.revoked()
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +75,7 @@ func (a *Authority) list(name string) (list []Issued, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", filepath.Join(a.own(registerDir), file), err)
 		}
-		issued.Revoked = strings.Contains(string(revoked), issued.Serial)
+		issued.Revoked = revoked[issued.Serial]
 		list = append(list, issued)
 	}
 	return list, err
@@ -105,7 +114,7 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 			lines = fmt.Appendf(lines, "%s %v\n", issued.Serial, issued.Identity)
 		}
 		if issued.IsServer() { // with the old secret it could forge any client's ticket
-			changes[trust.TicketFile] = newTicketSecret()
+			changes[seedFile] = newTicketSeed()
 		}
 	}
 	changes[trust.RevokedFile] = lines
@@ -115,27 +124,50 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 	return list, a.Share()
 }
 
-// Share copies the authorities, the revocations and the ticket secret into the
-// directory of each holder whose certificate is not revoked.
+// Share copies the authorities and the revocations into the directory of each
+// holder that has a certificate which is not revoked. A server also gets a ticket
+// secret, unless the certificate in its directory is revoked.
 func (a *Authority) Share() error {
 	list, err := a.List()
 	for _, issued := range list {
-		if _, gone := os.Stat(a.Dir(issued.Name)); gone == nil && !issued.Revoked {
-			err = errors.Join(err, a.share(issued.Identity))
+		if _, gone := os.Stat(a.Dir(issued.Name)); gone != nil || issued.Revoked {
+			continue
 		}
+		if latest, _ := a.latest(issued.Name); latest.Serial == issued.Serial {
+			err = errors.Join(err, a.shareSecret(issued))
+		}
+		err = errors.Join(err, a.shareLists(issued.Name))
 	}
 	return err
 }
 
-func (a *Authority) share(with trust.Identity) (err error) {
+func (a *Authority) shareLists(name string) (err error) {
 	files := map[string][]byte{trust.AuthorityFile: nil, trust.RevokedFile: nil}
-	if with.IsServer() {
-		files[trust.TicketFile] = nil
-	}
-	for name := range files {
-		if files[name], err = os.ReadFile(a.own(name)); err != nil {
+	for file := range files {
+		if files[file], err = os.ReadFile(a.own(file)); err != nil {
 			return err
 		}
 	}
-	return write(a.Dir(with.Name), files)
+	return write(a.Dir(name), files)
+}
+
+// shareSecret gives a server a ticket secret that expires before its certificate.
+func (a *Authority) shareSecret(with Issued) error {
+	if !with.IsServer() {
+		return nil
+	}
+	seed, err := os.ReadFile(a.own(seedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		// Earlier releases kept no seed, and gave every server the secret that they did keep.
+		seed = newTicketSeed()
+		err = write(filepath.Join(a.dir, home), map[string][]byte{seedFile: seed})
+	}
+	if err != nil {
+		return err
+	}
+	secret, err := trust.ParseTicketSecret(string(seed))
+	if err != nil {
+		return fmt.Errorf("%s: %w", a.own(seedFile), err)
+	}
+	return write(a.Dir(with.Name), map[string][]byte{trust.TicketFile: secret.Until(with.Expires).Encode()})
 }

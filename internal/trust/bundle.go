@@ -21,7 +21,7 @@ const (
 	CertificateFile = "tls.crt"    // the holder's certificate, and any intermediates
 	KeyFile         = "tls.key"    // its private key
 	RevokedFile     = "revoked"    // a serial number in hex at the start of each line
-	TicketFile      = "ticket.key" // a secret that the cell's servers share
+	TicketFile      = "ticket.key" // a server's TicketSecret
 )
 
 // files are a directory's contents, by name.
@@ -49,6 +49,8 @@ type bundle struct {
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
 	revoked     map[string]bool
+	secret      TicketSecret // zero, and so expired, if there is no TicketFile
+	secretID    secretID
 }
 
 func parseBundle(f files) (b *bundle, err error) {
@@ -59,11 +61,14 @@ func parseBundle(f files) (b *bundle, err error) {
 	for _, authority := range b.authorities {
 		b.pool.AddCert(authority)
 	}
-	if b.revoked, err = parseRevoked(f[RevokedFile]); err != nil {
+	if b.revoked, err = ParseRevoked(f[RevokedFile]); err != nil {
 		return nil, fmt.Errorf("%s: %w", RevokedFile, err)
 	}
-	if n := len(f[TicketFile]); n != 0 && n < minTicketSecret {
-		return nil, fmt.Errorf("%s must hold at least %d random bytes", TicketFile, minTicketSecret)
+	if text := f[TicketFile]; text != "" {
+		if b.secret, err = ParseTicketSecret(text); err != nil {
+			return nil, fmt.Errorf("%s: %w", TicketFile, err)
+		}
+		b.secretID = b.secret.id()
 	}
 	if err := b.parseOwn(); err != nil {
 		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
@@ -106,7 +111,8 @@ func ParseCertificates(text string) (certs []*x509.Certificate, err error) {
 	return certs, nil
 }
 
-func parseRevoked(text string) (map[string]bool, error) {
+// ParseRevoked reads a RevokedFile, and returns its serial numbers as Serial spells them.
+func ParseRevoked(text string) (map[string]bool, error) {
 	revoked := map[string]bool{}
 	for line := range strings.Lines(text) {
 		fields := strings.Fields(line)

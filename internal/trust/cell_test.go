@@ -2,6 +2,7 @@ package trust_test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -79,9 +80,10 @@ func (c cell) write(name, file, text string) {
 }
 
 type server struct {
-	addr string
-	mu   sync.Mutex
-	log  strings.Builder
+	addr  string
+	creds *trust.Credentials
+	mu    sync.Mutex
+	log   strings.Builder
 }
 
 func (s *server) Write(p []byte) (int, error) {
@@ -103,7 +105,7 @@ func (c cell) serve(name string) *server {
 	creds := c.load("proxy", name)
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	must(c.t, err)
-	s := &server{addr: tcp.Addr().String()}
+	s := &server{addr: tcp.Addr().String(), creds: creds}
 	log := slog.New(slog.NewTextHandler(s, nil))
 	l := creds.Listener(tcp, trust.Port{Log: log})
 	var running sync.WaitGroup
@@ -112,7 +114,7 @@ func (c cell) serve(name string) *server {
 		for nc, err := l.Accept(); err == nil; nc, err = l.Accept() {
 			running.Go(func() {
 				defer nc.Close()
-				peer, resumed := trust.PeerOf(nc)
+				peer, resumed := trust.PeerOf(nc), nc.(*tls.Conn).ConnectionState().DidResume
 				fmt.Fprintf(nc, "%s,resumed=%v\n", peer.Name, resumed)
 				io.Copy(io.Discard, nc)
 			})
@@ -150,7 +152,12 @@ func (s *server) want(t *testing.T, dial trust.Dialer, want string) net.Conn {
 
 func wantClosed(t *testing.T, nc net.Conn) {
 	t.Helper()
-	nc.SetReadDeadline(time.Now().Add(time.Minute))
+	wantClosedWithin(t, nc, time.Minute)
+}
+
+func wantClosedWithin(t *testing.T, nc net.Conn, timeout time.Duration) {
+	t.Helper()
+	nc.SetReadDeadline(time.Now().Add(timeout))
 	if _, err := nc.Read(make([]byte, 1)); err == nil || os.IsTimeout(err) {
 		t.Fatalf("the connection is still open: %v", err)
 	}

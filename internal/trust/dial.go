@@ -15,8 +15,8 @@ import (
 // A Dialer opens a connection to an address.
 type Dialer = func(ctx context.Context, addr string) (net.Conn, error)
 
-// ClientDialer puts one client's connections in TLS, unless c is nil. Each
-// resumes the last, whichever of the cell's servers it reaches.
+// ClientDialer puts one client's connections in TLS, unless c is nil. With
+// the client role, each resumes the last, whichever of the cell's servers it reaches.
 func (c *Credentials) ClientDialer(dial Dialer) Dialer {
 	if c == nil {
 		return dial
@@ -44,7 +44,7 @@ func (c *Credentials) ServerDialer(dial Dialer) Dialer {
 		cfg.NextProtos = []string{serverProtocol}
 		conn, peer, err := b.dial(ctx, dial, addr, cfg)
 		if err == nil {
-			c.open.add(conn.(*tls.Conn), peer)
+			c.open.add(conn.(*tls.Conn), peer, nil)
 		}
 		return conn, err
 	}
@@ -100,16 +100,15 @@ func Explain(err error) error {
 }
 
 // PeerOf returns who is at the other end of a connection that this package
-// made or accepted, and whether only a ticket says so. In the clear it is nil.
-func PeerOf(nc net.Conn) (peer *pb.Principal, resumed bool) {
+// made or accepted. In the clear it is nil.
+func PeerOf(nc net.Conn) *pb.Principal {
 	conn, ok := nc.(*tls.Conn)
 	if !ok {
-		return nil, false
+		return nil
 	}
-	state := conn.ConnectionState()
-	id, err := IdentityOf(state.PeerCertificates[0])
+	id, err := IdentityOf(conn.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		panic("trust: a connection was admitted without an identity")
 	}
-	return id.Principal(), state.DidResume
+	return id.Principal()
 }

@@ -39,8 +39,15 @@ func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
 
 func TestTicketKeysRotate(t *testing.T) {
 	const today = 20000
+	keys := func(word string, on int64) [][32]byte {
+		secret, err := ParseTicketSecret(strings.Repeat(word, minTicketSecret))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return secret.Keys(time.Unix(0, 0).Add(time.Duration(on) * day))
+	}
 	opens := func(secret string, sealedOn int64) bool {
-		return slices.Contains(ticketKeys("secret", today), ticketKeys(secret, sealedOn)[0])
+		return slices.Contains(keys("secret", today), keys(secret, sealedOn)[0])
 	}
 	for age := int64(-2); age <= 8; age++ {
 		if want := age >= -1 && age <= 7; opens("secret", today-age) != want {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -111,6 +112,9 @@ func (l *listener) accept() {
 
 // shake reports whether the connection was handed to Accept.
 func (l *listener) shake(nc net.Conn, cfg *tls.Config) bool {
+	// Read before the handshake: if the ticket secret is replaced meanwhile, the
+	// connection must count as resumed under the old one.
+	b, _ := l.creds.current()
 	paced := &pacedConn{Conn: nc}
 	conn := tls.Server(paced, cfg)
 	stop := context.AfterFunc(l.ctx, func() { _ = nc.Close() })
@@ -124,8 +128,10 @@ func (l *listener) shake(nc net.Conn, cfg *tls.Config) bool {
 	if !stop() || conn.SetDeadline(time.Time{}) != nil {
 		return false
 	}
-	if chains := conn.ConnectionState().VerifiedChains; len(chains) > 0 {
-		l.creds.open.add(conn, chains[0])
+	if state := conn.ConnectionState(); state.DidResume {
+		l.creds.open.add(conn, state.VerifiedChains[0], newResumption(b))
+	} else if len(state.VerifiedChains) > 0 {
+		l.creds.open.add(conn, state.VerifiedChains[0], nil)
 	}
 	select {
 	case l.ready <- conn:
@@ -164,27 +170,35 @@ func (l *listener) currentConfig() *tls.Config {
 	b, _ := l.creds.current()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if today := dayOf(time.Now()); b != l.bundle || today != l.day {
-		l.config, l.bundle, l.day = b.serverConfig(l.port.Web, today), b, today
+	if now := time.Now(); b != l.bundle || dayOf(now) != l.day {
+		l.config, l.bundle, l.day = b.serverConfig(l.port.Web, now), b, dayOf(now)
 	}
 	return l.config
 }
 
-func (b *bundle) serverConfig(web bool, today int64) *tls.Config {
+func (b *bundle) serverConfig(web bool, now time.Time) *tls.Config {
 	cfg := b.config()
 	cfg.ClientCAs, cfg.ClientAuth = b.pool, tls.RequireAndVerifyClientCert
-	cfg.VerifyConnection = func(state tls.ConnectionState) (err error) {
-		if len(state.VerifiedChains) > 0 {
-			_, err = b.admit(state.VerifiedChains[0])
-		}
-		return err
-	}
+	cfg.VerifyConnection = b.verifyCaller
 	if web {
 		cfg.ClientAuth, cfg.NextProtos = tls.VerifyClientCertIfGiven, []string{"h2", "http/1.1"}
 	}
-	secret := b.files[TicketFile]
-	if cfg.SessionTicketsDisabled = web || secret == ""; !cfg.SessionTicketsDisabled {
-		cfg.SetSessionTicketKeys(ticketKeys(secret, today))
+	keys := b.secret.Keys(now)
+	cfg.SessionTicketsDisabled = web || len(keys) == 0
+	if !cfg.SessionTicketsDisabled {
+		enableTickets(cfg, keys)
 	}
 	return cfg
+}
+
+// verifyCaller runs in every handshake, full or resumed.
+func (b *bundle) verifyCaller(state tls.ConnectionState) error {
+	if len(state.VerifiedChains) == 0 {
+		return nil // a caller of a web port that has shown no certificate
+	}
+	id, err := b.admit(state.VerifiedChains[0])
+	if err == nil && state.DidResume && !mayResume(id) {
+		return fmt.Errorf("%v: %w", id, errForgedTicket)
+	}
+	return err
 }

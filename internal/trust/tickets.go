@@ -1,41 +1,62 @@
 package trust
 
-// A ticket lets a client skip both ends' signatures when it connects again. It
-// matters when a proxy is lost, so it must be good at every other: the servers
-// derive each day's key from a secret that they share, and need not talk.
+// A TLS session ticket lets a client skip both ends' signatures when it connects
+// again. It matters when a proxy is lost, so it must be good at every other: the
+// servers derive each day's key from a secret that they share (secret.go).
 //
-// Whoever has that secret can forge a ticket in any name. So a resumed
-// connection is only ever a client's, for whom a proxy may speak anyway.
+// Whoever has that secret can forge a ticket in any name, and every proxy has it.
+// So a ticket must give no more than a proxy has, and for no longer:
+//
+//   - Only a certificate with the client role resumes a session.
+//   - A resumed connection is closed when the secret is replaced, as it is
+//     whenever a server is revoked.
+//   - A server's secret expires before its certificate does, and a resumed
+//     connection has a limited life.
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/tls"
-	"fmt"
+	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	minTicketSecret = 32
-	ticketDays      = 7 // the longest that TLS allows
+var (
+	errForgedTicket   = errors.New("only a client may resume a TLS session, so this ticket is forged; a server's ticket.key may have been stolen")
+	errSecretReplaced = errors.New("it was resumed under a ticket secret that has been replaced")
 )
 
-func dayOf(t time.Time) int64 { return t.Unix() / (24 * 60 * 60) }
+func mayResume(id Identity) bool { return id.Role == pb.Principal_CLIENT }
 
-// ticketKeys returns the day's key, which seals, and then the others that open.
-// Tomorrow's is among them, for another server's clock may be ahead.
-func ticketKeys(secret string, today int64) [][32]byte {
-	key := func(day int64) [32]byte {
-		mac := hmac.New(sha256.New, []byte(secret))
-		fmt.Fprint(mac, "bastion ticket key ", day)
-		return [32]byte(mac.Sum(nil))
+// enableTickets makes a server's configuration issue and accept tickets.
+func enableTickets(cfg *tls.Config, keys [][32]byte) {
+	cfg.SetSessionTicketKeys(keys)
+	cfg.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		id, err := IdentityOf(state.PeerCertificates[0])
+		if err != nil {
+			return nil, err
+		}
+		if !mayResume(id) {
+			// Package tls must send something. No key opens this, so a caller
+			// that presents it gets a full handshake.
+			return []byte{0}, nil
+		}
+		return cfg.EncryptTicket(state, session)
 	}
-	var keys [][32]byte
-	for day := today; day >= today-ticketDays; day-- {
-		keys = append(keys, key(day))
-	}
-	return append(keys, key(today+1))
+}
+
+// A resumption records what a resumed connection depends on.
+type resumption struct {
+	secret secretID
+	ends   time.Time
+}
+
+// newResumption draws the connection's end at random from its last day, so that
+// clients that arrived together do not all connect again together.
+func newResumption(b *bundle) *resumption {
+	return &resumption{b.secretID, time.Now().Add(resumedDays*day - rand.N(day))}
 }
 
 // A wallet holds one client's ticket. New credentials void it: it stands for

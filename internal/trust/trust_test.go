@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/authority"
 	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/trust"
 )
 
@@ -64,6 +65,21 @@ func TestARevokedServerIsShunnedAndItsTicketsAreVoid(t *testing.T) {
 	wantError(t, err, "revoked")
 	expect.Eventually(t, "the other server reloads", p2.logged("reloaded"))
 	p2.want(t, unaware, "bob,resumed=false")
+}
+
+func TestARevokedNameLosesItsRole(t *testing.T) {
+	c := newCell(t)
+	for _, role := range []string{"admin", "proxy", "replica"} {
+		first := c.issue(role, role, time.Hour)
+		if renewed := c.issue("", role, time.Hour); renewed.Role != first.Role {
+			t.Errorf("%v was renewed as %v", first.Identity, renewed.Identity)
+		}
+		_, err := c.Revoke(role)
+		must(t, err)
+		if again := c.issue("", role, time.Hour); again.Role != pb.Principal_CLIENT {
+			t.Errorf("%v was revoked, and issued again as %v", first.Identity, again.Identity)
+		}
+	}
 }
 
 func TestAConnectionEndsWithItsCertificateAndARenewalCarriesOn(t *testing.T) {

@@ -19,36 +19,54 @@ type openConns struct {
 }
 
 type openConn struct {
-	conn weak.Pointer[tls.Conn]
-	peer chain
+	conn    weak.Pointer[tls.Conn]
+	peer    chain
+	resumed *resumption // nil after a full handshake
 }
 
-func (o *openConns) add(conn *tls.Conn, peer chain) {
+func (o *openConns) add(conn *tls.Conn, peer chain, resumed *resumption) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.conns) == cap(o.conns) {
 		o.conns = slices.DeleteFunc(o.conns, func(c openConn) bool { return c.conn.Value() == nil })
 		o.conns = slices.Grow(o.conns, len(o.conns))
 	}
-	o.conns = append(o.conns, openConn{weak.Make(conn), peer})
+	o.conns = append(o.conns, openConn{weak.Make(conn), peer, resumed})
 }
 
-// review closes the connections that b would no longer admit.
-func (o *openConns) review(b *bundle, refusals *Refusals) {
-	now := time.Now()
+// review closes the connections that b would no longer admit, and the resumed
+// ones that have reached their end.
+func (o *openConns) review(b *bundle, now time.Time, refusals *Refusals) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.conns = slices.DeleteFunc(o.conns, func(c openConn) bool {
-		err := b.stillGood(c.peer, now)
+		if c.resumed != nil && now.After(c.resumed.ends) {
+			c.close() // this is routine, and so is not logged
+			return true
+		}
+		err := c.stillGood(b, now)
 		if err == nil {
 			return false
 		}
-		if conn := c.conn.Value(); conn != nil && conn.NetConn().Close() == nil {
+		if c.close() {
 			id, _ := IdentityOf(c.peer[0]) // it was admitted
 			refusals.Log("who", id.String(), "error", fmt.Errorf("connection closed: %w", err))
 		}
 		return true
 	})
+}
+
+func (c openConn) stillGood(b *bundle, now time.Time) error {
+	if c.resumed != nil && c.resumed.secret != b.secretID {
+		return errSecretReplaced
+	}
+	return b.stillGood(c.peer, now)
+}
+
+// close reports whether the connection was still open.
+func (c openConn) close() bool {
+	conn := c.conn.Value()
+	return conn != nil && conn.NetConn().Close() == nil
 }
 
 // Watch keeps a server's connections to the same rules as new ones, until ctx
@@ -66,7 +84,7 @@ func (c *Credentials) Watch(ctx context.Context, log *slog.Logger) {
 	for {
 		b, trouble := c.current()
 		news.update(b, trouble)
-		c.open.review(b, refusals)
+		c.open.review(b, time.Now(), refusals)
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +77,8 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 	case err != nil:
 		return nil, err
 	default:
-		if welcome.Error = cmp.Or(agreeVersion(hello), identify(nc, hello)); welcome.Error == nil {
+		identify(nc, hello)
+		if welcome.Error = agreeVersion(hello); welcome.Error == nil {
 			welcome = decide(hello)
 			welcome.Version = hello.Version
 		}

@@ -16,13 +16,8 @@ func Secure(l net.Listener, creds *trust.Credentials, log *slog.Logger) net.List
 }
 
 // identify settles who a caller is. In the clear it is whoever it says.
-func identify(nc net.Conn, hello *pb.Hello) *pb.Error {
-	certified, resumed := trust.PeerOf(nc)
-	hello.Principal = cmp.Or(certified, hello.Principal, Anonymous)
-	if resumed && hello.Role != pb.Hello_CLIENT { // any proxy can forge a ticket
-		return pb.Errorf(pb.Code_PERMISSION, "only a client may resume a TLS session; make a full handshake")
-	}
-	return nil
+func identify(nc net.Conn, hello *pb.Hello) {
+	hello.Principal = cmp.Or(trust.PeerOf(nc), hello.Principal, Anonymous)
 }
 
 // checkReplica refuses an answer from any but the replica that was called.
@@ -30,7 +25,7 @@ func checkReplica(nc net.Conn, welcome *pb.Welcome, to *pb.Address) error {
 	if welcome.Replica != to.Name {
 		return pb.Errorf(pb.Code_INVALID, "%s is replica %q, not %q; check the list of members", to.Addr, welcome.Replica, to.Name)
 	}
-	if peer, _ := trust.PeerOf(nc); peer != nil && (peer.Role != pb.Principal_REPLICA || peer.Name != to.Name) {
+	if peer := trust.PeerOf(nc); peer != nil && (peer.Role != pb.Principal_REPLICA || peer.Name != to.Name) {
 		return pb.Errorf(pb.Code_PERMISSION, "%s says that it is replica %q, but its certificate is that of %v %q", to.Addr, to.Name, peer.Role, peer.Name)
 	}
 	return nil

@@ -305,6 +305,17 @@ var table = []mutant{
 	{"V4", "a restart forgets a dispute", catcher{"replica", "TestDisputeOutlivesARestart"},
 		in("replica/halt.go", "if !disputed || err != nil {", "if !disputed || err == nil {")},
 
+	{"revocation", "a ticket can make an administrator", catcher{"trust", "TestAForgedTicketMakesNoAdministrator"},
+		in("trust/listen.go", "state.DidResume && !mayResume(id)", "false")},
+	{"revocation", "a resumed connection outlasts its ticket secret", catcher{"trust", "TestRevokingAServerClosesResumedConnections"},
+		in("trust/watch.go", "c.resumed.secret != b.secretID", "false")},
+	{"revocation", "a resumed connection lasts for ever", catcher{"trust", "TestAResumedConnectionLastsOneToTwoDays"},
+		in("trust/watch.go", "now.After(c.resumed.ends)", "false")},
+	{"revocation", "a server's ticket secret lasts a day too long", catcher{"trust", "TestAServersTicketKeysAreRetiredTwoDaysBeforeItExpires"},
+		in("trust/secret.go", "dayOf(expires) - 1 - ", "dayOf(expires) - ")},
+	{"revocation", "a revoked name keeps its role", catcher{"trust", "TestARevokedNameLosesItsRole"},
+		in("authority/authority.go", "ok && !revoked[latest.Serial]", "ok || len(revoked) < 0")},
+
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
 		in("consensus/restart.go", "if disk.lost() {", "if n.standing, n.proof = vouched, (admission{index: 1, term: maxCounter}); disk.lost() {")},
 	{"rejoin", "a replica with a damaged disk does not count as lost", catcher{"consensus", "TestDamageIsRememberedUntilMended"},

@@ -71,21 +71,6 @@ func TestOnlyTheReplicaThatWasCalledMayAnswer(t *testing.T) {
 	wantForbidden(t, "a proxy of that name", call(sound("proxy", "r1")))
 }
 
-// A proxy has the ticket secret, and so could make the ticket that is here honestly come by.
-func TestATicketMakesNobodyAServerOrAnOperator(t *testing.T) {
-	for part, role := range map[pb.Hello_Role]string{pb.Hello_PEER: "replica", pb.Hello_SNAPSHOT: "replica", pb.Hello_PROXY: "proxy", pb.Hello_ADMIN: "admin"} {
-		c := showing("", sound(role, "r9"))
-		c.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
-		must(c.greet(t, servers[0].Addr, &pb.Hello{Role: part, Replica: "r9"}))
-		wantForbidden(t, part.String(), errOf(c.greet(t, servers[0].Addr, &pb.Hello{Role: part, Replica: "r9"})))
-		for _, server := range servers {
-			if nc := must(c.greet(t, server.Addr, &pb.Hello{})); !nc.(*tls.Conn).ConnectionState().DidResume {
-				t.Errorf("a client did not resume at %s", server.Name)
-			}
-		}
-	}
-}
-
 func TestAdministrationIsForAdministratorsAndIsLogged(t *testing.T) {
 	mallory, root := newHolder("client", "mallory"), newHolder("admin", "root")
 	operator := func(c caller) admin.Cell {
