@@ -19,6 +19,20 @@ type Entry struct {
 	// Data is what was proposed, or nil in an entry of consensus's own. It may
 	// be kept, but must not be changed.
 	Data []byte
+
+	members membership
+}
+
+// Voters returns the names of those who were voters at this entry. By the time that it is
+// handed out, Node.Position may be past later changes.
+func (e Entry) Voters() []string {
+	var names []string
+	for _, m := range e.members {
+		if !m.Learner {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // The first byte of a normal entry says what the rest is. An entry with no

@@ -458,3 +458,24 @@ func TestVouchCoversAnAdmissionThatTheDiskNeverGot(t *testing.T) {
 	c.check(r.node.Vouch(r.clock()))
 	c.settle()
 }
+
+// As above, but the word is given before the holder of that admission is up, and so cannot cover it.
+func TestStatusAsksAgainForAVouchThatCameTooEarly(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	r, holder := rest[0], rest[2]
+	c.split(master, r, holder)
+	c.hold(func(m *pb.PeerMessage) bool { return m.To == r.name && m.Kind == pb.PeerMessage_APPEND })
+	r.restartWith(r.disk)
+	c.await("another holds the admission", func() bool { return holder.node.electorate.admissions[founderID(r.name)].run == r.node.run })
+	c.run(10 * time.Millisecond) // it is synced
+	c.intercept = nil
+	c.crash(c.replicas...)
+	c.heal()
+	for _, survivor := range []*replica{r, holder, rest[3]} {
+		survivor.start()
+		c.check(survivor.node.Vouch(survivor.clock()))
+	}
+	c.await("status asks for another vouch", func() bool { return strings.HasPrefix(holder.status().Detail, r.name+" was vouched for before") })
+	c.check(r.node.Vouch(r.clock()))
+	c.settle()
+}

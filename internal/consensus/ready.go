@@ -110,7 +110,7 @@ func (n *Node) applyEntry(now clock.Instant, e *raftpb.Entry) {
 	at, data, err := before.after(e)
 	must(err) // entries are checked as they arrive
 	n.position = at
-	n.out.Committed = append(n.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data})
+	n.out.Committed = append(n.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data, members: at.members})
 	if n.master != nil && at.Term == n.master.term {
 		n.extendLease(before, at)
 	}

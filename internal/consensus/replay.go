@@ -10,5 +10,5 @@ func (p Position) Cell() uint64 { return p.founding.cell() }
 // it out once committed. Whether it was committed, the log alone cannot tell.
 func (p Position) Replay(e *raftpb.Entry) (Position, Entry, error) {
 	next, data, err := p.after(e)
-	return next, Entry{Index: next.Index, Term: next.Term, Data: data}, err
+	return next, Entry{Index: next.Index, Term: next.Term, Data: data, members: next.members}, err
 }

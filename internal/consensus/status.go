@@ -150,6 +150,9 @@ func (n *Node) explain(e *election) string {
 		case n.electorate.isSuspect(vote.Listed):
 			return fmt.Sprintf("%s is told by --members of more members than this disk lists, so the disks may be old copies: "+
 				"waiting for a master; if the cell really is that small, correct --members or run 'bastion vouch'", m.Name)
+		case vote.Standing == vouched && n.electorate.admitsAnotherSince(m, claimOf(vote).proof):
+			return fmt.Sprintf("%s was vouched for before it had heard of another run of it: "+
+				"if no copy of its directory is running, vouch for it again", m.Name)
 		case vote.Standing != lost:
 			usable++
 		}

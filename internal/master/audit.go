@@ -1,11 +1,11 @@
 package master
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 // At this pace the audits go round 2 GB in half a million files in ten minutes.
@@ -32,17 +32,27 @@ func (m *Master) ProposeAudit(now clock.Instant, appendToLog func(data []byte) b
 	}
 }
 
-// AuditsOfSessions returns about how many audits it takes to go round a state's sessions.
-func AuditsOfSessions(s *state.State) int { return len(s.Slots())/auditSessions + 1 }
-
 func (m *Master) nextAudit() *pb.Audit {
 	m.auditAt = m.now.Add(auditEvery)
-	a, slots := &pb.Audit{}, m.state.Slots()
-	for left, lanes := min(auditSessions, len(slots)), 0; left > 0 && lanes < auditLanes; left-- {
-		if m.auditSlot = (m.auditSlot + 1) % len(slots); slots[m.auditSlot] != nil {
-			a.Sessions = append(a.Sessions, slots[m.auditSlot].Token)
-			lanes += slots[m.auditSlot].Lanes()
+	tokens := m.nextSessionsToAudit()
+	if len(tokens) == 0 {
+		m.auditedSession = math.MaxUint64
+		tokens = m.nextSessionsToAudit()
+	}
+	return &pb.Audit{Sessions: tokens}
+}
+
+// nextSessionsToAudit goes by ID, an order that all replicas share, so that a successor can carry
+// on. It goes from new to old, so that a stream of new sessions cannot keep it from the rest.
+func (m *Master) nextSessionsToAudit() (tokens []uint64) {
+	lanes := 0
+	for sess := range m.state.SessionsBefore(m.auditedSession) {
+		tokens = append(tokens, sess.Token)
+		lanes += sess.Lanes()
+		m.auditedSession = sess.ID
+		if len(tokens) == auditSessions || lanes >= auditLanes {
+			break
 		}
 	}
-	return a
+	return tokens
 }

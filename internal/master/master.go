@@ -57,8 +57,8 @@ type Master struct {
 	encoding             []byte // of the last
 	spareReads           []read // room for the next that has any
 
-	auditAt   clock.Instant
-	auditSlot int
+	auditAt        clock.Instant
+	auditedSession uint64 // the ID of the last
 
 	logbook logbook
 	warmer  warmer
@@ -71,6 +71,9 @@ type request struct{ session, id uint64 }
 type Config struct {
 	Leases     *pb.Leases // to grant
 	MusterPart int        // cachers to enlist in one step; zero, unless a test has too few for the default
+
+	// AuditedSession is the ID of the last session that was audited, if that is known. The audits go on from there.
+	AuditedSession uint64
 }
 
 // New takes over at now, which must be after the L1 wait. The bequest is nil
@@ -89,6 +92,8 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *
 		crowds:    crowds{throng: throng},
 		logbook:   newLogbook(now),
 		rates:     rates{byPrincipal: map[string]rate{}},
+
+		auditedSession: cfg.AuditedSession,
 	}
 	m.inheritLeases(cfg.Leases, bequest)
 	m.inheritDelays()

@@ -26,27 +26,31 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
-	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// audit tells the others what we made of the audit at an index.
-func (n *Node) audit(now clock.Instant, index uint64, a *pb.Audit) {
-	digest := &pb.PeerDigest{Index: index, Hash: n.state.Audit(a), Program: n.program}
+// audit tells the others what we made of the audit in an entry.
+func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
+	digest := &pb.PeerDigest{Index: e.Index, Hash: n.state.Audit(a), Program: n.program}
 	n.broadcast(digest)
-	record := n.audits.at(index)
-	record.own, record.progress = digest, n.audits.progress
-	n.audits.progress.audits++
+	record := n.audits.at(e.Index)
+	record.own, record.voters, record.progress = digest, e.Voters(), n.audits.progress
+	record.digests[n.cfg.Consensus.Name] = digest
+	n.noteProgress(a)
+	n.judge(now, record)
+}
+
+// noteProgress records how far an audit that has just been applied has got.
+func (n *Node) noteProgress(a *pb.Audit) {
 	if n.state.AuditedAll() {
 		n.audits.progress.tours++
 	}
-	for _, m := range n.consensus.Position().Members() {
-		if !m.Learner {
-			record.voters = append(record.voters, m.Name)
+	for _, token := range a.Sessions {
+		if sess := n.state.Session(token); sess != nil {
+			n.audits.progress.sessions++
+			n.audits.lastSession = sess.ID
 		}
 	}
-	record.digests[n.cfg.Consensus.Name] = digest
-	n.judge(now, record)
 }
 
 func (n *Node) broadcast(d *pb.PeerDigest) {
@@ -110,7 +114,7 @@ func (n *Node) endOldDoubts(agreed *auditRecord) {
 	now := agreed.progress
 	maps.DeleteFunc(n.audits.doubts, func(_ uint64, doubt *auditRecord) bool {
 		then := doubt.progress
-		return now.tours > then.tours+1 && now.audits > then.audits+2*master.AuditsOfSessions(n.state)
+		return now.tours > then.tours+1 && now.sessions >= then.sessions+2*n.state.SessionCount()
 	})
 }
 

@@ -189,3 +189,38 @@ func TestDoubtEndsThoughDigestsWereLost(t *testing.T) {
 		t.Error("the two that agree do not serve")
 	}
 }
+
+// A replica that lags applies an audit together with a later removal. Three of the five
+// voters of that audit agree, though only two of the four that are left do.
+func TestAuditIsJudgedByTheVotersOfItsTime(t *testing.T) {
+	c, rs := settledCell(t, 5)
+	master, leaving, laggard := rs[0], rs[1], rs[2]
+	wrongHashes := map[string]uint64{rs[3].name: 1, rs[4].name: 2}
+	unseen := master.node.Status(c.now).Applied + 5 // past all that is on its way to the laggard
+	var audit uint64                                // in which those two differ; afterwards they agree, as if repaired
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.To == laggard.name && m.Kind == pb.PeerMessage_APPEND {
+			return nil
+		}
+		if audit == 0 && m.Digest.GetIndex() > unseen {
+			audit = m.Digest.Index
+		}
+		if hash := wrongHashes[m.From]; hash != 0 && m.Digest != nil && m.Digest.Index == audit {
+			m.Digest = &pb.PeerDigest{Index: audit, Hash: hash, Program: m.Digest.Program}
+		}
+		return m
+	}
+	c.run(2 * time.Second)
+	if master.node.Vitals(c.now).Disagreements == 0 {
+		t.Fatal("no audit differed")
+	}
+	if err := master.node.RemoveMember(c.now, leaving.name); err != nil {
+		t.Fatal(err)
+	}
+	c.run(time.Second)
+	c.network = nil
+	c.run(3 * time.Second)
+	if c.server() == nil {
+		t.Error("nobody serves")
+	}
+}

@@ -20,7 +20,8 @@ type audits struct {
 	doubts  map[uint64]*auditRecord // the records that keep this replica from serving; they outlast the others
 	yieldAt clock.Instant           // when a master that is in doubt hands over
 
-	progress progress
+	progress    progress
+	lastSession uint64 // the ID of the last session that was audited
 
 	verdict  *pb.PeerDigest // that no majority can agree, once that is known
 	repeatAt clock.Instant  // when that, or the digest of an audit that differed, is next sent again
@@ -29,8 +30,8 @@ type audits struct {
 	disagreements uint64 // audits in which some hash was not ours
 }
 
-// progress counts the audits that this replica has applied, and their complete tours of the tree.
-type progress struct{ audits, tours int }
+// progress counts the sessions in the audits that this replica has applied, and their complete tours of the tree.
+type progress struct{ sessions, tours int }
 
 // An auditRecord holds the digests of one audit. Others' may come before we have applied it.
 type auditRecord struct {

@@ -123,3 +123,42 @@ func TestStateInDoubtIsNotCopied(t *testing.T) {
 		t.Errorf("%s serves, though either may be wrong", r.name)
 	}
 }
+
+// openSessions gives a replica so many sessions that the audits take 6 s to go round them. If
+// the replica is to be damaged, one session has a wrong token, which they reach after about 3 s.
+func (r *replica) openSessions(damaged bool) {
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	r.state.Apply(0, &pb.Batch{Commands: []*pb.Command{{Leases: leases}}})
+	for i := range 2000 {
+		open := &pb.Open{Nonce: 1}
+		if damaged && i == 1000 {
+			open.Nonce = 2
+		}
+		r.state.Apply(0, &pb.Batch{Commands: []*pb.Command{{Open: open}}})
+	}
+}
+
+// Two replicas in doubt hand over to each other after every few audits. If each began again
+// with the first session, the audits would be many and would never return to the damaged one.
+func TestDoubtOutlastsAuditsOfOtherSessions(t *testing.T) {
+	c := newCell(t)
+	damaged, absent := c.replicas[0], c.replicas[2]
+	for _, r := range c.replicas {
+		r.openSessions(r == damaged)
+	}
+	c.settle()
+	absent.paused = true
+	c.run(5 * time.Second)
+	if damaged.node.Vitals(c.now).Disagreements == 0 {
+		t.Fatal("no audit has reached the damage")
+	}
+	for range 600 {
+		c.run(50 * time.Millisecond)
+		if r := c.server(); r != nil {
+			t.Fatalf("%s serves, though either may be wrong", r.name)
+		}
+	}
+	absent.paused = false
+	c.run(10 * time.Second)
+	damaged.wantDiverged()
+}

@@ -249,7 +249,7 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 		}
 	}
 	if batch.Audit != nil {
-		n.audit(now, e.Index, batch.Audit)
+		n.audit(now, e, batch.Audit)
 	}
 }
 

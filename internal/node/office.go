@@ -27,7 +27,7 @@ func (n *Node) takeOffice(now clock.Instant) {
 	if n.master != nil || !m.Holds(now) || n.halted != nil {
 		return
 	}
-	cfg := master.Config{Leases: n.cfg.Leases, MusterPart: n.cfg.MusterPart}
+	cfg := master.Config{Leases: n.cfg.Leases, MusterPart: n.cfg.MusterPart, AuditedSession: n.audits.lastSession}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.bequest(now, m.Note), &n.waits)
 	n.master.CountIn(&n.tally)
 	n.offices++

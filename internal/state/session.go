@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 
@@ -80,6 +81,15 @@ func (s *State) SessionByID(id uint64) *Session {
 		return s.sessions.bySlot[found.slot]
 	}
 	return nil
+}
+
+// SessionsBefore returns the open sessions whose IDs are below id, the newest first.
+func (s *State) SessionsBefore(id uint64) iter.Seq[*Session] {
+	return func(yield func(*Session) bool) {
+		s.sessions.byID.DescendLessOrEqual(numbered{id: id}, func(found numbered) bool {
+			return found.id == id || yield(s.sessions.bySlot[found.slot])
+		})
+	}
 }
 
 // tokens returns those of all open sessions, in order.
