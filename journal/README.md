@@ -48,6 +48,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-identity](runs/review-identity.md) | an independent attack on the ids of cells and members, and on changes of membership |
 | [simulator-operator](runs/simulator-operator.md) | the simulator's operator who makes mistakes: its runs, the mutants that it catches, and what it found |
 | [torture-operator](runs/torture-operator.md) | the same operator on real processes: its runs, what it found, and the mutants that it misses |
+| [review-identity-2](runs/review-identity-2.md) | a second attack on identity, the master lease, full logs and audits |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

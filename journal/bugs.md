@@ -557,3 +557,9 @@
   The test of a revoked server tried only new connections. No test let a server expire, or issued a name after revoking it.
 - Tests: `TestAForgedTicketMakesNoAdministrator`, `TestRevokingAProxyEndsWhatWasForgedWithItsKeys`, `TestAnExpiredProxyForgesNoTicket`,
   `TestARevokedNameLosesItsRole`. [revocation.md](revocation.md) has the design.
+
+## An audit was judged by the wrong voters, and a doubt ended before its session was audited again
+
+- Cause: the voters were read after the whole batch of entries had been applied. The place that the audits had reached among the sessions was known only to the master.
+- Missed because: no test of audits changed the membership, or had more sessions than one audit covers.
+- Fix and tests: [the review](runs/review-identity-2.md).
