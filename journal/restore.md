@@ -38,3 +38,8 @@ read-only, applies the log to it in memory, and writes the store with those chan
 
 Pebble takes a file lock even when it is opened read-only, which truncates that file, so it is given a file system whose locks do nothing. The
 directory's own lock is taken shared, on a descriptor that can only read.
+
+## Two tests needed longer leases than the bounds allow
+
+`TestCloseFreesAllWithNoDelay` and `TestInterestsOutliveEveryReplicasMemory` rule out a lease's end by making the lease outlast the test. With the bounds their cells would not start.
+Shorter leases would have weakened the first and made the second depend on the machine's speed. So both keep their settings and assertions, and run a build that lacks only the two checks of the flags.

@@ -33,7 +33,15 @@ type setup struct {
 	cuttable     bool          // whether cell.net stands between the replicas
 	tls          bool          // whether everybody has a certificate
 	spills       bool          // whether replicas have next to no memory for contents
+	longLeases   bool          // whether it runs longLeaseProgram
 	roams        bool          // whether clients may be moved between proxies
+}
+
+func (s setup) program() string {
+	if s.longLeases {
+		return longLeaseProgram
+	}
+	return program
 }
 
 const cacheLease = time.Second

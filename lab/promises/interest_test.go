@@ -16,7 +16,7 @@ import (
 // only what the replicas remember of its interests can keep it right.
 func TestInterestsOutliveEveryReplicasMemory(t *testing.T) {
 	ctx := parallel(t)
-	c := startCell(t, setup{lease: 3 * patience, cache: patience, grace: roomy.grace, size: 3})
+	c := startCell(t, setup{lease: 3 * patience, cache: patience, grace: roomy.grace, size: 3, longLeases: true})
 	cacher, writer := c.dial(), c.dial()
 	faults := []func(){c.restart, c.restartPolitely, c.refill, c.restart}
 	var proofs []func()

@@ -11,11 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/overlay"
 )
 
 // patience bounds every wait for something that must happen. It is there to end
@@ -24,6 +26,9 @@ const patience = 90 * time.Second
 
 var (
 	program string // the bastion binary under test
+	// longLeaseProgram is the same, but accepts leases of any length. It is for tests
+	// that rule out a lease's end as an explanation, by making it outlast them.
+	longLeaseProgram string
 
 	// These bound the cells that run at once. A test whose name begins TestLoad
 	// keeps a core busy; the others mostly wait for leases to run out.
@@ -43,24 +48,41 @@ func TestMain(m *testing.M) {
 }
 
 func buildAndRun(m *testing.M) error {
+	dir, err := os.MkdirTemp("", "bastion-promises")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
 	if program = os.Getenv("BASTION_BIN"); program == "" {
-		dir, err := os.MkdirTemp("", "bastion-promises")
-		if err != nil {
+		program = filepath.Join(dir, "bastion")
+		if err := build(program); err != nil {
 			return err
 		}
-		defer os.RemoveAll(dir)
-		program = filepath.Join(dir, "bastion")
-		build := exec.Command("go", "build", "-o", program, "./cmd/bastion")
-		build.Dir = "../.."
-		if out, err := build.CombinedOutput(); err != nil {
-			return fmt.Errorf("building bastion: %w\n%s", err, out)
-		}
+	}
+	longLeases, err := overlay.Write(dir, "../..",
+		overlay.Patch{File: "internal/replica/config.go", Old: "c.SessionLease > pb.MaxSessionLease", New: "false"},
+		overlay.Patch{File: "internal/replica/config.go", Old: "c.CacheLease > pb.MaxCacheLease", New: "false"})
+	if err != nil {
+		return err
+	}
+	longLeaseProgram = filepath.Join(dir, "bastion-long-leases")
+	if err := build(longLeaseProgram, longLeases); err != nil {
+		return err
 	}
 	// The default would let tests that wait for room keep out those that have it.
 	if err := flag.Set("test.parallel", "1000"); err != nil {
 		return err
 	}
 	m.Run()
+	return nil
+}
+
+func build(output string, flags ...string) error {
+	cmd := exec.Command("go", slices.Concat([]string{"build", "-o", output}, flags, []string{"./cmd/bastion"})...)
+	cmd.Dir = "../.."
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("building bastion: %w\n%s", err, out)
+	}
 	return nil
 }
 

@@ -30,7 +30,7 @@ func (p *process) start() {
 	p.t.Helper()
 	log, err := os.OpenFile(p.log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(p.t, err)
-	cmd, exited := exec.Command(program, p.args...), make(chan struct{})
+	cmd, exited := exec.Command(p.cell.program(), p.args...), make(chan struct{})
 	cmd.Stderr = struct{ io.Writer }{log} // through a pipe, so that it can speak even if it may write no file
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

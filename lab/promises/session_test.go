@@ -181,7 +181,7 @@ func TestDelayedWriteOfOldHolderIsRefused(t *testing.T) {
 // The lease is far longer than the test, so only Close can have freed anything.
 func TestCloseFreesAllWithNoDelay(t *testing.T) {
 	ctx := parallel(t)
-	c := startCell(t, setup{lease: 10 * time.Minute, grace: roomy.grace})
+	c := startCell(t, setup{lease: 10 * time.Minute, grace: roomy.grace, longLeases: true})
 	holder, other := c.dial(), c.dial()
 	e := takeEstate(ctx, t, holder, "/job", bastion.LockDelay(time.Minute))
 	equal(t, "Ephemeral", read(ctx, other.Stat, e.file).ok(t).Ephemeral, true)

@@ -32,21 +32,27 @@ func (p Patch) Flag(t *testing.T, root string) string {
 // Flag is Patch.Flag for any number of patches, which are applied in order.
 func Flag(t *testing.T, root string, patches ...Patch) string {
 	t.Helper()
-	dir, replace := t.TempDir(), map[string]string{}
+	flag, err := Write(t.TempDir(), root, patches...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return flag
+}
+
+// Write is Flag for use outside a test. The flag is good for as long as dir is kept.
+func Write(dir, root string, patches ...Patch) (flag string, err error) {
+	replace := map[string]string{}
 	for i, p := range patches {
 		original, err := filepath.Abs(filepath.Join(root, p.File))
 		patched := filepath.Join(dir, fmt.Sprint(i, "-", filepath.Base(p.File)))
 		if err := errors.Join(err, p.apply(cmp.Or(replace[original], original), patched)); err != nil {
-			t.Fatalf("%v: if the code has changed, change this patch to alter it in the same way", err)
+			return "", fmt.Errorf("%w: if the code has changed, change this patch to alter it in the same way", err)
 		}
 		replace[original] = patched
 	}
 	index := filepath.Join(dir, "overlay.json")
 	text, err := json.Marshal(map[string]map[string]string{"Replace": replace})
-	if err := errors.Join(err, os.WriteFile(index, text, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	return "-overlay=" + index
+	return "-overlay=" + index, errors.Join(err, os.WriteFile(index, text, 0o600))
 }
 
 func (p Patch) apply(from, to string) error {
