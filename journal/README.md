@@ -49,6 +49,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [simulator-operator](runs/simulator-operator.md) | the simulator's operator who makes mistakes: its runs, the mutants that it catches, and what it found |
 | [torture-operator](runs/torture-operator.md) | the same operator on real processes: its runs, what it found, and the mutants that it misses |
 | [review-identity-2](runs/review-identity-2.md) | a second attack on identity, the master lease, full logs and audits |
+| [review-fault-tests](runs/review-fault-tests.md) | an independent check that the changed fault tests are as strict as before, and why 160 violations disappeared |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

@@ -55,6 +55,7 @@ func (r *replica) followProof(m *pb.PeerMessage) {
 	if m.Standing != pb.PeerMessage_PROVEN || proof == r.proof {
 		return
 	}
+	r.checkCaughtUp() // whatever its disk, and even if its status says that it is refused
 	if r.proof.index != 0 {
 		r.reach(OriginalReadmitted)
 	} else if slices.ContainsFunc(r.replicas, func(other *replica) bool { return other != r && other.up && other.disk.id == m.FromId }) {

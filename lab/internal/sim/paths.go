@@ -40,6 +40,7 @@ const (
 	StrayShown         Path = "stray shown in status, and stopped"
 	MissingShown       Path = "missing member named in status, and brought back"
 	SilentStray        Path = "stray left running, as no member could notice it"
+	FormerIDAtAddress  Path = "member had a former member's id, by no operator's mistake"
 	NeedsRestore       Path = "half of the voters bad, and the cell beyond repair"
 
 	ReadFetched    Path = "read waited for contents from the store"

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -41,15 +42,21 @@ func (w *world) awaitRecovery() {
 // recovered lets the operator act on what status says. It reports whether all is
 // well in every cell, or as well as it can be made without a backup.
 func (u *universe) recovered(overdue bool) bool {
-	living := slices.DeleteFunc(slices.Clone(u.worlds), func(w *world) bool { return w.abandoned })
+	living := slices.DeleteFunc(slices.Clone(u.worlds), func(w *world) bool { return w.abandoned || w.pastRepair })
 	well := true
 	for _, w := range living {
-		w.attend()
+		if w.master() != nil || w.servedAt < w.calmAt {
+			w.servedAt = w.now
+		}
+		if w.mayBeHelped() {
+			w.attend()
+		}
 		if w.needsRestore() {
 			w.reach(NeedsRestore)
-			return true
+			w.pastRepair = true
+			continue
 		}
-		amiss := w.amiss()
+		amiss := cmp.Or(w.amiss(), w.unshownStray())
 		if amiss != "" && overdue {
 			w.fail("recovery", "%v after the last fault, %s%s", recoveryLimit, amiss, w.describe())
 		}
@@ -57,10 +64,32 @@ func (u *universe) recovered(overdue bool) bool {
 	}
 	if well {
 		for _, w := range living {
-			w.checkOutcome()
+			if !w.pastRepair {
+				w.checkOutcome()
+			}
 		}
 	}
 	return well
+}
+
+// mayBeHelped reports whether the operator may act yet. If he has made no mistake,
+// the cell must first recover unattended (P10). Only then does he stop removed replicas.
+func (w *world) mayBeHelped() bool {
+	w.recoveredAlone = w.recoveredAlone || w.amiss() == ""
+	if w.recoveredAlone || w.worlds[0].settings.careless { // the second cell suffers the first one's mistakes
+		return true
+	}
+	if slices.ContainsFunc(w.members(), w.hasFormerID) {
+		w.reach(FormerIDAtAddress)
+		return true
+	}
+	return false
+}
+
+// hasFormerID reports whether r's disk is that of an earlier member of its name, which only an
+// operator can mend. It was rolled back that far, or was empty when a late message called on that member.
+func (w *world) hasFormerID(r *replica) bool {
+	return r.disk.id != 0 && r.disk.id != w.roll.members.find(r.member).ID
 }
 
 func (w *world) checkOutcome() {
@@ -98,11 +127,6 @@ func (w *world) amiss() string {
 	if w.master() == nil {
 		return "there is no master"
 	}
-	for _, r := range w.strays() {
-		if w.isNoticeable(r) {
-			return r.name + " is a stray that status does not show (P13)"
-		}
-	}
 	for _, p := range w.proxies {
 		if !p.up || p.serves != w || p.relay.Master() != w.master().member {
 			return p.name + " has not found the master"
@@ -123,6 +147,15 @@ func (w *world) amiss() string {
 		if !r.up || !takesPart(r.status) || r.disk.saved.digest != w.ledger.records.digest ||
 			r.status.Applied < w.ledger.changed {
 			return r.name + " has not caught up"
+		}
+	}
+	return ""
+}
+
+func (w *world) unshownStray() string {
+	for _, r := range w.strays() {
+		if w.isNoticeable(r) {
+			return r.name + " is a stray that status does not show (P13)"
 		}
 	}
 	return ""

@@ -75,9 +75,6 @@ func (w *world) rightful(member string) *replica {
 
 // attend does what status asks for.
 func (w *world) attend() {
-	if w.master() != nil || w.servedAt < w.calmAt {
-		w.servedAt = w.now
-	}
 	for _, r := range w.strays() {
 		if r.up && w.isShown(r) {
 			w.note("status shows that %s is a stray: %v", r.name, r.status)
@@ -208,6 +205,7 @@ func (w *world) reclaimAddresses() {
 // needsRestore reports whether the cell is rightly without a master for good, and status says why.
 // Half of an even number of voters may be bad. But if they have lost their data,
 // or one has since been removed and is gone, the other half are no majority.
+// Only a replica with all that was revealed is believed: a stray or an old disk waits for former members in any cell.
 func (w *world) needsRestore() bool {
 	isSound := func(m consensus.Member) bool {
 		r := w.addresses[m.Name]
@@ -221,7 +219,8 @@ func (w *world) needsRestore() bool {
 		return (lost || awaitsRemoved) && slices.ContainsFunc(r.memberships(), func(each membership) bool { return each.count(isSound) < each.majority() })
 	}
 	return w.now-w.servedAt > 4*patience && w.says(func(r *replica) bool {
-		return slices.ContainsFunc(r.memberships(), func(members membership) bool { return stuck(r, members) })
+		current := max(r.log.last(), r.disk.saved.at.Index) >= w.ledger.revealed && r == w.rightful(r.member)
+		return current && slices.ContainsFunc(r.memberships(), func(members membership) bool { return stuck(r, members) })
 	})
 }
 

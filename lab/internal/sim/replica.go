@@ -188,15 +188,20 @@ func (r *replica) observe(status *pb.ReplicaStatus) {
 		r.ledger.reveal(status.Applied)
 	}
 	if r.checkCell(); r.disk.bad && !r.vouched && takesPart(status) {
-		if have := max(r.disk.log.last(), r.disk.store.at.Index); have < r.owed {
-			r.fail("P7", "%s is proven with a disk that ends at %d, though %d was revealed before it started", r.name, have, r.owed)
-		}
+		r.checkCaughtUp()
 		if r.isRepaired() {
 			r.reach(BadDiskRepaired)
 			r.disk.bad = false
 		}
 	}
 	r.status = status
+}
+
+// checkCaughtUp is P7, for a replica that says that it is proven.
+func (r *replica) checkCaughtUp() {
+	if have := max(r.disk.log.last(), r.disk.store.at.Index); have < r.owed {
+		r.fail("P7", "%s is proven with a disk that ends at %d, though %d was revealed before it started", r.name, have, r.owed)
+	}
 }
 
 func takesPart(status *pb.ReplicaStatus) bool {

@@ -88,6 +88,9 @@ type world struct {
 	target   *replica      // the victim of the fault being struck, if it was provoked
 	moments  []moment      // to which disks can be rolled back together
 	servedAt time.Duration // when the operator last saw a master
+
+	recoveredAlone bool // all but strays has been well at some time in the calm
+	pastRepair     bool // it needs a restore, so its recovery is not checked
 }
 
 // Run simulates one seed. If trace is not nil, it is told all that happens.

@@ -38,6 +38,9 @@ func TestSeeds(t *testing.T) {
 	if few {
 		return
 	}
+	if excused := s.Reached[NeedsRestore].Seeds; excused > s.Seeds/20 {
+		t.Errorf("%d seeds of %d were excused from recovering, where about one in forty is usual", excused, s.Seeds)
+	}
 	for _, path := range everyPath {
 		if s.Reached[path].Times == 0 {
 			t.Errorf("no seed reached %q", path)
