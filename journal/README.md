@@ -50,6 +50,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [torture-operator](runs/torture-operator.md) | the same operator on real processes: its runs, what it found, and the mutants that it misses |
 | [review-identity-2](runs/review-identity-2.md) | a second attack on identity, the master lease, full logs and audits |
 | [review-fault-tests](runs/review-fault-tests.md) | an independent check that the changed fault tests are as strict as before, and why 160 violations disappeared |
+| [outside-check-safety](runs/outside-check-safety.md) | an outside check of the promises, with upgrades, bad disks and stray replicas combined under load |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

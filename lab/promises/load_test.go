@@ -28,6 +28,7 @@ type load struct {
 	doors    []*process // the replicas and proxies at the start
 	began    time.Time
 	ctx      context.Context // ends only if the test is given up
+	cancel   func()
 	stopping atomic.Bool
 	running  sync.WaitGroup
 	workers  []*worker
@@ -47,15 +48,24 @@ type verdict struct {
 	judge   func(context.Context, *testing.T, *bastion.Client)
 }
 
+// newLoad returns a load that has no work yet, and that ends with the test.
+func newLoad(c *cell) *load {
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &load{t: c.t, cell: c, doors: slices.Concat(c.replicas, c.proxies), began: time.Now(), ctx: ctx, cancel: cancel}
+	c.t.Cleanup(l.stop)
+	return l
+}
+
+func (l *load) stop() {
+	l.stopping.Store(true)
+	l.cancel()
+	l.running.Wait()
+}
+
 // startLoad starts the six kinds of work, and any more that are given.
 func startLoad(c *cell, more ...func(*load)) *load {
-	ctx, cancel := context.WithCancel(context.Background())
-	l := &load{t: c.t, cell: c, doors: slices.Concat(c.replicas, c.proxies), began: time.Now(), ctx: ctx}
-	defer c.t.Cleanup(func() { // deferred so as to come before the sessions' own ends
-		l.stopping.Store(true)
-		cancel()
-		l.running.Wait()
-	})
+	l := newLoad(c)
+	defer c.t.Cleanup(l.stop) // deferred so as to come before the sessions' own ends
 	l.keepLedger()
 	l.contendForLocks()
 	l.shareDirectory()

@@ -41,6 +41,9 @@ func TestMain(m *testing.M) {
 	if cell := os.Getenv(cacherOf); cell != "" {
 		run = func() error { return answerFromCache(cell) }
 	}
+	if cell := os.Getenv(candidateOf); cell != "" {
+		run = func() error { return standForElection(cell, os.Args[1], os.Args[2], os.Args[3]) }
+	}
 	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

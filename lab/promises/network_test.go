@@ -111,11 +111,15 @@ func (n *network) obstacle(from, to string) chan struct{} {
 
 func (n *network) block(from, to string) { n.blocked.LoadOrStore(link{from, to}, make(chan struct{})) }
 
+func (n *network) unblock(l link) {
+	if healed, ok := n.blocked.LoadAndDelete(l); ok {
+		close(healed.(chan struct{}))
+	}
+}
+
 func (n *network) heal() {
 	for l := range n.blocked.Range {
-		if healed, ok := n.blocked.LoadAndDelete(l); ok {
-			close(healed.(chan struct{}))
-		}
+		n.unblock(l.(link))
 	}
 }
 

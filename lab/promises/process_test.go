@@ -4,6 +4,7 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"os"
@@ -21,6 +22,7 @@ type process struct {
 	host, addr, http string
 	data, log        string
 	args             []string
+	program          string // empty means the one under test
 
 	cmd    *exec.Cmd
 	exited chan struct{}
@@ -30,7 +32,7 @@ func (p *process) start() {
 	p.t.Helper()
 	log, err := os.OpenFile(p.log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(p.t, err)
-	cmd, exited := exec.Command(p.cell.program(), p.args...), make(chan struct{})
+	cmd, exited := exec.Command(cmp.Or(p.program, p.cell.program()), p.args...), make(chan struct{})
 	cmd.Stderr = struct{ io.Writer }{log} // through a pipe, so that it can speak even if it may write no file
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
