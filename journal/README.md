@@ -51,6 +51,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-identity-2](runs/review-identity-2.md) | a second attack on identity, the master lease, full logs and audits |
 | [review-fault-tests](runs/review-fault-tests.md) | an independent check that the changed fault tests are as strict as before, and why 160 violations disappeared |
 | [outside-check-safety](runs/outside-check-safety.md) | an outside check of the promises, with upgrades, bad disks and stray replicas combined under load |
+| [review-revocation-and-watches](runs/review-revocation-and-watches.md) | an independent attack on shared watches, removals of interest, and revocation |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

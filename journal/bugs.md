@@ -563,3 +563,9 @@
 - Cause: the voters were read after the whole batch of entries had been applied. The place that the audits had reached among the sessions was known only to the master.
 - Missed because: no test of audits changed the membership, or had more sessions than one audit covers.
 - Fix and tests: [the review](runs/review-identity-2.md).
+
+## Reads that the master held starved other watches, or escaped their window
+
+- Cause: the window for watches' reads assumed that a held read is soon answered, and that a cancelled one costs nothing more.
+- Missed because: the simulator's clients have three watches, and the tests of the window answered every read at once.
+- Fix and tests: [the review](runs/review-revocation-and-watches.md).

@@ -20,7 +20,7 @@ With 1,000 watchers on loopback, all were told with no reconnection: in 11 ms fo
 5,000 members, and in 652 ms for 1,000 different 256 KiB files. Each is one run on a busy machine.
 
 **What it costs.** If changes to 128 of one client's watched names are all held up, its other watches wait until one of those ends.
-A cancelled read still frees its place at once, though its answer may be on the way.
+A cancelled read still frees its place at once, though its answer may be on the way. [A later review](runs/review-revocation-and-watches.md) showed that neither cost had a bound, and mended both for watches.
 
 ## Interests that were never removed
 

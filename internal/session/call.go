@@ -71,10 +71,10 @@ type calls struct {
 	launched       map[uint64]*Call // by id
 	prompt         int              // how many of them are not patient
 	reads, changes window
-	// The polls of watches have a window of their own. The master may hold them back,
-	// which must not delay other reads, and jeopardy does not fail them.
-	polls  window
-	unsent []*Call
+	// The polls of watches have windows of their own, and jeopardy does not fail them.
+	// The master may hold back those in longPolls, which must not delay the others.
+	polls, longPolls window
+	unsent           []*Call
 
 	refused []*Call // by an overloaded cell; all go again at retryAt
 	retryAt clock.Instant
@@ -83,11 +83,12 @@ type calls struct {
 
 func newCalls() calls {
 	return calls{
-		launched: map[uint64]*Call{},
-		reads:    window{limit: maxReads},
-		polls:    window{limit: maxReads},
-		changes:  window{limit: pb.MaxLanes},
-		retryAt:  clock.Never,
+		launched:  map[uint64]*Call{},
+		reads:     window{limit: maxReads},
+		polls:     window{limit: maxReads / 2},
+		longPolls: window{limit: maxReads / 2},
+		changes:   window{limit: pb.MaxLanes},
+		retryAt:   clock.Never,
 	}
 }
 
@@ -235,7 +236,8 @@ func (s *Session) Cancel(c *Call, cause error) {
 // abort cancels the calls that match: first those that wait, lest they be
 // launched into the lanes that the others free.
 func (s *Session) abort(cause error, match func(*Call) bool) {
-	for _, c := range slices.Concat(s.calls.reads.queued(), s.calls.polls.queued(), s.calls.changes.queued(), s.inFlight()) {
+	queued := slices.Concat(s.calls.reads.queued(), s.calls.polls.queued(), s.calls.longPolls.queued(), s.calls.changes.queued())
+	for _, c := range append(queued, s.inFlight()...) {
 		if match(c) {
 			s.Cancel(c, cause)
 		}

@@ -87,4 +87,5 @@ func (s *Session) keepAlive() {
 	s.lastKeepAlive, s.renewAt = s.now, s.now.Add(s.renewEvery)
 	s.contact.askedRenewal(s.now)
 	s.sweep()
+	s.hurryPolls()
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -17,7 +16,8 @@ import (
 // pass it by, across failovers too (P9, F4): that follows from P4.
 //
 // The read that an entry makes for its watches is called its poll. It has at most
-// one at a time, however many watches it has.
+// one at a time, however many watches it has. A long poll is one that the master
+// may hold until it has news, or can let the entry be cached.
 type Watch struct {
 	entry *entry
 	tell  func(*Answer, error)
@@ -27,9 +27,6 @@ type Watch struct {
 	polled bool
 	ended  bool
 }
-
-// errReplaced cancels a poll in favour of another. No watch is told of it.
-var errReplaced = errors.New("the poll was replaced")
 
 // Watch tells of the present answer under a name, then of each later one that
 // it sees, and last of the error that ends it, if one does.
@@ -44,7 +41,8 @@ func (s *Session) Watch(now clock.Instant, name string, tell func(*Answer, error
 	case e.poll == nil:
 		s.poll(e)
 	case e.poll.request.Read.Wait: // the master may hold it for as long as a change takes
-		s.Cancel(e.poll, errReplaced)
+		s.abandonPoll(e)
+		s.poll(e)
 	}
 	return w
 }
@@ -58,7 +56,7 @@ func (s *Session) EndWatch(w *Watch, cause error) {
 	e := w.entry
 	e.watches = slices.DeleteFunc(e.watches, func(other *Watch) bool { return other == w })
 	if len(e.watches) == 0 && e.poll != nil {
-		s.Cancel(e.poll, cause)
+		s.abandonPoll(e)
 	}
 	w.tell(nil, cause)
 }
@@ -79,17 +77,47 @@ func (s *Session) poll(e *entry) {
 		w.polled = true
 		wait = wait && w.last != nil && w.last.Version == known.Version
 	}
-	e.poll = s.read(e, &pb.Read{Wait: wait}, known, &s.calls.polls, func(a *Answer, err error) {
-		e.poll, e.newsBy = nil, 0
-		if !errors.Is(err, errReplaced) {
-			s.tellWatches(e, a, err)
+	window := &s.calls.polls
+	if wait {
+		window = &s.calls.longPolls
+	}
+	var c *Call
+	c = s.read(e, &pb.Read{Wait: wait}, known, window, func(a *Answer, err error) {
+		if e.poll != c {
+			return // it was abandoned
 		}
+		e.poll, e.newsBy = nil, 0
+		s.tellWatches(e, a, err)
 		if s.needsPoll(e) {
 			s.poll(e)
 		}
 		s.follow(e)
 	})
-	s.begin(e.poll)
+	e.poll = c
+	s.begin(c)
+}
+
+// abandonPoll parts an entry from its poll. One that is in flight stays so, because the
+// cell will still answer it: it keeps its place in the window, and keeps the entry from
+// being dropped while the master could yet commit its interest again.
+func (s *Session) abandonPoll(e *entry) {
+	c := e.poll
+	e.poll, e.newsBy = nil, 0
+	if c.phase == waiting {
+		s.Cancel(c, ErrClosed) // no watch is told of the cause
+	}
+	s.follow(e)
+}
+
+// hurryPolls turns the long polls that are waiting for room into polls that the master
+// answers at once. Those that fill the window may be held for as long as changes to their
+// names keep coming and failing, and other watches must not go untold meanwhile (P9).
+func (s *Session) hurryPolls() {
+	for _, c := range s.calls.longPolls.queued() {
+		c.window.waiting.Remove(c.place)
+		c.request.Read.Wait, c.patient, c.window = false, false, &s.calls.polls
+		s.start(c)
+	}
 }
 
 // tellWatches passes on the result of a poll. A watch that began after the poll

@@ -166,6 +166,10 @@ var table = []mutant{
 		in("session/watch.go", " && w.entry.answer.Version == w.last.Version", "")},
 	{"F4", "a watch is given the answer to a read that was made before it began", catcher{"session", "TestWatchIsNotGivenTheAnswerToAnEarlierRead"},
 		in("session/watch.go", "case w.polled:", "case err == nil:")},
+	{"F4", "a watch waits for ever behind reads that the master holds", catcher{"master", "TestWatchesThatAreHeldDoNotStarveOthers"},
+		in("session/lease.go", "s.hurryPolls()", "")},
+	{"F4", "a watch is given the answer to a read that was abandoned", catcher{"session", "TestNewWatchDoesNotWaitForAChangeThatIsHeldUp"},
+		in("session/watch.go", "if e.poll != c {", "if e.poll == nil && c.phase == waiting {")},
 
 	{"F5", "a declared wait is taken to be over", script("failover_wait"),
 		in("master/wait.go", "now.Add(time.Duration(st.Leases().GetCache()))", "now")},

@@ -68,6 +68,9 @@ type cell struct {
 // startCell founds a cell, and waits until all have joined.
 func startCell(t *testing.T, s setup) *cell {
 	t.Helper()
+	if s.longLeases && longLeaseProgram == "" {
+		t.Skip("this test needs a build without the bound on leases, which cannot be made from BASTION_BIN")
+	}
 	c := planCell(t, s)
 	c.found()
 	return c

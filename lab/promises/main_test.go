@@ -28,6 +28,7 @@ var (
 	program string // the bastion binary under test
 	// longLeaseProgram is the same, but accepts leases of any length. It is for tests
 	// that rule out a lease's end as an explanation, by making it outlast them.
+	// It is empty if the binary under test was given, and not built here.
 	longLeaseProgram string
 
 	// These bound the cells that run at once. A test whose name begins TestLoad
@@ -57,20 +58,9 @@ func buildAndRun(m *testing.M) error {
 	}
 	defer os.RemoveAll(dir)
 	if program = os.Getenv("BASTION_BIN"); program == "" {
-		program = filepath.Join(dir, "bastion")
-		if err := build(program); err != nil {
+		if err := buildPrograms(dir); err != nil {
 			return err
 		}
-	}
-	longLeases, err := overlay.Write(dir, "../..",
-		overlay.Patch{File: "internal/replica/config.go", Old: "c.SessionLease > pb.MaxSessionLease", New: "false"},
-		overlay.Patch{File: "internal/replica/config.go", Old: "c.CacheLease > pb.MaxCacheLease", New: "false"})
-	if err != nil {
-		return err
-	}
-	longLeaseProgram = filepath.Join(dir, "bastion-long-leases")
-	if err := build(longLeaseProgram, longLeases); err != nil {
-		return err
 	}
 	// The default would let tests that wait for room keep out those that have it.
 	if err := flag.Set("test.parallel", "1000"); err != nil {
@@ -78,6 +68,20 @@ func buildAndRun(m *testing.M) error {
 	}
 	m.Run()
 	return nil
+}
+
+func buildPrograms(dir string) error {
+	program, longLeaseProgram = filepath.Join(dir, "bastion"), filepath.Join(dir, "bastion-long-leases")
+	if err := build(program); err != nil {
+		return err
+	}
+	longLeases, err := overlay.Write(dir, "../..",
+		overlay.Patch{File: "internal/replica/config.go", Old: "c.SessionLease > pb.MaxSessionLease", New: "false"},
+		overlay.Patch{File: "internal/replica/config.go", Old: "c.CacheLease > pb.MaxCacheLease", New: "false"})
+	if err != nil {
+		return err
+	}
+	return build(longLeaseProgram, longLeases)
 }
 
 func build(output string, flags ...string) error {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,12 +57,32 @@ func TestATicketMakesNobodyAServerOrAnOperator(t *testing.T) {
 		for _, role := range []string{"client", "admin", "proxy", "replica"} {
 			for _, part := range []pb.Hello_Role{pb.Hello_CLIENT, pb.Hello_ADMIN, pb.Hello_PROXY, pb.Hello_PEER, pb.Hello_SNAPSHOT} {
 				_, err := forgeTicket(key, role).greet(t, server.Addr, &pb.Hello{Role: part, Replica: "r9"})
-				if want := role == "client" && part == pb.Hello_CLIENT; want != (err == nil) {
-					t.Errorf("the forged ticket of a %s, as %v: %v", role, part, err)
+				what := fmt.Sprintf("the forged ticket of a %s, as %v", role, part)
+				switch {
+				case role == "client" && part == pb.Hello_CLIENT:
+					if err != nil {
+						t.Errorf("%s: %v", what, err)
+					}
+				case role == "client" && strings.Contains(fmt.Sprint(err), "this is a proxy, not a replica"):
+					// A proxy serves only clients, and says so before it looks at a caller's role.
+				default:
+					wantForbidden(t, what, err)
 				}
 			}
 		}
 	})
+}
+
+func TestAClientResumesAtEveryServer(t *testing.T) {
+	c := showing("", sound("client", "alice"))
+	c.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	must(c.greet(t, servers[0].Addr, &pb.Hello{}))
+	for _, server := range servers {
+		nc := must(c.greet(t, server.Addr, &pb.Hello{}))
+		if !nc.(*tls.Conn).ConnectionState().DidResume {
+			t.Errorf("a client did not resume at %s", server.Name)
+		}
+	}
 }
 
 func TestAnExpiredProxyForgesNoTicket(t *testing.T) {
