@@ -32,3 +32,7 @@ The days of the ticket keys add up, and a handshake that spans a revocation coun
 - An application's read that is cancelled still frees its place at once, though its answer may be on the way.
 - Not reproduced: whoever has an expired proxy's keys and can intercept a client's connections may be able to pose as a server to a client that holds an old
   ticket, and to keep renewing that ticket.
+- With this mend, seed 948 of the simulator reports L5, and the other seeds up to 10,000 pass. The mend only changed the order of events. The fault "cell wakes before its
+  proxies" strikes twice, and a client dials a paused proxy each time, 0.1 s and 0.16 s before it wakes. The simulator charges each dial its whole timeout of 1 s, so the client
+  is silent for its whole lease of 2 s, and the master rightly expires it. A real kernel would accept the connection, and the proxy would answer on waking.
+  The simulator has not been changed. Its model of such a dial should be.
