@@ -569,3 +569,15 @@
 - Cause: the window for watches' reads assumed that a held read is soon answered, and that a cancelled one costs nothing more.
 - Missed because: the simulator's clients have three watches, and the tests of the window answered every read at once.
 - Fix and tests: [the review](runs/review-revocation-and-watches.md).
+
+## The simulator charged a whole timeout for a dial to a paused proxy
+
+- Symptom: seed 948 at `a53d2a6` lost a session though only replicas had failed. A client dialled a proxy twice just before it woke, and was silent for its whole 2 s lease.
+- Cause: the simulator's, not the product's. A real kernel accepts the connection, and the process answers when it wakes.
+- Fix: a simulated dial now waits for that, up to the same timeout. No oracle or limit changed.
+
+## A master that restarted at once was called a copy
+
+- Symptom: a false line in the log and in status, with no other effect. An independent review saw it in the simulator's traces.
+- Missed because: the tests asked that copies be reported, and never that nothing else is.
+- Fix: a replica reports a copy only once it has heard both runs in turn. Test: `TestMasterThatRestartsAtOnceIsNotTakenForACopy`.

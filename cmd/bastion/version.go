@@ -38,6 +38,11 @@ to restore an earlier backup. Every member must be up, and must support the vers
 				to = uint32(given)
 			}
 			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+				if len(args) == 0 {
+					if err := cell.CheckNewestVersion(ctx, to); err != nil {
+						return err
+					}
+				}
 				if err := cell.RaiseVersion(ctx, to); err != nil {
 					return err
 				}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -22,5 +23,17 @@ func (c Cell) RaiseVersion(ctx context.Context, to uint32) error {
 		}
 		_, err = c.ask(ctx, status, status.Master, &pb.AdminRequest{RaiseVersion: &pb.RaiseVersion{Version: to, After: located.Index}})
 		return err
+	})
+}
+
+// CheckNewestVersion fails if every replica supports a version above newest, which
+// means that the operator's own program has not been upgraded with them.
+func (c Cell) CheckNewestVersion(ctx context.Context, newest uint32) error {
+	return c.retry(ctx, func(status bastion.Status) error {
+		if slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return uint32(r.NewestVersion) <= newest }) {
+			return nil
+		}
+		return pb.Errorf(pb.Code_CONFLICT, "every replica supports a version above %d, the newest that this program knows: "+
+			"run the upgraded program, or name the version", newest)
 	})
 }

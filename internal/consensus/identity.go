@@ -126,26 +126,42 @@ func (n *Node) objection(now clock.Instant, candidate *pb.PeerMessage) string {
 		}
 		return ""
 	}
-	if run := n.liveRun(now, candidate.From); run != 0 && run != candidate.FromRun {
+	if n.runsTwice(now, candidate) {
 		return fmt.Sprintf("two processes run as %s, so its data directory has been copied: stop the one that is not at %s",
 			candidate.From, n.position.members[n.position.members.find(candidate.From)].Addr)
 	}
 	return ""
 }
 
-// liveRun returns the run of a member that we heard from a moment ago, or zero.
+// A sighting is when a candidate's run was first heard from.
+type sighting struct {
+	run uint64
+	at  clock.Instant
+}
+
+// runsTwice reports whether another run of a candidate, which is a member, has
+// been heard from well after the candidate first was. To have heard from it just
+// before proves nothing, as a process can be restarted in milliseconds.
+func (n *Node) runsTwice(now clock.Instant, candidate *pb.PeerMessage) bool {
+	name := candidate.From
+	maps.DeleteFunc(n.sightings, func(name string, _ sighting) bool { return n.position.members.find(name) < 0 })
+	if n.sightings[name].run != candidate.FromRun {
+		n.sightings[name] = sighting{run: candidate.FromRun, at: now}
+	}
+	run, heard := n.lastHeard(name)
+	return run != 0 && run != candidate.FromRun && heard.Sub(n.sightings[name].at) > n.cfg.heartbeat() && now.Sub(heard) < n.cfg.loyalty()
+}
+
+// lastHeard returns the run of a member that we last heard from, or zero, and when.
 // A master hears from its followers, and a follower from its master.
-func (n *Node) liveRun(now clock.Instant, name string) uint64 {
-	if n.master == nil && n.following.name == name && n.loyal(now) {
-		return n.following.run
+func (n *Node) lastHeard(name string) (run uint64, at clock.Instant) {
+	switch {
+	case n.master == nil && n.following.name == name:
+		return n.following.run, n.following.heard
+	case n.master != nil && n.master.followers[name] != nil:
+		return n.master.followers[name].run, n.master.followers[name].heard
 	}
-	if n.master == nil {
-		return 0
-	}
-	if f := n.master.followers[name]; f != nil && now.Sub(f.heard) < n.cfg.loyalty() {
-		return f.run
-	}
-	return 0
+	return 0, 0
 }
 
 func removed(name string) string {

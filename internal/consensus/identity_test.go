@@ -479,3 +479,14 @@ func TestStatusAsksAgainForAVouchThatCameTooEarly(t *testing.T) {
 	c.check(r.node.Vouch(r.clock()))
 	c.settle()
 }
+
+// With a shorter timeout than the others', it campaigns while they are still loyal to its last run.
+func TestMasterThatRestartsAtOnceIsNotTakenForACopy(t *testing.T) {
+	c, master, _ := servingCell(t, 5)
+	master.crash()
+	master.cfg.ElectionTimeout = timeout / 10
+	master.start()
+	c.never("a replica was refused", func() bool {
+		return slices.ContainsFunc(c.replicas, func(r *replica) bool { return len(r.status().Refusals) > 0 })
+	})
+}

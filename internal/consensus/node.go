@@ -19,12 +19,13 @@ type Node struct {
 	id   uint64 // raft's name for us
 	rand *rand.Rand
 
-	identity identity
-	disputes disputes
-	claim              // what this run says of itself in every message
-	proving  admission // the last for which it has begun to prove itself
-	heardOf  admission // the end of the latest log that a candidate has shown; it names no run
-	mended   bool      // it was lost, and the Write that says otherwise is under way or done
+	identity  identity
+	disputes  disputes
+	sightings map[string]sighting // by member
+	claim                         // what this run says of itself in every message
+	proving   admission           // the last for which it has begun to prove itself
+	heardOf   admission           // the end of the latest log that a candidate has shown; it names no run
+	mended    bool                // it was lost, and the Write that says otherwise is under way or done
 
 	raft         *raft.RawNode
 	term, commit uint64 // raft's, as of the last call to observe

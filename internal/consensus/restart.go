@@ -59,6 +59,7 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 		received:  now,
 		ticked:    now,
 		disputes:  disputes{},
+		sightings: map[string]sighting{},
 		streaming: map[string]bool{},
 	}
 	n.claim = claim{run: n.rand.Uint64() | 1, listed: cfg.Listed}

@@ -74,18 +74,25 @@ type end struct {
 // dial calls on another process. It tells done, in neither process, of both
 // ends, or of none if the call is refused or times out.
 func (p *process) dial(to *process, done func(near, far *end)) {
-	p.later(2*p.net.delay()+p.net.lateness(), func() {
-		switch {
-		case to.paused || !p.net.reachable(p.machine, to.machine):
-			p.later(dialTimeout, func() { done(nil, nil) })
-		case !to.up:
-			p.later(p.about(redialPause), func() { done(nil, nil) })
-		default:
-			near, far := p.newEnd(), to.newEnd()
-			near.peer, far.peer = far, near
-			done(near, far)
-		}
-	})
+	p.later(2*p.net.delay()+p.net.lateness(), func() { p.awaitWelcome(to, p.now+dialTimeout, done) })
+}
+
+// awaitWelcome ends a dial. The kernel accepts a connection for a process that is
+// paused, which answers when it wakes, unless the caller has given up by then.
+func (p *process) awaitWelcome(to *process, deadline time.Duration, done func(near, far *end)) {
+	const poll = 10 * ms
+	switch {
+	case !p.net.reachable(p.machine, to.machine), to.paused && p.now+poll >= deadline:
+		p.later(deadline-p.now, func() { done(nil, nil) })
+	case to.paused:
+		p.later(poll, func() { p.awaitWelcome(to, deadline, done) })
+	case !to.up:
+		p.later(p.about(redialPause), func() { done(nil, nil) })
+	default:
+		near, far := p.newEnd(), to.newEnd()
+		near.peer, far.peer = far, near
+		done(near, far)
+	}
 }
 
 func (p *process) newEnd() *end {
