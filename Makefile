@@ -41,7 +41,7 @@ generate:
 fixtures:
 	go test -count=1 ./internal/compat -record
 
-# Records the newest cell version and protocols afresh. That is only for versions that no release has had.
+# Records the newest cell version and protocols afresh. That is only for a version that is still being added.
 refixtures:
 	go test -count=1 ./internal/compat -record -afresh
 

@@ -30,7 +30,8 @@ func (c Cell) RaiseVersion(ctx context.Context, to uint32) error {
 // means that the operator's own program has not been upgraded with them.
 func (c Cell) CheckNewestVersion(ctx context.Context, newest uint32) error {
 	return c.retry(ctx, func(status bastion.Status) error {
-		if slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return uint32(r.NewestVersion) <= newest }) {
+		raised := uint32(status.Version) > newest // RaiseVersion says so
+		if raised || slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return uint32(r.NewestVersion) <= newest }) {
 			return nil
 		}
 		return pb.Errorf(pb.Code_CONFLICT, "every replica supports a version above %d, the newest that this program knows: "+
