@@ -26,15 +26,15 @@ func (c Cell) RaiseVersion(ctx context.Context, to uint32) error {
 	})
 }
 
-// CheckNewestVersion fails if every replica supports a version above newest, which
-// means that the operator's own program has not been upgraded with them.
+// CheckNewestVersion fails if any replica supports a version above newest, which
+// means that the operator's own program has not been upgraded with it.
 func (c Cell) CheckNewestVersion(ctx context.Context, newest uint32) error {
 	return c.retry(ctx, func(status bastion.Status) error {
-		raised := uint32(status.Version) > newest // RaiseVersion says so
-		if raised || slices.ContainsFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return uint32(r.NewestVersion) <= newest }) {
+		i := slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return uint32(r.NewestVersion) > newest })
+		if i < 0 || uint32(status.Version) > newest { // RaiseVersion refuses the second
 			return nil
 		}
-		return pb.Errorf(pb.Code_CONFLICT, "every replica supports a version above %d, the newest that this program knows: "+
-			"run the upgraded program, or name the version", newest)
+		return pb.Errorf(pb.Code_CONFLICT, "%s supports a version above %d, the newest that this program knows: "+
+			"run the upgraded program, or name the version", status.Replicas[i].Name, newest)
 	})
 }

@@ -52,7 +52,11 @@ func (r *replica) checkMessage(m *pb.PeerMessage) {
 // followProof notes the admission by which a run says that it is proven.
 func (r *replica) followProof(m *pb.PeerMessage) {
 	proof := admission{position{m.ProofIndex, m.ProofTerm}, m.FromRun}
-	if m.Standing != pb.PeerMessage_PROVEN || proof == r.proof {
+	if m.Standing != pb.PeerMessage_PROVEN {
+		return
+	}
+	r.vouched = false // even if the admission is the one that had proven it before the vouch
+	if proof == r.proof {
 		return
 	}
 	r.checkCaughtUp() // whatever its disk, and even if its status says that it is refused
@@ -61,7 +65,7 @@ func (r *replica) followProof(m *pb.PeerMessage) {
 	} else if slices.ContainsFunc(r.replicas, func(other *replica) bool { return other != r && other.up && other.disk.id == m.FromId }) {
 		r.reach(CopyProven)
 	}
-	r.proof, r.vouched = proof, false
+	r.proof = proof
 }
 
 func (r *replica) checkAnswerToOtherCell(m *pb.PeerMessage, asker *world) {

@@ -48,6 +48,11 @@ func (u *universe) recovered(overdue bool) bool {
 		if w.master() != nil || w.servedAt < w.calmAt {
 			w.servedAt = w.now
 		}
+		for _, p := range w.proxies {
+			if p.isInNoCell() {
+				w.attendProxy(p)
+			}
+		}
 		if w.mayBeHelped() {
 			w.attend()
 		}
@@ -150,6 +155,13 @@ func (w *world) amiss() string {
 		}
 	}
 	return ""
+}
+
+// isInNoCell reports whether p is embedded in an empty replica that is no member, and on
+// which no master has called. It serves nobody. A real client would go on to the members
+// that it names, but simulated ones know only proxies, so the operator runs it by itself.
+func (p *proxy) isInNoCell() bool {
+	return p.host != nil && p.host.up && p.host.disk.id == 0 && p.host.node.Cell() == 0 && !p.roll.members.has(p.host.member)
 }
 
 func (w *world) unshownStray() string {
