@@ -179,3 +179,18 @@ func TestMistakesAreRefused(t *testing.T) {
 	must(t, cell.Restart(2))
 	awaitWhole(t, cell)
 }
+
+// A replica that has yet to be added serves no session, but it names the others.
+func TestClientGoesOnFromAReplicaThatIsInNoCell(t *testing.T) {
+	ctx, cell, _ := start(t, replica.Config{})
+	cfg, spare := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.PortsFor(t).Addr(0)}
+	cfg.Name, cfg.Dir, cfg.Members = spare.Name, t.TempDir(), append(slices.Clone(cfg.Members), spare)
+	waiting, err := replica.Start(cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, waiting.Close()) })
+
+	c, err := bastion.Dial(ctx, spare.Addr)
+	must(t, err)
+	_, err = c.Write(ctx, "/f", nil)
+	must(t, errors.Join(err, c.Close()))
+}

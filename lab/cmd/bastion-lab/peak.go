@@ -35,6 +35,7 @@ func (f *peakFlags) register(cmd *cobra.Command) {
 	flags.Float64Var(&f.search.From, "from", peak.Usual.From, "the first `rate` to try")
 	flags.Float64Var(&f.search.To, "to", peak.Usual.To, "the highest `rate` to try")
 	flags.DurationVar(&f.search.Trial, "trial", peak.Usual.Trial, "how long each rate is timed")
+	flags.DurationVar(&f.search.Slack, "slack", 0, "how much longer than usual to wait for a trial to start and finish")
 }
 
 func (f *peakFlags) peak(ctx context.Context) error {

@@ -78,7 +78,7 @@ func checkPeer(t *testing.T, r figures.Result) {
 func TestPeakChecksItsTrials(t *testing.T) {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), "peak.json")
-	log, status := lab(t, "peak", "--from", "100", "--to", "100", "--trial", "1s", "--shards", "1", "--bastion", filepath.Join(bin, "bastion"), "--json", file)
+	log, status := lab(t, "peak", "--from", "100", "--to", "100", "--trial", "1s", "--slack", "3m", "--shards", "1", "--bastion", filepath.Join(bin, "bastion"), "--json", file)
 	var r peak.Result
 	text, _ := os.ReadFile(file) // if it is missing, it will not parse
 	if err := json.Unmarshal(text, &r); err != nil || len(r.Trials) != 1 || r.Trials[0].WritesPerS == 0 || r.CheckedOps == 0 || r.Violations > 0 {

@@ -37,6 +37,7 @@ groups:
 type Search struct {
 	From, To float64
 	Trial    time.Duration
+	Slack    time.Duration // added to the Limit, for a machine that is slow to start a cell
 }
 
 // Usual is the search by which systems are compared.
@@ -71,7 +72,7 @@ var ErrNoRate = errors.New("no rate was answered in time: try a quieter machine,
 
 // Limit returns how long a trial should be given in all. Retries can keep an
 // overloaded system down for minutes after the arrivals have stopped.
-func (s Search) Limit() time.Duration { return 2*s.Trial + 18*time.Second }
+func (s Search) Limit() time.Duration { return 2*s.Trial + 18*time.Second + s.Slack }
 
 // Run raises the rate until a trial fails, and then bisects.
 func (s Search) Run(ctx context.Context, report func(string, ...any), run func(workload []byte) (*figures.Result, error)) (*Result, error) {

@@ -79,6 +79,7 @@ func (u *universe) recovered(overdue bool) bool {
 
 // mayBeHelped reports whether the operator may act yet. If he has made no mistake,
 // the cell must first recover unattended (P10). Only then does he stop removed replicas.
+// The one thing that he does sooner stands in for real clients: see isInNoCell.
 func (w *world) mayBeHelped() bool {
 	w.recoveredAlone = w.recoveredAlone || w.amiss() == ""
 	if w.recoveredAlone || w.worlds[0].settings.careless { // the second cell suffers the first one's mistakes
@@ -158,7 +159,7 @@ func (w *world) amiss() string {
 }
 
 // isInNoCell reports whether p is embedded in an empty replica that is no member, and on
-// which no master has called. It serves nobody. A real client would go on to the members
+// which no master has called. It serves nobody. A real client, unless pinned, would go on to the replicas
 // that it names, but simulated ones know only proxies, so the operator runs it by itself.
 func (p *proxy) isInNoCell() bool {
 	return p.host != nil && p.host.up && p.host.disk.id == 0 && p.host.node.Cell() == 0 && !p.roll.members.has(p.host.member)
