@@ -20,7 +20,7 @@ import (
 
 // Exit statuses.
 const (
-	broken  = 1 // a promise was broken, or a session lost
+	broken  = 1 // a promise was broken, or a session or a leader lost
 	trouble = 2 // there is no result
 )
 

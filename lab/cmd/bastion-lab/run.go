@@ -136,10 +136,10 @@ var errNeedsRoot = errors.New("only root can cut a peer's server off: run as roo
 // exitStatus of the rerun if it needed a network of its own.
 func (f *runFlags) arrangeIsolation(ctx context.Context, ofPeers bool) error {
 	w, err := workload.Parse(f.Workload, 1)
-	if err != nil || cell.InOwnNetwork() || !w.Has(workload.IsolateMaster, workload.IsolateReplica) {
+	if err != nil || cell.InOwnNetwork() || !w.Has(workload.Isolations...) && !w.Has(workload.LinkFaults...) {
 		return err
 	}
-	if ofPeers && os.Geteuid() != 0 {
+	if ofPeers && !w.Has(workload.LinkFaults...) && os.Geteuid() != 0 {
 		return errNeedsRoot
 	}
 	switch status, err := cell.RerunInOwnNetwork(ctx); {
@@ -152,6 +152,6 @@ func (f *runFlags) arrangeIsolation(ctx context.Context, ofPeers bool) error {
 		f.PauseToIsolate = true
 		return nil
 	default:
-		return fmt.Errorf("this workload cuts servers off, but %w: run as root, allow user namespaces, or use pause events", err)
+		return fmt.Errorf("this workload has faults of the network, but %w: run as root, allow user namespaces, or use pause events", err)
 	}
 }

@@ -45,6 +45,12 @@ type Config struct {
 	// OwnGroups runs each replica in a group of its own, by which Isolate knows
 	// the connections that it dials from an address that is not its own. It needs root.
 	OwnGroups bool
+	// OwnAddresses makes every server dial from its own address, whatever its program
+	// asks for, so that a fault of a link strikes all that it should. Each connect takes a detour.
+	OwnAddresses bool
+	// SlowLinks makes Impair possible, and gives loopback Ethernet's MTU, since the
+	// cost of delay and loss to TCP depends on it. It works only under RerunInOwnNetwork.
+	SlowLinks bool
 	// Cores, if there are any, are all that the servers may use.
 	Cores Cores
 	// ProxyRank is that of the proxies. Replicas are always First.
@@ -84,13 +90,31 @@ func Start(cfg Config) (*Cell, error) {
 	for _, node := range nodes("p", cfg.Proxies) {
 		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), cores: cfg.Cores, rank: cfg.ProxyRank, failed: c.failed})
 	}
-	for _, s := range c.Servers() {
-		if err := s.start(); err != nil {
-			c.Stop()
-			return nil, err
-		}
+	if err := c.start(cfg); err != nil {
+		c.Stop()
+		return nil, err
 	}
 	return c, nil
+}
+
+func (c *Cell) start(cfg Config) (err error) {
+	if cfg.SlowLinks {
+		for _, s := range c.Replicas {
+			if s.shaper, err = newShaper(s.Addr.Addr()); err != nil {
+				return err
+			}
+		}
+		if err := setMTU(ethernetMTU); err != nil {
+			return err
+		}
+	}
+	for _, s := range c.Servers() {
+		s.ownAddress = cfg.OwnAddresses
+		if err := s.start(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Servers returns the replicas and the proxies.
@@ -115,6 +139,10 @@ func (c *Cell) Failed() <-chan error { return c.failed }
 func (c *Cell) Stop() {
 	for _, s := range c.Servers() {
 		s.Kill()
+		if s.shaper != nil {
+			s.shaper.close()
+			_ = setMTU(loopbackMTU) // for the next cell; it could be set before
+		}
 	}
 }
 

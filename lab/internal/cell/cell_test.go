@@ -16,12 +16,16 @@ import (
 	"github.com/google/nftables"
 )
 
-// The test binary plays four parts: the tests, a server, a program that isolates
-// one in a network of its own, and a probe of whether that is possible here.
+// The test binary plays several parts: the tests, two kinds of server, one test or a program
+// that isolates a server, each in a network of its own, and a probe of whether that is possible here.
 func TestMain(m *testing.M) {
 	EnterNetwork()
 	var err error
 	switch {
+	case len(os.Args) == 3 && os.Args[1] == "talk":
+		err = talk(os.Args[2])
+	case os.Getenv("ONE_TEST") != "":
+		os.Exit(m.Run())
 	case InOwnNetwork():
 		err = errors.Join(isolateAndRejoin(), cutAndHeal())
 	case len(os.Args) == 4 && os.Args[1] == "serve":

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"github.com/google/nftables"
@@ -19,11 +20,48 @@ type Link struct {
 	Calls bool
 }
 
+// observer is the address that the lab itself dials from, to ask who is master.
+// Clients have others, and so do servers under Config.OwnAddresses.
+var observer = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
 var lastCut atomic.Uint64
 
 // Cut silently drops the packets on some links, until heal is called. Cuts may
 // overlap. It works only under RerunInOwnNetwork.
 func Cut(links []Link) (heal func() error, err error) {
+	var matches [][]expr.Any
+	for _, l := range links {
+		matches = append(matches, l.match())
+	}
+	return dropMatches(matches)
+}
+
+// CutFrom is Cut, both ways between the server and each of some others.
+func (s *Server) CutFrom(others []*Server) (heal func() error, err error) {
+	var links []Link
+	for _, other := range others {
+		if a, b := s.Addr.Addr(), other.Addr.Addr(); a != b {
+			links = append(links, Link{From: a, To: b}, Link{From: b, To: a})
+		}
+	}
+	return Cut(links)
+}
+
+// CutFromAllBut is Cut, both ways between the server and every client and server
+// but some. The lab can still ask it who is master.
+func (s *Server) CutFromAllBut(spared []*Server) (heal func() error, err error) {
+	oneWay := func(near, far uint32) []expr.Any {
+		match := matchAddress(near, expr.CmpOpEq, s.Addr.Addr())
+		for _, other := range append([]*Server{s}, spared...) {
+			match = append(match, matchAddress(far, expr.CmpOpNeq, other.Addr.Addr())...)
+		}
+		return append(match, matchAddress(far, expr.CmpOpNeq, observer)...)
+	}
+	return dropMatches([][]expr.Any{oneWay(sourceOffset, destinationOffset), oneWay(destinationOffset, sourceOffset)})
+}
+
+// dropMatches drops the packets that meet any of the matches, as they arrive.
+func dropMatches(matches [][]expr.Any) (heal func() error, err error) {
 	if !ownNetwork {
 		return nil, errors.New("links can be cut only inside the lab's own network namespace")
 	}
@@ -33,8 +71,8 @@ func Cut(links []Link) (heal func() error, err error) {
 		Table: table, Name: "input", Type: nftables.ChainTypeFilter,
 		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
 	})
-	for _, l := range links {
-		firewall.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: l.dropRule()})
+	for _, match := range matches {
+		firewall.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(match, &expr.Verdict{Kind: expr.VerdictDrop})})
 	}
 	return func() error {
 		firewall.DelTable(table)
@@ -42,17 +80,25 @@ func Cut(links []Link) (heal func() error, err error) {
 	}, firewall.Flush()
 }
 
-func (l Link) dropRule() (rule []expr.Any) {
-	const source, destination, destinationPort = 12, 16, 2 // offsets in the IPv4 and TCP headers
-	match := func(header expr.PayloadBase, offset uint32, want []byte) {
-		rule = append(rule,
-			&expr.Payload{DestRegister: 1, Base: header, Offset: offset, Len: uint32(len(want))},
-			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: want})
+// Offsets in the IPv4 header, and in the TCP header.
+const (
+	sourceOffset, destinationOffset = 12, 16
+	destinationPortOffset           = 2
+)
+
+func (l Link) match() []expr.Any {
+	match := slices.Concat(matchAddress(sourceOffset, expr.CmpOpEq, l.From), matchAddress(destinationOffset, expr.CmpOpEq, l.To))
+	if !l.Calls {
+		return match
 	}
-	match(expr.PayloadBaseNetworkHeader, source, l.From.AsSlice())
-	match(expr.PayloadBaseNetworkHeader, destination, l.To.AsSlice())
-	if l.Calls {
-		match(expr.PayloadBaseTransportHeader, destinationPort, binary.BigEndian.AppendUint16(nil, port))
+	return append(match,
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: destinationPortOffset, Len: 2},
+		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: binary.BigEndian.AppendUint16(nil, port)})
+}
+
+func matchAddress(offset uint32, op expr.CmpOp, ip netip.Addr) []expr.Any {
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
+		&expr.Cmp{Register: 1, Op: op, Data: ip.AsSlice()},
 	}
-	return append(rule, &expr.Verdict{Kind: expr.VerdictDrop})
 }

@@ -94,6 +94,20 @@ func newNamespace(attr *syscall.SysProcAttr) {
 }
 
 func raiseLoopback() error {
+	return configureLoopback(unix.SIOCSIFFLAGS, func(lo *unix.Ifreq) { lo.SetUint16(unix.IFF_UP) })
+}
+
+// The largest packet on a usual network, and on loopback as Linux sets it up.
+const ethernetMTU, loopbackMTU = 1500, 65536
+
+func setMTU(mtu uint32) error {
+	return configureLoopback(unix.SIOCSIFMTU, func(lo *unix.Ifreq) { lo.SetUint32(mtu) })
+}
+
+func configureLoopback(request uint, fill func(*unix.Ifreq)) error {
+	if !ownNetwork {
+		return errors.New("loopback can be changed only inside the lab's own network namespace")
+	}
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -103,8 +117,8 @@ func raiseLoopback() error {
 	if err != nil {
 		return err
 	}
-	lo.SetUint16(unix.IFF_UP)
-	return unix.IoctlIfreq(fd, unix.SIOCSIFFLAGS, lo)
+	fill(lo)
+	return unix.IoctlIfreq(fd, request, lo)
 }
 
 func tableFor(ip netip.Addr) *nftables.Table {
@@ -116,19 +130,14 @@ func dropPackets(ip netip.Addr) error {
 	if !ownNetwork {
 		return errors.New("servers can be cut off only inside the lab's own network namespace")
 	}
-	const source, destination = 12, 16 // offsets in an IPv4 header
 	var firewall nftables.Conn
 	table := firewall.AddTable(tableFor(ip))
 	chain := firewall.AddChain(&nftables.Chain{
 		Table: table, Name: "input", Type: nftables.ChainTypeFilter,
 		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
 	})
-	for _, offset := range []uint32{source, destination} {
-		firewall.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
-			&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: ip.AsSlice()},
-			&expr.Verdict{Kind: expr.VerdictDrop},
-		}})
+	for _, offset := range []uint32{sourceOffset, destinationOffset} {
+		firewall.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(matchAddress(offset, expr.CmpOpEq, ip), &expr.Verdict{Kind: expr.VerdictDrop})})
 	}
 	return firewall.Flush()
 }

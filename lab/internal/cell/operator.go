@@ -3,6 +3,7 @@ package cell
 import (
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -58,10 +59,9 @@ func (s *Server) Log() string {
 
 // ProbeSlowDisks returns nil if the machine permits Config.SlowDisks. It runs argv to find out.
 func ProbeSlowDisks(argv []string) error {
-	s := &Server{}
 	stop := make(chan struct{})
 	defer close(stop)
-	exited, err := Spawn(Command(argv), func() error { return delaySyncs(&s.syncDelay, stop) })
+	exited, err := Spawn(Command(argv), func() error { return interceptor{syncDelay: new(atomic.Int64)}.install(stop) })
 	if err != nil {
 		return err
 	}

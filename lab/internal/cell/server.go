@@ -15,13 +15,15 @@ import (
 // concurrent use. Faults nest: one done twice must be undone twice.
 type Server struct {
 	Node
-	argv      []string
-	slowable  bool
-	ownGroup  bool
-	cores     Cores
-	rank      Rank
-	syncDelay atomic.Int64
-	failed    chan<- error
+	argv       []string
+	slowable   bool
+	ownGroup   bool
+	ownAddress bool
+	shaper     *shaper // nil without Config.SlowLinks
+	cores      Cores
+	rank       Rank
+	syncDelay  atomic.Int64
+	failed     chan<- error
 
 	mu                        sync.Mutex
 	process                   *process // nil while it is killed
@@ -50,11 +52,7 @@ func (s *Server) start() error {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: groupOf(s.Addr.Addr()), NoSetGroups: true}
 	}
 	exited, err := Spawn(cmd, func() error {
-		err := errors.Join(s.cores.Confine(), s.rank.Take())
-		if err == nil && s.slowable {
-			err = delaySyncs(&s.syncDelay, p.gone)
-		}
-		return err
+		return errors.Join(s.cores.Confine(), s.rank.Take(), s.interceptor().install(p.gone))
 	})
 	if err != nil {
 		close(p.gone)
@@ -74,6 +72,24 @@ func (s *Server) start() error {
 	return nil
 }
 
+func (s *Server) interceptor() interceptor {
+	in := interceptor{fail: s.fail}
+	if s.slowable {
+		in.syncDelay = &s.syncDelay
+	}
+	if s.ownAddress {
+		in.source = s.Addr.Addr()
+	}
+	return in
+}
+
+func (s *Server) fail(err error) {
+	select {
+	case s.failed <- err:
+	default:
+	}
+}
+
 func (s *Server) reportExit(state *os.ProcessState) {
 	const excerpt = 4 << 10
 	log, _ := os.ReadFile(s.logFile()) // without it there is only less to say
@@ -83,10 +99,7 @@ func (s *Server) reportExit(state *os.ProcessState) {
 			from = i
 		}
 	}
-	select {
-	case s.failed <- fmt.Errorf("%s ended by itself (%v); its log says:\n%s", s.Name, state, log[from:min(from+excerpt, len(log))]):
-	default:
-	}
+	s.fail(fmt.Errorf("%s ended by itself (%v); its log says:\n%s", s.Name, state, log[from:min(from+excerpt, len(log))]))
 }
 
 func (s *Server) signal(sig syscall.Signal) {
@@ -172,6 +185,41 @@ func (s *Server) SlowDisk(d time.Duration) {
 		panic("cell: SlowDisk needs a replica, and Config.SlowDisks")
 	}
 	s.syncDelay.Add(int64(d))
+}
+
+// Impair spoils all that a replica sends, except to itself and to the lab, until
+// heal is called. Impairments may overlap, but are made and healed one at a time.
+func (s *Server) Impair(by Impairment) (heal func() error, err error) {
+	if s.shaper == nil {
+		panic("cell: Impair needs a replica, and Config.SlowLinks")
+	}
+	return s.shaper.impair(by)
+}
+
+// starvePeriod is the time in which a starved server is stopped once.
+const starvePeriod = 40 * time.Millisecond
+
+// Starve stops the server for a share of every 40 ms, until end is called.
+func (s *Server) Starve(share float64) (end func()) {
+	stop := make(chan struct{})
+	var starving sync.WaitGroup
+	starving.Go(func() {
+		periods := time.NewTicker(starvePeriod)
+		defer periods.Stop()
+		for !isClosed(stop) {
+			s.Pause()
+			time.Sleep(time.Duration(share * float64(starvePeriod)))
+			s.Resume()
+			select {
+			case <-periods.C:
+			case <-stop:
+			}
+		}
+	})
+	return func() {
+		close(stop)
+		starving.Wait()
+	}
 }
 
 // Up reports whether the server is neither killed, paused nor cut off.

@@ -38,7 +38,7 @@ func (s *stream) target(item int) target {
 }
 
 func (s *stream) cached() bool {
-	return s.Op == workload.Read || s.Op == workload.List || s.Op == workload.Leader
+	return isRead(s.Op)
 }
 
 // newGroups deals the seats of all groups to the shards, and returns this one's.

@@ -20,6 +20,7 @@ type tenure struct {
 	lock    system.Lock
 	address string          // the file that the holder writes under its sequencer
 	frozen  <-chan struct{} // closed at the next silence
+	lost    bool            // the holder could not confirm that it held the lock, and had not resigned
 }
 
 func (s *session) newTenure(lockset string, item int) *tenure {
@@ -79,6 +80,9 @@ func (t *tenure) lead(until history.Time, check bool) {
 		t.claim.Announced = written.End
 		t.hold(until, check)
 	}
+	if lost := t.lost || written.Outcome != history.Done || s.conn.Err() != nil; lost && !s.silenced.Load() {
+		s.meter.update(func(p *figures.Part) { p.LeadersLost++ })
+	}
 	s.problem("resigning", t.end())
 }
 
@@ -128,6 +132,7 @@ func (t *tenure) hold(until history.Time, check bool) history.Time {
 			valid, err := s.check(s.ctx, t.claim.Grant, t.lock.Sequencer)
 			s.meter.record(timing{op: opHolderCheck, due: nextCheck, began: now, err: err, excused: s.excused()})
 			if !valid {
+				t.lost = true
 				return history.Now()
 			}
 			// One that was held up is not followed by a burst, which would count as lag.
@@ -139,7 +144,8 @@ func (t *tenure) hold(until history.Time, check bool) history.Time {
 // lastCheck reads a grant back, as the files will be: it too must be durable (P1).
 func (t *tenure) lastCheck() {
 	if s := t.session; s.conn.Err() == nil {
-		_, err := s.check(s.ctx, t.claim.Grant, t.lock.Sequencer)
+		valid, err := s.check(s.ctx, t.claim.Grant, t.lock.Sequencer)
+		t.lost = !valid && err == nil
 		s.problem("last check", err)
 	}
 }

@@ -27,6 +27,7 @@ type meter struct {
 	begin, end history.Time // only what is due between them is timed
 	part       figures.Part
 	tallies    map[workload.Op]*tally
+	reads      []readSecond // by the second in which they were due
 	lag        *hdrhistogram.Histogram
 	progress   Progress
 }
@@ -34,6 +35,12 @@ type meter struct {
 type tally struct {
 	figures.Tally
 	waits *hdrhistogram.Histogram
+}
+
+// A readSecond is the reads that were due in one second.
+type readSecond struct {
+	waits  *hdrhistogram.Histogram
+	failed int64
 }
 
 // A timing is the fate of one operation.
@@ -52,6 +59,10 @@ func newMeter() *meter {
 
 func isChange(op workload.Op) bool {
 	return op == workload.Write || op == workload.CAS || op == workload.Delete || op == workload.Lock || op == opRelease
+}
+
+func isRead(op workload.Op) bool {
+	return op == workload.Read || op == workload.List || op == workload.Leader
 }
 
 // record notes that an operation has just ended.
@@ -87,6 +98,20 @@ func (m *meter) record(t timing) {
 	}
 	if isChange(t.op) {
 		m.part.Changes = append(m.part.Changes, figures.Timing{Path: t.path, Due: t.due, End: end, Revision: t.revision})
+	} else if isRead(t.op) {
+		m.recordRead(t.due, end)
+	}
+}
+
+func (m *meter) recordRead(due, end history.Time) {
+	second := int(due.Sub(m.begin) / time.Second)
+	for len(m.reads) <= second {
+		m.reads = append(m.reads, readSecond{waits: figures.NewCoarseHistogram()})
+	}
+	if end == history.Never {
+		m.reads[second].failed++
+	} else {
+		observe(m.reads[second].waits, end.Sub(due))
 	}
 }
 
@@ -120,6 +145,9 @@ func (m *meter) finish() *figures.Part {
 	for op, t := range m.tallies {
 		t.Waits = t.waits.Export()
 		m.part.Ops[string(op)] = &t.Tally
+	}
+	for _, second := range m.reads {
+		m.part.ReadSeconds = append(m.part.ReadSeconds, figures.Tally{Failed: second.failed, Waits: second.waits.Export()})
 	}
 	return &m.part
 }

@@ -54,6 +54,8 @@ func Merge(parts []*Part, clockError time.Duration) (*Result, error) {
 	r.sumCounts(result)
 	r.sumOps(result)
 	r.sumChanges(result)
+	r.sumReads(result)
+	r.sumEvents(result)
 	return result, nil
 }
 
@@ -94,6 +96,7 @@ func (r *run) sumCounts(result *Result) {
 		result.Sessions += p.Sessions
 		result.Connections += p.Connections
 		result.StoredBytes += p.StoredBytes
+		result.LeadersLost += p.LeadersLost
 		result.StaleWrites.Attempted += p.StaleWrites
 		for problem, n := range p.Errors {
 			result.Errors[problem] += n
@@ -128,6 +131,21 @@ func (r *run) sumOps(result *Result) {
 		result.Ops[op] = o
 	}
 	result.DriverLagP99Ms = histogramQuantile(lag, 0, 0.99)
+}
+
+// sumReads follows sumChanges, and has the same seconds.
+func (r *run) sumReads(result *Result) {
+	for second := range result.SecondP99Ms {
+		waits, failed := NewCoarseHistogram(), int64(0)
+		for _, p := range r.shards {
+			if second < len(p.ReadSeconds) {
+				waits.Merge(hdrhistogram.Import(p.ReadSeconds[second].Waits))
+				failed += p.ReadSeconds[second].Failed
+			}
+		}
+		result.SecondReadP99Ms = append(result.SecondReadP99Ms, histogramQuantile(waits, failed, 0.99))
+	}
+	result.WorstSecondReadP99Ms = slices.Max(result.SecondReadP99Ms)
 }
 
 // histogramQuantile returns a quantile of h together with some infinite waits.

@@ -30,6 +30,7 @@ type Part struct {
 	History       *history.History
 
 	Ops          map[string]*Tally
+	ReadSeconds  []Tally // the Failed and Waits of reads, by the second in which they were due
 	Lag          *hdrhistogram.Snapshot
 	Errors       map[string]int // why operations failed
 	Changes      []Timing
@@ -41,6 +42,7 @@ type Part struct {
 	Cache                 system.Stats // from then to the end
 	StoredBytes           int64
 	StaleWrites           int
+	LeadersLost           int
 }
 
 // A Tally counts the operations of one kind that were due after the warm-up.
@@ -52,6 +54,11 @@ type Tally struct {
 
 // NewHistogram returns a histogram of nanoseconds, good to three digits.
 func NewHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, int64(24*time.Hour), 3) }
+
+// NewCoarseHistogram returns one that is good to two digits or a microsecond, and a tenth of the size.
+func NewCoarseHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(int64(time.Microsecond), int64(24*time.Hour), 2)
+}
 
 // A Timing is the wait of one change.
 type Timing struct {

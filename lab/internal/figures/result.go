@@ -15,17 +15,20 @@ type Result struct {
 	Scale        float64 `json:"scale"`
 	ClockErrorMs float64 `json:"clock_error_ms"`
 
-	WorstSecondP99Ms float64              `json:"worst_second_p99_ms"`
-	SteadyP99Ms      float64              `json:"steady_p99_ms"`
-	CalmP99Ms        float64              `json:"calm_p99_ms"`
-	SecondP99Ms      []float64            `json:"second_p99_ms"`
-	Percentiles      []Percentile         `json:"change_percentiles"`
-	Held             Held                 `json:"held"`
-	LongestGapMs     float64              `json:"longest_gap_ms"`
-	Ops              map[string]OpFigures `json:"ops"`
-	Errors           map[string]int       `json:"errors"`
-	Publishes        []Publish            `json:"publishes"`
-	HandoverMs       Handovers            `json:"handover_ms"`
+	WorstSecondP99Ms     float64              `json:"worst_second_p99_ms"`
+	WorstSecondReadP99Ms float64              `json:"worst_second_read_p99_ms"`
+	SteadyP99Ms          float64              `json:"steady_p99_ms"`
+	CalmP99Ms            float64              `json:"calm_p99_ms"`
+	SecondP99Ms          []float64            `json:"second_p99_ms"`
+	SecondReadP99Ms      []float64            `json:"second_read_p99_ms"`
+	Events               []Event              `json:"events"`
+	Percentiles          []Percentile         `json:"change_percentiles"`
+	Held                 Held                 `json:"held"`
+	LongestGapMs         float64              `json:"longest_gap_ms"`
+	Ops                  map[string]OpFigures `json:"ops"`
+	Errors               map[string]int       `json:"errors"`
+	Publishes            []Publish            `json:"publishes"`
+	HandoverMs           Handovers            `json:"handover_ms"`
 
 	Violations        int                `json:"violations"`
 	ViolationsByKind  map[check.Kind]int `json:"violations_by_kind"`
@@ -33,6 +36,7 @@ type Result struct {
 	CheckedOps        uint64             `json:"checked_ops"`
 	StaleReads        int                `json:"stale_reads"`
 	SessionsLost      int                `json:"sessions_lost"`
+	LeadersLost       int                `json:"leaders_lost"`
 	StaleWrites       StaleWrites        `json:"stale_writes"`
 
 	Sessions          int     `json:"sessions"`
@@ -47,9 +51,10 @@ type Result struct {
 
 // Servers are the figures that only whoever runs the servers can give.
 type Servers struct {
-	UnprovokedElections int     `json:"unprovoked_elections"`
-	CPUSeconds          float64 `json:"server_cpu_s"`
-	RSSMiB              float64 `json:"server_rss_mib"`
+	MasterChanges       []MasterChange `json:"master_changes"`
+	UnprovokedElections int            `json:"unprovoked_elections"`
+	CPUSeconds          float64        `json:"server_cpu_s"`
+	RSSMiB              float64        `json:"server_rss_mib"`
 }
 
 // A Percentile is the wait that some share of all changes, but the held, did not exceed.
@@ -105,10 +110,10 @@ type StaleWrites struct {
 
 // Err says why the run is a failure, if it is one.
 func (r *Result) Err() error {
-	if r.Violations+r.SessionsLost == 0 {
+	if r.Violations+r.SessionsLost+r.LeadersLost == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d violations and %d lost sessions", r.Violations, r.SessionsLost)
+	return fmt.Errorf("%d violations, %d lost sessions and %d lost leaders", r.Violations, r.SessionsLost, r.LeadersLost)
 }
 
 // Failed counts the operations of live sessions that never succeeded.
@@ -135,6 +140,7 @@ func (r *Result) Print(w io.Writer) error {
 		o := r.Ops[name]
 		line("%-12s %10d %10d %8d %10.2f %10.2f %10.2f %10.2f", name, o.Offered, o.Completed, o.Failed, o.P50Ms, o.P99Ms, o.P999Ms, o.MaxMs)
 	}
+	r.printEvents(line)
 	line("")
 	for i, p := range r.Publishes {
 		line("publish %d: acknowledged in %.1f ms, the last of %d watchers current in %.1f ms", i+1, p.AckMs, p.Watchers, p.LastWatcherMs)
@@ -151,6 +157,7 @@ func (r *Result) Print(w io.Writer) error {
 	}
 	line("%d failed operations, %d of %d writes by woken holders accepted stale", r.Failed(), r.StaleWrites.Accepted, r.StaleWrites.Attempted)
 	line("\nchecked_ops          %d\nviolations           %d\nsessions_lost        %d", r.CheckedOps, r.Violations, r.SessionsLost)
+	line("leaders_lost         %d\nworst_second_read_p99_ms %.1f", r.LeadersLost, r.WorstSecondReadP99Ms)
 	line("longest_gap_ms       %.1f\ncalm_p99_ms          %.1f", r.LongestGapMs, r.CalmP99Ms)
 	line("steady_p99_ms        %.1f\nworst_second_p99_ms  %.1f", r.SteadyP99Ms, r.WorstSecondP99Ms)
 	_, err := io.WriteString(w, b.String())

@@ -106,7 +106,7 @@ func Run(ctx context.Context, cfg Config) (result *figures.Result, err error) {
 	if result, err = figures.Merge(parts, history.LocalClockError); err != nil {
 		return nil, err
 	}
-	result.Servers = servers
+	result.SetServers(servers)
 	return result, nil
 }
 
@@ -126,9 +126,11 @@ func (r *run) secure() (err error) {
 func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *figures.Servers, err error) {
 	r.Report("%s at scale %g: %d sessions in %d drivers, against %d replicas and %d proxies",
 		r.w.Name, r.Scale, r.w.Sessions(), r.Shards, replicas, r.Proxies)
+	linkFaults := r.w.Has(workload.LinkFaults...)
 	r.cell, err = cell.Start(cell.Config{
-		Commands: r.System, Dir: r.dir, Replicas: replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.SlowDisk),
-		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork(), Cores: r.serverCores, ProxyRank: r.crowdRank(),
+		Commands: r.System, Dir: r.dir, Replicas: replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.DiskFaults...),
+		OwnAddresses: linkFaults, SlowLinks: r.w.Has(workload.Impairments...),
+		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork() && !linkFaults, Cores: r.serverCores, ProxyRank: r.crowdRank(),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -222,8 +224,6 @@ func (r *run) startBeside(ctx context.Context, begin time.Time) <-chan error {
 // measure watches the servers from the start of the warm-up to the end of the
 // timed part, and counts CPU time for the timed part only.
 func (r *run) measure(ctx context.Context, start, begin time.Time) *figures.Servers {
-	sleepUntil(ctx, start)
-	unprovoked := r.masters.unprovokedSoFar()
 	sleepUntil(ctx, begin)
 	before, peak := r.cell.Usage()
 	cpu, end := before, begin.Add(r.w.Duration.Duration)
@@ -232,8 +232,10 @@ func (r *run) measure(ctx context.Context, start, begin time.Time) *figures.Serv
 		cpu, resident = r.cell.Usage()
 		peak = max(peak, resident)
 	}
+	changes, unprovoked := r.masters.changesSince(start, begin)
 	return &figures.Servers{
-		UnprovokedElections: r.masters.unprovokedSoFar() - unprovoked,
+		MasterChanges:       changes,
+		UnprovokedElections: unprovoked,
 		CPUSeconds:          (cpu - before).Seconds(),
 		RSSMiB:              float64(peak >> 20),
 	}

@@ -46,16 +46,37 @@ func TestAFaultAccountsForOneElection(t *testing.T) {
 	now := time.Now()
 	expect := func(what, master string, epoch uint64, after time.Duration, unprovoked int) {
 		t.Helper()
-		if m.observe(master, epoch, now.Add(after)); m.unprovokedSoFar() != unprovoked {
-			t.Fatalf("after %s: %d unprovoked elections, want %d", what, m.unprovokedSoFar(), unprovoked)
+		m.observe(master, epoch, now.Add(after))
+		if _, got := m.changesSince(now, now); got != unprovoked {
+			t.Fatalf("after %s: %d unprovoked elections, want %d", what, got, unprovoked)
 		}
 	}
 	expect("the first master", "r1", 1, 0, 0)
-	m.excuseOne(now)
+	m.excuse(provoked(workload.KillMaster, false, now))
 	expect("a failover", "r2", 2, 0, 0)
 	expect("old news", "r1", 1, 0, 0)
 	expect("a second failover", "r1", 3, 0, 1)
-	m.excuseOne(now)
+	m.excuse(provoked(workload.KillMaster, false, now))
 	expect("a fault survived", "r1", 3, 2*aftermath, 1)
 	expect("a failover long after it", "r2", 4, 3*aftermath, 2)
+}
+
+func TestHowManyChangesOfMasterEachEventProvokes(t *testing.T) {
+	for want, actions := range [][]workload.Action{
+		0: {workload.SlowLinks, workload.SlowDisks, workload.KillProxy, workload.PauseProxy, workload.CutProxies, workload.KillReplica},
+		1: {workload.KillMaster, workload.PauseMaster, workload.IsolateMaster, workload.StopMaster, workload.KillCell},
+		2: {workload.SlowMaster, workload.NarrowMaster, workload.StarveMaster, workload.CutMasterFromProxies, workload.SlowDisk, workload.CutLink},
+	} {
+		for _, do := range actions {
+			m := &masterWatch{report: t.Logf, replicas: []*cell.Server{{Node: cell.Node{Name: "r1"}}}}
+			now := time.Now()
+			m.excuse(provoked(do, do.SlowsCell(), now))
+			for epoch := range uint64(4) {
+				m.observe("r1", epoch, now)
+			}
+			if changes, unprovoked := m.changesSince(now, now); len(changes) != 3 || unprovoked != 3-want {
+				t.Errorf("%s: %d of %d changes were unprovoked, want %d of 3", do, unprovoked, len(changes), 3-want)
+			}
+		}
+	}
 }

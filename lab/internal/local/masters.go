@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/cell"
+	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
@@ -17,20 +18,29 @@ const (
 	startTimeout = time.Minute
 	// aftermath is how long after a fault is undone it may still cause an election.
 	aftermath = 3 * time.Second
+	// electionUnderWay takes its place for a master that was only sick: an election
+	// that began while the fault lasted may end this much later.
+	electionUnderWay = time.Second
 )
 
 // A masterWatch follows who is master, and counts the changes that no fault
-// accounts for. A fault that could depose the master accounts for one.
+// accounts for.
 type masterWatch struct {
 	system   system.System
 	replicas []*cell.Server
 	report   func(string, ...any)
 
-	mu         sync.Mutex
-	master     *cell.Server
-	epoch      uint64
-	excuses    []time.Time // when each lapses, if the master is then seen to have survived
-	unprovoked int
+	mu      sync.Mutex
+	master  *cell.Server
+	epoch   uint64
+	excuses []time.Time // when each lapses, if the master is then seen to have survived
+	changes []masterChange
+}
+
+// A masterChange is an election after the first.
+type masterChange struct {
+	seen time.Time
+	figures.MasterChange
 }
 
 // watch asks every replica, since any of them may be the one that is cut off.
@@ -66,19 +76,20 @@ func (m *masterWatch) observe(name string, epoch uint64, asked time.Time) {
 		m.report("%s is master", m.replicas[i].Name)
 	case len(m.excuses) > 0:
 		m.excuses = m.excuses[1:]
+		m.changes = append(m.changes, masterChange{time.Now(), figures.MasterChange{Master: m.replicas[i].Name, Provoked: true}})
 		m.report("%s is master now, in epoch %d", m.replicas[i].Name, epoch)
 	default:
-		m.unprovoked++
+		m.changes = append(m.changes, masterChange{time.Now(), figures.MasterChange{Master: m.replicas[i].Name}})
 		m.report("%s is master now, in epoch %d, and no event caused that", m.replicas[i].Name, epoch)
 	}
 	m.master, m.epoch = m.replicas[i], epoch
 }
 
-// excuseOne allows for one election, by a fault that lasts until a time.
-func (m *masterWatch) excuseOne(until time.Time) {
+// excuse allows for some changes of master, until a time.
+func (m *masterWatch) excuse(changes int, until time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.excuses = append(m.excuses, until.Add(aftermath))
+	m.excuses = append(m.excuses, slices.Repeat([]time.Time{until}, changes)...)
 	slices.SortFunc(m.excuses, time.Time.Compare)
 }
 
@@ -89,10 +100,22 @@ func (m *masterWatch) latest() *cell.Server {
 	return m.master
 }
 
-func (m *masterWatch) unprovokedSoFar() int {
+// changesSince returns the changes seen since start, with their times counted from begin.
+func (m *masterWatch) changesSince(start, begin time.Time) (changes []figures.MasterChange, unprovoked int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.unprovoked
+	changes = []figures.MasterChange{}
+	for _, c := range m.changes {
+		if c.seen.Before(start) {
+			continue
+		}
+		c.AtS = c.seen.Sub(begin).Round(time.Millisecond).Seconds()
+		changes = append(changes, c.MasterChange)
+		if !c.Provoked {
+			unprovoked++
+		}
+	}
+	return changes, unprovoked
 }
 
 // await waits for the first master.

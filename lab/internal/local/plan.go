@@ -51,8 +51,8 @@ func (r *run) plan() (err error) {
 	}
 	room := connectionsPerProcess()
 	if r.System.Traits().Peer {
-		if r.Proxies > 0 || r.w.Has(workload.SlowDisk) {
-			return errors.New("proxies and slow_disk are for Bastion only: leave them out")
+		if r.Proxies > 0 || r.w.Has(workload.DiskFaults...) {
+			return errors.New("proxies, slow_disk and slow_disks are for Bastion only: leave them out")
 		}
 		r.Proxies = 0
 	}
@@ -121,7 +121,7 @@ func proxiesFor(w *workload.Workload, room float64) int {
 	var earlier []workload.Occurrence
 	inAll, atOnce := 0, 1
 	for _, o := range w.Schedule() {
-		if o.Do != workload.KillProxy && o.Do != workload.PauseProxy {
+		if !o.Do.StrikesProxies() {
 			continue
 		}
 		earlier = append(earlier, o)
@@ -151,7 +151,7 @@ func PeerScale(text []byte) (float64, error) {
 		}
 		losses := 0
 		for _, o := range w.Schedule() {
-			if o.Do.StrikesServers() {
+			if o.Do.StrikesServers() && !o.Do.SlowsCell() {
 				losses += o.Count
 			}
 		}

@@ -16,57 +16,81 @@ import (
 // stopPatience is how long a server has, after SIGTERM, before it is killed.
 const stopPatience = 10 * time.Second
 
-// A fault is something that can be done to a server, and undone.
-type fault struct{ do, undo func(*cell.Server) error }
+// A fault does something to a server, and returns how to undo it.
+type fault func(*cell.Server) (undo func() error, err error)
 
-func infallible(f func(*cell.Server)) func(*cell.Server) error {
-	return func(s *cell.Server) error {
-		f(s)
+func infallible(f func()) func() error {
+	return func() error {
+		f()
 		return nil
 	}
 }
 
-func (r *run) fault(e *workload.Event) fault {
-	pause := fault{infallible((*cell.Server).Pause), infallible((*cell.Server).Resume)}
+func kill(s *cell.Server) (func() error, error) {
+	s.Kill()
+	return s.Restart, nil
+}
+
+func pause(s *cell.Server) (func() error, error) {
+	s.Pause()
+	return infallible(s.Resume), nil
+}
+
+// fault returns what an event does to each of its victims, while a replica is master.
+func (r *run) fault(e *workload.Event, master *cell.Server) fault {
 	switch e.Do {
 	case workload.KillMaster, workload.KillReplica, workload.KillCell, workload.KillProxy:
-		return fault{infallible((*cell.Server).Kill), (*cell.Server).Restart}
+		return kill
 	case workload.StopMaster:
-		return fault{func(s *cell.Server) error { return s.Terminate(stopPatience) }, (*cell.Server).Restart}
+		return func(s *cell.Server) (func() error, error) { return s.Restart, s.Terminate(stopPatience) }
 	case workload.PauseMaster, workload.PauseReplica, workload.PauseProxy:
 		return pause
 	case workload.IsolateMaster, workload.IsolateReplica:
 		if r.PauseToIsolate {
 			return pause
 		}
-		return fault{(*cell.Server).Isolate, (*cell.Server).Rejoin}
+		return func(s *cell.Server) (func() error, error) { return s.Rejoin, s.Isolate() }
 	case workload.WipeReplica:
-		return fault{(*cell.Server).Wipe, (*cell.Server).Restart}
-	case workload.SlowDisk:
-		return fault{
-			infallible(func(s *cell.Server) { s.SlowDisk(e.Delay.Duration) }),
-			infallible(func(s *cell.Server) { s.SlowDisk(-e.Delay.Duration) }),
+		return func(s *cell.Server) (func() error, error) { return s.Restart, s.Wipe() }
+	case workload.SlowDisk, workload.SlowDisks:
+		return func(s *cell.Server) (func() error, error) {
+			s.SlowDisk(e.Delay.Duration)
+			return infallible(func() { s.SlowDisk(-e.Delay.Duration) }), nil
 		}
+	case workload.SlowMaster, workload.NarrowMaster, workload.SlowLinks:
+		return func(s *cell.Server) (func() error, error) {
+			return s.Impair(cell.Impairment{Delay: e.Delay.Duration, Loss: e.Loss, Rate: float64(e.Rate)})
+		}
+	case workload.StarveMaster:
+		return func(s *cell.Server) (func() error, error) { return infallible(s.Starve(e.Share)), nil }
+	case workload.CutMasterFromProxies:
+		return func(s *cell.Server) (func() error, error) { return s.CutFromAllBut(r.cell.Replicas) }
+	case workload.CutLink:
+		return func(s *cell.Server) (func() error, error) { return s.CutFrom([]*cell.Server{master}) }
+	case workload.CutProxies:
+		return func(s *cell.Server) (func() error, error) { return s.CutFrom(r.cell.Replicas) }
 	default:
 		panic(fmt.Sprintf("local: %s is not done to servers", e.Do))
 	}
 }
 
-// victims draws the servers for the nth occurrence.
-func (r *run) victims(n int, e *workload.Event) []*cell.Server {
-	master := r.masters.latest()
+// victims draws the servers for the nth occurrence. That of cut_link is the follower.
+func (r *run) victims(n int, e *workload.Event, master *cell.Server) []*cell.Server {
 	switch {
-	case e.Do == workload.KillCell:
+	case e.Do == workload.KillCell || e.Do.SlowsCell():
 		return r.cell.Replicas
-	case e.Do.StrikesMaster():
+	case e.Do.StrikesMaster() && e.Do != workload.CutLink:
 		return []*cell.Server{master}
 	}
 	candidates := slices.Clone(r.cell.Replicas)
-	if (e.Do == workload.KillProxy || e.Do == workload.PauseProxy) && len(r.cell.Proxies) > 0 {
+	if e.Do.StrikesProxies() && len(r.cell.Proxies) > 0 {
 		candidates = slices.Clone(r.cell.Proxies)
 	}
 	r.w.Rand("servers", n).Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	candidates = slices.DeleteFunc(candidates, func(s *cell.Server) bool { return s == master || !s.Up() })
+	candidates = slices.DeleteFunc(candidates, func(s *cell.Server) bool { return s == master || e.Count > 0 && !s.Up() })
+	if e.Count == 0 {
+		return candidates
+	}
 	return candidates[:min(e.Count, len(candidates))]
 }
 
@@ -77,39 +101,69 @@ type blow struct {
 	undo bool
 }
 
+func blows(schedule []workload.Occurrence) (list []blow) {
+	for n, o := range schedule {
+		if o.Do.StrikesServers() {
+			list = append(list, blow{o.Begin, n, false}, blow{o.End, n, true})
+		}
+	}
+	slices.SortStableFunc(list, func(a, b blow) int { return cmp.Compare(a.at, b.at) })
+	return list
+}
+
 // strike does the events that befall servers, with times counted from begin.
 func (r *run) strike(ctx context.Context, begin time.Time) error {
 	schedule := r.w.Schedule()
-	var blows []blow
-	for n, o := range schedule {
-		if o.Do.StrikesServers() {
-			blows = append(blows, blow{o.Begin, n, false}, blow{o.End, n, true})
+	struck, undos := map[int][]*cell.Server{}, map[int][]func() error{}
+	defer func() {
+		for n, undo := range undos {
+			if schedule[n].Do == workload.StarveMaster { // the one fault that would outlive the cell
+				_ = undo[0]() // it cannot fail
+			}
 		}
-	}
-	slices.SortStableFunc(blows, func(a, b blow) int { return cmp.Compare(a.at, b.at) })
-	struck := map[int][]*cell.Server{}
-	for _, b := range blows {
+	}()
+	for _, b := range blows(schedule) {
 		if !sleepUntil(ctx, begin.Add(b.at)) {
 			return nil
 		}
 		o := schedule[b.n]
-		act, what := r.fault(o.Event).undo, "end of "+string(o.Do)
-		if !b.undo {
-			act, what = r.fault(o.Event).do, string(o.Do)
-			struck[b.n] = r.victims(b.n, o.Event)
-			if o.Do.StrikesMaster() || r.breaksQuorum(struck[b.n]) {
-				r.masters.excuseOne(begin.Add(o.End))
+		if b.undo {
+			undo := undos[b.n]
+			delete(undos, b.n)
+			r.Report("%s end of %s: %v", seconds(b.at), o.Do, names(struck[b.n]))
+			if err := atOnce(len(undo), func(i int) error { return undo[i]() }); err != nil {
+				return fmt.Errorf("end of %s: %w", o.Do, err)
 			}
+			continue
 		}
-		r.Report("%s %s: %v", seconds(b.at), what, names(struck[b.n]))
-		if err := atOnce(struck[b.n], act); err != nil {
-			return fmt.Errorf("%s: %w", what, err)
+		master := r.masters.latest()
+		victims, do := r.victims(b.n, o.Event, master), r.fault(o.Event, master)
+		struck[b.n], undos[b.n] = victims, make([]func() error, len(victims))
+		r.masters.excuse(provoked(o.Do, r.breaksQuorum(victims), begin.Add(o.End)))
+		r.Report("%s %s: %v", seconds(b.at), o.Do, names(victims))
+		err := atOnce(len(victims), func(i int) (err error) {
+			undos[b.n][i], err = do(victims[i])
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", o.Do, err)
 		}
 	}
 	return nil
 }
 
-// breaksQuorum reports whether striking the victims leaves no majority of replicas up.
+// provoked returns how many changes of master a fault accounts for, and until when.
+func provoked(do workload.Action, breaksQuorum bool, end time.Time) (changes int, until time.Time) {
+	switch {
+	case do.SickensMaster():
+		return 2, end.Add(electionUnderWay)
+	case do.StrikesMaster() || breaksQuorum && !do.SlowsCell():
+		return 1, end.Add(aftermath)
+	}
+	return 0, end
+}
+
+// breaksQuorum reports whether losing the victims leaves no majority of replicas up.
 func (r *run) breaksQuorum(victims []*cell.Server) bool {
 	before, after := 0, 0
 	for _, s := range r.cell.Replicas {
@@ -123,11 +177,11 @@ func (r *run) breaksQuorum(victims []*cell.Server) bool {
 	return after < before && after <= replicas/2
 }
 
-func atOnce(servers []*cell.Server, act func(*cell.Server) error) error {
-	errs := make([]error, len(servers))
+func atOnce(n int, act func(i int) error) error {
+	errs := make([]error, n)
 	var acts sync.WaitGroup
-	for i, s := range servers {
-		acts.Go(func() { errs[i] = act(s) })
+	for i := range n {
+		acts.Go(func() { errs[i] = act(i) })
 	}
 	acts.Wait()
 	return errors.Join(errs...)

@@ -11,27 +11,58 @@ type Action string
 
 // The actions.
 const (
-	KillMaster     Action = "kill_master"
-	StopMaster     Action = "stop_master"
-	PauseMaster    Action = "pause_master"
-	IsolateMaster  Action = "isolate_master"
-	KillReplica    Action = "kill_replica"
-	PauseReplica   Action = "pause_replica"
-	IsolateReplica Action = "isolate_replica"
-	SlowDisk       Action = "slow_disk"
-	WipeReplica    Action = "wipe_replica"
-	KillCell       Action = "kill_cell"
-	KillProxy      Action = "kill_proxy"
-	PauseProxy     Action = "pause_proxy"
-	FreezeClients  Action = "freeze_clients"
-	CrashClients   Action = "crash_clients"
-	Publish        Action = "publish"
+	KillMaster           Action = "kill_master"
+	StopMaster           Action = "stop_master"
+	PauseMaster          Action = "pause_master"
+	IsolateMaster        Action = "isolate_master"
+	SlowMaster           Action = "slow_master"
+	NarrowMaster         Action = "narrow_master"
+	StarveMaster         Action = "starve_master"
+	CutMasterFromProxies Action = "cut_master_from_proxies"
+	KillReplica          Action = "kill_replica"
+	PauseReplica         Action = "pause_replica"
+	IsolateReplica       Action = "isolate_replica"
+	SlowDisk             Action = "slow_disk"
+	SlowDisks            Action = "slow_disks"
+	SlowLinks            Action = "slow_links"
+	CutLink              Action = "cut_link"
+	WipeReplica          Action = "wipe_replica"
+	KillCell             Action = "kill_cell"
+	KillProxy            Action = "kill_proxy"
+	PauseProxy           Action = "pause_proxy"
+	CutProxies           Action = "cut_proxies"
+	FreezeClients        Action = "freeze_clients"
+	CrashClients         Action = "crash_clients"
+	Publish              Action = "publish"
 )
+
+// These are the actions that need something of the machine, by what they need.
+var (
+	// DiskFaults delay syncs.
+	DiskFaults = []Action{SlowDisk, SlowDisks}
+	// Impairments delay, lose or ration packets.
+	Impairments = []Action{SlowMaster, NarrowMaster, SlowLinks}
+	// LinkFaults strike some of a server's traffic, and not all.
+	LinkFaults = append([]Action{CutMasterFromProxies, CutLink, CutProxies}, Impairments...)
+	// Isolations cut a server off from everything.
+	Isolations = []Action{IsolateMaster, IsolateReplica}
+)
+
+// SickensMaster reports whether the action leaves the master sick but alive.
+func (a Action) SickensMaster() bool {
+	return a == SlowMaster || a == NarrowMaster || a == StarveMaster || a == CutMasterFromProxies || a == SlowDisk || a == CutLink
+}
 
 // StrikesMaster reports whether the action may be expected to depose the master.
 func (a Action) StrikesMaster() bool {
-	return a == KillMaster || a == StopMaster || a == PauseMaster || a == IsolateMaster || a == SlowDisk || a == KillCell
+	return a == KillMaster || a == StopMaster || a == PauseMaster || a == IsolateMaster || a == KillCell || a.SickensMaster()
 }
+
+// SlowsCell reports whether the action slows all replicas alike.
+func (a Action) SlowsCell() bool { return a == SlowLinks || a == SlowDisks }
+
+// StrikesProxies reports whether the action is done to the processes that hold client connections.
+func (a Action) StrikesProxies() bool { return a == KillProxy || a == PauseProxy || a == CutProxies }
 
 // StrikesServers reports whether the action is done to the cell, not by its clients.
 func (a Action) StrikesServers() bool {
@@ -44,8 +75,11 @@ type Event struct {
 	Do    Action
 	Every Duration
 	For   *Duration // nil lasts to the end of the run
-	Count int
+	Count int       // 0 is all, and only cut_proxies has that
 	Delay Duration
+	Rate  ByteRate
+	Share float64
+	Loss  float64
 	Group string
 	On    string
 	Item  int

@@ -62,15 +62,33 @@ func (s *Size) UnmarshalYAML(n *yaml.Node) (err error) {
 	return err
 }
 
+// A ByteRate is bytes a second, written as 500KiB or 12MiB.
+type ByteRate float64
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (r *ByteRate) UnmarshalYAML(n *yaml.Node) error {
+	bytes, ok := parseQuantity(n.Value, math.MaxInt64)
+	if !ok {
+		return fmt.Errorf("line %d: %q is not a number of bytes a second, such as 12MiB", n.Line, n.Value)
+	}
+	*r = ByteRate(bytes)
+	return nil
+}
+
 func parseBytes(n *yaml.Node) (int, error) {
-	units := map[string]float64{"": 1, "B": 1, "KiB": 1 << 10, "MiB": 1 << 20}
-	digits := strings.TrimRight(n.Value, "KMiB")
-	unit, known := units[n.Value[len(digits):]]
-	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
-	if !known || err != nil || !inRange(number*unit, MaxSize) {
+	bytes, ok := parseQuantity(n.Value, MaxSize)
+	if !ok {
 		return 0, fmt.Errorf("line %d: %q is not a size from 0 to 256KiB", n.Line, n.Value)
 	}
-	return int(number * unit), nil
+	return int(bytes), nil
+}
+
+func parseQuantity(text string, most float64) (bytes float64, ok bool) {
+	units := map[string]float64{"": 1, "B": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30}
+	digits := strings.TrimRight(text, "KMGiB")
+	unit, known := units[text[len(digits):]]
+	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+	return number * unit, known && err == nil && inRange(number*unit, most)
 }
 
 // inRange is false for NaN too.

@@ -23,7 +23,9 @@ var (
 		KillMaster: {"for"}, PauseMaster: {"for"}, IsolateMaster: {"for"},
 		KillReplica: {"count", "for"}, PauseReplica: {"count", "for"}, IsolateReplica: {"count", "for"},
 		SlowDisk: {"delay", "for"}, WipeReplica: {"for"}, KillCell: {"for"}, StopMaster: {"for"},
-		KillProxy: {"count", "for"}, PauseProxy: {"count", "for"},
+		SlowMaster: {"delay", "for"}, NarrowMaster: {"rate", "for"}, StarveMaster: {"share", "for"},
+		CutMasterFromProxies: {"for"}, CutLink: {"for"}, SlowLinks: {"delay", "loss", "for"}, SlowDisks: {"delay", "for"},
+		KillProxy: {"count", "for"}, PauseProxy: {"count", "for"}, CutProxies: {"count", "for"},
 		FreezeClients: {"group", "count", "for"}, CrashClients: {"group", "count", "for"},
 		Publish: {"on", "item"},
 	}
@@ -116,11 +118,16 @@ func (w *Workload) validateEvent(e *Event) error {
 	files := w.Filesets[e.On]
 	return errors.Join(
 		need(e.Count >= 0, "count must be 1 or more"),
-		need(e.Do != SlowDisk || e.Delay.Duration > 0, "slow_disk needs a delay"),
+		need(!slices.Contains(fields, "delay") || e.Do == SlowLinks || e.Delay.Duration > 0, string(e.Do)+" needs a delay"),
+		need(e.Do != SlowLinks || e.Delay.Duration > 0 || e.Loss > 0, "slow_links needs a delay, a loss or both"),
+		need(inRange(e.Loss, 1), "loss must be from 0 to 1"),
+		need(e.Do != NarrowMaster || e.Rate > 0, "narrow_master needs a rate"),
+		need(e.Do != StarveMaster || e.Share > 0 && e.Share < 1, "starve_master needs a share above 0 and below 1"),
 		need(!slices.Contains(fields, "group") || w.Groups[e.Group] != nil, "group must name a group"),
 		need(e.Do != Publish || files != nil && e.Item >= 0 && e.Item < files.Count, "on and item must name a file of a fileset"),
 		onlyFields(string(e.Do), fields, map[string]bool{
 			"for": e.For != nil, "count": e.Count != 0, "delay": e.Delay.Duration != 0,
+			"rate": e.Rate != 0, "share": e.Share != 0, "loss": e.Loss != 0,
 			"group": e.Group != "", "on": e.On != "", "item": e.Item != 0,
 		}),
 	)

@@ -132,7 +132,9 @@ func (w *Workload) fillDefaults() {
 		}
 	}
 	for _, e := range w.Events {
-		e.Count = max(e.Count, 1)
+		if e.Do != CutProxies {
+			e.Count = max(e.Count, 1)
+		}
 	}
 }
 
@@ -161,6 +163,8 @@ func (w *Workload) scale(by float64) {
 		switch e.Do {
 		case FreezeClients, CrashClients:
 			e.Count = count(e.Count)
+		case NarrowMaster:
+			e.Rate *= ByteRate(by)
 		case Publish:
 			e.Item = min(index(e.Item), w.Filesets[e.On].Count-1)
 		default:

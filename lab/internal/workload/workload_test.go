@@ -65,6 +65,13 @@ func TestBadFilesAreRefused(t *testing.T) {
 		{"kill_replica", "kill_master", "kill_master takes no count"},
 		{"group: g", "group: h", "must name a group"},
 		{"item: 999", "item: 1000", "must name a file"},
+		{"kill_replica, count: 2", "slow_master", "slow_master needs a delay"},
+		{"kill_replica, count: 2", "slow_links", "needs a delay, a loss or both"},
+		{"kill_replica, count: 2", "slow_links, loss: 2", "loss must be"},
+		{"kill_replica, count: 2", "slow_master, delay: 1s, loss: 0.1", "slow_master takes no loss"},
+		{"kill_replica, count: 2", "narrow_master", "needs a rate"},
+		{"kill_replica, count: 2", "narrow_master, rate: fast", "bytes a second"},
+		{"kill_replica, count: 2", "starve_master, share: 1", "needs a share"},
 		{"absent: 0.25", "absent: .nan", "absent must be"},
 		{"{count: 3}", "", "it is empty"},
 	} {
@@ -85,6 +92,13 @@ func TestScale(t *testing.T) {
 	}
 	if want := []int{100, 1, 20, 2, 2, 5, 10, 3, 99, 1000, 2048, 7, 2}; !slices.Equal(got, want) {
 		t.Errorf("scaled to %v, want %v", got, want)
+	}
+}
+
+func TestScaleNarrowsALinkAndLeavesProxiesAlone(t *testing.T) {
+	e := parse(t, small+"  - {do: narrow_master, rate: 12MiB}\n  - {do: cut_proxies}\n  - {do: cut_proxies, count: 4}\n", 0.25).Events[3:]
+	if e[0].Rate != 3<<20 || e[1].Count != 0 || e[2].Count != 4 {
+		t.Errorf("rate %v, and counts %d and %d", e[0].Rate, e[1].Count, e[2].Count)
 	}
 }
 
