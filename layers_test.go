@@ -16,13 +16,14 @@ const module = "github.com/tallowmere/bastion"
 
 // cores lists the pure packages, with the others of this module that each may import.
 var cores = map[string][]string{
-	"state":     {"name", "pb", "version"},
+	"share":     {},
+	"state":     {"name", "pb", "share", "version"},
 	"tally":     {},
-	"master":    {"clock", "pb", "state", "tally"},
+	"master":    {"clock", "pb", "share", "state", "tally"},
 	"consensus": {"clock", "pb"},
 	"node":      {"clock", "pb", "state", "master", "consensus", "version"},
 	"session":   {"clock", "name", "pb"},
-	"relay":     {"clock", "pb"},
+	"relay":     {"clock", "pb", "share"},
 }
 
 var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/rand", "syscall"}

@@ -13,15 +13,21 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/share"
 )
 
-// Past these, any request is refused.
 const (
+	// Past these, any request of one connection is refused.
 	maxClientCalls = 1 << 15
 	maxClientBytes = 32 << 20
-	maxRelayBytes  = 512 << 20
-	callOverhead   = 256
-	opOverhead     = 192 // in memory, though it may be two bytes on the wire
+
+	// Principals share a pool for their unanswered requests. When that has no
+	// room, those that free something or repair the cell draw on the reserve.
+	callsPoolBytes = 512 << 20
+	reserveBytes   = 32 << 20
+
+	callOverhead = 256
+	opOverhead   = 192 // in memory, though it may be two bytes on the wire
 )
 
 // standingCalls is how many of one client's make a queue. Clients take turns,
@@ -33,9 +39,30 @@ const standingCalls = 8
 const takingWithin = 100 * time.Millisecond
 
 var (
-	errOverloaded = &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED, Shed: true, Message: "the cell is overloaded; try again"}}
+	errOverloaded = shed("the cell is overloaded; try again")
+	errClientFull = shed("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
+	errPoolFull   = shed("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", callsPoolBytes>>20)
 	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
 )
+
+func shed(format string, args ...any) *pb.Reply {
+	err := pb.Errorf(pb.Code_OVERLOADED, format, args...)
+	err.Shed = true
+	return &pb.Reply{Error: err}
+}
+
+// pools account for the memory of all unanswered requests.
+type pools struct{ calls, reserve *share.Pool }
+
+func newPools() pools { return pools{share.NewPool(callsPoolBytes), share.NewPool(reserveBytes)} }
+
+func (p pools) take(principal string, request *pb.Request, size int) (share.Charge, bool) {
+	charge, ok := p.calls.Take(principal, size)
+	if !ok && (request.Status || request.Question != nil || request.Change.GetQuota() != nil || request.Change.Frees()) {
+		return p.reserve.Take(principal, size)
+	}
+	return charge, ok
+}
 
 // overhead is what it takes to hold a request, beyond its size on the wire.
 func overhead(request *pb.Request) int {
@@ -47,7 +74,9 @@ func (r *Relay) refusal(c *client, request *pb.Request, size int) *pb.Reply {
 	switch q := request.Question; {
 	case q != nil && !q.Pulse && c.who.GetRole() != pb.Principal_ADMIN:
 		return errNotAdmin
-	case len(c.calls) >= maxClientCalls, c.bytes+size > maxClientBytes, r.bytes+size > maxRelayBytes, r.hopeless(c, request):
+	case len(c.calls) >= maxClientCalls, c.bytes+size > maxClientBytes:
+		return errClientFull
+	case r.hopeless(c, request):
 		return errOverloaded
 	}
 	return nil

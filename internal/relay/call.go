@@ -6,15 +6,17 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/share"
 )
 
 // A call is a request that has not been answered.
 type call struct {
 	*pb.Request
-	size int
-	came clock.Instant
-	sent bool       // to any master
-	kept *pb.Answer // what the master has been told that we have
+	size   int
+	charge share.Charge // for that size
+	came   clock.Instant
+	sent   bool       // to any master
+	kept   *pb.Answer // what the master has been told that we have
 }
 
 // call keeps a request until it is answered, unless it has it already.
@@ -36,10 +38,14 @@ func (r *Relay) call(c *client, request *pb.Request) {
 		r.send(c, request.Id, refusal)
 		return
 	}
-	k := &call{Request: request, size: size, came: r.now}
+	charge, ok := r.pools.take(c.who.GetName(), request, size)
+	if !ok {
+		r.send(c, request.Id, errPoolFull)
+		return
+	}
+	k := &call{Request: request, size: size, charge: charge, came: r.now}
 	c.calls[request.Id] = k
 	c.bytes += size
-	r.bytes += size
 	if request.Status {
 		r.askStatus(c, request.Id)
 	} else {
@@ -66,10 +72,10 @@ func (r *Relay) reply(c *client, id uint64, reply *pb.Reply) {
 	if c == nil || c.calls[id] == nil || reply == nil {
 		return
 	}
-	size := c.calls[id].size
+	k := c.calls[id]
 	delete(c.calls, id)
-	c.bytes -= size
-	r.bytes -= size
+	c.bytes -= k.size
+	k.charge.Release()
 	if reply.Opened != nil && c.token == 0 {
 		c.token = pb.Token(reply.Opened.Secret, c.who)
 		r.bySession[c.token] = c

@@ -42,7 +42,9 @@ func (r *Relay) Disconnect(id ClientID) {
 	if r.bySession[c.token] == c {
 		delete(r.bySession, c.token)
 	}
-	r.bytes -= c.bytes
+	for _, k := range c.calls {
+		k.charge.Release()
+	}
 	c.calls, c.lines = nil, [kinds]line{} // it may stay in a queue for a while
 }
 

@@ -27,7 +27,7 @@ type Relay struct {
 	now       clock.Instant // of the last Tick, or frame from a client
 	clients   map[ClientID]*client
 	bySession map[uint64]*client
-	bytes     int // of all unanswered requests
+	pools     pools
 
 	cell    cell
 	self    self
@@ -48,6 +48,7 @@ func New(out Outbox) *Relay {
 		out:       out,
 		clients:   map[ClientID]*client{},
 		bySession: map[uint64]*client{},
+		pools:     newPools(),
 		cell:      cell{reports: map[string]*pb.Report{}},
 	}
 }
@@ -115,6 +116,9 @@ func (r *Relay) deal(replies *pb.Replies) {
 		if a := replies.Reply.GetAnswer(); a != nil {
 			r.shelf.put(c.read(id), a)
 		}
+		if c != nil && replies.Reply.GetError().GetCode() == pb.Code_OVERLOADED {
+			r.pending.backoff.refused(r.now, c.who.GetName(), c.calls[id])
+		}
 		r.reply(c, id, replies.Reply)
 	}
 }
@@ -124,6 +128,7 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.now = now
 	r.flushKeepAlives()
 	r.flushArrivals()
+	r.pending.backoff.expire(now)
 	r.answerStatus()
 	r.probe()
 	r.announce()

@@ -259,7 +259,7 @@ func TestClientCannotPoisonTheShelfAcrossAFailover(t *testing.T) {
 	}
 }
 
-// They no longer count against maxRelayBytes, so they must not be held.
+// They no longer count against the pool, so they must not be held.
 func TestCallsOfAClientThatHasLeftAreFreed(t *testing.T) {
 	w := newWires(1)
 	w.announce("r1", 1)

@@ -3,6 +3,7 @@ package relay
 import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/share"
 )
 
 const (
@@ -30,8 +31,11 @@ type pending struct {
 	acks       []*pb.Acks
 	ackOf      map[uint64]*pb.Acks // by round
 
-	turns   [kinds][]*client // those with unsent calls, who send one each in turn
-	forgets []*pb.Interest   // they go with reads
+	// turns has the clients with unsent calls. Principals get equal bytes, and
+	// within a principal the clients send one call each in turn.
+	turns   [kinds]share.Queue[*client]
+	backoff backoff
+	forgets []*pb.Interest // they go with reads
 
 	promptOut, readsOut int // batches that the master has yet to take
 }
@@ -110,7 +114,7 @@ func (r *Relay) queueCall(c *client, k *call) {
 	}
 	kind := kindOf(k.Request)
 	if c.lines[kind] = append(c.lines[kind], k); len(c.lines[kind]) == 1 {
-		r.pending.turns[kind] = append(r.pending.turns[kind], c)
+		r.pending.turns[kind].Push(c.who.GetName(), c)
 	}
 }
 
@@ -121,10 +125,10 @@ func (r *Relay) Flush() {
 		r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, Acks: p.acks})
 		p.acks, p.ackOf = nil, nil
 	}
-	for p.promptOut < window && len(p.turns[kindPrompt]) > 0 {
+	for p.promptOut < window && p.turns[kindPrompt].Len() > 0 {
 		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.promptOut)
 	}
-	for !r.jammed && p.readsOut < window && len(p.turns[kindFetch])+len(p.turns[kindFill])+len(p.forgets) > 0 {
+	for !r.jammed && p.readsOut < window && p.turns[kindFetch].Len()+p.turns[kindFill].Len()+len(p.forgets) > 0 {
 		r.sendCalls(&pb.Uplink{Reads: true, Calls: r.takeReads(), Forgets: p.forgets}, &p.readsOut)
 		p.forgets = nil
 	}
@@ -148,26 +152,42 @@ func (r *Relay) takeReads() []*pb.Call {
 // takeCalls adds calls of one kind to a batch, until it has so many.
 func (r *Relay) takeCalls(calls []*pb.Call, kind, most int) []*pb.Call {
 	turns := &r.pending.turns[kind]
-	for size := 0; len(*turns) > 0 && len(calls) < most && size < batchBytes; {
-		c := (*turns)[0]
-		*turns = (*turns)[1:]
-		line := c.lines[kind]
-		if len(line) == 0 {
-			continue // it has left
-		}
-		k := line[0]
-		if line[0], c.lines[kind] = nil, line[1:]; len(line) > 1 {
-			*turns = append(*turns, c)
-		}
-		if k.tooLate(r.now) {
-			r.reply(c, k.Id, errOverloaded)
-			continue
-		}
-		k.kept, k.sent = r.shelf.get(k.Read), true
-		calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, Kept: k.kept.GetVersion()})
-		size += k.size
+	for size := 0; turns.Len() > 0 && len(calls) < most && size < batchBytes; {
+		turns.Pop(func(c *client) (cost int) {
+			k := r.takeCall(c, kind)
+			if k == nil {
+				return 0
+			}
+			k.kept, k.sent = r.shelf.get(k.Read), true
+			calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, Kept: k.kept.GetVersion()})
+			size += k.size
+			return k.size
+		})
 	}
 	return calls
+}
+
+// takeCall takes the first call from a client's line, and queues the client again
+// if it has more. It returns nil if the client has left, or the call is refused.
+func (r *Relay) takeCall(c *client, kind int) *call {
+	line, principal := c.lines[kind], c.who.GetName()
+	if len(line) == 0 {
+		return nil
+	}
+	k := line[0]
+	line[0], c.lines[kind] = nil, line[1:]
+	if len(line) > 1 {
+		r.pending.turns[kind].Push(principal, c)
+	}
+	switch {
+	case k.tooLate(r.now):
+		r.reply(c, k.Id, errOverloaded)
+	case r.pending.backoff.blocks(r.now, principal, k):
+		r.reply(c, k.Id, errBackoff)
+	default:
+		return k
+	}
+	return nil
 }
 
 func (r *Relay) flushKeepAlives() {

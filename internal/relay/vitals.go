@@ -15,7 +15,7 @@ type Vitals struct {
 // Vitals takes constant time.
 func (r *Relay) Vitals() Vitals {
 	v := r.vitals
-	v.Clients, v.WaitingBytes = len(r.clients), r.bytes
+	v.Clients, v.WaitingBytes = len(r.clients), r.pools.calls.Used()+r.pools.reserve.Used()
 	return v
 }
 

@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const bystander ClientID = 1 << 20
+
+// newTenants connects so many clients of one principal, numbered from 0, and the bystander of another.
+func newTenants(clients int) *wires {
+	w := newWires(0)
+	for id := range ClientID(clients) {
+		w.Connect(id, &pb.Principal{Name: "mallory"}, 100+uint64(id))
+	}
+	w.Connect(bystander, &pb.Principal{Name: "alice"}, 1)
+	w.announce("r1", 1)
+	return w
+}
+
+func writeOf(id uint64, contents []byte) *pb.Request {
+	return &pb.Request{Id: id, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: contents}}}}}
+}
+
+func TestAPrincipalGetsNoMoreTurnsForHavingMoreSessions(t *testing.T) {
+	const sessions = 3000
+	for kind, request := range map[string]func(uint64) *pb.Request{
+		"changes": func(id uint64) *pb.Request { return writeOf(id, nil) },
+		"reads":   func(id uint64) *pb.Request { return &pb.Request{Id: id, Read: &pb.Read{Name: "/", Interest: 1}} },
+	} {
+		w := newTenants(sessions)
+		for id := range uint64(sessions) {
+			w.ask(ClientID(id), request(1))
+		}
+		for id := range uint64(sessions) {
+			w.ask(bystander, request(id))
+		}
+		sent := w.callers()
+		all := len(sent)
+		if own := len(slices.DeleteFunc(sent, func(id uint64) bool { return ClientID(id) != bystander })); own < all*45/100 {
+			t.Errorf("of %d %s sent, %d were the bystander's", all, kind, own)
+		}
+	}
+}
+
+func TestAFullProxyTakesOtherPrincipalsCallsAndReleases(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	contents := make([]byte, pb.MaxFile)
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, contents))
+	}
+	for id := uint64(2); w.refused[0] == 0; id++ {
+		w.ask(0, writeOf(id, nil))
+	}
+	if message := w.last.Replies[0].Error.Message; !strings.Contains(message, "share of the proxy's 512 MiB") {
+		t.Errorf("the refusal does not name the limit: %s", message)
+	}
+	padding := strings.Repeat("/x", 400) // so that it is not the small size that lets them in
+	w.ask(bystander, writeOf(1, contents))
+	w.ask(1, &pb.Request{Id: 2, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: padding}}}}})
+	for id := range uint64(10) {
+		w.ask(1, &pb.Request{Id: 10 + id, Change: &pb.Change{Release: 1}})
+		w.ask(1, &pb.Request{Id: 20 + id, Status: true})
+	}
+	if w.refused[bystander]+w.refused[1] > 0 {
+		t.Errorf("refused %d of the bystander's, and %d that would free something", w.refused[bystander], w.refused[1])
+	}
+	for id := range ClientID(sessions) {
+		w.Disconnect(id)
+	}
+	w.Disconnect(bystander)
+	if held := w.Vitals().WaitingBytes; held != 0 {
+		t.Errorf("with no clients, %d bytes are charged", held)
+	}
+}
+
+func TestProxyBacksOffForAPrincipalWhoseLargeChangesAreRefused(t *testing.T) {
+	w := newTenants(1)
+	contents, sent := make([]byte, pb.MaxFile), 0
+	refusal := &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED}}
+	for id := range uint64(100) {
+		w.ask(0, writeOf(id, contents))
+		sent += len(w.callers())
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Replies: []*pb.Replies{{Reply: refusal, Clients: []uint64{0}, Ids: []uint64{id}}}})
+	}
+	if sent > 5 || w.refused[0] != 100 || w.last.Replies[0].Error.Shed {
+		t.Errorf("of 100 changes %d were sent and %d refused, the last with %v", sent, w.refused[0], w.last)
+	}
+	w.ask(0, writeOf(100, nil))
+	w.ask(bystander, writeOf(1, contents))
+	w.ask(0, writeOf(101, contents))
+	w.Tick(clock.Instant(time.Second))
+	if sent := w.callers(); len(sent) != 3 {
+		t.Errorf("a second later, sent the changes of %v", sent)
+	}
+}

@@ -1,0 +1,106 @@
+// Package share divides memory and turns among principals, so that none can
+// starve another. It is pure, like the cores that use it, and nothing in it is
+// safe for concurrent use. docs/limits.md lists what is divided.
+package share
+
+// Fits is the rule of every pool. It reports whether a principal may take n
+// more from a pool of the given size, of which used is taken, held by itself.
+//
+// A principal may hold up to three times what it leaves free. So one alone gets
+// most of the pool, and however greedy it is there is room for the next. The
+// last eighth of the pool is only for principals that hold less than a 1024th,
+// so it takes more than a hundred to exhaust it.
+func Fits(size, used, held, n int) bool {
+	free := size - used - n
+	return free >= 0 && (held < size/1024 || held+n <= 3*(free-size/8))
+}
+
+// A Pool is a bounded amount of something, usually bytes, that principals take and give back.
+type Pool struct {
+	size    int
+	used    int                // the sum of all holders' held
+	holders map[string]*holder // by principal; each holds more than zero
+}
+
+type holder struct {
+	pool      *Pool
+	principal string
+	held      int
+}
+
+// A Charge is a part of a pool that has been taken. The zero Charge is of nothing.
+type Charge struct {
+	holder *holder
+	n      int
+}
+
+// NewPool returns a pool of which nothing is taken.
+func NewPool(size int) *Pool { return &Pool{size: size, holders: map[string]*holder{}} }
+
+// Used returns how much is taken.
+func (p *Pool) Used() int { return p.used }
+
+// Held returns how much a principal has taken.
+func (p *Pool) Held(principal string) int {
+	if h := p.holders[principal]; h != nil {
+		return h.held
+	}
+	return 0
+}
+
+// Fits reports whether Take would succeed.
+func (p *Pool) Fits(principal string, n int) bool {
+	return Fits(p.size, p.used, p.Held(principal), n)
+}
+
+// Take charges a principal n, which must be positive, unless that does not fit.
+func (p *Pool) Take(principal string, n int) (Charge, bool) {
+	if !p.Fits(principal, n) {
+		return Charge{}, false
+	}
+	return p.Force(principal, n), true
+}
+
+// Force charges a principal whether or not it fits. It is for a cost that is
+// known only once it has been incurred; what the principal asks next is refused.
+func (p *Pool) Force(principal string, n int) Charge {
+	if n == 0 {
+		return Charge{}
+	}
+	h := p.holders[principal]
+	if h == nil {
+		h = &holder{pool: p, principal: principal}
+		p.holders[principal] = h
+	}
+	c := Charge{holder: h}
+	c.Grow(n)
+	return c
+}
+
+// Reset empties the pool. Earlier charges must not be used again.
+func (p *Pool) Reset() {
+	p.used = 0
+	clear(p.holders)
+}
+
+// Grow adds to a charge, whether or not that fits. The zero Charge stays as it is.
+func (c *Charge) Grow(n int) {
+	if h := c.holder; h != nil {
+		c.n += n
+		h.held += n
+		h.pool.used += n
+	}
+}
+
+// Release gives a charge back, and leaves it zero.
+func (c *Charge) Release() {
+	h := c.holder
+	if h == nil {
+		return
+	}
+	c.Grow(-c.n)
+	c.holder = nil
+	if h.held == 0 {
+		delete(h.pool.holders, h.principal)
+	}
+}
