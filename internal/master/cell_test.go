@@ -33,18 +33,20 @@ type cell struct {
 	now, began clock.Instant // began: when the present command did
 	out        strings.Builder
 
-	state        *state.State
-	disk         map[string][]byte
-	log          [][]byte
-	largestEntry int // in commands
-	commands     int // in all entries
-	index, term  uint64
-	waits        master.Waits
-	leases       *pb.Leases
-	musterPart   int
-	master       *master.Master // nil while there is none
-	relay        *relay.Relay
-	cacheBytes   int // of each client that is opened
+	state         *state.State
+	disk          map[string][]byte
+	log           [][]byte
+	largestEntry  int // in commands
+	commands      int // in all entries
+	logged        int // bytes, likewise
+	index, term   uint64
+	waits         master.Waits
+	leases        *pb.Leases
+	sessionMemory int
+	musterPart    int
+	master        *master.Master // nil while there is none
+	relay         *relay.Relay
+	cacheBytes    int // of each client that is opened
 
 	logHeld, stalled bool
 	storeHeld        bool
@@ -53,7 +55,8 @@ type cell struct {
 	uplinks, sent    []*pb.Uplink   // on their way; ever
 	clients          []*client
 	lastConn         relay.ClientID
-	findings         *pb.Reply // the last that the operator was sent
+	overhear         func(*pb.Downlink) // takes what is sent on links other than the relay's
+	findings         *pb.Reply          // the last that the operator was sent
 }
 
 type client struct {
@@ -152,7 +155,7 @@ func (c *cell) elect(bequest *pb.Bequest) {
 	}
 	c.term++
 	c.note(nil)
-	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, master.Config{Leases: c.leases, MusterPart: c.musterPart}, bequest, &c.waits)
+	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, master.Config{Leases: c.leases, MusterPart: c.musterPart, SessionMemory: c.sessionMemory}, bequest, &c.waits)
 	c.master.LinkUp(c.now, link)
 	c.relay.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
 }
@@ -280,8 +283,12 @@ func (c *cell) runMaster() (busy bool) {
 		c.master.Applied(c.now, c.apply(c.log[0]))
 	}
 	busy = c.runStore() || busy
-	c.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
+	c.master.Flush(func(to master.LinkID, d *pb.Downlink) {
 		busy = true
+		if to != link && c.overhear != nil {
+			c.overhear(d)
+			return
+		}
 		c.relay.FromReplica("master", d)
 	})
 	return busy
@@ -294,6 +301,7 @@ func (c *cell) apply(entry []byte) []state.Outcome {
 	}
 	c.largestEntry = max(c.largestEntry, len(batch.Commands))
 	c.commands += len(batch.Commands)
+	c.logged += len(entry)
 	defer c.note(batch)
 	return c.state.Apply(c.term, batch)
 }

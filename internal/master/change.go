@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/share"
 	"github.com/tallowmere/bastion/internal/state"
 )
 
@@ -13,10 +14,15 @@ import (
 type change struct {
 	command *pb.Command
 	caller  caller
-	charge  int    // against maxChangeBytes
-	share   *share // nil unless it is a session's
-	blocked int    // open rounds that it waits for
 
+	// These are zero for the master's own commands.
+	principal string
+	size      int           // as weighed when it was accepted
+	charge    share.Charge  // for that size, and for its invalidations
+	burst     *tenant       // whose burst it is part of in the log, if any
+	share     *sessionShare // nil unless it is a session's
+
+	blocked            int // open rounds that it waits for
 	accepted, enqueued clock.Instant
 }
 
@@ -40,12 +46,13 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 		return
 	}
 	ch := &change{command: c, caller: from}
-	if !m.admit(sess, ch) {
-		from.fail(errOverloaded)
+	touches, again := m.admit(sess, ch)
+	if again != nil {
+		from.fail(again)
 		return
 	}
-	m.changes[key] = ch
-	m.accept(ch)
+	m.changes[key], ch.accepted = ch, m.now
+	m.prepare(ch, touches)
 }
 
 // repeat takes a request that has the number of a change on its way. If it is
@@ -60,7 +67,7 @@ func (ch *change) repeat(from caller, c *pb.Change) {
 	ch.caller = ch.caller.yield(from)
 }
 
-// accept starts a change on its way. The master's own start here: nothing refuses them.
+// accept starts on its way a command that nothing may refuse, such as the master's own.
 func (m *Master) accept(ch *change) {
 	ch.accepted = m.now
 	m.prepare(ch, m.state.Touches(ch.command))
@@ -82,7 +89,9 @@ func (m *Master) prepare(ch *change, touches []string) {
 		if c == nil {
 			c = &contest{round: m.invalidate(name, clock.Never)}
 			m.contested[name] = c
+			ch.charge.Grow(c.round.size())
 		}
+		ch.charge.Grow(len(name) + nameOverhead)
 		c.changes++
 		if c.round.open() {
 			c.round.blocks = append(c.round.blocks, ch)
@@ -101,24 +110,28 @@ func (m *Master) prepare(ch *change, touches []string) {
 func (m *Master) enqueue(ch *change) {
 	ch.enqueued = m.now
 	m.logbook.blocked--
-	if ch.share == nil {
+	switch {
+	case ch.share != nil:
+		ch.share.waiting = append(ch.share.waiting, ch)
+		m.includeWaiting(ch.share)
+	case ch.command.Open != nil:
+		m.throttle.add(m.now, ch, m.include)
+	default:
 		m.include(ch)
-		return
 	}
-	ch.share.waiting = append(ch.share.waiting, ch)
-	m.includeWaiting(ch.share)
 }
 
-func (m *Master) includeWaiting(sh *share) {
+func (m *Master) includeWaiting(sh *sessionShare) {
 	for ch := sh.next(m.now); ch != nil; ch = sh.next(m.now) {
-		m.include(ch)
+		m.throttle.add(m.now, ch, m.include)
 	}
 }
 
 // finish acts on the outcome of a change.
 func (m *Master) finish(ch *change, out state.Outcome) {
+	m.throttle.applied(m.now, ch)
 	if ch.share != nil {
-		m.shares.applied(m.now, ch.share, ch.charge)
+		m.shares.applied(m.now, ch.share, ch.size)
 		m.includeWaiting(ch.share)
 	}
 	if out.Redo { // it would have touched a name that was not invalidated for it (C2)

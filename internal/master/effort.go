@@ -4,26 +4,27 @@ package master
 // an Inspect, a Revalidate, and a change that makes its parents. A batch of them
 // would keep the master from its heartbeats until it was deposed, and then the
 // proxy would send the same batch to its successor (F3). So the master does only
-// so much of such work between Flushes, and tells the rest to ask again.
+// so much of such work between Flushes, and tells the rest to ask again. That
+// work is a pool like any other, so one principal cannot spend it all.
 
 import "github.com/tallowmere/bastion/internal/pb"
 
 const (
-	// maxEffort is some ten milliseconds' worth, at most one request over. The
-	// unit is one entry of a listing, or one claim on a lock.
-	maxEffort = 1 << 16
+	// maxEffort lets one principal have some ten milliseconds' worth, at most one
+	// request over. The unit is one entry of a listing, or one claim on a lock.
+	maxEffort = 3 << 15
 	// directoryEffort is that of a directory that a change makes without naming it.
 	directoryEffort = 16
 )
 
-func (m *Master) spent() bool { return m.effort >= maxEffort }
+func (m *Master) spent(principal string) bool { return !m.effort.Fits(principal, 1) }
 
 // afford counts the effort of a change, unless it is dear and must wait.
-func (m *Master) afford(c *pb.Command) bool {
+func (m *Master) afford(principal string, c *pb.Command) bool {
 	effort := directoryEffort * m.state.Additions(c)
-	if effort > 0 && m.spent() {
-		return false
+	if effort == 0 {
+		return true
 	}
-	m.effort += effort
-	return true
+	_, ok := m.effort.Take(principal, effort)
+	return ok
 }

@@ -6,37 +6,44 @@ package master
 
 import (
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/share"
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-// fetchRoom is how far past maxParked reads may wait for contents, since those
-// cannot be answered at once instead.
-const fetchRoom = 1 << 16
+const (
+	// maxWanted bounds the paths that stay queued after a write has answered their reads.
+	// Those that reads still wait for are fewer, for they are bounded by the pool.
+	maxWanted = fetchesPoolBytes / readOverhead
+	// fetchCost makes principals take turns, whatever the sizes of their files.
+	fetchCost = 4 << 10
+)
 
 type fetches struct {
-	waiting map[string][]read // by path
-	wanted  []string          // paths that have yet to be asked for, oldest first
+	waiting map[string][]read   // by path
+	wanted  share.Queue[string] // paths that have yet to be asked for
 }
 
-func (m *Master) awaitContents(r read) {
+func (m *Master) awaitContents(sess *state.Session, r read) {
 	f := &m.fetches
-	if m.parked >= maxParked+fetchRoom || len(f.wanted) >= maxParked {
-		r.caller.fail(errOverloaded)
+	if f.wanted.Len() >= maxWanted || !m.park(m.pools.fetches, sess, &r) {
+		r.caller.fail(errFetchesFull)
 		return
 	}
 	if f.waiting[r.Name] == nil {
-		f.wanted = append(f.wanted, r.Name)
+		f.wanted.Push(sess.Principal(), r.Name)
 	}
-	m.parked++
 	f.waiting[r.Name] = append(f.waiting[r.Name], r)
 }
 
 // NextFetches returns up to limit of those that reads are waiting for.
 func (m *Master) NextFetches(limit int) (next []*state.Fetch) {
-	for f := &m.fetches; len(f.wanted) > 0 && len(next) < limit; f.wanted = f.wanted[1:] {
-		if path := f.wanted[0]; f.waiting[path] != nil {
-			next = append(next, m.state.Fetch(path))
-		}
+	for f := &m.fetches; f.wanted.Len() > 0 && len(next) < limit; {
+		f.wanted.Pop(func(path string) int {
+			if f.waiting[path] != nil {
+				next = append(next, m.state.Fetch(path))
+			}
+			return fetchCost
+		})
 	}
 	return next
 }

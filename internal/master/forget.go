@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/share"
 	"github.com/tallowmere/bastion/internal/state"
 )
 
@@ -12,12 +13,13 @@ type removal struct {
 	caller   caller
 	session  uint64
 	forgets  []*pb.Forget
-	proposed bool // it has been through the log
+	charge   share.Charge // while it waits for the log
+	proposed bool         // it has been through the log
 }
 
-// removeInterests answers a removal once its interests are gone. It always goes through
-// the log, and is then checked against the state, because an interest may still be on
-// its way: if the two share an entry, the removal is applied first and must be repeated.
+// removeInterests answers a removal once its interests are gone. Only those that exist
+// are logged, so to forget costs the log no more than the interests did. But one may still
+// be on its way, so the removal always waits for an entry, and is then checked again.
 func (m *Master) removeInterests(r removal) {
 	sess := m.state.Session(r.session)
 	if sess == nil {
@@ -29,11 +31,25 @@ func (m *Master) removeInterests(r removal) {
 		r.caller.reply(&pb.Reply{})
 		return
 	}
-	var p *proposal
+	size := readOverhead
 	for _, f := range r.forgets {
-		p = m.filling(len(f.Name) + interestOverhead)
-		p.batch.Lost = append(p.batch.Lost, &pb.Interest{Session: r.session, Name: f.Name, Number: f.Interest})
+		size += f.SizeVT() + opOverhead
+	}
+	var ok bool
+	r.charge, ok = m.pools.reads.Take(sess.Principal(), size)
+	switch {
+	case !ok:
+		r.caller.fail(errReadsFull)
+		return
+	case !slices.ContainsFunc(r.forgets, remains) && !m.rates.admitsFutile(m.now, sess.Principal(), m.state.Quota(sess)):
+		r.charge.Release()
+		r.caller.fail(errFutileRate)
+		return
+	}
+	for _, f := range r.forgets {
+		m.includeLoss(sess, f.Name, f.Interest)
 	}
 	r.proposed = true
+	p := m.filling(interestOverhead)
 	p.removals = append(p.removals, r)
 }

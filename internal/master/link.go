@@ -66,7 +66,7 @@ func (m *Master) link(id LinkID) *link {
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	more = m.serveCrowds()
 	clear(m.listings)
-	m.effort = 0
+	m.effort.Reset()
 	reads, calls := m.welcome()
 	for _, l := range m.links {
 		l.credit(reads, calls)

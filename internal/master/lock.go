@@ -34,12 +34,12 @@ func (m *Master) inspect(from caller, sess *state.Session, path string) {
 		from.fail(err)
 		return
 	}
-	if m.spent() {
+	if m.spent(sess.Principal()) {
 		from.fail(errOverloaded)
 		return
 	}
 	info, err := m.state.Inspect(path)
-	m.effort += len(info.GetHolders()) + len(info.GetWaiters())
+	m.effort.Force(sess.Principal(), len(info.GetHolders())+len(info.GetWaiters()))
 	from.reply(&pb.Reply{Lock: info, Error: err})
 }
 

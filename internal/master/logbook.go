@@ -24,7 +24,11 @@ type Tally struct {
 }
 
 // A Backlog is the work that a master has in hand.
-type Backlog struct{ Rounds, Changes, Reads int }
+type Backlog struct {
+	Rounds, Changes, Reads int
+
+	ChangeBytes, ReserveBytes, ReadBytes, FetchBytes int // taken from each pool
+}
 
 // A logbook is what the master notes for operators alone.
 type logbook struct {
@@ -48,7 +52,10 @@ func newLogbook(now clock.Instant) logbook {
 func (m *Master) CountIn(t *Tally) { m.logbook.Tally, m.logbook.last = t, *t }
 
 // Backlog takes constant time.
-func (m *Master) Backlog() Backlog { return Backlog{len(m.rounds), len(m.changes), m.parked} }
+func (m *Master) Backlog() Backlog {
+	p := m.pools
+	return Backlog{len(m.rounds), len(m.changes), m.parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
+}
 
 // countChange takes a change that has been applied.
 func (m *Master) countChange(ch *change) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/share"
 	"github.com/tallowmere/bastion/internal/state"
 )
 
@@ -33,7 +34,7 @@ type Master struct {
 
 	links     []*link
 	listings  map[answerKey]*pb.Answer // made since the last Flush; they are dear to make
-	effort    int                      // likewise; see effort.go
+	effort    *share.Pool              // likewise; see effort.go
 	leases    leases
 	contested map[string]*contest // by name
 	rounds    []*round            // open, or closed since the last Tick
@@ -43,14 +44,16 @@ type Master struct {
 	crowds    crowds
 	fetches   fetches
 
-	changes     map[request]*change // accepted and not yet applied
-	changeBytes int
-	shares      shares
-	parked      int // reads held in a contest, a proposal or a fetch
-	awaited     map[request]caller
-	delays      []lockDelay
-	restore     restoreWait
-	rates       rates
+	changes  map[request]*change // accepted and not yet applied
+	memory   sessionMemory
+	pools    pools
+	throttle throttle
+	shares   shares
+	parked   int // reads held in a contest, a proposal or a fetch
+	awaited  map[request]caller
+	delays   []lockDelay
+	restore  restoreWait
+	rates    rates
 
 	unproposed, proposed []*proposal
 	proposedAt           clock.Instant
@@ -72,6 +75,8 @@ type Config struct {
 	Leases     *pb.Leases // to grant
 	MusterPart int        // cachers to enlist in one step; zero, unless a test has too few for the default
 
+	SessionMemory int // bytes for the pool of memory.go; zero, unless a test needs it smaller
+
 	// AuditedSession is the ID of the last session that was audited, if that is known. The audits go on from there.
 	AuditedSession uint64
 }
@@ -86,12 +91,16 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *
 		contested: map[string]*contest{},
 		fetches:   fetches{waiting: map[string][]read{}},
 		changes:   map[request]*change{},
-		shares:    shares{bySession: map[uint64]*share{}},
+		shares:    shares{bySession: map[uint64]*sessionShare{}},
+		memory:    newSessionMemory(cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
+		pools:     newPools(),
+		effort:    share.NewPool(maxEffort),
+		throttle:  throttle{byName: map[string]*tenant{}},
 		awaited:   map[request]caller{},
 		musters:   musters{part: cmp.Or(cfg.MusterPart, defaultMusterPart)},
 		crowds:    crowds{throng: throng},
 		logbook:   newLogbook(now),
-		rates:     rates{byPrincipal: map[string]rate{}},
+		rates:     rates{byPrincipal: map[string]*rate{}},
 
 		auditedSession: cfg.AuditedSession,
 	}
@@ -153,13 +162,12 @@ func (m *Master) call(l *link, call *pb.Call) {
 		return
 	}
 	m.countCall(token, r)
-	if isFirst(r.Read) && m.parked < maxParked {
-		m.awaitInterest(read{Read: r.Read, caller: from, session: token, kept: call.Kept})
-		return
-	}
 	sess := m.state.Session(token)
 	if sess == nil {
 		from.fail(state.ErrExpired)
+		return
+	}
+	if isFirst(r.Read) && m.memory.refuseInterest(m.state, sess, r.Read.Name) == nil && m.awaitInterest(sess, read{Read: r.Read, caller: from, session: token, kept: call.Kept}) {
 		return
 	}
 	if st := m.standing(sess); !st.reachable() {
@@ -199,6 +207,7 @@ func (m *Master) Tick(now clock.Instant) {
 	m.expireSessions()
 	m.shortenLeases()
 	m.forgetRates()
+	m.throttle.expire(now)
 	m.audit()
 	m.keepLogbook()
 }

@@ -99,10 +99,17 @@ func (m *Master) forget(interests []*pb.Interest) {
 		return
 	}
 	for _, in := range interests {
-		if m.state.Session(in.Session) != nil {
-			p := m.filling(len(in.Name) + interestOverhead)
-			p.batch.Lost = append(p.batch.Lost, in)
+		if sess := m.state.Session(in.Session); sess != nil {
+			m.includeLoss(sess, in.Name, in.Number)
 		}
+	}
+}
+
+// includeLoss logs the removal of an interest, unless there is no such interest to remove.
+func (m *Master) includeLoss(sess *state.Session, name string, number uint64) {
+	if m.state.Lookup(name).WouldForget(sess, number) {
+		p := m.filling(len(name) + interestOverhead)
+		p.batch.Lost = append(p.batch.Lost, &pb.Interest{Session: sess.Token, Name: name, Number: number})
 	}
 }
 
@@ -130,6 +137,7 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 	for _, sh := range m.shares.endRests(now) {
 		m.includeWaiting(sh)
 	}
+	m.throttle.release(now, m.include)
 	for now >= m.ProposeAt() && m.offer(m.unproposed[0], appendToLog) {
 		m.unproposed[0], m.proposedAt = nil, now
 		m.unproposed = m.unproposed[1:]
@@ -173,6 +181,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 		m.finish(ch, outcomes[i])
 	}
 	for _, r := range p.removals {
+		r.charge.Release()
 		m.removeInterests(r)
 	}
 	if m.resume(p.reads); cap(p.reads) > cap(m.spareReads) {

@@ -4,12 +4,9 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/share"
 	"github.com/tallowmere/bastion/internal/state"
 )
-
-// maxParked bounds the reads that wait. Past it, reads are answered at once
-// and uncacheable, and watches are told to ask again.
-const maxParked = 1 << 18
 
 // A read is a Read that may have to wait: for its interest to be committed,
 // for contents, or, as a watch, for a change.
@@ -17,8 +14,9 @@ type read struct {
 	*pb.Read
 	caller   caller
 	session  uint64
-	kept     uint64 // the version that the proxy has
-	proposed bool   // its interest has been through the log
+	kept     uint64       // the version that the proxy has
+	charge   share.Charge // while it waits
+	proposed bool         // its interest has been through the log
 }
 
 // An answerKey tells apart all answers that can differ.
@@ -29,14 +27,27 @@ type answerKey struct {
 }
 
 // isFirst reports whether a read, which may be nil, says that its interest is new.
-// Then nothing is looked up until that is committed, when the read is decided
+// Then its name is not looked up until that is committed, when the read is decided
 // like any other. So if it lies, or is to be refused, it has only waited for the log.
 func isFirst(r *pb.Read) bool { return r.GetFirst() && r.Interest != 0 }
 
-func (m *Master) awaitInterest(r read) {
-	m.parked++
+// park charges for a read that is to wait until it is resumed, and reports whether there was room.
+func (m *Master) park(pool *share.Pool, sess *state.Session, r *read) (ok bool) {
+	r.charge, ok = pool.Take(sess.Principal(), r.SizeVT()+readOverhead)
+	if ok {
+		m.parked++
+	}
+	return ok
+}
+
+// awaitInterest parks a read until its interest is committed, and reports whether there was room.
+func (m *Master) awaitInterest(sess *state.Session, r read) bool {
+	if !m.park(m.pools.reads, sess, &r) {
+		return false
+	}
 	r.proposed = true
 	m.includeInterest(r)
+	return true
 }
 
 func (m *Master) read(r read) {
@@ -51,33 +62,33 @@ func (m *Master) read(r read) {
 		r.caller.fail(err)
 		return
 	}
-	wanted := r.Interest != 0
 	cacheable := mayCache(sess, r.Interest, found, contest)
+	if cacheable || r.Interest == 0 {
+		m.answer(sess, r, found, cacheable)
+		return
+	}
 	// A watch that learns nothing new must get leave to cache, or it would
-	// not be told of the next change (F4).
+	// not be told of the next change (F4). Any other read can do without.
 	noNews := r.Wait && found.Version() == r.Known
-
+	noRoom := m.memory.refuseInterest(m.state, sess, r.Name)
 	switch {
-	case cacheable || !wanted:
-	case m.parked >= maxParked:
-		if noNews {
-			r.caller.fail(errOverloaded)
-			return
-		}
 	case contest != nil:
-		if noNews {
-			m.parked++
+		if noNews && m.park(m.pools.reads, sess, &r) {
 			contest.watchers = append(contest.watchers, r)
 			return
 		}
-	case !r.proposed && m.state.HasInterestRoom(sess):
-		m.awaitInterest(r)
-		return
-	case noNews && !m.state.HasInterestRoom(sess):
-		r.caller.fail(m.state.InterestLimit(sess))
+		noRoom = errReadsFull
+	case noRoom == nil && !r.proposed:
+		if m.awaitInterest(sess, r) {
+			return
+		}
+		noRoom = errReadsFull
+	}
+	if noNews && noRoom != nil {
+		r.caller.fail(noRoom)
 		return
 	}
-	m.answer(r, found, cacheable)
+	m.answer(sess, r, found, false)
 }
 
 // mayCache is the one place where leave to cache is given, to a session that has the right to read.
@@ -88,7 +99,7 @@ func mayCache(sess *state.Session, interest uint64, found state.Lookup, c *conte
 
 // answer sends a proxy no bytes that it or its client has, and each distinct
 // answer once, however many ask for it.
-func (m *Master) answer(r read, found state.Lookup, cacheable bool) {
+func (m *Master) answer(sess *state.Session, r read, found state.Lookup, cacheable bool) {
 	if r.caller.gone() {
 		return
 	}
@@ -103,17 +114,17 @@ func (m *Master) answer(r read, found state.Lookup, cacheable bool) {
 		return
 	}
 	if !r.StatOnly && found.Spilled() {
-		m.awaitContents(r)
+		m.awaitContents(sess, r)
 		return
 	}
 	a := m.listings[key]
 	if a == nil {
-		if m.spent() && found.IsListing() {
+		if found.IsListing() && m.spent(sess.Principal()) {
 			r.caller.fail(errOverloaded)
 			return
 		}
 		a = m.state.Read(r.Read)
-		m.effort += len(a.Entries)
+		m.effort.Force(sess.Principal(), len(a.Entries))
 		if a.Cacheable = key.cacheable; len(a.Entries) > 0 {
 			m.listings[key] = a
 		}
@@ -127,6 +138,7 @@ func (m *Master) resume(reads []read) {
 	for part := range slices.Chunk(reads, state.WarmPart) {
 		m.warmReads(part)
 		for _, r := range part {
+			r.charge.Release()
 			m.read(r)
 		}
 	}

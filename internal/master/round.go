@@ -48,6 +48,14 @@ type debt struct {
 
 func (r *round) open() bool { return r != nil && (len(r.cachers) > 0 || r.muster != nil) }
 
+// size returns the memory that a new round, which may be nil, will hold.
+func (r *round) size() int {
+	if r == nil {
+		return 0
+	}
+	return cap(r.cachers) * cacherOverhead
+}
+
 func (d debt) compare(round uint64) int { return cmp.Compare(d.round.invalidation.Round, round) }
 
 func (d debt) due(now clock.Instant) bool {

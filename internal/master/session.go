@@ -25,9 +25,16 @@ func (m *Master) open(from caller, o *pb.Open) {
 		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
 		return
 	}
-	ch := &change{command: &pb.Command{Open: o}, caller: from}
-	if !m.charge(ch) {
-		from.fail(errOverloaded)
+	if err := m.memory.refuseSession(m.state, o.Principal); err != nil {
+		from.fail(err)
+		return
+	}
+	ch := &change{command: &pb.Command{Open: o}, caller: from, principal: o.Principal.Name}
+	ch.size = weigh(ch.command)
+	var ok bool
+	ch.charge, ok = m.pools.changes.Take(ch.principal, ch.size)
+	if !ok {
+		from.fail(errChangesFull)
 		return
 	}
 	m.accept(ch)

@@ -24,12 +24,12 @@ const (
 
 // shares are the sessions' parts of the changes that are on their way.
 type shares struct {
-	bySession   map[uint64]*share
-	resting     []*share
+	bySession   map[uint64]*sessionShare
+	resting     []*sessionShare
 	modestUntil clock.Instant
 }
 
-type share struct {
+type sessionShare struct {
 	session   uint64
 	accepted  int           // bytes
 	logged    int           // of those, in proposals
@@ -38,42 +38,42 @@ type share struct {
 	restUntil clock.Instant // zero unless it is resting
 }
 
-func (s *shares) charge(session uint64, size int) *share {
+func (s *shares) charge(session uint64, size int) *sessionShare {
 	sh := s.bySession[session]
 	if sh == nil {
-		sh = &share{session: session}
+		sh = &sessionShare{session: session}
 		s.bySession[session] = sh
 	}
 	sh.accepted += size
 	return sh
 }
 
-func (s *shares) refund(sh *share, size int) {
+func (s *shares) refund(sh *sessionShare, size int) {
 	sh.accepted -= size
 	s.prune(sh)
 }
 
-func (s *shares) prune(sh *share) {
+func (s *shares) prune(sh *sessionShare) {
 	if sh.accepted == 0 && sh.restUntil == 0 {
 		delete(s.bySession, sh.session)
 	}
 }
 
 // next returns the oldest waiting change if it may enter the log now, or else nil.
-func (sh *share) next(now clock.Instant) *change {
+func (sh *sessionShare) next(now clock.Instant) *change {
 	if len(sh.waiting) == 0 || sh.filledAt != 0 || sh.restUntil != 0 {
 		return nil
 	}
 	ch := sh.waiting[0]
 	sh.waiting[0], sh.waiting = nil, sh.waiting[1:]
-	if sh.logged += ch.charge; sh.logged >= shareBytes {
+	if sh.logged += ch.size; sh.logged >= shareBytes {
 		sh.filledAt = now
 	}
 	return ch
 }
 
 // applied notes that so much of a share has been through the log.
-func (s *shares) applied(now clock.Instant, sh *share, size int) {
+func (s *shares) applied(now clock.Instant, sh *sessionShare, size int) {
 	sh.logged -= size
 	switch {
 	case sh.filledAt == 0:
@@ -88,8 +88,8 @@ func (s *shares) applied(now clock.Instant, sh *share, size int) {
 }
 
 // endRests returns the shares whose rest is over.
-func (s *shares) endRests(now clock.Instant) (rested []*share) {
-	s.resting = slices.DeleteFunc(s.resting, func(sh *share) bool {
+func (s *shares) endRests(now clock.Instant) (rested []*sessionShare) {
+	s.resting = slices.DeleteFunc(s.resting, func(sh *sessionShare) bool {
 		if now < sh.restUntil {
 			return false
 		}

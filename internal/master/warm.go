@@ -22,12 +22,11 @@ func (m *Master) warm(up *pb.Uplink) {
 		w.Sessions(a.Session)
 	}
 	for _, call := range up.Calls {
+		w.Sessions(call.Session)
 		switch r := call.Request.GetRead(); {
 		case r == nil:
-			w.Sessions(call.Session)
 			w.writes.Add(call.Session, call.Request.GetChange())
 		case !isFirst(r):
-			w.Sessions(call.Session)
 			w.Names(r.Name)
 		}
 	}

@@ -117,6 +117,7 @@ func (out scrape) replica(v *replica.Vitals) {
 	gauge(out, "stored_nodes", "Files and directories.", v.Size.Nodes)
 	gauge(out, "stored_bytes", "Bytes in files.", v.Size.Bytes)
 	gauge(out, "stored_interests", "Names that sessions cache or watch, counted for each session.", v.Size.Interests)
+	gauge(out, "session_memory_bytes", "The weight of all sessions, with their interests, claims and remembered results.", v.Size.SessionMemory)
 }
 
 // master is exported by every replica, so that a sum over them carries on through a failover.
@@ -135,4 +136,8 @@ func (out scrape) master(v *replica.Vitals) {
 	gauge(out, "master_open_rounds", "Names whose changes are waiting for cachers.", v.Backlog.Rounds)
 	gauge(out, "master_waiting_changes", "Clients' changes accepted and not yet applied.", v.Backlog.Changes)
 	gauge(out, "master_waiting_reads", "Reads and watches held for a commit.", v.Backlog.Reads)
+	b := v.Backlog
+	for pool, used := range map[string]int{"changes": b.ChangeBytes, "reserve": b.ReserveBytes, "reads": b.ReadBytes, "fetches": b.FetchBytes} {
+		gauge(out, "master_pool_bytes", "Memory held for calls that are not yet answered.", used, "pool", pool)
+	}
 }

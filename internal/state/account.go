@@ -9,6 +9,8 @@ type account struct {
 	sessions  []*Session // in no order
 	interests int        // of all those
 	holdings
+
+	memory, unreadable int // see Memory
 }
 
 // holdings count the nodes that a principal was the last to write.
@@ -64,10 +66,15 @@ func (s *State) enrol(sess *Session, p *pb.Principal) {
 	a := s.account(p.Name)
 	sess.account, sess.role, sess.inAccount = a, p.Role, int32(len(a.sessions))
 	a.sessions = append(a.sessions, sess)
+	for _, r := range sess.lanes { // of a session that is being restored
+		sess.messages += messageBytes(r)
+	}
+	s.sessions.reweigh(sess)
 }
 
 func (s *State) disenrol(sess *Session) {
 	a := sess.account
+	s.sessions.charge(a, -int(sess.weight))
 	last := len(a.sessions) - 1
 	moved := a.sessions[last]
 	a.sessions[sess.inAccount], moved.inAccount = moved, sess.inAccount

@@ -25,6 +25,7 @@ type Outcome struct {
 // Apply applies the entry that was committed in the given term, and returns
 // an outcome for each of its commands. The state keeps parts of the batch.
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
+	s.applying = true
 	s.raiseVersion(b.Version)
 	s.changeInterests(b.Lost, s.loseInterest)
 	s.changeInterests(b.Gained, s.gainInterest)
@@ -101,12 +102,18 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 // Touches returns, in order, the names whose answers the command would change
 // if it were applied now, and the losses of a right that it would bring.
 func (s *State) Touches(c *pb.Command) []string {
+	touches, _ := s.Preview(c)
+	return touches
+}
+
+// Preview is Touches, and also returns the error if the command's change to the tree would fail.
+func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	sess := s.Session(c.Session)
 	if sess.Recall(c) != nil {
-		return nil
+		return nil, nil
 	}
-	d, _ := s.draft(sess, c)
-	return d.touched()
+	d, err := s.draft(sess, c)
+	return d.touched(), err
 }
 
 // Removals returns how many things the command would remove without naming them.

@@ -8,11 +8,11 @@ import (
 )
 
 // A Size is how much the state holds.
-type Size struct{ Interests, Nodes, Bytes int }
+type Size struct{ Interests, Nodes, Bytes, SessionMemory int }
 
 // Size takes constant time.
 func (s *State) Size() Size {
-	return Size{s.sessions.interests, len(s.tree.nodes), s.tree.bytes}
+	return Size{s.sessions.interests, len(s.tree.nodes), s.tree.bytes, s.memoryOf(nil).Cell}
 }
 
 // Summary describes a session, but for what only the master knows.

@@ -37,6 +37,9 @@ func (s *State) Reincarnate(incarnation uint64) error {
 		s.Session(token).account.interests = 0
 		s.disenrol(s.Session(token))
 	}
+	for _, a := range s.accounts {
+		a.memory, a.unreadable = 0, 0
+	}
 	fresh := New()
 	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty
 	s.dirty[cellKey], s.register = struct{}{}, fresh.register

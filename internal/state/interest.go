@@ -33,6 +33,8 @@ type topic struct {
 	name     string
 	node     *node   // the tree's, if the name is the path of one
 	sessions []int32 // their slots, in no order; never empty
+
+	unreadable bool // see Memory; never set for a topic that was restored
 }
 
 // An interest is one session's leave to cache one name.
@@ -136,6 +138,8 @@ func (s *State) addInterest(sess *Session, name string, number uint64, room bool
 	}
 	if in.topic == noTopic {
 		in.topic = s.topics.add(name, s.tree.nodes[name])
+		s.topic(in).unreadable = s.applying && !s.mayReadNear(sess, name)
+		s.sessions.chargeTopic(sess, s.topic(in), +1)
 		i, _ = sess.findTopic(in.topic)
 	}
 	if sess.interests == nil {
@@ -146,6 +150,7 @@ func (s *State) addInterest(sess *Session, name string, number uint64, room bool
 	sess.interests = slices.Insert(sess.interests, i, in)
 	s.sessions.interests++
 	sess.account.interests++
+	s.sessions.charge(sess.account, interestBytes)
 	return true
 }
 
@@ -171,6 +176,12 @@ func (s *State) dropInterest(sess *Session, i int) {
 	t := s.topic(in)
 	last := len(t.sessions) - 1
 	moved := s.sessions.bySlot[t.sessions[last]]
+	if in.at == 0 {
+		s.sessions.chargeTopic(sess, t, -1)
+		if last > 0 {
+			s.sessions.chargeTopic(moved, t, +1)
+		}
+	}
 	j, _ := moved.findTopic(in.topic)
 	moved.interests[j].at, t.sessions[in.at] = in.at, t.sessions[last]
 	if t.sessions = t.sessions[:last]; last == 0 {
@@ -179,4 +190,5 @@ func (s *State) dropInterest(sess *Session, i int) {
 	sess.interests = slices.Delete(sess.interests, i, i+1)
 	s.sessions.interests--
 	sess.account.interests--
+	s.sessions.charge(sess.account, -interestBytes)
 }

@@ -62,8 +62,8 @@ func (d *draft) checkQuota() *pb.Error {
 	return nil
 }
 
-// admitSession refuses a principal that has all the sessions that it may.
-func (s *State) admitSession(p *pb.Principal) *pb.Error {
+// AdmitSession refuses a principal that has all the sessions that it may.
+func (s *State) AdmitSession(p *pb.Principal) *pb.Error {
 	limit := s.quotaOf(p.GetName()).GetSessions()
 	if a := s.accounts[p.GetName()]; a != nil && p.GetRole() != pb.Principal_ADMIN && exceeds(limit, len(a.sessions), 1) {
 		return OverQuota(a.name, limit, "sessions")

@@ -257,6 +257,7 @@ func (s *State) restoreLock(path string, value []byte) error {
 			return errOrphan
 		default:
 			sess.addClaim(c)
+			s.sessions.reweigh(sess)
 		}
 	}
 	return nil

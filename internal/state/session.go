@@ -40,6 +40,8 @@ type Session struct {
 	interests []interest // in order of topic
 	account   *account
 	inAccount int32 // account.sessions[inAccount] is this session
+	weight    int32 // what the account has been charged for it; see reweigh
+	messages  int32 // bytes of the error messages in lanes
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
 	ephemerals map[string]struct{}
@@ -54,6 +56,7 @@ type sessions struct {
 
 	byID      *btree.BTreeG[numbered]
 	interests int // of them all
+	memory    int // the sum of all accounts'
 }
 
 // numbered leads from a session's ID to its slot, which the garbage collector need not follow.
@@ -113,7 +116,7 @@ func (s *State) Slots() []*Session { return s.sessions.bySlot }
 // open makes a session. The secret depends on the revision, so that a replayed
 // Open cannot bring an ended session back to have its changes replayed too.
 func (s *State) open(o *pb.Open, out *Outcome) {
-	if err := s.admitSession(o.Principal); err != nil {
+	if err := s.AdmitSession(o.Principal); err != nil {
 		out.Reply = &pb.Reply{Error: err}
 		return
 	}
@@ -214,7 +217,9 @@ func (s *State) remember(sess *Session, lane uint32, r *pb.Reply) {
 	for int(lane) >= len(sess.lanes) {
 		sess.lanes = append(sess.lanes, unusedLane)
 	}
+	sess.messages += messageBytes(r) - messageBytes(sess.lanes[lane])
 	sess.lanes[lane] = r
+	s.sessions.reweigh(sess)
 	s.dirty[sessionKey(sess.Token)] = struct{}{}
 }
 

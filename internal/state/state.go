@@ -23,6 +23,8 @@ type State struct {
 
 	writesBarred bool // the master makes no write yet, after a restore
 
+	applying bool // it has applied an entry, so it is whole: interests are restored before the nodes
+
 	tree     tree
 	contents contents
 	locks    map[string]*lock // by path

@@ -154,7 +154,7 @@ var table = []mutant{
 	{"F3", "a different change of the same number gets the result of one on its way", catcher{"gateway", "TestConcurrentChangesOfOneNumberGetTheirOwnResults"},
 		in("master/change.go", "c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() {", "first == nil {")},
 	{"F3", "a refusal over the rate loses its fingerprint", catcher{"master", "TestRefusalOverTheRateKeepsItsFingerprint"},
-		in("master/rate.go", ", Fingerprint: c.Change.Fingerprint}", "}")},
+		in("master/admission.go", ", Fingerprint: c.Change.Fingerprint}", "}")},
 	{"F3", "an Acquire takes the lock after its Release", catcher{"state", "TestFingerprintsAndCancellationsOutliveARestart"},
 		in("state/draft.go", "sess.cancelled.has(c.Request):", "false:")},
 
@@ -233,6 +233,8 @@ var table = []mutant{
 
 	{"Q2", "a refusal for rate is not remembered", script("quota_rate"),
 		in("state/apply.go", "out.Reply.Error = c.Refusal", "out.Reply.Error = c.Refusal; return")},
+	{"Q2", "a large change that would fail is refused outside the log", catcher{"master", "TestALargeChangeThatFailedDoesNotSucceedWhenSentAgain"},
+		in("master/rate.go", "refusal = failure\n", "if failure != nil {\nreturn nil, failure\n}\n")},
 
 	{"S1", "a start does not hold contents to their nodes", catcher{"replica", "TestBadContentsAreSetAsideAtTheStart"},
 		in("replica/open.go", "st.Restored(); err != nil {", "st.Restored(); err != nil && false {")},
