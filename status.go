@@ -31,6 +31,7 @@ type ProxyStatus struct {
 	Addr    string
 	State   string // ready, full, hidden, adrift (it has no master) or draining
 	Clients int
+	Via     string // the follower through which it reaches the master, if it cannot do so directly
 }
 
 // ReplicaStatus is one replica's part of a Status.
@@ -99,7 +100,7 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 		})
 	}
 	for _, p := range s.Proxies {
-		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients)})
+		status.Proxies = append(status.Proxies, ProxyStatus{p.Addr, p.State, int(p.Clients), p.Via})
 	}
 	return status, nil
 }

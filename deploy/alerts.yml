@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: "More than 5% of the sessions of {{ $labels.job }} have expired, and lost their locks."
 
+      - alert: BastionProxyTunnelled
+        expr: bastion_proxy_tunnelled > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} reaches the master only through a follower. Check the network between them."
+
       - alert: BastionRefusingRequests
         expr: sum by (job, code) (rate(bastion_proxy_errors_total{code=~"overloaded|limit"}[5m])) > 1
         for: 10m

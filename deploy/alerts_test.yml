@@ -201,3 +201,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, instance: a, severity: ticket}
             exp_annotations: {summary: "The certificate of a expires within two weeks."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_proxy_tunnelled{job="c", instance="a"}', values: 0x9 1 1 0x9 1x20}
+    alert_rule_test:
+      - {alertname: BastionProxyTunnelled, eval_time: 11m}
+      - alertname: BastionProxyTunnelled
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "a reaches the master only through a follower. Check the network between them."}

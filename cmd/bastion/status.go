@@ -31,6 +31,7 @@ type proxyStatus struct {
 	Addr    string `json:"addr"`
 	State   string `json:"state"`
 	Clients int    `json:"clients"`
+	Via     string `json:"via,omitempty"`
 }
 
 type replicaStatus struct {
@@ -117,6 +118,9 @@ func proxyTable(proxies []proxyStatus) string {
 	}
 	rows := []string{"PROXY\tSTATE\tCLIENTS"}
 	for _, p := range proxies {
+		if p.Via != "" {
+			p.State += ", through " + p.Via
+		}
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%d", p.Addr, p.State, p.Clients))
 	}
 	return "\n" + table(rows...)

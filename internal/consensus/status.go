@@ -26,6 +26,8 @@ type Status struct {
 	Role          Role
 	Term, Applied uint64
 	LogBytes      int // in memory
+	// Master is the master that this replica is, or has lately heard from; empty if there is none.
+	Master string
 	// Detail says what the replica is waiting for, if anything.
 	Detail string
 	// Refusals says why it has lately refused other replicas, or been refused by them.
@@ -35,10 +37,10 @@ type Status struct {
 // Status returns the replica's view of the cell.
 func (n *Node) Status(now clock.Instant) Status {
 	s := Status{Role: Follower, Term: n.term, Applied: n.position.Index, LogBytes: n.tail.bytes(), Detail: n.detail(now)}
-	s.Refusals = n.disputes.reasons(now)
+	s.Refusals, s.Master = n.disputes.reasons(now), n.knownMaster(now)
 	switch refusal := n.refusal(now); {
 	case n.master != nil:
-		s.Role = Master
+		s.Role, s.Master = Master, n.cfg.Name
 	case refusal != "":
 		s.Role, s.Detail = Refused, refusal
 	case !n.isProven():

@@ -38,7 +38,13 @@ type standing struct {
 	debts []debt // in order of round; some may no longer be due
 }
 
-func (st *standing) reachable() bool { return st.route != nil && !st.route.closed }
+// reachable reports whether route is an open link, having first brought it up to date.
+func (st *standing) reachable() bool {
+	for st.route != nil && st.route.successor != nil {
+		st.route = st.route.successor
+	}
+	return st.route != nil && !st.route.closed
+}
 
 func (m *Master) standing(sess *state.Session) *standing { return m.leases.bySlot.at(sess.Slot) }
 

@@ -22,6 +22,8 @@ type link struct {
 	id     LinkID
 	closed bool
 	renews bool // a KeepAlive has come by it
+	// successor is the link that its proxy uses instead, if it is closed for that reason.
+	successor *link
 
 	urgent  *pb.Downlink   // renewals, invalidations and small replies
 	bulk    []*pb.Downlink // answers to reads, and large replies
@@ -50,6 +52,26 @@ func (m *Master) LinkDown(id LinkID) {
 	if l := m.link(id); l != nil {
 		*l = link{closed: true}
 		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return l.closed })
+	}
+}
+
+// ReplaceLink ends a link whose proxy has turned to another. Its sessions are found there from
+// now on, and are told again what they have yet to acknowledge. The proxy repeats their calls itself.
+func (m *Master) ReplaceLink(old, next LinkID) {
+	from, to := m.link(old), m.link(next)
+	if from == nil || to == nil {
+		return
+	}
+	to.renews = to.renews || from.renews
+	m.LinkDown(old)
+	from.successor = to
+	for _, r := range m.rounds {
+		for _, c := range r.cachers[:min(r.told, len(r.cachers))] {
+			if st := m.standing(c.session); m.now < c.until && st.reachable() && st.route == to {
+				to.invalidate(r, c.session)
+			}
+		}
+		m.broadcast(r, to)
 	}
 }
 

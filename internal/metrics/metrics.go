@@ -94,6 +94,7 @@ func (out scrape) proxy(v relay.Vitals) {
 	gauge(out, "proxy_connections", "Clients' connections to this process.", v.Clients)
 	gauge(out, "proxy_max_connections", "How many it will take.", v.MaxClients)
 	gauge(out, "proxy_waiting_bytes", "Memory held by requests that are not yet answered.", v.WaitingBytes)
+	gauge(out, "proxy_tunnelled", "1 while it reaches the master only through a follower.", min(len(v.Via), 1))
 	out.counter("proxy_connects_total", "Connections accepted.", v.Connects)
 	out.counter("proxy_requests_total", "Requests from clients, KeepAlives and acknowledgements aside.", v.Requests)
 	out.counter("proxy_request_bytes_total", "Bytes in those requests.", v.RequestBytes)

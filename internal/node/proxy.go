@@ -1,7 +1,9 @@
 package node
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -12,7 +14,8 @@ import (
 // A proxy is one link. Every replica has one from every proxy, master or not.
 type proxy struct {
 	link  master.LinkID
-	probe uint64 // the last that it sent
+	probe uint64        // the last that it sent
+	claim *pb.LinkClaim // nil until the proxy has said that it uses the link
 
 	status  *pb.ProxyStatus // its last announcement; nil for a replica's own proxy
 	heardAt clock.Instant
@@ -37,21 +40,66 @@ func (n *Node) LinkDown(link master.LinkID) {
 
 // FromProxy takes a batch from a proxy.
 func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
-	if up.Probe == 0 && up.Proxy == nil {
+	if !up.IsAboutLink() {
 		if n.master != nil {
 			n.master.Receive(now, link, up)
 		}
 		return
 	}
+	i := slices.IndexFunc(n.proxies, func(p *proxy) bool { return p.link == link })
+	switch {
+	case i < 0:
+	case up.Ping:
+		n.out.ToProxy(link, &pb.Downlink{Pong: true})
+	case up.Claim != nil:
+		n.takeClaim(n.proxies[i], up.Claim)
+	case up.Proxy != nil:
+		n.enrol(now, n.proxies[i], up.Proxy)
+	default:
+		n.proxies[i].probe, n.reportAt, n.rosterAt = up.Probe, now, now
+	}
+}
+
+// takeClaim drops the older of a proxy's two links. That one may be cut, so that its end would
+// not be noticed for minutes. A claim that it held up can arrive after the newer link's.
+func (n *Node) takeClaim(p *proxy, claim *pb.LinkClaim) {
+	i := slices.IndexFunc(n.proxies, func(other *proxy) bool { return other != p && other.claim != nil && other.claim.Proxy == claim.Proxy })
+	p.claim = claim
+	if i < 0 {
+		return
+	}
+	older, newer := n.proxies[i], p
+	if older.claim.Number > claim.Number {
+		older, newer = newer, older
+	}
+	if n.master != nil {
+		n.master.ReplaceLink(older.link, newer.link)
+	}
+	n.LinkDown(older.link)
+}
+
+// TunnelTo returns the address of the replica named, if that is the master which this one follows.
+func (n *Node) TunnelTo(now clock.Instant, name string) *pb.Address {
+	if name == n.cfg.Consensus.Name || name != n.consensus.Status(now).Master {
+		return nil
+	}
+	return pb.FindAddress(n.Replicas(), name)
+}
+
+// describeTunnels says how many proxies, replicas' own included, cannot reach this replica directly.
+func (n *Node) describeTunnels() string {
+	var via []string
 	for _, p := range n.proxies {
-		switch {
-		case p.link != link:
-		case up.Proxy != nil:
-			n.enrol(now, p, up.Proxy)
-		default:
-			p.probe, n.reportAt, n.rosterAt = up.Probe, now, now
+		if name := p.claim.GetVia(); name != "" {
+			via = append(via, name)
 		}
 	}
+	count := len(via)
+	if count == 0 {
+		return ""
+	}
+	slices.Sort(via)
+	return fmt.Sprintf("proxies that cannot reach it directly: %d, going through %s", count, strings.Join(slices.Compact(via), " and "))
 }
 
 // Lagged says how long a batch of KeepAlives waited for its turn.
@@ -69,7 +117,9 @@ func (n *Node) report(now clock.Instant) {
 	}
 	n.reportAt = now.Add(pb.Heartbeat)
 	status, replicas, roster := n.Status(now), n.Replicas(), n.roster(now)
+	followed := n.consensus.Status(now).Master
 	for _, p := range n.proxies {
-		n.out.ToProxy(p.link, &pb.Downlink{Report: &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, Roster: roster}})
+		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, Roster: roster, Master: followed}
+		n.out.ToProxy(p.link, &pb.Downlink{Report: report})
 	}
 }

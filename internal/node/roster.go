@@ -19,7 +19,7 @@ const (
 // enrol takes a proxy's announcement. Nothing of it is replicated: every
 // replica hears from every proxy, and a wrong roster costs only time.
 func (n *Node) enrol(now clock.Instant, p *proxy, status *pb.ProxyStatus) {
-	if status.State != p.status.GetState() {
+	if status.State != p.status.GetState() || status.Via != p.status.GetVia() {
 		n.rosterAt = now
 	}
 	p.status, p.heardAt = status, now

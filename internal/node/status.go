@@ -27,6 +27,9 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	if n.master != nil && n.state.Barred() {
 		status.Detail = strings.TrimPrefix(status.Detail+"; "+n.master.RestoreStatus(now), "; ")
 	}
+	if tunnels := n.describeTunnels(); tunnels != "" {
+		status.Detail = strings.TrimPrefix(status.Detail+"; "+tunnels, "; ")
+	}
 	return status
 }
 

@@ -32,6 +32,7 @@ const (
 	Hello_PEER     Hello_Role = 2
 	Hello_SNAPSHOT Hello_Role = 3
 	Hello_ADMIN    Hello_Role = 4
+	Hello_TUNNEL   Hello_Role = 5 // a proxy asks a follower to carry the rest of this connection to its master
 )
 
 // Enum value maps for Hello_Role.
@@ -42,6 +43,7 @@ var (
 		2: "PEER",
 		3: "SNAPSHOT",
 		4: "ADMIN",
+		5: "TUNNEL",
 	}
 	Hello_Role_value = map[string]int32{
 		"CLIENT":   0,
@@ -49,6 +51,7 @@ var (
 		"PEER":     2,
 		"SNAPSHOT": 3,
 		"ADMIN":    4,
+		"TUNNEL":   5,
 	}
 )
 
@@ -92,7 +95,8 @@ type Hello struct {
 	Session       uint64     `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the secret of a session to resume
 	// In the clear a caller is taken at its word. Over TLS its certificate overrules this.
 	Principal     *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
-	CellId        uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // tells apart cells of one name; zero if not yet known
+	CellId        uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`     // tells apart cells of one name; zero if not yet known
+	TunnelTo      string     `protobuf:"bytes,40,opt,name=tunnel_to,json=tunnelTo,proto3" json:"tunnel_to,omitempty"` // with TUNNEL: the master's name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +185,13 @@ func (x *Hello) GetCellId() uint64 {
 		return x.CellId
 	}
 	return 0
+}
+
+func (x *Hello) GetTunnelTo() string {
+	if x != nil {
+		return x.TunnelTo
+	}
+	return ""
 }
 
 type Welcome struct {
@@ -501,8 +512,10 @@ type ServerFrame struct {
 	Adrift        bool                   `protobuf:"varint,7,opt,name=adrift,proto3" json:"adrift,omitempty"`    // with pong: the proxy is in touch with no master
 	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // all of them, when they have changed since the Welcome
 	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
-	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"` // with adrift: nor are the other proxies that it has asked, so moving will not help
-	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`    // many of the proxy's clients find it slow, so give it longer to answer a ping
+	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                // with adrift: nor are the other proxies that it has asked, so moving will not help
+	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`                   // many of the proxy's clients find it slow, so give it longer to answer a ping
+	CutOff        bool                   `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the proxy hears no replica: move, if a server that has a master can be found
+	Receiving     bool                   `protobuf:"varint,41,opt,name=receiving,proto3" json:"receiving,omitempty"`         // a frame from the client is slowly arriving, and what was sent after it must wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +616,20 @@ func (x *ServerFrame) GetOutage() bool {
 func (x *ServerFrame) GetBusy() bool {
 	if x != nil {
 		return x.Busy
+	}
+	return false
+}
+
+func (x *ServerFrame) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *ServerFrame) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
 	}
 	return false
 }
@@ -792,7 +819,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xcc\x02\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xf5\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -802,14 +829,17 @@ const file_frame_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\x06R\asession\x123\n" +
 	"\tprincipal\x18\x06 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x17\n" +
 	"\acell_id\x18\n" +
-	" \x01(\x06R\x06cellId\"@\n" +
+	" \x01(\x06R\x06cellId\x12\x1b\n" +
+	"\ttunnel_to\x18( \x01(\tR\btunnelTo\"L\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
 	"\x05PROXY\x10\x01\x12\b\n" +
 	"\x04PEER\x10\x02\x12\f\n" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
-	"\x05ADMIN\x10\x04\"\xb0\x02\n" +
+	"\x05ADMIN\x10\x04\x12\n" +
+	"\n" +
+	"\x06TUNNEL\x10\x05\"\xb0\x02\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -835,7 +865,7 @@ const file_frame_proto_rawDesc = "" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x18\n" +
-	"\aroutine\x18\x06 \x01(\bR\aroutine\"\xee\x02\n" +
+	"\aroutine\x18\x06 \x01(\bR\aroutine\"\xa5\x03\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -847,7 +877,9 @@ const file_frame_proto_rawDesc = "" +
 	"\x04move\x18\b \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
 	"\x06outage\x18\t \x01(\bR\x06outage\x12\x12\n" +
 	"\x04busy\x18\n" +
-	" \x01(\bR\x04busy\"\x82\x01\n" +
+	" \x01(\bR\x04busy\x12\x17\n" +
+	"\acut_off\x18( \x01(\bR\x06cutOff\x12\x1c\n" +
+	"\treceiving\x18) \x01(\bR\treceiving\"\x82\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

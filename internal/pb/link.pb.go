@@ -37,6 +37,8 @@ type Uplink struct {
 	Proxy         *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
 	Arrivals      []*Arrival             `protobuf:"bytes,8,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	Reads         bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
+	Ping          bool                   `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`  // any replica answers at once; it travels alone
+	Claim         *LinkClaim             `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"` // it travels alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,81 @@ func (x *Uplink) GetReads() bool {
 	return false
 }
 
+func (x *Uplink) GetPing() bool {
+	if x != nil {
+		return x.Ping
+	}
+	return false
+}
+
+func (x *Uplink) GetClaim() *LinkClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// A LinkClaim says that a proxy uses this link from now on, and none that it claimed earlier.
+type LinkClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proxy         uint64                 `protobuf:"fixed64,1,opt,name=proxy,proto3" json:"proxy,omitempty"`  // drawn at random when the proxy starts
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // rises with each of its claims
+	Via           string                 `protobuf:"bytes,3,opt,name=via,proto3" json:"via,omitempty"`        // the follower that carries the link, if it is a tunnel
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkClaim) Reset() {
+	*x = LinkClaim{}
+	mi := &file_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkClaim) ProtoMessage() {}
+
+func (x *LinkClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkClaim.ProtoReflect.Descriptor instead.
+func (*LinkClaim) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkClaim) GetProxy() uint64 {
+	if x != nil {
+		return x.Proxy
+	}
+	return 0
+}
+
+func (x *LinkClaim) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LinkClaim) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
 type Downlink struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Report   *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -148,13 +225,14 @@ type Downlink struct {
 	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
 	Bulk          bool      `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Versions      *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
+	Pong          bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"` // answers a ping, or says that a batch is slowly arriving
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Downlink) Reset() {
 	*x = Downlink{}
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +244,7 @@ func (x *Downlink) String() string {
 func (*Downlink) ProtoMessage() {}
 
 func (x *Downlink) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[1]
+	mi := &file_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +257,7 @@ func (x *Downlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Downlink.ProtoReflect.Descriptor instead.
 func (*Downlink) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{1}
+	return file_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Downlink) GetReport() *Report {
@@ -259,21 +337,30 @@ func (x *Downlink) GetVersions() *Versions {
 	return nil
 }
 
+func (x *Downlink) GetPong() bool {
+	if x != nil {
+		return x.Pong
+	}
+	return false
+}
+
 // A Report is a replica's heartbeat, and how a new master announces itself.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Replicas      []*Address             `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Probe         uint64                 `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`                  // only now and then
-	CellId        uint64                 `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until the replica belongs to a cell
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Status   *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Replicas []*Address             `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Probe    uint64                 `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	Roster   *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`                  // only now and then
+	CellId   uint64                 `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until the replica belongs to a cell
+	// The master that it is, or is in touch with, if any. A replica that names one answers pings and grants tunnels.
+	Master        string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +372,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[2]
+	mi := &file_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +385,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{2}
+	return file_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetStatus() *ReplicaStatus {
@@ -336,6 +423,13 @@ func (x *Report) GetCellId() uint64 {
 	return 0
 }
 
+func (x *Report) GetMaster() string {
+	if x != nil {
+		return x.Master
+	}
+	return ""
+}
+
 // A Roster lists the proxies that have lately announced themselves, by address.
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +440,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +452,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[3]
+	mi := &file_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +465,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{3}
+	return file_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Roster) GetProxies() []*ProxyStatus {
@@ -392,7 +486,7 @@ type KeepAlives struct {
 
 func (x *KeepAlives) Reset() {
 	*x = KeepAlives{}
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +498,7 @@ func (x *KeepAlives) String() string {
 func (*KeepAlives) ProtoMessage() {}
 
 func (x *KeepAlives) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[4]
+	mi := &file_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +511,7 @@ func (x *KeepAlives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlives.ProtoReflect.Descriptor instead.
 func (*KeepAlives) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{4}
+	return file_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeepAlives) GetSessions() []uint64 {
@@ -446,7 +540,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +552,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[5]
+	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +565,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{5}
+	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Arrival) GetSession() uint64 {
@@ -505,7 +599,7 @@ type SessionRenewal struct {
 
 func (x *SessionRenewal) Reset() {
 	*x = SessionRenewal{}
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +611,7 @@ func (x *SessionRenewal) String() string {
 func (*SessionRenewal) ProtoMessage() {}
 
 func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[6]
+	mi := &file_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +624,7 @@ func (x *SessionRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRenewal.ProtoReflect.Descriptor instead.
 func (*SessionRenewal) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{6}
+	return file_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionRenewal) GetSession() uint64 {
@@ -557,7 +651,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +663,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[7]
+	mi := &file_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +676,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{7}
+	return file_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fanout) GetInvalidation() *Invalidation {
@@ -609,7 +703,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +715,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[8]
+	mi := &file_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +728,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{8}
+	return file_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Acks) GetAck() *Ack {
@@ -663,7 +757,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +769,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[9]
+	mi := &file_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +782,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{9}
+	return file_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Call) GetClient() uint64 {
@@ -731,7 +825,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +837,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[10]
+	mi := &file_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +850,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{10}
+	return file_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Replies) GetReply() *Reply {
@@ -794,7 +888,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +900,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[11]
+	mi := &file_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +913,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{11}
+	return file_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Versions) GetClients() []uint64 {
@@ -861,7 +955,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +967,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[12]
+	mi := &file_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +980,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{12}
+	return file_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Interest) GetSession() uint64 {
@@ -916,7 +1010,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe1\x02\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa2\x03\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -927,7 +1021,13 @@ const file_link_proto_rawDesc = "" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
 	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\x12/\n" +
 	"\barrivals\x18\b \x03(\v2\x13.bastion.v1.ArrivalR\barrivals\x12\x14\n" +
-	"\x05reads\x18\t \x01(\bR\x05reads\"\xb1\x03\n" +
+	"\x05reads\x18\t \x01(\bR\x05reads\x12\x12\n" +
+	"\x04ping\x18( \x01(\bR\x04ping\x12+\n" +
+	"\x05claim\x18) \x01(\v2\x15.bastion.v1.LinkClaimR\x05claim\"K\n" +
+	"\tLinkClaim\x12\x14\n" +
+	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xc5\x03\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -940,14 +1040,16 @@ const file_link_proto_rawDesc = "" +
 	"\x05taken\x18\t \x01(\rR\x05taken\x12\x12\n" +
 	"\x04bulk\x18\n" +
 	" \x01(\bR\x04bulk\x120\n" +
-	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\"\xc7\x01\n" +
+	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\x12\x12\n" +
+	"\x04pong\x18( \x01(\bR\x04pong\"\xdf\x01\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
 	"\x05probe\x18\x03 \x01(\x04R\x05probe\x12*\n" +
 	"\x06roster\x18\x04 \x01(\v2\x12.bastion.v1.RosterR\x06roster\x12\x17\n" +
 	"\acell_id\x18\n" +
-	" \x01(\x06R\x06cellId\";\n" +
+	" \x01(\x06R\x06cellId\x12\x16\n" +
+	"\x06master\x18( \x01(\tR\x06master\";\n" +
 	"\x06Roster\x121\n" +
 	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"@\n" +
 	"\n" +
@@ -998,59 +1100,61 @@ func file_link_proto_rawDescGZIP() []byte {
 	return file_link_proto_rawDescData
 }
 
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_link_proto_goTypes = []any{
 	(*Uplink)(nil),         // 0: bastion.v1.Uplink
-	(*Downlink)(nil),       // 1: bastion.v1.Downlink
-	(*Report)(nil),         // 2: bastion.v1.Report
-	(*Roster)(nil),         // 3: bastion.v1.Roster
-	(*KeepAlives)(nil),     // 4: bastion.v1.KeepAlives
-	(*Arrival)(nil),        // 5: bastion.v1.Arrival
-	(*SessionRenewal)(nil), // 6: bastion.v1.SessionRenewal
-	(*Fanout)(nil),         // 7: bastion.v1.Fanout
-	(*Acks)(nil),           // 8: bastion.v1.Acks
-	(*Call)(nil),           // 9: bastion.v1.Call
-	(*Replies)(nil),        // 10: bastion.v1.Replies
-	(*Versions)(nil),       // 11: bastion.v1.Versions
-	(*Interest)(nil),       // 12: bastion.v1.Interest
-	(*ProxyStatus)(nil),    // 13: bastion.v1.ProxyStatus
-	(*Leases)(nil),         // 14: bastion.v1.Leases
-	(*ReplicaStatus)(nil),  // 15: bastion.v1.ReplicaStatus
-	(*Address)(nil),        // 16: bastion.v1.Address
-	(*Renewal)(nil),        // 17: bastion.v1.Renewal
-	(*Invalidation)(nil),   // 18: bastion.v1.Invalidation
-	(*Ack)(nil),            // 19: bastion.v1.Ack
-	(*Request)(nil),        // 20: bastion.v1.Request
-	(*Reply)(nil),          // 21: bastion.v1.Reply
+	(*LinkClaim)(nil),      // 1: bastion.v1.LinkClaim
+	(*Downlink)(nil),       // 2: bastion.v1.Downlink
+	(*Report)(nil),         // 3: bastion.v1.Report
+	(*Roster)(nil),         // 4: bastion.v1.Roster
+	(*KeepAlives)(nil),     // 5: bastion.v1.KeepAlives
+	(*Arrival)(nil),        // 6: bastion.v1.Arrival
+	(*SessionRenewal)(nil), // 7: bastion.v1.SessionRenewal
+	(*Fanout)(nil),         // 8: bastion.v1.Fanout
+	(*Acks)(nil),           // 9: bastion.v1.Acks
+	(*Call)(nil),           // 10: bastion.v1.Call
+	(*Replies)(nil),        // 11: bastion.v1.Replies
+	(*Versions)(nil),       // 12: bastion.v1.Versions
+	(*Interest)(nil),       // 13: bastion.v1.Interest
+	(*ProxyStatus)(nil),    // 14: bastion.v1.ProxyStatus
+	(*Leases)(nil),         // 15: bastion.v1.Leases
+	(*ReplicaStatus)(nil),  // 16: bastion.v1.ReplicaStatus
+	(*Address)(nil),        // 17: bastion.v1.Address
+	(*Renewal)(nil),        // 18: bastion.v1.Renewal
+	(*Invalidation)(nil),   // 19: bastion.v1.Invalidation
+	(*Ack)(nil),            // 20: bastion.v1.Ack
+	(*Request)(nil),        // 21: bastion.v1.Request
+	(*Reply)(nil),          // 22: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
-	4,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
-	8,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
-	9,  // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
-	12, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	13, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
-	5,  // 5: bastion.v1.Uplink.arrivals:type_name -> bastion.v1.Arrival
-	2,  // 6: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	14, // 7: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
-	4,  // 8: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
-	6,  // 9: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
-	7,  // 10: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
-	10, // 11: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
-	11, // 12: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
-	15, // 13: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	16, // 14: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	3,  // 15: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
-	13, // 16: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
-	17, // 17: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	18, // 18: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	19, // 19: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	20, // 20: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	21, // 21: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
+	9,  // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
+	10, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
+	13, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
+	14, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	6,  // 5: bastion.v1.Uplink.arrivals:type_name -> bastion.v1.Arrival
+	1,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
+	3,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
+	15, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	5,  // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
+	7,  // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
+	8,  // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
+	11, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
+	12, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
+	16, // 14: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	17, // 15: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	4,  // 16: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
+	14, // 17: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
+	18, // 18: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	19, // 19: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	20, // 20: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	21, // 21: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	22, // 22: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -1066,7 +1170,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,11 @@ func DecodeClientFrame(b []byte) (*ClientFrame, error) {
 // IsBulk reports whether the batch may be overtaken by those that are not (L5).
 func (u *Uplink) IsBulk() bool { return len(u.Calls) > 0 || len(u.Forgets) > 0 }
 
+// IsAboutLink reports whether the batch is for any replica, and not for the master alone.
+func (u *Uplink) IsAboutLink() bool {
+	return u.Probe != 0 || u.Proxy != nil || u.Ping || u.Claim != nil
+}
+
 // FindAddress returns the address of the replica named, or nil.
 func FindAddress(among []*Address, name string) *Address {
 	for _, a := range among {

@@ -2252,6 +2252,7 @@ type ProxyStatus struct {
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // ready, full, hidden, adrift or draining; clients are sent only to the first
 	Clients       uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
+	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"` // the follower through which it reaches the master, if it cannot do so directly
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2306,13 @@ func (x *ProxyStatus) GetClients() uint32 {
 		return x.Clients
 	}
 	return 0
+}
+
+func (x *ProxyStatus) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -2826,11 +2834,12 @@ const file_request_proto_rawDesc = "" +
 	"\aproxies\x18\x05 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\x12\x14\n" +
 	"\x05spare\x18\x06 \x01(\rR\x05spare\x12\x1a\n" +
 	"\brefusals\x18\x14 \x03(\tR\brefusals\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\"Q\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\"c\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
-	"\aclients\x18\x03 \x01(\rR\aclients\"\xc9\x02\n" +
+	"\aclients\x18\x03 \x01(\rR\aclients\x12\x10\n" +
+	"\x03via\x18( \x01(\tR\x03via\"\xc9\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +

@@ -16,12 +16,15 @@ import (
 // One that was only frozen connects again, and loses nothing by it.
 const silence = 2 * time.Minute
 
+// receiving tells a client that its connection works, though its pings are stuck behind a large frame.
+var receiving = &pb.ServerFrame{Receiving: true}
+
 // Welcome implements wire.Service. Any caller may learn the cell's addresses.
 func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	maxClients := wire.MaxClients() // a system call, since the limit may change
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, Adrift: p.relay.Master() == ""}
+	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, Adrift: p.relay.Adrift()}
 	w.Error = wire.CheckCell(w, hello)
 	switch {
 	case w.Error != nil:
@@ -41,6 +44,7 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 // Serve implements wire.Service.
 func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	conn := wire.NewConn(nc, wire.ClientLimits)
+	conn.OnProgress(func() { conn.Send(receiving, true) })
 	var id relay.ClientID
 	p.step(func() {
 		p.lastClient++

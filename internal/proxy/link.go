@@ -22,7 +22,7 @@ func (p *Proxy) discover(given []string, advertise string) {
 			return
 		}
 		if attempt == 50 {
-			p.links.Log.Warn("cannot reach the cell; still trying", "error", err)
+			p.log.Warn("cannot reach the cell; still trying", "error", err)
 		}
 		if !clock.Sleep(p.ctx, 50*time.Millisecond) {
 			return
@@ -47,7 +47,7 @@ func (p *Proxy) knownAddrs(given []string) []string {
 func (p *Proxy) meet(addr, advertise string) error {
 	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addr, &pb.Hello{})
+	nc, welcome, err := wire.Dial(ctx, p.dialer, addr, &pb.Hello{})
 	if err != nil {
 		return err
 	}
@@ -78,9 +78,8 @@ func (p *Proxy) BelongTo(id uint64, replicas []*pb.Address) {
 // join starts to keep a link to each replica, so that a new master can announce
 // itself the moment that it may serve. The id may be zero. It is used under p.mu.
 func (p *Proxy) join(cell string, id uint64, replicas []*pb.Address) {
-	p.cell = cell
+	p.cell, p.caller.Cell, p.caller.CellID = cell, cell, id
 	p.relay.BelongTo(id)
-	p.links.SetCell(cell, id)
 	p.linkTo(replicas)
 }
 
@@ -94,24 +93,5 @@ func (p *Proxy) linkTo(replicas []*pb.Address) {
 		}
 	}
 	p.replicas = replicas
-	p.links.Connect(p.ctx, replicas)
-}
-
-// listen passes on what a replica sends, until the link fails.
-func (p *Proxy) listen(replica string, conn *wire.Conn) {
-	defer p.step(func() { p.relay.LinkDown(replica) })
-	_ = p.poller.Receive(conn, wire.Silence, func(frame []byte) error { // whatever the cause, we dial again
-		d := &pb.Downlink{}
-		if err := d.UnmarshalVT(frame); err != nil {
-			return err
-		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.relay.FromReplica(replica, d)
-		// The relay knows of no members if all its reports so far came from another cell.
-		if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
-			p.linkTo(members)
-		}
-		return nil
-	})
+	p.router.Connect(replicas)
 }

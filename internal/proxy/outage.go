@@ -14,31 +14,56 @@ import (
 )
 
 const (
-	askEvery = 200 * time.Millisecond
+	lookEvery = 20 * time.Millisecond
+	askEvery  = 200 * time.Millisecond
 	// witnesses must all answer, and have no master. They are drawn afresh each time.
 	witnesses = 2
 )
 
 func (p *Proxy) watchForOutage() {
-	for clock.Sleep(p.ctx, askEvery) {
-		if p.Master() != "" {
+	for askAt := clock.Now(); clock.Sleep(p.ctx, lookEvery); {
+		p.mu.Lock()
+		cutOff, masterless := p.relay.NeedsVerdict(), p.relay.Master() == ""
+		p.mu.Unlock()
+		if !masterless {
+			askAt = clock.Now().Add(askEvery)
+		}
+		if !cutOff && clock.Now() < askAt {
 			continue
 		}
-		self := p.Welcome(&pb.Hello{}) // which draws some of the other proxies
-		outage := len(self.Proxies) >= witnesses
-		for i := 0; outage && i < witnesses; i++ {
-			outage = p.isAdrift(self.Proxies[i], self)
-		}
-		p.step(func() { p.relay.SetOutage(outage) })
+		adrift, served := p.askWitnesses()
+		p.step(func() {
+			p.relay.SetOutage(adrift == witnesses)
+			if cutOff {
+				p.relay.Verdict(served)
+			}
+		})
+		askAt = clock.Now().Add(askEvery)
 	}
 }
 
-func (p *Proxy) isAdrift(addr string, self *pb.Welcome) bool {
+// askWitnesses returns how many other proxies had no master, up to the first that had one.
+func (p *Proxy) askWitnesses() (adrift int, served bool) {
+	self := p.Welcome(&pb.Hello{}) // which draws some of the other proxies
+	for _, addr := range self.Proxies[:min(len(self.Proxies), witnesses)] {
+		switch welcome := p.greet(addr, self); {
+		case welcome == nil || welcome.CellId != self.CellId:
+		case !welcome.Adrift:
+			return adrift, true
+		default:
+			adrift++
+		}
+	}
+	return adrift, false
+}
+
+// greet returns another proxy's answer to a hello, or nil.
+func (p *Proxy) greet(addr string, self *pb.Welcome) *pb.Welcome {
 	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, p.links.Caller.Dial, addr, &pb.Hello{Cell: self.Cell, CellId: self.CellId})
+	nc, welcome, err := wire.Dial(ctx, p.dialer, addr, &pb.Hello{Cell: self.Cell, CellId: self.CellId})
 	if err == nil {
 		_ = nc.Close() // we have had all that we came for
 	}
-	return welcome.GetAdrift() && welcome.CellId == self.CellId
+	return welcome
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -35,8 +36,12 @@ type Config struct {
 // A Proxy is a wire.Service for clients.
 type Proxy struct {
 	addr   net.Addr
-	links  wire.Mesh
+	creds  *trust.Credentials
+	dialer wire.Dialer // reaches other servers
+	log    *slog.Logger
 	poller *wire.Poller
+
+	refusals sync.Map // by replica, the text of the last that was logged
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -44,6 +49,9 @@ type Proxy struct {
 
 	mu         sync.Mutex
 	relay      *relay.Relay
+	router     *relay.Router
+	links      map[relay.LinkID]*link
+	caller     wire.Caller
 	out        wire.Outbox
 	pacer      wire.Pacer    // for answers to reads
 	cell       string        // its name, once known
@@ -84,14 +92,18 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	if log == nil {
 		log = slog.Default()
 	}
-	p = &Proxy{addr: addr, clients: map[relay.ClientID]*wire.Conn{}}
+	p = &Proxy{
+		addr: addr, creds: creds, dialer: creds.ServerDialer(connectFrom(addr)), log: log,
+		clients: map[relay.ClientID]*wire.Conn{}, links: map[relay.LinkID]*link{},
+	}
 	if p.poller, err = wire.NewPoller(p.settle); err != nil {
 		return nil, err
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	p.links = wire.Mesh{Caller: wire.Caller{Dial: creds.ServerDialer(wire.DialerFrom(addr))}, Role: pb.Hello_PROXY, Log: log, Listen: p.listen}
+	p.caller.Dial = p.dialer
 	p.running.Go(func() { creds.Watch(p.ctx, log) })
 	p.relay = relay.New(outbox{p})
+	p.router = relay.NewRouter(p.relay, network{p}, rand.Uint64()|1)
 	p.step(func() { p.join(cell, 0, replicas) })
 	p.running.Go(p.tick)
 	p.running.Go(p.turnOutSquatters)
@@ -130,7 +142,6 @@ func (p *Proxy) Close() error {
 	p.Drain()
 	p.stop()
 	p.running.Wait()
-	p.links.Wait()
 	p.poller.Close()
 	return nil
 }
@@ -152,7 +163,11 @@ func (p *Proxy) settle() { p.step(func() {}) }
 
 func (p *Proxy) tick() {
 	for clock.Sleep(p.ctx, tick) {
-		p.step(func() { p.relay.Tick(clock.Now()) })
+		p.step(func() {
+			now := clock.Now()
+			p.relay.Tick(now)
+			p.router.Tick(now)
+		})
 	}
 }
 
@@ -167,8 +182,4 @@ func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
 	}
 }
 
-func (o outbox) ToReplica(name string, batch *pb.Uplink) {
-	if conn := o.p.links.Conn(name); conn != nil {
-		o.p.out.Send(conn, batch, !batch.IsBulk())
-	}
-}
+func (o outbox) ToReplica(name string, batch *pb.Uplink) { o.p.router.Send(name, batch) }

@@ -47,7 +47,7 @@ func (r *Relay) announce() {
 		return
 	}
 	self.announced, self.announceAt = state, r.now.Add(pb.AnnounceEvery)
-	news := &pb.Uplink{Proxy: &pb.ProxyStatus{Addr: self.Addr, State: state, Clients: uint32(len(r.clients))}}
+	news := &pb.Uplink{Proxy: &pb.ProxyStatus{Addr: self.Addr, State: state, Clients: uint32(len(r.clients)), Via: r.reach.via}}
 	for _, name := range slices.Sorted(maps.Keys(r.cell.reports)) {
 		r.out.ToReplica(name, news)
 	}

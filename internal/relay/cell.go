@@ -50,10 +50,10 @@ func (c *cell) newestMaster() (name string, epoch uint64) {
 // Replicas returns the members that the caller should keep links to; none until a replica of this cell has reported.
 func (r *Relay) Replicas() []*pb.Address { return r.cell.replicas }
 
-// learnReplicas believes the master, or else whoever has applied the most: the
-// master may have joined while we were away, so that we have no link to it.
+// learnReplicas believes the master. With none it believes whoever has applied the
+// most: the master may have joined while we were away, so that we have no link to it.
 func (r *Relay) learnReplicas(from string, report *pb.Report) {
-	if applied := report.Status.GetApplied(); from == r.master || applied >= r.cell.applied {
+	if applied := report.Status.GetApplied(); from == r.master || r.master == "" && applied >= r.cell.applied {
 		r.cell.replicas, r.cell.applied = report.Replicas, applied
 	}
 	if report.Roster != nil && (from == r.master || r.master == "") {
@@ -77,8 +77,14 @@ func (r *Relay) follow() {
 		return
 	}
 	r.master, r.epoch, r.outage = master, epoch, false
-	r.pending, r.shelf = pending{began: r.now}, shelf{}
-	if master == "" {
+	r.shelf = shelf{}
+	r.resend()
+}
+
+// resend starts afresh with the master, which has had nothing by the present link.
+func (r *Relay) resend() {
+	r.pending = pending{began: r.now}
+	if r.master == "" {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.clients)) {

@@ -56,7 +56,7 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 		r.countPing(c)
 	}
 	if f.Ping {
-		r.out.ToClient(id, &pb.ServerFrame{Pong: true, Busy: r.busy(), Adrift: r.master == "", Outage: r.master == "" && r.outage}, true)
+		r.out.ToClient(id, r.pong(), true)
 	}
 	if f.KeepAlive > c.stamp && c.token != 0 {
 		if c.stamp == 0 {

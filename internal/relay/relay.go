@@ -40,6 +40,9 @@ type Relay struct {
 	pending pending
 	shelf   shelf
 	vitals  Vitals
+
+	reach     reach
+	isolation isolation
 }
 
 // New returns a relay with no clients and no replicas.

@@ -9,13 +9,15 @@ type Vitals struct {
 	Errors                           [32]uint64 // replies that were errors, the master's too, by pb.Code
 
 	Clients, WaitingBytes int
-	MaxClients            int // filled in by whoever owns the sockets
+	Via                   string // the follower through which it reaches the master, if any
+	MaxClients            int    // filled in by whoever owns the sockets
 }
 
 // Vitals takes constant time.
 func (r *Relay) Vitals() Vitals {
 	v := r.vitals
 	v.Clients, v.WaitingBytes = len(r.clients), r.pools.calls.Used()+r.pools.reserve.Used()
+	v.Via = r.reach.via
 	return v
 }
 

@@ -49,6 +49,7 @@ type Replica struct {
 	staged         chan *storage.Staged
 	intake         intake
 	lastLink       atomic.Uint64
+	tunnels        atomic.Int32 // that are open
 	status         atomic.Pointer[pb.ReplicaStatus]
 	cell           atomic.Uint64 // its id, once known
 	vitals         atomic.Pointer[Vitals]

@@ -39,6 +39,8 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	switch hello.Role {
 	case pb.Hello_PROXY:
 		s.serveProxy(wire.NewConn(nc, wire.ServerLimits))
+	case pb.Hello_TUNNEL:
+		s.serveTunnel(nc, hello.TunnelTo)
 	case pb.Hello_PEER:
 		s.servePeer(wire.NewConn(nc, wire.ServerLimits), hello.Replica)
 	case pb.Hello_ADMIN:
@@ -50,6 +52,7 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 
 func (r *Replica) serveProxy(conn *wire.Conn) {
 	defer conn.Close()
+	conn.OnProgress(func() { conn.Send(&pb.Downlink{Pong: true}, true) })
 	link := master.LinkID(r.lastLink.Add(1))
 	r.post(r.urgent, func(now clock.Instant) {
 		r.links[link] = conn
@@ -74,7 +77,7 @@ func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink) bool {
 		return r.post(r.reads, take)
 	case up.IsBulk():
 		return r.post(r.calls, take)
-	case up.Probe != 0 || up.Proxy != nil:
+	case up.IsAboutLink():
 		return r.post(r.urgent, take)
 	}
 	came := clock.Now()

@@ -50,6 +50,8 @@ type Conn struct {
 	in     *bufio.Reader // made by the first Receive
 	socket *socket       // what nc is, or wraps; nil if writing to nc can block
 
+	progress progress
+
 	mu           sync.Mutex
 	urgent, bulk []frame
 	queued       int // bytes in both
@@ -192,11 +194,12 @@ func appendFrame(buf []byte, f frame) []byte {
 // Receive reads the next message into m. Any error is final.
 func (c *Conn) Receive(m Decoder) error {
 	if c.in == nil {
-		c.in = bufio.NewReaderSize(c.nc, c.limits.Buffer)
+		c.in = bufio.NewReaderSize(c.reader(), c.limits.Buffer)
 	}
 	if err := readFrame(c.in, m, c.limits.Frame); err != nil {
 		return c.cause(err)
 	}
+	c.progress.frameEnded()
 	return nil
 }
 

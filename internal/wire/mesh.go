@@ -35,7 +35,12 @@ type Caller struct {
 func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, redialTimeout)
 	defer cancel()
-	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, &pb.Hello{Role: role, Cell: c.Cell, CellId: c.CellID, Replica: c.Replica})
+	return c.call(ctx, to, &pb.Hello{Role: role})
+}
+
+func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.Conn, error) {
+	hello.Cell, hello.CellId, hello.Replica = c.Cell, c.CellID, c.Replica
+	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, hello)
 	if err != nil {
 		return nil, err
 	}
@@ -88,19 +93,6 @@ func (m *Mesh) Connect(ctx context.Context, replicas []*pb.Address) {
 	}
 }
 
-// SetCell says which cell the mesh means to reach from now on, as a Caller does.
-func (m *Mesh) SetCell(name string, id uint64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.Caller.Cell, m.Caller.CellID = name, id
-}
-
-func (m *Mesh) caller() Caller {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.Caller
-}
-
 // Wait waits for the connections to close, once their context has ended.
 func (m *Mesh) Wait() { m.running.Wait() }
 
@@ -118,7 +110,7 @@ func (m *Mesh) Conn(replica string) *Conn {
 func (m *Mesh) redial(ctx context.Context, l *line) {
 	var logged string
 	for ok := true; ok; ok = clock.Sleep(ctx, redialPause) {
-		nc, err := m.caller().Call(ctx, l.to, m.Role)
+		nc, err := m.Caller.Call(ctx, l.to, m.Role)
 		if err == nil {
 			m.use(ctx, l, NewConn(nc, ServerLimits))
 		} else if _, refused := errors.AsType[*pb.Error](err); refused && err.Error() != logged {

@@ -166,6 +166,9 @@ func (p *polled) pump(scratch []byte, bytes, frames int) (more bool) {
 			p.quiet.Store(0)
 		}
 		err = cmp.Or(p.frames.feed(scratch[:n]), err) // even with nothing new, for what a glance left
+		if n > 0 && len(p.frames.partial) == 0 {
+			p.conn.progress.frameEnded()
+		}
 		if errors.Is(err, errDry) {
 			return p.more || p.frames.quota == 0
 		}

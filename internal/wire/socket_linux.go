@@ -19,6 +19,7 @@ import (
 type socket struct {
 	*net.TCPConn // closed once the socket is polled
 	raw          syscall.RawConn
+	progress     *progress // may be nil; it belongs to the reader
 
 	mu     sync.Mutex
 	room   int    // for unsent; zero while writes block
@@ -43,11 +44,16 @@ func (s *socket) neverBlock(room int) {
 	s.room = room
 }
 
-func (s *socket) Read(p []byte) (int, error) {
+func (s *socket) reportTo(p *progress) { s.progress = p }
+
+func (s *socket) Read(p []byte) (n int, err error) {
 	if s.polled != nil { // set by the one reader, before it reads again
-		return s.polled.read(p)
+		n, err = s.polled.read(p)
+	} else {
+		n, err = s.TCPConn.Read(p)
 	}
-	return s.TCPConn.Read(p)
+	s.progress.read(n)
+	return n, err
 }
 
 func (s *socket) Write(p []byte) (n int, err error) {

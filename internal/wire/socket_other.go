@@ -17,6 +17,7 @@ type (
 )
 
 func (*socket) neverBlock(int)     {}
+func (*socket) reportTo(*progress) {}
 func (*socket) backlogged() bool   { return false }
 func (*socket) underway(bool) bool { return false }
 func (*socket) unread() bool       { return false }

@@ -66,6 +66,9 @@ const (
 	UnknownOutcome    Path = "outcome unknown"
 	Refused           Path = "request refused for overload"
 
+	Tunnelled  Path = "proxy reached the master through a follower"
+	LeftTunnel Path = "proxy went back from a tunnel to a direct link"
+
 	LeftSilentProxy Path = "client left a silent proxy"
 	Jeopardy        Path = "jeopardy"
 	SafeAgain       Path = "safe again after jeopardy"

@@ -2,13 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/relay"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 const (
@@ -30,18 +28,11 @@ type proxy struct {
 
 	serves     *world // by mistake, the other cell; nil until it has found one
 	relay      *relay.Relay
-	lines      []*line // one for each replica that it knows of
+	router     *relay.Router
+	lines      []*line
 	conns      map[relay.ClientID]*end
 	lastClient relay.ClientID
 	ticking    bool
-}
-
-// A line is a standing connection to a replica.
-type line struct {
-	member string
-	to     *replica // the last that answered
-	conn   *end     // nil while it is down
-	heard  time.Duration
 }
 
 func newProxy(w *world, i int) *proxy {
@@ -62,14 +53,14 @@ func (p *proxy) start() {
 	}
 	p.launch()
 	p.relay, p.lines, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
-	p.serves = nil
-	p.watchLines()
+	p.router, p.serves = relay.NewRouter(p.relay, lines{p}, p.rand.Uint64()|1), nil
+	p.tendLines()
 	if p.host == nil {
 		p.discover(0)
 		return
 	}
 	p.serves = p.world
-	p.linkTo(p.host.node.Replicas())
+	p.router.Connect(p.host.node.Replicas())
 }
 
 // discover learns which cell this is from the first replica that is in touch with a master.
@@ -97,7 +88,7 @@ func (r *replica) reachesMaster() bool {
 
 func (p *proxy) belongTo(cell uint64, replicas []*pb.Address) {
 	p.relay.BelongTo(cell)
-	p.linkTo(replicas)
+	p.router.Connect(replicas)
 }
 
 func (p *proxy) crash(powerCut bool) {
@@ -106,97 +97,12 @@ func (p *proxy) crash(powerCut bool) {
 	}
 }
 
-func (p *proxy) linkTo(replicas []*pb.Address) {
-	p.lines = slices.DeleteFunc(p.lines, func(l *line) bool {
-		if listed(replicas, l.member) {
-			return false
-		}
-		p.drop(l)
-		return true
-	})
-	for _, a := range replicas {
-		if p.line(a.Name) == nil {
-			l := &line{member: a.Name}
-			p.lines = append(p.lines, l)
-			p.redial(l)
-		}
-	}
-}
-
-func (p *proxy) line(name string) *line {
-	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.member == name }); i >= 0 {
-		return p.lines[i]
-	}
-	return nil
-}
-
-func (p *proxy) redial(l *line) {
-	if !slices.Contains(p.lines, l) {
-		return
-	}
-	to := p.book()[l.member]
-	if to == nil {
-		p.later(p.about(redialPause), func() { p.redial(l) })
-		return
-	}
-	p.dial(&to.process, func(near, far *end) {
-		switch {
-		case near == nil:
-			p.redial(l)
-		case !slices.Contains(p.lines, l):
-			near.abandon()
-		case to.member != l.member || !to.welcomes(p):
-			near.abandon()
-			p.later(p.about(redialPause), func() { p.redial(l) })
-		default:
-			l.to, l.conn, l.heard = to, near, p.now
-			near.receive = func(_ clock.Instant, frame []byte) { p.fromReplica(l, frame) }
-			near.broken = func(clock.Instant) {
-				p.drop(l)
-				p.redial(l)
-			}
-			l.to.accept(far)
-		}
-	})
-}
-
 // book returns where the members' addresses lead from this proxy's machine.
 func (p *proxy) book() map[string]*replica {
 	if p.host != nil {
 		return p.host.site.addresses
 	}
 	return p.addresses
-}
-
-func (p *proxy) drop(l *line) {
-	if l.conn != nil {
-		l.conn.hangUp()
-		l.conn = nil
-		p.relay.LinkDown(l.member)
-	}
-}
-
-// watchLines gives up on the connections that have gone silent, and in time on those whose address has moved.
-func (p *proxy) watchLines() {
-	p.later(wire.Silence/5, p.watchLines)
-	p.post(func(clock.Instant) {
-		for _, l := range p.lines {
-			if l.conn != nil && (p.now-l.heard > wire.Silence || p.book()[l.member] != l.to && p.chance(3*lineDrift)) {
-				p.drop(l)
-				p.redial(l)
-			}
-		}
-	})
-}
-
-func (p *proxy) fromReplica(l *line, frame []byte) {
-	l.heard = p.now
-	d := &pb.Downlink{}
-	must(d.UnmarshalVT(frame))
-	p.relay.FromReplica(l.member, d)
-	if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
-		p.linkTo(members)
-	}
 }
 
 // accept takes a client's connection.
@@ -259,8 +165,7 @@ func (p *proxy) ToReplica(name string, batch *pb.Uplink) {
 			p.acks = append(p.acks, acks)
 		}
 	}
-	p.checkServes(p.line(name).to, batch)
-	p.line(name).conn.send(batch, !batch.IsBulk())
+	p.router.Send(name, batch)
 }
 
 // replay sends the master batches of long ago, as if they were meant for it.
@@ -277,7 +182,7 @@ func (p *proxy) replay(clock.Instant) {
 func (p *proxy) replayAcks(clock.Instant) { p.sendAgain(&pb.Uplink{Acks: p.acks}) }
 
 func (p *proxy) sendAgain(batch *pb.Uplink) {
-	if l := p.line(p.relay.Master()); l != nil && l.to.up {
+	if l := p.claimed(p.relay.Master()); l != nil && l.to.up {
 		p.reach(Replayed)
 		batch.Epoch = l.to.status.Epoch
 		l.conn.send(batch, !batch.IsBulk())

@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestOnlyAProxysNewestLinkIsServed(t *testing.T) {
+	for _, number := range []uint64{1, 3} { // of the claim that arrives second
+		c := newCell(t)
+		m := c.awaitMaster()
+		c.run(100 * time.Millisecond)
+		m.node.LinkUp(c.now, link+1)
+		m.node.FromProxy(c.now, link+1, &pb.Uplink{Claim: &pb.LinkClaim{Proxy: 7, Number: 2, Via: "x"}})
+		m.node.FromProxy(c.now, link, &pb.Uplink{Claim: &pb.LinkClaim{Proxy: 7, Number: number}})
+		served, detail := m.answersKeepAlive(m.epoch()), m.node.Status(c.now).Detail
+		if served != (number == 3) || strings.Contains(detail, "through x") == served {
+			t.Errorf("the link with claim %d is served: %v; the status says %q", number, served, detail)
+		}
+	}
+}
+
+func TestATunnelLeadsOnlyFromAFollowerToItsMaster(t *testing.T) {
+	c := newCell(t)
+	m := c.awaitMaster()
+	c.run(100 * time.Millisecond)
+	for _, from := range c.replicas {
+		for _, to := range []string{"a", "b", "c", "stranger", ""} {
+			if got := from.node.TunnelTo(c.now, to); (got != nil) != (from != m && to == m.name) {
+				t.Errorf("with %s as master, a tunnel from %s to %q leads to %v", m.name, from.name, to, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package relay
+
+// A proxy keeps a direct link to each replica. When the link to the master stops
+// working, it reaches the master by a tunnel: a second link, whose bytes a follower
+// copies to and fro. To the master that is a link like any other.
+//
+// No timeout can tell a link that is cut from a master that is slow, so none is
+// asked to. Silence only starts a race. The link in use is kept while tunnels are
+// dialled, and is given up only if one of them brings word from the master first.
+// A tunnel needs several round trips for that, so it wins only if the fault is in the link.
+//
+// A link that is given up is closed, and nothing more is taken from it. So to the
+// relay a change of link is a broken connection and a new one, which is always safe (F3).
+//
+// Time is counted here in rounds of pings, so that a stall of this process counts as one round.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const pingEvery = 50 * time.Millisecond
+
+// These are in rounds of pings.
+const (
+	raceAfter   = 3  // with no answer from the master
+	cutOffAfter = 6  // with nothing from a replica, which reports every second round
+	closeAfter  = 30 // with no answer on a link: TCP's own retries would by now be seconds apart
+
+	// A direct link must work for a probation before it replaces a tunnel. That
+	// doubles each time the proxy turns to a tunnel, until it has needed none for forgiveAfter.
+	minProbation = 40
+	maxProbation = 16 * minProbation
+	forgiveAfter = 1200
+)
+
+// A LinkID names one connection to a replica. It is never used again.
+type LinkID uint64
+
+// A Network makes a Router's connections. It must not block or call back.
+type Network interface {
+	// Dial connects to a replica: through the follower at via, unless that is nil. What
+	// follows is reported to Receive and Closed, and a failure only after a short pause.
+	Dial(id LinkID, to, via *pb.Address)
+	// Send is called only once something has been received on the link.
+	Send(id LinkID, batch *pb.Uplink)
+	// Hangup ends a link, or the attempt to make it.
+	Hangup(id LinkID)
+}
+
+// A Router keeps a relay's links to the replicas, and chooses the one that the
+// relay uses for each. It is not safe for concurrent use.
+type Router struct {
+	relay  *Relay
+	net    Network
+	id     uint64
+	routes []*route // one for each member
+
+	lastLink LinkID
+	claims   uint64 // how many links it has put to use
+
+	round   int
+	roundAt clock.Instant // when the next begins
+	heardIn int           // the last round in which any link brought anything
+}
+
+// NewRouter returns a router with no links. The id must be random, and not zero.
+func NewRouter(r *Relay, net Network, id uint64) *Router {
+	return &Router{relay: r, net: net, id: id}
+}
+
+// Connect makes these the replicas that the router links to. If a replica's address
+// has changed, its working link is kept until the new address has answered.
+func (r *Router) Connect(replicas []*pb.Address) {
+	var routes []*route
+	for _, a := range replicas {
+		rt := r.route(a.Name)
+		if rt == nil {
+			rt = &route{}
+		}
+		rt.to, routes = a, append(routes, rt)
+	}
+	for _, rt := range r.routes {
+		if !slices.Contains(routes, rt) {
+			r.closeIf(rt, func(*link) bool { return true })
+		}
+	}
+	r.routes = routes
+}
+
+// Send sends the relay's batch to a replica, by the link that is in use.
+func (r *Router) Send(replica string, batch *pb.Uplink) {
+	if rt := r.route(replica); rt != nil && rt.used != nil {
+		r.net.Send(rt.used.id, batch)
+	}
+}
+
+// Receive takes a batch from a link. Only the link in use speaks to the relay.
+func (r *Router) Receive(id LinkID, d *pb.Downlink) {
+	rt, l := r.find(id)
+	if l == nil {
+		return
+	}
+	r.heardIn = r.round
+	l.receive(r.round, d)
+	if l == rt.used {
+		r.relay.FromReplica(rt.to.Name, d)
+	} else if rt.used == nil && l.report != nil {
+		r.use(rt, l)
+	}
+	r.describe()
+}
+
+// Closed notes that a link has failed, or could not be made.
+func (r *Router) Closed(id LinkID) {
+	if rt, failed := r.find(id); failed != nil {
+		r.closeIf(rt, func(l *link) bool { return l == failed })
+		r.describe()
+	}
+}
+
+// Tick dials, pings and chooses. Call it every few milliseconds.
+func (r *Router) Tick(now clock.Instant) {
+	newRound := now >= r.roundAt
+	if newRound {
+		r.round++
+		r.roundAt = max(r.roundAt, now.Add(-pingEvery/2)).Add(pingEvery)
+	}
+	for _, rt := range r.routes {
+		isMaster := r.mayBeMaster(rt.to.Name)
+		if next := rt.better(); next != nil {
+			r.use(rt, next)
+		}
+		r.closeIf(rt, func(l *link) bool { return rt.isUseless(l, isMaster) })
+		if rt.direct() == nil {
+			r.dial(rt, nil)
+		}
+		if newRound {
+			r.probe(rt, isMaster)
+		}
+	}
+	r.describe()
+}
+
+// mayBeMaster reports whether any replica of this cell takes the one named for its master.
+func (r *Router) mayBeMaster(name string) bool {
+	return name == r.relay.master || slices.ContainsFunc(r.routes, func(rt *route) bool { return r.follows(rt, name) })
+}
+
+func (r *Router) follows(rt *route, master string) bool {
+	return rt.used != nil && rt.used.report.Master == master && rt.used.report.CellId == r.relay.Cell()
+}
+
+// probe is one round's work on a route. While a race is on, each round enters one more follower.
+func (r *Router) probe(rt *route, isMaster bool) {
+	for _, l := range rt.links {
+		if l.countRound(isMaster) {
+			r.net.Send(l.id, &pb.Uplink{Ping: true})
+		}
+	}
+	rt.countRound(isMaster)
+	if !rt.isRacing() {
+		return
+	}
+	for i := range r.routes {
+		via := r.routes[(r.id>>1+uint64(r.round+i))%uint64(len(r.routes))] // so that proxies share out the followers
+		usable := via != rt && r.follows(via, rt.to.Name) && r.round-via.used.heardIn < cutOffAfter
+		if usable && !slices.ContainsFunc(rt.links, func(l *link) bool { return l.via == via.to.Name }) {
+			r.dial(rt, via.to)
+			return
+		}
+	}
+}
+
+func (r *Router) dial(rt *route, via *pb.Address) {
+	r.lastLink++
+	rt.links = append(rt.links, &link{id: r.lastLink, addr: rt.to.Addr, via: via.GetName()})
+	r.net.Dial(r.lastLink, rt.to, via)
+}
+
+// use turns to a link. Its claim tells the replica, which may not have noticed
+// anything wrong with the last link, to send by this one from now on.
+func (r *Router) use(rt *route, next *link) {
+	last := rt.turnTo(next)
+	r.closeIf(rt, func(l *link) bool { return l == last || l != next && l.via != "" })
+	r.claims++
+	r.net.Send(next.id, &pb.Uplink{Claim: &pb.LinkClaim{Proxy: r.id, Number: r.claims, Via: next.via}})
+	if rt.to.Name == r.relay.master {
+		r.relay.resend()
+	}
+	r.relay.FromReplica(rt.to.Name, &pb.Downlink{Report: next.report})
+}
+
+func (r *Router) closeIf(rt *route, unwanted func(*link) bool) {
+	rt.links = slices.DeleteFunc(rt.links, func(l *link) bool {
+		if !unwanted(l) {
+			return false
+		}
+		r.net.Hangup(l.id)
+		if l == rt.used {
+			rt.used = nil
+			r.relay.LinkDown(rt.to.Name)
+		}
+		return true
+	})
+}
+
+// describe tells the relay how well it is connected.
+func (r *Router) describe() {
+	reach := reach{cutOff: r.round-r.heardIn >= cutOffAfter}
+	if rt := r.route(r.relay.master); rt != nil && rt.used != nil {
+		reach.via, reach.stalled = rt.used.via, rt.isRacing()
+	}
+	r.relay.setReach(reach)
+}
+
+func (r *Router) route(name string) *route {
+	for _, rt := range r.routes {
+		if rt.to.Name == name {
+			return rt
+		}
+	}
+	return nil
+}
+
+func (r *Router) find(id LinkID) (*route, *link) {
+	for _, rt := range r.routes {
+		for _, l := range rt.links {
+			if l.id == id {
+				return rt, l
+			}
+		}
+	}
+	return nil, nil
+}
