@@ -52,6 +52,9 @@ func generateCorpus(t *testing.T, version uint32) []string {
 	g.propose(&pb.Batch{Commands: []*pb.Command{{UnbarWrites: true}}})
 	g.play(100)
 	g.propose(&pb.Batch{Commands: []*pb.Command{{Unbar: true}}})
+	for path := g.state.NextGrantable(""); path != ""; path = g.state.NextGrantable(path) {
+		g.propose(&pb.Batch{Commands: []*pb.Command{{Promote: path}}})
+	}
 	g.play(200)
 	return g.lines
 }
@@ -115,7 +118,7 @@ func (g *generator) batch() *pb.Batch {
 }
 
 func (g *generator) command() *pb.Command {
-	sess, delayed := pick(g, g.sessions...), g.state.Delayed()
+	sess, delayed := pick(g, g.sessions...), slices.Collect(g.state.Delayed(0))
 	g.request++
 	c := &pb.Command{Session: sess.Token, Request: g.request}
 	switch n := g.rand.IntN(200); {

@@ -4,7 +4,9 @@ package compat
 // coverage of internal/state under TestEntriesMeanWhatTheyDid: every line that Apply can run should be run.
 
 import (
+	"bytes"
 	"fmt"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
@@ -45,6 +47,7 @@ func (g *generator) reachRareRules() {
 	carol.loseRightWhileWaiting(root)
 	g.open(principals[0]).expireWithALockDelay(root)
 	root.holdManyInterests()
+	g.workInSteps()
 }
 
 func acquire(path string) *pb.Change {
@@ -134,4 +137,49 @@ func (a actor) holdManyInterests() {
 		}
 	}
 	a.do(&pb.Change{Close: true})
+}
+
+// workInSteps lets in more waiters, and ends a session with more claims and interests, than one entry deals with.
+func (g *generator) workInSteps() {
+	const path, many = "/rare/crowded", 1100
+	holder, crowd := g.open(principals[0]), g.open(principals[0])
+	held := holder.do(acquire(path))
+	b := &pb.Batch{Audit: &pb.Audit{Sessions: []uint64{crowd.sess.Token}}}
+	for i := range uint64(many) {
+		g.request++
+		shared := &pb.Acquire{Path: path, Shared: true, Wait: true, LockDelay: int64(i % 200 / 199)}
+		b.Commands = append(b.Commands, &pb.Command{Session: crowd.sess.Token, Request: g.request, Change: &pb.Change{Acquire: shared}})
+		b.Gained = append(b.Gained, &pb.Interest{Session: crowd.sess.Token, Name: fmt.Sprint("/rare/", i), Number: i + 1})
+	}
+	g.propose(b)
+	holder.do(&pb.Change{Release: held})
+	g.propose(&pb.Batch{Commands: []*pb.Command{{Promote: path}, {Promote: "/rare/absent"}}})
+	expire := []*pb.Command{{Session: crowd.sess.Token, Expire: true}}
+	for range 3 {
+		g.propose(&pb.Batch{Commands: expire, Audit: b.Audit})
+		crowd.do(acquire(path))
+	}
+	g.propose(&pb.Batch{Commands: expire, Lost: b.Gained[:100]})
+	holder.exceedWorkLimits()
+}
+
+// exceedWorkLimits makes the changes that are too much for one entry, and one whose losses are too long to name.
+func (a actor) exceedWorkLimits() {
+	var deep, lists []*pb.Op
+	for i := range 40 {
+		deep = append(deep, &pb.Op{Kind: pb.Op_MKDIR, Path: fmt.Sprint("/rare/", i, strings.Repeat("/d", 30)), Parents: true})
+		lists = append(lists, &pb.Op{Kind: pb.Op_WRITE, Path: fmt.Sprint("/acl/", i), Parents: true})
+	}
+	a.do(&pb.Change{Txn: &pb.Txn{Ops: deep}})
+	a.do(&pb.Change{Txn: &pb.Txn{Ops: lists}})
+	long := "/acl/" + strings.Repeat("l", 200)
+	a.do(write(&pb.Op{Path: long, Ephemeral: true}))
+	a.do(write(&pb.Op{Path: long, Contents: bytes.Repeat([]byte("\n"), 20_000)}))
+	var members []byte
+	for i := range 400 {
+		members = fmt.Appendln(members, i)
+	}
+	a.do(write(&pb.Op{Path: long, Contents: members}))
+	a.request++
+	a.propose(&pb.Batch{Commands: []*pb.Command{{Session: a.sess.Token, Request: a.request, Change: write(&pb.Op{Path: long})}}})
 }

@@ -12,7 +12,7 @@ import (
 const (
 	auditEvery    = 200 * time.Millisecond
 	auditSessions = 64
-	auditLanes    = 2048 // a session that has once been far behind has a thousand
+	auditWork     = 2048 // see state.Session.AuditWork
 )
 
 // audit has the replicas compare the next part of their states.
@@ -45,12 +45,12 @@ func (m *Master) nextAudit() *pb.Audit {
 // nextSessionsToAudit goes by ID, an order that all replicas share, so that a successor can carry
 // on. It goes from new to old, so that a stream of new sessions cannot keep it from the rest.
 func (m *Master) nextSessionsToAudit() (tokens []uint64) {
-	lanes := 0
+	work := 0
 	for sess := range m.state.SessionsBefore(m.auditedSession) {
 		tokens = append(tokens, sess.Token)
-		lanes += sess.Lanes()
+		work += sess.AuditWork()
 		m.auditedSession = sess.ID
-		if len(tokens) == auditSessions || lanes >= auditLanes {
+		if len(tokens) == auditSessions || work >= auditWork {
 			break
 		}
 	}

@@ -24,6 +24,9 @@ type change struct {
 
 	blocked            int // open rounds that it waits for
 	accepted, enqueued clock.Instant
+
+	paced bool // startSteps started it
+	work  int  // what it then adds to steps.logged, while it is in a proposal
 }
 
 // A contest is a name with changes on their way. While it lasts the name can
@@ -44,6 +47,9 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 	if ch := m.changes[key]; ch != nil {
 		ch.repeat(from, c.Change)
 		return
+	}
+	if refusal := m.state.Vet(c.Change); refusal != nil { // through the log, so that no copy of it takes effect later (P8)
+		c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, refusal
 	}
 	ch := &change{command: c, caller: from}
 	touches, again := m.admit(sess, ch)
@@ -134,6 +140,7 @@ func (m *Master) finish(ch *change, out state.Outcome) {
 		m.shares.applied(m.now, ch.share, ch.size)
 		m.includeWaiting(ch.share)
 	}
+	m.steps.logged -= ch.work
 	if out.Redo { // it would have touched a name that was not invalidated for it (C2)
 		m.prepare(ch, out.Touches)
 		return
@@ -141,13 +148,20 @@ func (m *Master) finish(ch *change, out state.Outcome) {
 	c := ch.command
 	m.refund(ch)
 	delete(m.changes, request{c.Session, c.Request})
-	m.countChange(ch)
+	if c.Expire && !ch.paced {
+		m.leases.expiring--
+	}
+	if out.Ending == nil {
+		m.countChange(ch)
+	}
 
 	switch {
 	case c.Leases != nil:
 		m.adoptLeases()
 	case c.UnbarWrites:
 		m.releaseHeldWrites()
+	case out.Ending != nil:
+		m.continueEnd(out.Ending, ch)
 	case out.Opened != nil:
 		m.opened(out.Opened, out.Secret, ch.caller)
 	case out.Reply != nil:

@@ -1,7 +1,7 @@
 package master
 
 // A batch is bounded by its bytes, but some requests are small and dear: a listing,
-// an Inspect, a Revalidate, and a change that makes its parents. A batch of them
+// an Inspect, a Revalidate, and a change that touches much. A batch of them
 // would keep the master from its heartbeats until it was deposed, and then the
 // proxy would send the same batch to its successor (F3). So the master does only
 // so much of such work between Flushes, and tells the rest to ask again. That
@@ -13,7 +13,7 @@ const (
 	// maxEffort lets one principal have some ten milliseconds' worth, at most one
 	// request over. The unit is one entry of a listing, or one claim on a lock.
 	maxEffort = 3 << 15
-	// directoryEffort is that of a directory that a change makes without naming it.
+	// directoryEffort is that of a unit of state.TouchWork, such as a directory that a change makes without naming it.
 	directoryEffort = 16
 )
 
@@ -21,7 +21,7 @@ func (m *Master) spent(principal string) bool { return !m.effort.Fits(principal,
 
 // afford counts the effort of a change, unless it is dear and must wait.
 func (m *Master) afford(principal string, c *pb.Command) bool {
-	effort := directoryEffort * m.state.Additions(c)
+	effort := directoryEffort * m.state.TouchWork(c)
 	if effort == 0 {
 		return true
 	}

@@ -21,7 +21,7 @@ type leases struct {
 
 	bySlot   paged[standing]
 	sweep    int // the next slot to look at
-	expiring int
+	expiring int // expiries on their way that are not paced as steps
 
 	lastTick clock.Instant
 	amnesty  clock.Instant // no session expires before then (L5)
@@ -108,6 +108,9 @@ func (m *Master) cacheUntil(sess *state.Session) clock.Instant {
 
 // sessionUntil returns when the session may be expired, unless renewed.
 func (m *Master) sessionUntil(sess *state.Session) clock.Instant {
+	if sess.Ending() {
+		return 0 // an earlier master may have begun its end
+	}
 	until := max(m.standing(sess).sessionUntil, m.leases.amnesty)
 	if sess.ID <= m.leases.inheritedID {
 		until = max(until, m.leases.inheritedGrace) // F2
@@ -135,7 +138,7 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 	}
 	m.enlistOutOfTurn(sess)
 	owed, ok := m.owed(st)
-	if st.expiring || sess.Evicted || !ok {
+	if st.expiring || sess.Ending() || sess.Evicted || !ok {
 		return
 	}
 	m.logbook.Renewals++

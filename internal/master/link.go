@@ -89,6 +89,7 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	more = m.serveCrowds()
 	clear(m.listings)
 	m.effort.Reset()
+	m.questions, m.musters.enlisted = 0, 0
 	reads, calls := m.welcome()
 	for _, l := range m.links {
 		l.credit(reads, calls)

@@ -1,10 +1,6 @@
 package master
 
 import (
-	"slices"
-	"time"
-
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
@@ -13,7 +9,7 @@ import (
 // is replicated; this is only where to send the news.
 func (m *Master) await(from caller, claim request) {
 	sess := m.state.Session(claim.session)
-	if sess == nil {
+	if sess == nil || sess.Ending() {
 		from.fail(state.ErrExpired)
 		return
 	}
@@ -50,35 +46,6 @@ func (m *Master) claimMoved(c *state.Claim) {
 		m.await(from, claim)
 	}
 	if c.Delayed {
-		m.startDelay(c.Delay, &pb.Command{EndDelay: c.Sequencer()})
+		m.delays.addClaim(m.now, c)
 	}
-}
-
-// A lockDelay is a time for which a holder that has gone keeps others out. A
-// new master cannot know how much of it has passed, and counts it all again.
-type lockDelay struct {
-	until clock.Instant
-	end   *pb.Command
-}
-
-func (m *Master) inheritDelays() {
-	for _, c := range m.state.Delayed() {
-		m.startDelay(c.Delay, &pb.Command{EndDelay: c.Sequencer()})
-	}
-}
-
-// startDelay has a command proposed once d has passed on every clock, and returns when that will be.
-func (m *Master) startDelay(d time.Duration, end *pb.Command) clock.Instant {
-	until := m.now.Add(clock.PlusDrift(d))
-	m.delays = append(m.delays, lockDelay{until, end})
-	return until
-}
-
-func (m *Master) endDelays() {
-	m.delays = slices.DeleteFunc(m.delays, func(d lockDelay) bool {
-		if m.now >= d.until {
-			m.accept(&change{command: d.end})
-		}
-		return m.now >= d.until
-	})
 }

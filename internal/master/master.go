@@ -35,6 +35,7 @@ type Master struct {
 	links     []*link
 	listings  map[answerKey]*pb.Answer // made since the last Flush; they are dear to make
 	effort    *share.Pool              // likewise; see effort.go
+	questions int                      // likewise
 	leases    leases
 	contested map[string]*contest // by name
 	rounds    []*round            // open, or closed since the last Tick
@@ -51,7 +52,8 @@ type Master struct {
 	shares   shares
 	parked   int // reads held in a contest, a proposal or a fetch
 	awaited  map[request]caller
-	delays   []lockDelay
+	delays   lockDelays
+	steps    steps
 	restore  restoreWait
 	rates    rates
 
@@ -105,7 +107,8 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *
 		auditedSession: cfg.AuditedSession,
 	}
 	m.inheritLeases(cfg.Leases, bequest)
-	m.inheritDelays()
+	m.delays = newLockDelays(st)
+	m.delays.inherit(now, st)
 	m.startRestoreWait()
 	m.inheritWaits(waits)
 	return m
@@ -189,8 +192,7 @@ func (m *Master) call(l *link, call *pb.Call) {
 	case r.Inspect != nil:
 		m.inspect(from, sess, r.Inspect.Path)
 	case r.Usage != nil:
-		usage, err := m.state.Usage(sess, r.Usage.Principal)
-		from.reply(&pb.Reply{Usage: usage, Error: err})
+		m.usage(from, sess, r.Usage.Principal)
 	default:
 		from.fail(pb.Errorf(pb.Code_INVALID, "status is for a proxy to answer"))
 	}
@@ -203,8 +205,10 @@ func (m *Master) Tick(now clock.Instant) {
 	m.outwaitCachers()
 	m.endInheritedWaits()
 	m.tickCrowds()
-	m.endDelays()
+	m.delays.inherit(now, m.state)
+	m.delays.queueEnded(now, &m.steps.queue)
 	m.expireSessions()
+	m.startSteps()
 	m.shortenLeases()
 	m.forgetRates()
 	m.throttle.expire(now)

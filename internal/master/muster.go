@@ -23,25 +23,47 @@ const defaultMusterPart = 1 << 15
 type musters struct {
 	part   int
 	rounds []*round // that have one, oldest first
+
+	enlisted int // since the last Flush, by rounds as they began
+}
+
+// takeAtOnce reports whether a round may enlist so many cachers as it begins, and if so counts them.
+// Many names can change together, so the part is for all the rounds between two Flushes.
+// Rounds that are not crowds have some room beyond it, so that they seldom wait for those that are.
+func (ms *musters) takeAtOnce(cachers int) bool {
+	room := ms.part
+	if cachers <= min(crowd, ms.part) {
+		room += defaultMusterPart
+	}
+	if ms.enlisted+cachers > room {
+		return false
+	}
+	ms.enlisted += cachers
+	return true
 }
 
 // A muster is the cachers that a round has yet to enlist.
 type muster struct {
 	*state.Muster
 	goneBy clock.Instant
+	most   int // a bound on the round's cachers
 }
 
-// startMuster is invalidate for up to so many cachers, who are more than a part.
+// startMuster is invalidate for up to so many cachers, who are too many to take at once.
 func (m *Master) startMuster(name string, goneBy clock.Instant, most int) *round {
-	r := m.newRound(name, make([]cacher, 0, most))
-	r.muster = &muster{m.state.Muster(name), goneBy}
+	r := m.newRound(name, nil)
+	r.muster = &muster{m.state.Muster(name), goneBy, most}
 	m.musters.rounds = append(m.musters.rounds, r)
-	allowance := m.musters.part
+	allowance := max(m.musters.part-m.musters.enlisted, 0)
+	m.musters.enlisted += allowance
 	m.enlistSome(r, &allowance)
 	return r
 }
 
 func (m *Master) enlistSome(r *round, allowance *int) {
+	if *allowance > 0 { // not before, or many rounds that began together would all allocate at once
+		r.cachers = slices.Grow(r.cachers, max(r.muster.most-len(r.cachers), 0))
+	}
 	for sess := range r.muster.Next(allowance) {
 		m.enlist(r, sess)
 	}

@@ -60,7 +60,13 @@ func (m *Master) filling(size int) *proposal {
 }
 
 func (m *Master) include(ch *change) {
-	p := m.filling(ch.command.SizeVT() + itemOverhead*(1+m.state.Removals(ch.command)+m.state.Additions(ch.command)))
+	work := 1 + m.state.Work(ch.command)
+	p := m.filling(ch.command.SizeVT() + itemOverhead*work)
+	if ch.paced {
+		ch.work = work
+		m.steps.logged += work
+		p.batch.Lost = append(p.batch.Lost, m.state.InterestsToLose(ch.command.Session)...)
+	}
 	p.batch.Commands = append(p.batch.Commands, ch.command)
 	p.changes = append(p.changes, ch)
 	for _, op := range ch.command.Change.GetTxn().GetOps() {

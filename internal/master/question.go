@@ -14,10 +14,17 @@ const (
 	maxListed = 256 // of each kind; with the longest paths, they still fit in a frame
 	pageSize  = 1024
 	pageSlots = 8 * pageSize // looked at for one page, whatever is found there
+
+	// maxQuestions is how many are answered between Flushes. They have no part in
+	// the clients' effort (effort.go), so that no client can keep an operator out.
+	maxQuestions = 8
 )
 
 // question answers an operator. The proxy has seen to it that the caller may ask.
 func (m *Master) question(q *pb.Question) *pb.Reply {
+	if !m.mayAnswer() {
+		return &pb.Reply{Error: errOverloaded}
+	}
 	f := &pb.Findings{}
 	var err *pb.Error
 	switch {
@@ -35,6 +42,22 @@ func (m *Master) question(q *pb.Question) *pb.Reply {
 		f.Pulse = m.pulse()
 	}
 	return &pb.Reply{Findings: f, Error: err}
+}
+
+// mayAnswer counts a question, and reports whether there is time for it before the next Flush.
+func (m *Master) mayAnswer() bool {
+	m.questions++
+	return m.questions <= maxQuestions
+}
+
+// usage says what a principal has. An administrator who names none is told of thousands, so that is a question.
+func (m *Master) usage(from caller, sess *state.Session, principal string) {
+	if sess.Admin() && principal == "" && !m.mayAnswer() {
+		from.fail(errOverloaded)
+		return
+	}
+	usage, err := m.state.Usage(sess, principal)
+	from.reply(&pb.Reply{Usage: usage, Error: err})
 }
 
 func (m *Master) summary(sess *state.Session) *pb.SessionSummary {

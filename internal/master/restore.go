@@ -31,10 +31,10 @@ func (m *Master) startRestoreWait() {
 	cache := max(pb.MaxCacheLease, time.Duration(known.GetCache()))
 	session := max(pb.MaxSessionLease, time.Duration(known.GetSession()))
 	if m.state.WritesBarred() {
-		m.restore.writesAt = m.startDelay(cache, &pb.Command{UnbarWrites: true})
+		m.restore.writesAt = m.delays.add(m.now, cache, stepOwner{}, &pb.Command{UnbarWrites: true})
 	}
 	if m.state.Barred() {
-		m.restore.locksAt = m.startDelay(session+pb.MaxLockDelay, &pb.Command{Unbar: true})
+		m.restore.locksAt = m.delays.add(m.now, session+pb.MaxLockDelay, stepOwner{}, &pb.Command{Unbar: true})
 	}
 }
 

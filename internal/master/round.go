@@ -68,7 +68,7 @@ func (m *Master) invalidate(name string, goneBy clock.Instant) *round {
 	switch most := m.state.MostCachers(name); {
 	case most == 0:
 		return nil
-	case most > m.musters.part:
+	case !m.musters.takeAtOnce(most):
 		return m.startMuster(name, goneBy, most)
 	}
 	var cachers []cacher

@@ -52,9 +52,6 @@ func (m *Master) ended(sess *state.Session) {
 	m.strikeOff(sess)
 	old := *m.standing(sess)
 	*m.standing(sess) = standing{}
-	if old.expiring {
-		m.leases.expiring--
-	}
 	if old.reachable() {
 		out := old.route.urgentBatch()
 		out.Ended = append(out.Ended, sess.Token)
@@ -86,9 +83,20 @@ func (m *Master) expireSessions() {
 			continue
 		}
 		st.expiring = true
-		ls.expiring++
-		expire := &pb.Command{Session: sess.Token, Expire: true}
-		work += 1 + m.state.Removals(expire)
-		m.accept(&change{command: expire})
+		work += m.expire(sess)
 	}
+}
+
+// expire starts a session's expiry, and returns how much work that took.
+// One that is dear waits for its turn, and so delays no other.
+func (m *Master) expire(sess *state.Session) (work int) {
+	ch := &change{command: &pb.Command{Session: sess.Token, Expire: true}}
+	work = m.state.Work(ch.command)
+	if work > smallExpiry {
+		m.steps.queue.push(stepOwner{principal: sess.Principal()}, ch)
+		return 1
+	}
+	m.leases.expiring++
+	m.accept(ch)
+	return 1 + work
 }

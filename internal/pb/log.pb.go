@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Ending says why a session that ends in several steps is ending.
+type SessionRecord_Ending int32
+
+const (
+	SessionRecord_NOT_ENDING SessionRecord_Ending = 0
+	SessionRecord_CLOSED     SessionRecord_Ending = 1
+	SessionRecord_EXPIRED    SessionRecord_Ending = 2
+)
+
+// Enum value maps for SessionRecord_Ending.
+var (
+	SessionRecord_Ending_name = map[int32]string{
+		0: "NOT_ENDING",
+		1: "CLOSED",
+		2: "EXPIRED",
+	}
+	SessionRecord_Ending_value = map[string]int32{
+		"NOT_ENDING": 0,
+		"CLOSED":     1,
+		"EXPIRED":    2,
+	}
+)
+
+func (x SessionRecord_Ending) Enum() *SessionRecord_Ending {
+	p := new(SessionRecord_Ending)
+	*p = x
+	return p
+}
+
+func (x SessionRecord_Ending) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SessionRecord_Ending) Descriptor() protoreflect.EnumDescriptor {
+	return file_log_proto_enumTypes[0].Descriptor()
+}
+
+func (SessionRecord_Ending) Type() protoreflect.EnumType {
+	return &file_log_proto_enumTypes[0]
+}
+
+func (x SessionRecord_Ending) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SessionRecord_Ending.Descriptor instead.
+func (SessionRecord_Ending) EnumDescriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{5, 0}
+}
+
 // A Batch is the data of one log entry.
 type Batch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -222,6 +272,7 @@ type Command struct {
 	Unbar         bool                   `protobuf:"varint,9,opt,name=unbar,proto3" json:"unbar,omitempty"`                                 // a restored cell may now grant locks (R1)
 	UnbarWrites   bool                   `protobuf:"varint,20,opt,name=unbar_writes,json=unbarWrites,proto3" json:"unbar_writes,omitempty"` // and make writes
 	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                // a session's public id
+	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                             // the path of a lock that is to be granted to more of its waiters; from cell version 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +391,13 @@ func (x *Command) GetEvict() uint64 {
 	return 0
 }
 
+func (x *Command) GetPromote() string {
+	if x != nil {
+		return x.Promote
+	}
+	return ""
+}
+
 type CellRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -430,7 +488,8 @@ type SessionRecord struct {
 	Lanes         []*Reply               `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Principal     *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	Evicted       bool                   `protobuf:"varint,4,opt,name=evicted,proto3" json:"evicted,omitempty"`
-	Cancelled     []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"` // claims that were released before they were made, in rising order
+	Cancelled     []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`                         // claims that were released before they were made, in rising order
+	Ending        SessionRecord_Ending   `protobuf:"varint,21,opt,name=ending,proto3,enum=bastion.v1.SessionRecord_Ending" json:"ending,omitempty"` // from cell version 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +557,13 @@ func (x *SessionRecord) GetCancelled() []uint64 {
 		return x.Cancelled
 	}
 	return nil
+}
+
+func (x *SessionRecord) GetEnding() SessionRecord_Ending {
+	if x != nil {
+		return x.Ending
+	}
+	return SessionRecord_NOT_ENDING
 }
 
 // Interests are saved as a register of their gains and losses: see state/register.go.
@@ -762,6 +828,7 @@ func (x *NodeRecord) GetApart() uint32 {
 	return 0
 }
 
+// From cell version 2 a lock's claims have records of their own: see state/lockrecords.go.
 type LockRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -940,7 +1007,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05Audit\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
 	"\aBequest\x12\x14\n" +
-	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xa5\x03\n" +
+	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xbf\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -954,7 +1021,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05unbar\x18\t \x01(\bR\x05unbar\x12!\n" +
 	"\funbar_writes\x18\x14 \x01(\bR\vunbarWrites\x12\x14\n" +
 	"\x05evict\x18\n" +
-	" \x01(\x04R\x05evict\"\xc5\x01\n" +
+	" \x01(\x04R\x05evict\x12\x18\n" +
+	"\apromote\x18\x15 \x01(\tR\apromote\"\xc5\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -962,13 +1030,20 @@ const file_log_proto_rawDesc = "" +
 	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
 	"\aaudited\x18\x04 \x01(\tR\aaudited\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12#\n" +
-	"\rwrites_barred\x18\x14 \x01(\bR\fwritesBarred\"\xb5\x01\n" +
+	"\rwrites_barred\x18\x14 \x01(\bR\fwritesBarred\"\xa2\x02\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
 	"\aevicted\x18\x04 \x01(\bR\aevicted\x12\x1c\n" +
-	"\tcancelled\x18( \x03(\x04R\tcancelled\"q\n" +
+	"\tcancelled\x18( \x03(\x04R\tcancelled\x128\n" +
+	"\x06ending\x18\x15 \x01(\x0e2 .bastion.v1.SessionRecord.EndingR\x06ending\"1\n" +
+	"\x06Ending\x12\x0e\n" +
+	"\n" +
+	"NOT_ENDING\x10\x00\x12\n" +
+	"\n" +
+	"\x06CLOSED\x10\x01\x12\v\n" +
+	"\aEXPIRED\x10\x02\"q\n" +
 	"\x0eRegisterRecord\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1d\n" +
 	"\n" +
@@ -1025,50 +1100,53 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
+var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_log_proto_goTypes = []any{
-	(*Batch)(nil),          // 0: bastion.v1.Batch
-	(*Audit)(nil),          // 1: bastion.v1.Audit
-	(*Bequest)(nil),        // 2: bastion.v1.Bequest
-	(*Command)(nil),        // 3: bastion.v1.Command
-	(*CellRecord)(nil),     // 4: bastion.v1.CellRecord
-	(*SessionRecord)(nil),  // 5: bastion.v1.SessionRecord
-	(*RegisterRecord)(nil), // 6: bastion.v1.RegisterRecord
-	(*RegisterPage)(nil),   // 7: bastion.v1.RegisterPage
-	(*NodeRecord)(nil),     // 8: bastion.v1.NodeRecord
-	(*LockRecord)(nil),     // 9: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),    // 10: bastion.v1.ClaimRecord
-	(*Interest)(nil),       // 11: bastion.v1.Interest
-	(*Error)(nil),          // 12: bastion.v1.Error
-	(*Change)(nil),         // 13: bastion.v1.Change
-	(*Open)(nil),           // 14: bastion.v1.Open
-	(*Sequencer)(nil),      // 15: bastion.v1.Sequencer
-	(*Leases)(nil),         // 16: bastion.v1.Leases
-	(*Reply)(nil),          // 17: bastion.v1.Reply
-	(*Principal)(nil),      // 18: bastion.v1.Principal
-	(*ACL)(nil),            // 19: bastion.v1.ACL
+	(SessionRecord_Ending)(0), // 0: bastion.v1.SessionRecord.Ending
+	(*Batch)(nil),             // 1: bastion.v1.Batch
+	(*Audit)(nil),             // 2: bastion.v1.Audit
+	(*Bequest)(nil),           // 3: bastion.v1.Bequest
+	(*Command)(nil),           // 4: bastion.v1.Command
+	(*CellRecord)(nil),        // 5: bastion.v1.CellRecord
+	(*SessionRecord)(nil),     // 6: bastion.v1.SessionRecord
+	(*RegisterRecord)(nil),    // 7: bastion.v1.RegisterRecord
+	(*RegisterPage)(nil),      // 8: bastion.v1.RegisterPage
+	(*NodeRecord)(nil),        // 9: bastion.v1.NodeRecord
+	(*LockRecord)(nil),        // 10: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),       // 11: bastion.v1.ClaimRecord
+	(*Interest)(nil),          // 12: bastion.v1.Interest
+	(*Error)(nil),             // 13: bastion.v1.Error
+	(*Change)(nil),            // 14: bastion.v1.Change
+	(*Open)(nil),              // 15: bastion.v1.Open
+	(*Sequencer)(nil),         // 16: bastion.v1.Sequencer
+	(*Leases)(nil),            // 17: bastion.v1.Leases
+	(*Reply)(nil),             // 18: bastion.v1.Reply
+	(*Principal)(nil),         // 19: bastion.v1.Principal
+	(*ACL)(nil),               // 20: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
-	3,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	11, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
-	11, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
-	1,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	12, // 4: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	13, // 5: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	14, // 6: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	15, // 7: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	16, // 8: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	16, // 9: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	17, // 10: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	18, // 11: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	19, // 12: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	10, // 13: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	10, // 14: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
+	12, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
+	12, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
+	2,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
+	13, // 4: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	14, // 5: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	15, // 6: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	16, // 7: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	17, // 8: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	17, // 9: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	18, // 10: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	19, // 11: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 12: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	20, // 13: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	11, // 14: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	11, // 15: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1083,13 +1161,14 @@ func file_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_log_proto_goTypes,
 		DependencyIndexes: file_log_proto_depIdxs,
+		EnumInfos:         file_log_proto_enumTypes,
 		MessageInfos:      file_log_proto_msgTypes,
 	}.Build()
 	File_log_proto = out.File

@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -18,6 +17,7 @@ type Outcome struct {
 	Opened *Session
 	Secret uint64 // of that session, for its client; the cell does not keep it
 	Ended  *Session
+	Ending *Session // if its end needs more commands; there is then no Reply yet
 	Notice string   // for the operator's log
 	Claims []*Claim // those granted, delayed or withdrawn
 }
@@ -27,6 +27,7 @@ type Outcome struct {
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.applying = true
 	s.raiseVersion(b.Version)
+	s.promotionsLeft = s.step(maxPromotions)
 	s.changeInterests(b.Lost, s.loseInterest)
 	s.changeInterests(b.Gained, s.gainInterest)
 	outcomes := make([]Outcome, len(b.Commands))
@@ -59,6 +60,8 @@ func (s *State) apply(c *pb.Command, out *Outcome) {
 		s.evict(c.Evict, out)
 	case c.EndDelay != nil:
 		s.endDelay(c.EndDelay, out)
+	case c.Promote != "":
+		s.promote(c.Promote, out)
 	default:
 		s.applyForSession(c, out)
 	}
@@ -114,28 +117,6 @@ func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	}
 	d, err := s.draft(sess, c)
 	return d.touched(), err
-}
-
-// Removals returns how many things the command would remove without naming them.
-func (s *State) Removals(c *pb.Command) int {
-	if !ends(c) {
-		return 0
-	}
-	sess := s.Session(c.Session)
-	if sess == nil {
-		return 0
-	}
-	return len(sess.interests) + len(sess.ephemerals) + len(sess.claims)
-}
-
-// Additions returns at most how many directories the command would make without naming them.
-func (s *State) Additions(c *pb.Command) (n int) {
-	for _, op := range s.operations(c.Change) {
-		for dir, _ := name.Split(op.Path); op.Parents && s.tree.nodes[dir] == nil; dir, _ = name.Split(dir) {
-			n++
-		}
-	}
-	return n
 }
 
 // ends reports whether the command ends its session.

@@ -2,8 +2,7 @@ package state
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,6 +15,11 @@ import (
 const (
 	auditBytes    = 1 << 20
 	auditOverhead = 2 << 10 // for each record, so that small ones count too
+
+	// From cell version 2 an audit hashes only a sample of a lock or a session that is very large.
+	auditClaims       = 128 // of a lock's holders, of its waiters, and of a session's claims
+	auditInterests    = 1024
+	auditItemOverhead = 64 // for each claim, and each member of a list
 )
 
 // Audit hashes a part of the state, as it is in memory: the counts of
@@ -97,11 +101,28 @@ func (h *auditor) file(path string, n *node) {
 
 func (h *auditor) node(path string) {
 	h.file(path, h.state.tree.nodes[path])
-	h.record(lockKey(path))
+	h.lock(path)
 	h.account(h.state.tree.nodes[path].writer)
 	if aclName, ok := listName(path); ok && h.state.lists[aclName] != nil {
 		h.list(h.state.lists[aclName])
 	}
+}
+
+func (h *auditor) lock(path string) {
+	l := h.state.locks[path]
+	if l == nil || !h.state.bounded() {
+		h.record(lockKey(path))
+		return
+	}
+	h.numbers(l.generation, uint64(l.holders.len), uint64(l.waiters.len))
+	for _, c := range append(l.holders.head(auditClaims), l.waiters.head(auditClaims)...) {
+		h.claim(c)
+	}
+}
+
+func (h *auditor) claim(c *Claim) {
+	h.write(pb.Encode(c.record()))
+	h.room -= auditItemOverhead
 }
 
 func (h *auditor) account(a *account) {
@@ -118,6 +139,9 @@ func (h *auditor) list(l *list) {
 	if l.everyone {
 		sum++
 	}
+	if h.state.bounded() {
+		h.room -= auditItemOverhead * len(l.members)
+	}
 	h.numbers(sum)
 }
 
@@ -125,14 +149,14 @@ func (h *auditor) list(l *list) {
 func (h *auditor) session(sess *Session) {
 	h.numbers(sess.Token, sess.ID, uint64(len(sess.ephemerals)), uint64(sess.role))
 	h.account(sess.account)
-	h.numbers(slices.Sorted(maps.Keys(sess.claims))...)
+	h.sessionClaims(sess)
 	for _, r := range sess.lanes {
 		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber(), r.Fingerprint)
 	}
 	h.numbers(sess.cancelled...)
 	var sum uint64 // the same in any order
 	one := auditor{sum: xxhash.New()}
-	for _, in := range sess.interests {
+	for _, in := range h.sampleInterests(sess) {
 		t := h.state.topic(in)
 		one.sum.Reset()
 		one.write([]byte(t.name))
@@ -141,4 +165,56 @@ func (h *auditor) session(sess *Session) {
 	}
 	h.numbers(sum)
 	h.room += one.room
+}
+
+// sessionClaims hashes a run of claims that begins at another place in each audit.
+func (h *auditor) sessionClaims(sess *Session) {
+	if !h.state.bounded() {
+		for c := range sess.claims.from(0) {
+			h.numbers(c.ID)
+		}
+		return
+	}
+	h.numbers(uint64(sess.claims.len()), uint64(sess.ending))
+	from, left := uint64(0), auditClaims
+	if sess.claims.len() > auditClaims {
+		from = scramble(h.state.revision) % sess.claims.newest().ID
+	}
+	for c := range sess.claims.from(from) {
+		if left == 0 {
+			break
+		}
+		h.claim(c)
+		left--
+	}
+}
+
+// sampleInterests returns those of a session's interests that are to be hashed in full.
+// Replicas keep them in different orders, so a sample is chosen by their numbers.
+func (h *auditor) sampleInterests(sess *Session) []interest {
+	if len(sess.interests) <= h.state.step(auditInterests) {
+		return sess.interests
+	}
+	var sample []interest
+	var sum uint64
+	threshold := math.MaxUint64 / uint64(len(sess.interests)) * (auditInterests / 2)
+	for _, in := range sess.interests {
+		sum += in.number
+		if scramble(in.number+h.state.revision) < threshold && len(sample) <= auditInterests {
+			sample = append(sample, in)
+		}
+	}
+	h.numbers(sum, uint64(len(sess.interests)))
+	if len(sample) > auditInterests {
+		return nil // the client has given many of them one number, and no part of those is the same everywhere
+	}
+	return sample
+}
+
+// scramble spreads consecutive numbers evenly over all 64 bits.
+func scramble(n uint64) uint64 { return n * 0x9e3779b97f4a7c15 }
+
+// AuditWork estimates what it takes to audit the session. The unit is one of its lanes.
+func (sess *Session) AuditWork() int {
+	return len(sess.lanes) + min(sess.claims.len(), auditClaims)/2 + min(len(sess.interests), auditInterests)/4
 }

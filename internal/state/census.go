@@ -19,19 +19,21 @@ func (s *State) Size() Size {
 func (sess *Session) Summary() *pb.SessionSummary {
 	return &pb.SessionSummary{
 		Id: sess.ID, Principal: sess.Principal(), Evicted: sess.Evicted,
-		Locks: uint32(len(sess.claims)), Ephemerals: uint32(len(sess.ephemerals)), Interests: uint32(len(sess.interests)),
+		Locks: uint32(sess.claims.len()), Ephemerals: uint32(len(sess.ephemerals)), Interests: uint32(len(sess.interests)),
 	}
 }
 
 // Detail lists, in order, up to limit of each kind of thing that a session has.
 func (s *State) Detail(sess *Session, limit int) *pb.SessionDetail {
 	d := &pb.SessionDetail{}
-	claims := make([]*Claim, 0, len(sess.claims))
-	for _, c := range sess.claims {
+	var claims []*Claim
+	for c := range sess.claims.from(0) {
+		if len(claims) == limit {
+			break
+		}
 		claims = append(claims, c)
 	}
-	slices.SortFunc(claims, func(a, b *Claim) int { return cmp.Compare(a.ID, b.ID) })
-	d.Claims = listClaims(claims, limit)
+	d.Claims = listClaims(claims)
 	for path := range sess.ephemerals {
 		d.Ephemerals = append(d.Ephemerals, path)
 	}
@@ -53,13 +55,13 @@ func (s *State) Claims(path string, limit int) (*pb.LockClaims, *pb.Error) {
 	}
 	l = cmp.Or(l, &lock{})
 	return &pb.LockClaims{
-		Claims:  append(listClaims(l.holders, limit), listClaims(l.waiters, limit)...),
-		Holders: uint32(len(l.holders)), Waiters: uint32(len(l.waiters)),
+		Claims:  append(listClaims(l.holders.head(limit)), listClaims(l.waiters.head(limit))...),
+		Holders: uint32(l.holders.len), Waiters: uint32(l.waiters.len),
 	}, nil
 }
 
-func listClaims(claims []*Claim, limit int) (list []*pb.LockClaim) {
-	for _, c := range describe(claims[:min(len(claims), limit)]) {
+func listClaims(claims []*Claim) (list []*pb.LockClaim) {
+	for _, c := range describe(claims) {
 		list = append(list, c.OfLock(claims[len(list)].path))
 	}
 	return list

@@ -39,6 +39,11 @@ func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
 	if len(ops) == 0 {
 		return nil, nil
 	}
+	if s.bounded() {
+		if err := s.checkWork(ops); err != nil {
+			return nil, err
+		}
+	}
 	d := s.newDraft(sess)
 	for _, op := range ops {
 		if err := d.do(op); err != nil {
@@ -85,8 +90,8 @@ func (d *draft) touched() []string {
 		if n.listingVersion() != old.listingVersion() {
 			names = append(names, name.Listing(path))
 		}
-		names = append(names, d.state.losses(path, n)...)
 	}
+	names = append(names, d.losses()...)
 	slices.Sort(names)
 	return names
 }

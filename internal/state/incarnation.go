@@ -41,7 +41,7 @@ func (s *State) Reincarnate(incarnation uint64) error {
 		a.memory, a.unreadable = 0, 0
 	}
 	fresh := New()
-	s.sessions, s.topics, s.locks, s.delayed, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.delayed, fresh.dirty
+	s.sessions, s.topics, s.locks, s.claims, s.dirty = fresh.sessions, fresh.topics, fresh.locks, fresh.claims, fresh.dirty
 	s.dirty[cellKey], s.register = struct{}{}, fresh.register
 	for principal := range s.quotas {
 		s.dirty[quotaKey(principal)] = struct{}{}
@@ -52,8 +52,8 @@ func (s *State) Reincarnate(incarnation uint64) error {
 	return nil
 }
 
-// IsLockKey reports whether a key is that of a lock's record. No other record
-// refers to one and Reincarnate drops them all, so a backup can do without them.
+// IsLockKey reports whether a key is that of a lock's record, or a claim's. No other
+// record refers to one and Reincarnate drops them all, so a backup can do without them.
 func IsLockKey(key []byte) bool { return len(key) > 0 && key[0] == kindLock }
 
 // Barred reports whether a restored cell has yet to start granting locks.
@@ -64,9 +64,12 @@ func (s *State) WritesBarred() bool { return s.writesBarred }
 
 func (s *State) unbarWrites() { s.writesBarred, s.dirty[cellKey] = false, struct{}{} }
 
+// unbar lets locks be granted. From cell version 2 it leaves the waiters to Promote commands, since they may be many.
 func (s *State) unbar(out *Outcome) {
 	s.barred, s.dirty[cellKey] = false, struct{}{}
-	for _, path := range slices.Sorted(maps.Keys(s.locks)) {
-		s.promote(path, out)
+	if !s.bounded() {
+		for _, path := range slices.Sorted(maps.Keys(s.locks)) {
+			s.promote(path, out)
+		}
 	}
 }

@@ -16,6 +16,9 @@ const (
 	noTopic = -1
 	// firstInterests is the room that a session starts with, to spare it three growths.
 	firstInterests = 8
+	// maxOrderedInterests is how many a session keeps in order. To insert one among
+	// 65,536 would move a megabyte, and an entry may have thousands.
+	maxOrderedInterests = 1024
 )
 
 // Interests come by the ten million, so they and their topics refer to one
@@ -115,11 +118,44 @@ func ordered(slots []int32, limit int) []int32 {
 
 // findTopic returns where the interest in a topic is, or would be.
 func (sess *Session) findTopic(t int32) (int, bool) {
+	if sess.positions != nil {
+		if i, ok := sess.positions[t]; ok {
+			return int(i), true
+		}
+		return len(sess.interests), false
+	}
 	return slices.BinarySearchFunc(sess.interests, t, func(in interest, t int32) int { return cmp.Compare(in.topic, t) })
 }
 
+// insertInterest puts an interest where findTopic said that it would be.
+func (sess *Session) insertInterest(i int, in interest) {
+	sess.interests = slices.Insert(sess.interests, i, in)
+	switch {
+	case sess.positions != nil:
+		sess.positions[in.topic] = int32(i)
+	case len(sess.interests) > maxOrderedInterests:
+		sess.positions = make(map[int32]int32, len(sess.interests))
+		for i, in := range sess.interests {
+			sess.positions[in.topic] = int32(i)
+		}
+	}
+}
+
+// deleteInterest moves no interest to a later position.
+func (sess *Session) deleteInterest(i int) {
+	if sess.positions == nil {
+		sess.interests = slices.Delete(sess.interests, i, i+1)
+		return
+	}
+	last := len(sess.interests) - 1
+	gone, moved := sess.interests[i], sess.interests[last]
+	sess.interests[i], sess.positions[moved.topic] = moved, int32(i)
+	delete(sess.positions, gone.topic)
+	sess.interests = sess.interests[:last]
+}
+
 func (s *State) gainInterest(in *pb.Interest) {
-	if sess := s.Session(in.Session); sess != nil && s.addInterest(sess, in.Name, in.Number, s.HasInterestRoom(sess)) {
+	if sess := s.Session(in.Session); sess != nil && !sess.Ending() && s.addInterest(sess, in.Name, in.Number, s.HasInterestRoom(sess)) {
 		s.register.note(sess.Token, in.Name, in.Number)
 	}
 }
@@ -147,7 +183,7 @@ func (s *State) addInterest(sess *Session, name string, number uint64, room bool
 	}
 	t := s.topic(in)
 	in.at, t.sessions = int32(len(t.sessions)), append(t.sessions, int32(sess.Slot))
-	sess.interests = slices.Insert(sess.interests, i, in)
+	sess.insertInterest(i, in)
 	s.sessions.interests++
 	sess.account.interests++
 	s.sessions.charge(sess.account, interestBytes)
@@ -187,7 +223,7 @@ func (s *State) dropInterest(sess *Session, i int) {
 	if t.sessions = t.sessions[:last]; last == 0 {
 		s.topics.remove(in.topic)
 	}
-	sess.interests = slices.Delete(sess.interests, i, i+1)
+	sess.deleteInterest(i)
 	s.sessions.interests--
 	sess.account.interests--
 	s.sessions.charge(sess.account, -interestBytes)

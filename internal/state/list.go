@@ -23,6 +23,9 @@ import (
 // maxLosses keeps an entry small. To drop more principals is to drop everyone.
 const maxLosses = 1024
 
+// maxLossBytes does the same, from cell version 2, for the names of all of one command's losses.
+const maxLossBytes = 64 << 10
+
 // A list is the principals in a file of pb.ListDir, one to a line. A nil list has none.
 type list struct {
 	path     string
@@ -40,7 +43,7 @@ func parseList(path string, n *node) *list {
 	if n == nil || n.dir {
 		return nil
 	}
-	l := &list{path: path, members: map[string]struct{}{}}
+	l := &list{path: path, members: make(map[string]struct{}, min(countLines(n.contents), maxListLines))}
 	for line := range strings.Lines(string(n.contents)) {
 		if member := strings.TrimSpace(line); member == pb.Everyone {
 			l.everyone = true
@@ -60,9 +63,9 @@ func (l *list) has(principal string) bool {
 }
 
 // reloadList keeps the lists in step with a node that has been put.
-func (s *State) reloadList(path string, n *node) {
+func (s *State) reloadList(path string, old, n *node) {
 	aclName, ok := listName(path)
-	if !ok {
+	if !ok || sameContents(old, n) {
 		return
 	}
 	if l := parseList(path, n); l != nil {
@@ -72,23 +75,60 @@ func (s *State) reloadList(path string, n *node) {
 	}
 }
 
-// losses returns, in no order, those that putting n at a path would bring.
-func (s *State) losses(path string, n *node) []string {
-	aclName, ok := listName(path)
-	if !ok || s.lists[aclName] == nil {
-		return nil
-	}
-	old, next := s.lists[aclName], parseList(path, n)
-	var losses []string
-	for member := range old.members {
-		if !next.has(member) {
-			losses = append(losses, Loss(path, member))
+// sameContents reports whether a change left a node's contents alone. Either node may be nil.
+func sameContents(old, n *node) bool { return old.sameInstance(n) && old.generation == n.generation }
+
+// losses returns, in no order, those that the draft brings.
+func (d *draft) losses() []string {
+	var exact, everyone []string // the second has one loss for each list that drops anybody
+	size := 0                    // of the names in the first
+	for e := range d.edits.made {
+		aclName, ok := listName(e.path)
+		if !ok || sameContents(e.old, e.next) || d.state.lists[aclName] == nil {
+			continue
+		}
+		old, next := d.state.lists[aclName], parseList(e.path, e.next)
+		if size > d.state.step(maxLossBytes) { // only whether it drops anybody matters now
+			if len(old.dropped(next, 0)) > 0 {
+				everyone = append(everyone, Loss(e.path, pb.Everyone))
+			}
+			continue
+		}
+		dropped := old.dropped(next, maxLosses)
+		if len(dropped) > 0 {
+			everyone = append(everyone, Loss(e.path, pb.Everyone))
+		}
+		for _, principal := range dropped {
+			exact = append(exact, Loss(e.path, principal))
+			size += len(exact[len(exact)-1])
 		}
 	}
-	if len(losses) > maxLosses || old.everyone && !next.has(pb.Everyone) {
-		return []string{Loss(path, pb.Everyone)}
+	if size > d.state.step(maxLossBytes) {
+		return everyone
 	}
-	return losses
+	return exact
+}
+
+// dropped returns the principals that a list has and the next does not. If they
+// are more than the limit, or the wildcard is among them, it returns only pb.Everyone.
+func (l *list) dropped(next *list, limit int) []string {
+	switch {
+	case next.has(pb.Everyone):
+		return nil
+	case l.everyone:
+		return []string{pb.Everyone}
+	}
+	var dropped []string
+	for member := range l.members {
+		if next.has(member) {
+			continue
+		}
+		if len(dropped) == limit {
+			return []string{pb.Everyone}
+		}
+		dropped = append(dropped, member)
+	}
+	return dropped
 }
 
 // lossMark is in no other name, for a path has no two slashes in a row. Operators see it.

@@ -2,8 +2,7 @@ package state
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -17,9 +16,24 @@ const maxInspected = 10_000 // holders, and waiters, that Inspect lists
 // A lock belongs to a path, not to the node there: deleting the node takes
 // the lock from nobody (P6), and so cannot let a second holder in (P2).
 type lock struct {
-	generation uint64   // the grant that last took it from free to held
-	holders    []*Claim // one exclusive, or any number shared; in order of grant
-	waiters    []*Claim // in order of arrival; the first conflicts with the holders
+	path       string
+	generation uint64     // the grant that last took it from free to held
+	holders    claimQueue // one exclusive, or any number shared; in order of grant
+	waiters    claimQueue // all arrived after the holders; the first conflicts with them, unless the lock is grantable
+	split      bool       // each claim has a record of its own: see lockrecords.go
+}
+
+// compatible reports whether a claim could hold the lock beside its present holders (P2).
+func (l *lock) compatible(c *Claim) bool {
+	return l.holders.len == 0 || c.shared && l.holders.first.shared
+}
+
+// nextPlace returns a place after those of all its claims.
+func (l *lock) nextPlace() uint64 {
+	if last := cmp.Or(l.waiters.last, l.holders.last); last != nil {
+		return last.place + 1
+	}
+	return 1
 }
 
 // A Claim is one Acquire that is waiting, or has been granted.
@@ -35,6 +49,9 @@ type Claim struct {
 	shared  bool
 	number  uint64 // 0 while it waits
 	tag     uint64
+
+	place      uint64 // in a split lock, it rises in order of arrival
+	prev, next *Claim // in the lock's holders or waiters
 }
 
 // Granted reports whether the claim has left the queue.
@@ -49,19 +66,18 @@ func (c *Claim) Sequencer() *pb.Sequencer {
 }
 
 // Claim returns the session's claim of that ID, or nil.
-func (sess *Session) Claim(id uint64) *Claim { return sess.claims[id] }
+func (sess *Session) Claim(id uint64) *Claim { return sess.claims.get(id) }
 
 func (sess *Session) addClaim(c *Claim) {
-	if sess.claims == nil {
-		sess.claims = map[uint64]*Claim{}
-	}
-	sess.claims[c.ID] = c
+	sess.claims.add(c)
 }
 
-// admits is P2.
-func (s *State) admits(l *lock, c *Claim) bool {
-	return !s.barred && (len(l.holders) == 0 || c.shared && l.holders[0].shared)
+func (sess *Session) removeClaim(c *Claim) {
+	sess.claims.remove(c)
 }
+
+// admits reports whether a claim that is first in line may be granted now.
+func (s *State) admits(l *lock, c *Claim) bool { return !s.barred && l.compatible(c) }
 
 func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
 	if sess.Evicted {
@@ -79,23 +95,30 @@ func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer,
 	switch {
 	case n == nil:
 		return nil, notFound(a.Path)
-	case sess.claims[id] != nil:
+	case sess.Claim(id) != nil:
 		return nil, pb.Errorf(pb.Code_INVALID, "request %d has already made a claim in another lane", id)
-	case len(sess.claims) >= MaxClaims:
+	case sess.claims.len() >= MaxClaims:
 		return nil, pb.Errorf(pb.Code_LIMIT, "%s: a session may hold or wait for %d locks at most", a.Path, MaxClaims)
 	}
+	return s.claim(sess, id, a)
+}
+
+// claim grants a lock to a session that may have it, or queues the session for it.
+func (s *State) claim(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
 	l := s.locks[a.Path]
 	if l == nil {
-		l = &lock{}
+		l = &lock{path: a.Path}
 		s.locks[a.Path] = l
 	}
-	s.dirty[lockKey(a.Path)] = struct{}{}
-	c := &Claim{Token: sess.Token, ID: id, Delay: time.Duration(a.LockDelay), path: a.Path, session: sess.ID, shared: a.Shared}
+	s.markLock(l)
+	c := &Claim{Token: sess.Token, ID: id, Delay: time.Duration(a.LockDelay), path: l.path, session: sess.ID, shared: a.Shared, place: l.nextPlace()}
 	switch {
-	case len(l.waiters) == 0 && s.admits(l, c):
+	case l.waiters.len == 0 && s.admits(l, c):
 		s.grant(l, c)
 	case a.Wait:
-		l.waiters = append(l.waiters, c)
+		l.waiters.push(c)
+		s.markClaim(l, c)
+		s.claims.reviewQueue(l)
 	case s.barred:
 		return nil, pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; 'bastion status' says how long to wait", a.Path)
 	default:
@@ -108,16 +131,18 @@ func (s *State) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer,
 func (s *State) grant(l *lock, c *Claim) {
 	c.number = s.next() // P3
 	c.tag = digest(c.Token, c.number)
-	if len(l.holders) == 0 {
+	if l.holders.len == 0 {
 		l.generation = c.number
 	}
-	l.holders = append(l.holders, c)
+	l.holders.push(c)
+	s.claims.granted[c.number] = c
+	s.markClaim(l, c)
 }
 
 func (s *State) release(sess *Session, change *pb.Change, out *Outcome) {
-	switch c := sess.claims[change.Release]; {
+	switch c := sess.Claim(change.Release); {
 	case c != nil:
-		delete(sess.claims, c.ID)
+		sess.removeClaim(c)
 		s.withdraw(c, out)
 	case change.Cancel:
 		sess.cancelled.add(change.Release)
@@ -127,57 +152,95 @@ func (s *State) release(sess *Session, change *pb.Change, out *Outcome) {
 // withdraw takes a claim off its lock, and grants those that were behind it.
 func (s *State) withdraw(c *Claim, out *Outcome) {
 	l := s.locks[c.path]
-	is := func(other *Claim) bool { return other == c }
+	s.markLock(l)
 	if c.Granted() {
-		l.holders = slices.DeleteFunc(l.holders, is)
+		l.holders.remove(c)
+		delete(s.claims.granted, c.number)
 	} else {
-		l.waiters = slices.DeleteFunc(l.waiters, is)
+		l.waiters.remove(c)
 	}
+	s.markClaimGone(l, c)
 	c.Delayed = false
 	out.Claims = append(out.Claims, c)
 	s.promote(c.path, out)
 }
 
-// promote grants a lock to the waiters at the head of its queue, if it can.
-// One that has lost the right to write is turned away when its turn comes (A3).
+// promote grants a lock, if there is one, to the waiters at the head of its queue.
+//
+// It always deals with the first, so that no other lock's crowd can slow an ordinary
+// change of holder. The rest count against the entry's limit. If that stops it the
+// lock stays grantable, and the master proposes commands that go on.
 func (s *State) promote(path string, out *Outcome) {
 	l := s.locks[path]
-	for len(l.waiters) > 0 && s.admits(l, l.waiters[0]) {
-		c := l.waiters[0]
-		if sess := s.Session(c.Token); s.permitLock(sess, toWrite, path) == nil {
+	if l == nil {
+		return
+	}
+	s.markLock(l)
+	for first := true; l.waiters.len > 0 && s.admits(l, l.waiters.first) && (first || s.promotionsLeft > 0); first = false {
+		if !first {
+			s.promotionsLeft--
+		}
+		c := l.waiters.first
+		l.waiters.remove(c)
+		if sess := s.Session(c.Token); s.mayBeGranted(sess, path) {
 			s.grant(l, c)
 		} else {
-			delete(sess.claims, c.ID)
+			sess.removeClaim(c)
+			s.markClaimGone(l, c)
 		}
 		out.Claims = append(out.Claims, c)
-		l.waiters = l.waiters[1:]
 	}
-	s.dirty[lockKey(path)] = struct{}{}
+	s.claims.reviewQueue(l)
 	s.pruneLock(path)
 }
 
+// mayBeGranted is false of a waiter that must be turned away when its turn comes:
+// its session is on its way out (L4), or has lost the right to write (A3).
+func (s *State) mayBeGranted(sess *Session, path string) bool {
+	if s.bounded() && (sess.Evicted || sess.Ending()) {
+		return false
+	}
+	return s.permitLock(sess, toWrite, path) == nil
+}
+
+// NextGrantable returns the first path after the given one whose lock a Promote command would grant, or "".
+func (s *State) NextGrantable(after string) (path string) {
+	if s.barred {
+		return ""
+	}
+	s.claims.grantable.AscendGreaterOrEqual(after, func(found string) bool {
+		if found != after {
+			path = found
+		}
+		return path == ""
+	})
+	return path
+}
+
 func (s *State) delay(c *Claim, out *Outcome) {
+	l := s.locks[c.path]
+	s.markLock(l)
 	c.Delayed = true
-	s.delayed[c] = struct{}{}
+	s.claims.delayed.ReplaceOrInsert(c)
+	s.markClaim(l, c)
 	out.Claims = append(out.Claims, c)
-	s.dirty[lockKey(c.path)] = struct{}{}
 }
 
 func (s *State) endDelay(seq *pb.Sequencer, out *Outcome) {
 	if c := s.holder(seq); c != nil && c.Delayed {
-		delete(s.delayed, c)
+		s.claims.delayed.Delete(c)
 		s.withdraw(c, out)
 	}
 }
 
-// Delayed returns the claims that are in their lock-delay, in order of grant.
-func (s *State) Delayed() []*Claim {
-	return slices.SortedFunc(maps.Keys(s.delayed), func(a, b *Claim) int { return cmp.Compare(a.number, b.number) })
+// Delayed yields the claims that are in their lock-delay, in order of grant, from that of the given number on.
+func (s *State) Delayed(from uint64) iter.Seq[*Claim] {
+	return func(yield func(*Claim) bool) { s.claims.delayed.AscendGreaterOrEqual(&Claim{number: from}, yield) }
 }
 
 // pruneLock forgets a lock that has neither a node nor a claim.
 func (s *State) pruneLock(path string) {
-	if l := s.locks[path]; l != nil && len(l.holders)+len(l.waiters) == 0 && s.tree.nodes[path] == nil {
+	if l := s.locks[path]; l != nil && l.holders.len+l.waiters.len == 0 && s.tree.nodes[path] == nil {
 		delete(s.locks, path)
 		s.dirty[lockKey(path)] = struct{}{}
 	}
@@ -185,15 +248,11 @@ func (s *State) pruneLock(path string) {
 
 // holder returns the granted claim that a sequencer stands for, or nil.
 func (s *State) holder(seq *pb.Sequencer) *Claim {
-	l := s.locks[seq.Path]
-	if l == nil {
+	c := s.claims.granted[seq.Number]
+	if c == nil || c.path != seq.Path || c.tag != seq.Tag || c.shared != seq.Shared {
 		return nil
 	}
-	i, ok := slices.BinarySearchFunc(l.holders, seq.Number, func(c *Claim, n uint64) int { return cmp.Compare(c.number, n) })
-	if !ok || l.holders[i].tag != seq.Tag || l.holders[i].shared != seq.Shared {
-		return nil
-	}
-	return l.holders[i]
+	return c
 }
 
 // Check rejects a sequencer whose grant no longer stands (P3).
@@ -207,7 +266,7 @@ func (s *State) Check(seq *pb.Sequencer) *pb.Error {
 // Inspect says who holds a lock and who waits for it.
 func (s *State) Inspect(path string) (*pb.LockInfo, *pb.Error) {
 	if l := s.locks[path]; l != nil {
-		return &pb.LockInfo{Generation: l.generation, Holders: describe(l.holders), Waiters: describe(l.waiters)}, nil
+		return &pb.LockInfo{Generation: l.generation, Holders: describe(l.holders.head(maxInspected)), Waiters: describe(l.waiters.head(maxInspected))}, nil
 	}
 	if s.tree.nodes[path] == nil {
 		return nil, notFound(path)
@@ -216,9 +275,8 @@ func (s *State) Inspect(path string) (*pb.LockInfo, *pb.Error) {
 }
 
 func describe(claims []*Claim) []*pb.LockInfo_Claim {
-	out := make([]*pb.LockInfo_Claim, min(len(claims), maxInspected))
-	for i := range out {
-		c := claims[i]
+	out := make([]*pb.LockInfo_Claim, len(claims))
+	for i, c := range claims {
 		out[i] = &pb.LockInfo_Claim{Session: c.session, Shared: c.shared, Number: c.number, Delayed: c.Delayed}
 	}
 	return out

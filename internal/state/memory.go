@@ -37,7 +37,7 @@ func (s *State) Memory(principal string) Memory { return s.memoryOf(s.accounts[p
 func (s *State) MemoryOf(sess *Session) Memory { return s.memoryOf(sess.account) }
 
 func (s *State) memoryOf(a *account) Memory {
-	m := Memory{Cell: s.sessions.memory + len(s.delayed)*claimBytes}
+	m := Memory{Cell: s.sessions.memory + s.claims.delayed.Len()*claimBytes}
 	if a != nil {
 		m.Principal, m.Unreadable = a.memory, a.unreadable
 	}
@@ -52,7 +52,7 @@ func (t *sessions) charge(a *account, bytes int) {
 // reweigh brings up to date the charge for a session, but for its interests. A claim
 // that is withdrawn by another's doing stays charged until the session's next change.
 func (t *sessions) reweigh(sess *Session) {
-	weight := sessionBytes + len(sess.lanes)*laneBytes + int(sess.messages) + len(sess.claims)*claimBytes
+	weight := sessionBytes + len(sess.lanes)*laneBytes + int(sess.messages) + sess.claims.len()*claimBytes
 	t.charge(sess.account, weight-int(sess.weight))
 	sess.weight = int32(weight)
 }

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -54,6 +53,7 @@ type Record = struct {
 type Changes struct {
 	records  []changedRecord // each once, however often it changed
 	register register
+	claims   map[claimKey]*pb.ClaimRecord
 }
 
 type changedRecord struct {
@@ -66,12 +66,12 @@ type changedRecord struct {
 // to records that had changed already. To wait then spares the store the most.
 func (s *State) Rewriting() bool {
 	const many = 1000
-	return s.revision-s.contents.taken > uint64(len(s.dirty)+many)
+	return s.revision-s.contents.taken > uint64(len(s.dirty)+len(s.claims.changed)+many)
 }
 
 // TakeChanges returns the changes since it was last called.
 func (s *State) TakeChanges() Changes {
-	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.register.take()}
+	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.register.take(), s.claims.changed}
 	for key := range s.dirty {
 		r := changedRecord{key: key, value: s.record(key)}
 		if key[0] == kindContents {
@@ -81,12 +81,13 @@ func (s *State) TakeChanges() Changes {
 	}
 	s.contents.taken = s.revision
 	s.dirty = map[string]struct{}{}
+	s.claims.changed = map[claimKey]*pb.ClaimRecord{}
 	return changes
 }
 
 // Records encodes the changes, in key order.
 func (c Changes) Records() iter.Seq[Record] {
-	all := slices.Concat(c.records, c.register.changes())
+	all := slices.Concat(c.records, c.register.changes(), changedClaims(c.claims))
 	slices.SortFunc(all, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
 	return func(yield func(Record) bool) {
 		for _, changed := range all {
@@ -101,7 +102,7 @@ func (c Changes) Records() iter.Seq[Record] {
 	}
 }
 
-// record returns the present value for a key other than that of an interest or of contents, or nil.
+// record returns the present value for a key other than that of an interest, a claim or contents, or nil.
 func (s *State) record(key string) pb.Message {
 	kind, rest := key[0], key[1:]
 	switch kind {
@@ -109,7 +110,7 @@ func (s *State) record(key string) pb.Message {
 		return &pb.CellRecord{Version: s.version, Revision: s.revision, Leases: s.leases, Barred: s.barred, WritesBarred: s.writesBarred, Audited: s.audited}
 	case kindSession:
 		if sess := s.sessionIn(rest); sess != nil {
-			return &pb.SessionRecord{Id: sess.ID, Evicted: sess.Evicted, Lanes: slices.Clone(sess.lanes), Cancelled: slices.Clone(sess.cancelled), Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}}
+			return &pb.SessionRecord{Id: sess.ID, Evicted: sess.Evicted, Ending: sess.ending, Lanes: slices.Clone(sess.lanes), Cancelled: slices.Clone(sess.cancelled), Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}}
 		}
 	case kindNode:
 		if n := s.tree.nodes[rest]; n != nil {
@@ -117,7 +118,7 @@ func (s *State) record(key string) pb.Message {
 		}
 	case kindLock:
 		if l := s.locks[rest]; l != nil {
-			return &pb.LockRecord{Generation: l.generation, Holders: claimRecords(l.holders), Waiters: claimRecords(l.waiters)}
+			return l.record()
 		}
 	case kindQuota:
 		if q := s.quotas[rest]; q != nil {
@@ -138,17 +139,6 @@ func (n *node) record() *pb.NodeRecord {
 		r.Children, r.Contents = uint64(n.count), n.contents
 	}
 	return r
-}
-
-func claimRecords(claims []*Claim) []*pb.ClaimRecord {
-	out := make([]*pb.ClaimRecord, len(claims))
-	for i, c := range claims {
-		out[i] = &pb.ClaimRecord{
-			Token: c.Token, Session: c.session, Id: c.ID, Shared: c.shared,
-			Delay: int64(c.Delay), Number: c.number, Tag: c.tag, Delayed: c.Delayed,
-		}
-	}
-	return out
 }
 
 // sessionIn returns the session whose token begins the rest of a key, or nil.
@@ -184,7 +174,7 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 	case kind == kindSession && len(rest) == tokenLen:
 		var r pb.SessionRecord
 		err := decode(&r, value)
-		sess := &Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, lanes: r.Lanes, cancelled: r.Cancelled}
+		sess := &Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, lanes: r.Lanes, cancelled: r.Cancelled}
 		s.sessions.add(sess)
 		s.enrol(sess, r.Principal)
 		return err
@@ -230,35 +220,5 @@ func (s *State) restoreNode(path string, value []byte) error {
 		listing: r.Listing, apart: r.Apart != 0, count: max(uint32(r.Children), r.Apart), checksum: r.Checksum, contents: r.Contents,
 		acl: s.sharedACL(path, r.Acl), writer: s.account(r.Writer),
 	})
-	return nil
-}
-
-func (s *State) restoreLock(path string, value []byte) error {
-	var r pb.LockRecord
-	if err := decode(&r, value); err != nil {
-		return err
-	}
-	l := &lock{generation: r.Generation}
-	s.locks[path] = l
-	for _, r := range slices.Concat(r.Holders, r.Waiters) {
-		c := &Claim{
-			Token: r.Token, ID: r.Id, Delay: time.Duration(r.Delay), Delayed: r.Delayed,
-			path: path, session: r.Session, shared: r.Shared, number: r.Number, tag: r.Tag,
-		}
-		if c.Granted() {
-			l.holders = append(l.holders, c)
-		} else {
-			l.waiters = append(l.waiters, c)
-		}
-		switch sess := s.Session(c.Token); {
-		case c.Delayed:
-			s.delayed[c] = struct{}{}
-		case sess == nil:
-			return errOrphan
-		default:
-			sess.addClaim(c)
-			s.sessions.reweigh(sess)
-		}
-	}
 	return nil
 }

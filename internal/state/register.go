@@ -12,7 +12,9 @@ package state
 //	... deleted │ first ... │ sweepFrom ... last
 //
 // Nothing here depends on slots, or on when changes are taken, so the register
-// too is a function of the log.
+// too is a function of the log. The exception, from cell version 2, is a session with
+// too many interests to note in one entry. Each replica notes those a part at a time, in
+// an order of its own. Their pages then differ, but play back to the same interests.
 
 import (
 	"encoding/binary"
@@ -46,7 +48,12 @@ type register struct {
 	first, last uint64 // the pages that are needed
 	sweepFrom   uint64 // the page at which the sweep began
 	swept       uint64 // the ID of the last session that it noted; 0 if none has begun
-	ahead       int    // its work beyond its pace, since a session is noted all at once
+	ahead       int    // its work beyond its pace, since most sessions are noted all at once
+
+	// The session that is being noted in parts, if any, and how many of its first
+	// interests are left. These are not saved: after a restart it is noted again.
+	partID   uint64
+	partLeft int
 
 	// As of the last take:
 	changed  bool
@@ -75,7 +82,7 @@ func (s *State) sweep(b *pb.Batch) {
 	if int(r.last-r.first)*pageNotes <= 2*s.sessions.interests+pageNotes {
 		return
 	}
-	if r.changed = true; r.swept == 0 {
+	if r.changed = true; r.swept == 0 && r.partID == 0 {
 		r.sweepFrom = r.last
 	}
 	if r.ahead -= 2*(len(b.Gained)+len(b.Lost)+len(b.Commands)) + sweepNotes; r.ahead >= 0 {
@@ -83,12 +90,16 @@ func (s *State) sweep(b *pb.Batch) {
 	}
 	s.sessions.byID.AscendGreaterOrEqual(numbered{id: r.swept + 1}, func(next numbered) bool {
 		sess := s.sessions.bySlot[next.slot]
-		s.noteAfresh(sess)
-		r.swept, r.ahead = sess.ID, r.ahead+1+len(sess.interests)
+		if sess.positions != nil && s.bounded() {
+			s.notePart(sess)
+		} else {
+			s.noteAfresh(sess)
+			r.swept, r.ahead = sess.ID, r.ahead+1+len(sess.interests)
+		}
 		return r.ahead < 0
 	})
 	if r.ahead < 0 { // it ran out of sessions
-		r.first, r.swept, r.ahead = r.sweepFrom, 0, 0
+		r.first, r.swept, r.ahead, r.partID = r.sweepFrom, 0, 0, 0
 	}
 }
 
@@ -96,6 +107,24 @@ func (s *State) noteAfresh(sess *Session) {
 	byName := func(a, b interest) int { return strings.Compare(s.topic(a).name, s.topic(b).name) }
 	for _, in := range slices.SortedFunc(slices.Values(sess.interests), byName) {
 		s.register.note(sess.Token, s.topic(in).name, in.number)
+	}
+}
+
+// notePart notes as many of a session's interests as the sweep's pace asks for. It goes from the
+// last to the first, and so misses none: an interest that has a position moves only to an earlier one.
+func (s *State) notePart(sess *Session) {
+	r := &s.register
+	if r.partID != sess.ID {
+		r.partID, r.partLeft = sess.ID, len(sess.interests)
+	}
+	r.partLeft = min(r.partLeft, len(sess.interests))
+	for ; r.partLeft > 0 && r.ahead < 0; r.ahead++ {
+		r.partLeft--
+		in := sess.interests[r.partLeft]
+		r.note(sess.Token, s.topic(in).name, in.number)
+	}
+	if r.partLeft == 0 {
+		r.swept = sess.ID
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/google/btree"
@@ -32,12 +31,14 @@ type Session struct {
 	// Slot is a small number that no other open session has, for the master
 	// to index by. It differs from replica to replica.
 	Slot int
-	// Evicted says that an operator wants it gone: no master renews it, it is
-	// granted no more locks, and none of its claims is waiting.
+	// Evicted says that an operator wants it gone: no master renews it, and it is
+	// granted no more locks.
 	Evicted bool
+	ending  pb.SessionRecord_Ending // see end.go
 
 	role      pb.Principal_Role
-	interests []interest // in order of topic
+	interests []interest      // in order of topic, unless there are positions
+	positions map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
 	account   *account
 	inAccount int32 // account.sessions[inAccount] is this session
 	weight    int32 // what the account has been charged for it; see reweigh
@@ -45,7 +46,7 @@ type Session struct {
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
 	ephemerals map[string]struct{}
-	claims     map[uint64]*Claim // by ID
+	claims     sessionClaims
 	cancelled  cancellations
 }
 
@@ -147,51 +148,11 @@ func (t *sessions) remove(sess *Session) {
 	t.bySlot[sess.Slot], t.free = nil, append(t.free, sess.Slot)
 }
 
-// evict marks a session, if it is still open, for no master to renew. The session
-// keeps the locks that it holds, and loses its place in every queue.
-func (s *State) evict(id uint64, out *Outcome) {
-	sess := s.SessionByID(id)
-	if sess == nil {
-		return
-	}
-	sess.Evicted = true
-	s.dirty[sessionKey(sess.Token)] = struct{}{}
-	// Newest first, so that no claim of its own is granted as an older one goes.
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(sess.claims))) {
-		if c := sess.claims[id]; c != nil && !c.Granted() {
-			delete(sess.claims, id)
-			s.withdraw(c, out)
-		}
-	}
-}
-
-// end removes a session whose ephemeral files have already gone.
-func (s *State) end(sess *Session, expired bool, out *Outcome) {
-	// Newest first, so that no claim of its own is granted as an older one goes.
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(sess.claims))) {
-		switch c := sess.claims[id]; {
-		case c == nil: // turned away as another went
-		case expired && c.Granted() && c.Delay > 0:
-			s.delay(c, out)
-		default:
-			s.withdraw(c, out)
-		}
-	}
-	if len(sess.interests) > 0 {
-		s.register.note(sess.Token, allNames, 0)
-	}
-	s.dropInterests(sess)
-	s.disenrol(sess)
-	s.sessions.remove(sess)
-	s.dirty[sessionKey(sess.Token)] = struct{}{}
-	out.Ended = sess
-}
-
 // Recall returns the reply to a command that must not take effect: it already
 // has, or another of the same or a higher number has in its lane, or the session
-// (nil) has ended. For a command that is still to be done it returns nil. This is P8.
+// (nil) has ended or is ending. For a command that is still to be done it returns nil. This is P8.
 func (sess *Session) Recall(c *pb.Command) *pb.Reply {
-	if sess == nil {
+	if sess == nil || sess.Ending() && !ends(c) {
 		return &pb.Reply{Id: c.Request, Error: ErrExpired}
 	}
 	if c.Change == nil || int(c.Change.Lane) >= len(sess.lanes) {

@@ -28,7 +28,7 @@ type State struct {
 	tree     tree
 	contents contents
 	locks    map[string]*lock // by path
-	delayed  map[*Claim]struct{}
+	claims   claimIndex
 	sessions sessions
 	topics   topics
 
@@ -38,6 +38,8 @@ type State struct {
 
 	dirty    map[string]struct{} // keys of the records changed since TakeChanges
 	register register            // interests, as they are saved
+
+	promotionsLeft int // to the entry that is being applied; see maxPromotions
 
 	warmer      Warmer
 	writeWarmer WriteWarmer
@@ -56,7 +58,7 @@ func NewWith(room Room) *State {
 		lists:    map[string]*list{},
 		quotas:   map[string]*pb.Quota{},
 		locks:    map[string]*lock{},
-		delayed:  map[*Claim]struct{}{},
+		claims:   newClaimIndex(),
 		sessions: newSessions(),
 		topics:   topics{byName: newIndex()},
 		register: newRegister(),

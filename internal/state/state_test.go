@@ -42,16 +42,16 @@ func (p *player) batch() *pb.Batch {
 	switch n := p.rand.IntN(50); {
 	case n == 0:
 		c.Change, c.Expire = nil, true
-	case n == 1 && len(p.delayed) > 0:
-		c = &pb.Command{EndDelay: p.Delayed()[0].Sequencer()}
+	case n == 1 && p.claims.delayed.Len() > 0:
+		c = &pb.Command{EndDelay: slices.Collect(p.Delayed(0))[0].Sequencer()}
 	case n < 6:
 		return &pb.Batch{Gained: interest}
 	case n < 9:
 		return &pb.Batch{Lost: interest}
 	case n < 14:
 		c.Change.Acquire = &pb.Acquire{Path: p.path(), Shared: p.coin(), Wait: p.coin(), LockDelay: p.rand.Int64N(2), Create: n == 13}
-	case n < 19 && len(sess.claims) > 0:
-		c.Change.Release = slices.Min(slices.Collect(maps.Keys(sess.claims)))
+	case n < 19 && sess.claims.len() > 0:
+		c.Change.Release = slices.Collect(sess.claims.from(0))[0].ID
 	case n >= 40:
 		p.govern(c.Change)
 	default:

@@ -107,7 +107,7 @@ func (s *State) replace(path string, old, n *node) {
 	}
 	s.topics.follow(path, n)
 	s.recharge(old, n)
-	s.reloadList(path, n)
+	s.reloadList(path, old, n)
 	if old.sameInstance(n) {
 		return
 	}

@@ -1,0 +1,80 @@
+package master
+
+import (
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+// delaysAtOnce is how many lock-delays one Tick inherits, and how many it finds to be over.
+// Dead sessions can leave hundreds of thousands.
+const delaysAtOnce = 2048
+
+// A lockDelay is a time for which a holder that has gone keeps others out. A
+// new master cannot know how much of it has passed, and counts it all again.
+type lockDelay struct {
+	until clock.Instant
+	order uint64 // of those with the same until
+	owner stepOwner
+	end   *pb.Command
+}
+
+// lockDelays are those that are running.
+type lockDelays struct {
+	running *btree.BTreeG[lockDelay] // the soonest to end first
+	added   uint64
+	// The claims whose numbers are from inheritFrom to inheritTo may have been delayed
+	// under earlier masters, and have yet to be looked at.
+	inheritFrom, inheritTo uint64
+}
+
+func newLockDelays(st *state.State) lockDelays {
+	sooner := func(a, b lockDelay) bool { return a.until < b.until || a.until == b.until && a.order < b.order }
+	return lockDelays{running: btree.NewG(32, sooner), inheritTo: st.Revision()}
+}
+
+// inherit starts some more of the delays that earlier masters left. It may start again one that
+// this master has started. That is harmless: each ends late enough, and the second end does nothing.
+func (d *lockDelays) inherit(now clock.Instant, st *state.State) {
+	if d.inheritFrom > d.inheritTo {
+		return
+	}
+	left := delaysAtOnce
+	for c := range st.Delayed(d.inheritFrom) {
+		if left == 0 {
+			d.inheritFrom = c.Sequencer().Number
+			return
+		}
+		d.addClaim(now, c)
+		left--
+	}
+	d.inheritFrom = d.inheritTo + 1
+}
+
+func (d *lockDelays) addClaim(now clock.Instant, c *state.Claim) {
+	d.add(now, c.Delay, stepOwner{session: c.Token}, &pb.Command{EndDelay: c.Sequencer()})
+}
+
+// add has a command proposed once a delay has passed on every clock, and returns when that will be.
+func (d *lockDelays) add(now clock.Instant, delay time.Duration, owner stepOwner, end *pb.Command) clock.Instant {
+	d.added++
+	until := now.Add(clock.PlusDrift(delay))
+	d.running.ReplaceOrInsert(lockDelay{until, d.added, owner, end})
+	return until
+}
+
+// queueEnded moves the commands of delays that are over to the queue.
+func (d *lockDelays) queueEnded(now clock.Instant, queue *stepQueue) {
+	for range delaysAtOnce {
+		first, ok := d.running.Min()
+		if !ok || now < first.until {
+			return
+		}
+		d.running.DeleteMin()
+		queue.push(first.owner, &change{command: first.end})
+	}
+}

@@ -1,0 +1,104 @@
+package state
+
+// Most sessions end in one command. From cell version 2, one that has more than
+// a step's worth of claims or interests ends in several:
+//
+//  1. The first command marks it as ending and removes all its ephemeral files. They go
+//     before any of its locks, so that a lock's next holder does not find them in its way.
+//  2. That command and each later one release some of its claims, newest first.
+//  3. Replicas keep a session's interests in different orders, so the state cannot
+//     choose some of them. The master names them, as losses in the steps' entries.
+//  4. The command that finds few enough left removes them, and the session.
+//
+// An ending session is granted nothing, changes nothing and is never renewed (L4).
+// To others it looks as if its locks were released one after another.
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Ending reports whether the log has begun to end the session. Any master must finish that.
+func (sess *Session) Ending() bool { return sess.ending != pb.SessionRecord_NOT_ENDING }
+
+// end takes one step in the end of a session whose ephemeral files have already gone.
+func (s *State) end(sess *Session, expired bool, out *Outcome) {
+	switch {
+	case sess.Ending(): // the first command decides whether there are lock-delays
+	case expired:
+		sess.ending = pb.SessionRecord_EXPIRED
+	default:
+		sess.ending = pb.SessionRecord_CLOSED
+	}
+	s.dirty[sessionKey(sess.Token)] = struct{}{}
+
+	// Newest first, so that no claim of its own is granted as an older one goes.
+	for left := s.step(stepClaims); left > 0 && sess.claims.len() > 0; left-- {
+		c := sess.claims.newest()
+		sess.removeClaim(c)
+		if sess.ending == pb.SessionRecord_EXPIRED && c.Granted() && c.Delay > 0 {
+			s.delay(c, out)
+		} else {
+			s.withdraw(c, out)
+		}
+	}
+	if sess.claims.len() > 0 || len(sess.interests) > s.step(stepInterests) {
+		s.sessions.reweigh(sess)
+		out.Ending, out.Reply = sess, nil
+		return
+	}
+	if len(sess.interests) > 0 {
+		s.register.note(sess.Token, allNames, 0)
+	}
+	s.dropInterests(sess)
+	s.disenrol(sess)
+	s.sessions.remove(sess)
+	out.Ended = sess
+}
+
+// InterestsToLose returns losses for the entry that has the next step of a session's end.
+// It returns none unless the session is ending, with more interests than one step removes.
+func (s *State) InterestsToLose(token uint64) []*pb.Interest {
+	const maxBytes = 256 << 10 // of names
+	sess := s.Session(token)
+	if sess == nil || !sess.Ending() || len(sess.interests) <= stepInterests {
+		return nil
+	}
+	var lost []*pb.Interest
+	size := 0
+	for _, in := range slices.Backward(sess.interests) {
+		name := s.topic(in).name
+		lost = append(lost, &pb.Interest{Session: token, Name: name, Number: in.number})
+		size += len(name)
+		if len(lost) == stepInterests || size >= maxBytes {
+			break
+		}
+	}
+	return lost
+}
+
+// evict marks a session, if it is still open, for no master to renew. The session
+// keeps the locks that it holds, and loses its place in every queue. If it waits in more
+// than a step's worth, the rest go when their turn comes or when it ends.
+func (s *State) evict(id uint64, out *Outcome) {
+	sess := s.SessionByID(id)
+	if sess == nil {
+		return
+	}
+	sess.Evicted = true
+	s.dirty[sessionKey(sess.Token)] = struct{}{}
+	var waiting []uint64
+	for c := range sess.claims.from(0) {
+		if !c.Granted() && len(waiting) < s.step(stepClaims) {
+			waiting = append(waiting, c.ID)
+		}
+	}
+	// Newest first, so that no claim of its own is granted as an older one goes.
+	for _, id := range slices.Backward(waiting) {
+		if c := sess.Claim(id); c != nil && !c.Granted() {
+			sess.removeClaim(c)
+			s.withdraw(c, out)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// openAtNewest returns a player at the newest cell version, and an administrator's session.
+func openAtNewest(seed uint64) (*player, uint64) {
+	p := newPlayer(seed)
+	return p, p.Apply(0, &pb.Batch{Version: version.Cell.Newest, Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened.Token
+}
+
+func (p *player) txn(token uint64, ops ...*pb.Op) *pb.Command {
+	p.request++
+	c := &pb.Command{Session: token, Request: p.request, Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}}
+	c.Invalidated = p.Touches(c)
+	return c
+}
+
+func TestRecordsHoldTheWholeStateAcrossARaiseOfVersion(t *testing.T) {
+	for seed := range uint64(20) {
+		p := newPlayer(seed)
+		for round := range 100 {
+			p.Apply(0, &pb.Batch{Version: 1 + uint32(round/30)%2})
+			p.play(1 + p.rand.IntN(20))
+			loaded := p.reload(t)
+			if auditAll(loaded) != auditAll(p.State) {
+				t.Fatalf("seed %d: after request %d the state read back differs", seed, p.request)
+			}
+			if p.coin() {
+				p.State = loaded
+			}
+		}
+	}
+}
+
+func TestLossesThatAreTooLongToNameDropEveryone(t *testing.T) {
+	p, token := openAtNewest(1)
+	var members []byte
+	for i := range 400 {
+		members = fmt.Appendln(members, i)
+	}
+	var writes, deletes []*pb.Op
+	var want []string
+	for i := range 4 {
+		path := listPath(fmt.Sprint(strings.Repeat("l", 200), i))
+		writes = append(writes, &pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: members, Parents: true})
+		deletes, want = append(deletes, &pb.Op{Kind: pb.Op_DELETE, Path: path}), append(want, Loss(path, pb.Everyone))
+	}
+	p.Apply(0, &pb.Batch{Commands: []*pb.Command{p.txn(token, writes...)}})
+	deletes[3], want = writes[3], want[:3] // it drops nobody
+	got := slices.DeleteFunc(p.txn(token, deletes...).Invalidated, func(name string) bool { return !IsLoss(name) })
+	if !slices.Equal(got, want) {
+		t.Errorf("got %d losses, %.300q; want one for each of three lists", len(got), got)
+	}
+}
+
+// The sweep notes a large session in parts, while its interests come and go, and across restarts.
+func TestManyInterestsAreSavedAndAuditedInParts(t *testing.T) {
+	const names = 5000
+	p, token := openAtNewest(1)
+	interest := func() []*pb.Interest {
+		p.request++
+		return []*pb.Interest{{Session: token, Name: fmt.Sprint("/", p.rand.IntN(names)), Number: p.request}}
+	}
+	for i := range 40_000 {
+		before := p.register.last
+		p.Apply(0, &pb.Batch{Gained: append(interest(), interest()...), Lost: interest()})
+		if pages := p.register.last - before; pages > maxOrderedInterests/pageNotes+1 {
+			t.Fatalf("one entry wrote %d pages", pages)
+		}
+		if i%997 > 0 {
+			continue
+		}
+		loaded := p.reload(t)
+		if auditAll(loaded) != auditAll(p.State) || loaded.Size().Interests != p.Size().Interests {
+			t.Fatalf("after %d entries the state read back differs", i)
+		}
+		if p.coin() {
+			p.State = loaded
+		}
+	}
+	h := &auditor{state: p.State, sum: xxhash.New()}
+	if sample := len(h.sampleInterests(p.Session(token))); sample == 0 || sample > auditInterests || p.register.first == 0 {
+		t.Errorf("an audit takes %d of %d interests, and the first page is %d", sample, p.Size().Interests, p.register.first)
+	}
+}
