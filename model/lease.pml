@@ -17,7 +17,7 @@
 #define ENTRIES 5  /* proposed in all, by all masters; at most 7 */
 #endif
 #ifndef LONGEST
-#define LONGEST 2  /* a replica is configured with any lease from 1 to this */
+#define LONGEST 2  /* a master may at any time want any length from 1 to this */
 #endif
 #ifndef BREAK
 #define BREAK Nothing
@@ -27,24 +27,26 @@
 mtype = {
 	Nothing,
 	NoWait,            /* the successor does not wait */
-	OwnLength,         /* it waits its own length, not the log's */
+	OwnLength,         /* it waits the shortest length, not the log's */
 	NoDrift,           /* it makes no allowance for drift */
 	NoWaitFromStart,   /* it does not wait from a restart */
 	LowerEarly,        /* it lowers the length during its wait */
 	FromAck,           /* the lease runs from the acknowledgement */
 	UncommittedLength, /* a length is used before it is committed */
+	KeepLongLease,     /* lowering the length leaves the lease as it is */
+	KeepLongProposals, /* or leaves what the entries in flight will earn */
+	AnyCommit,         /* any commit lets out the answers that are held */
 	ServeAfterRelease, /* the master serves after giving its lease up */
-	ReleaseEarly,      /* it hands over during its wait */
-	LastingRelease     /* a release holds for later entries too */
+	ReleaseEarly,      /* it gives its lease up during its wait */
+	LastingRelease     /* a release holds beyond the next term */
 };
 #define broken(rule) (BREAK == rule)
 
 /* Entries are numbered as they are proposed. Entry 0 is the founding. */
 typedef Entry {
 	byte log;     /* the set of entries up to and including this one */
-	byte length;  /* leaseTerms */
-	bool released;
-	byte age      /* on its master's clock, until that applies it */
+	byte length;  /* as declared by this entry or an earlier one */
+	byte worth    /* what is left of the lease that it will earn, until its master applies it */
 };
 
 typedef Replica {
@@ -53,12 +55,10 @@ typedef Replica {
 
 	/* The rest is zero unless it believes that it is master. */
 	byte term;     /* the entry that opened its term */
-	byte lease;    /* the configured length */
 	byte wait;     /* what is left of its wait */
 	byte left;     /* and of its lease */
 	byte pending;  /* the set of its entries that may yet commit */
 	bool opened;   /* it has applied its first entry */
-	bool gaveUp;
 	bool deposed   /* unknown to it: there is a later master */
 };
 
@@ -66,10 +66,11 @@ Entry entry[ENTRIES + 1];
 Replica replica[N];
 byte newest;     /* entry */
 byte committed;  /* a set of entries */
+bool released;   /* the latest master has told the others that it has given its lease up */
 byte served;     /* the latest term in which a master has served */
 
 byte r, pick;    /* what this step has chosen */
-hidden byte i, e, earned, inUse, unapplied;
+hidden byte i, e, inUse, unapplied;
 
 #define me            replica[r]
 #define tail          entry[me.last]
@@ -79,9 +80,8 @@ hidden byte i, e, earned, inUse, unapplied;
 #define plusDrift(d)  (broken(NoDrift) -> (d) : 2 * (d))
 #define AGES          (2 * LONGEST)
 #define complete(e)   ((committed & ~entry[e].log) == 0)
-#define waited(x)     (x.opened && x.wait == 0)
-#define serving(x)    (waited(x) && (!x.gaveUp || broken(ServeAfterRelease)))
-#define mayPropose    (newest < ENTRIES && me.opened && !me.gaveUp)
+#define serving(x)    (x.opened && x.wait == 0)
+#define mayPropose    (newest < ENTRIES && me.opened)
 
 inline choose(v, lo, hi) {
 	v = lo;
@@ -92,29 +92,29 @@ inline choose(v, lo, hi) {
 	skip  /* a break may not lead straight into a d_step */
 }
 
-/* The new entry keeps the length, but not a release: Position.after. */
+/* The new entry keeps the length: lease.propose. */
 inline propose() {
 	newest++;
 	entry[newest].log = tail.log | only(newest);
 	entry[newest].length = tail.length;
-	entry[newest].released = broken(LastingRelease) && tail.released;
+	entry[newest].worth = tail.length;
 	me.last = newest;
 	me.pending = me.pending | (me.deposed -> 0 : only(newest));
 	printf("%d proposes entry %d\n", r, newest)
 }
 
-/* takeOffice, and the part of extendLease that sets the wait. */
+/* takeOffice, and the part of extendLease that sets the wait. The news of a release may be lost. */
 inline takeOffice() {
-	printf("%d is elected, configured with a lease of %d\n", r, pick);
+	printf("%d is elected\n", r);
 	for (i : 0 .. N - 1) {
 		replica[i].deposed = replica[i].term != 0;
 		replica[i].pending = replica[i].pending & tail.log
 	}
-	me.lease = pick;
 	if
-	:: tail.released || broken(NoWait) -> me.wait = 0
-	:: else -> me.wait = max(0, plusDrift((broken(OwnLength) -> me.lease : tail.length)) - me.quiet)
+	:: released && pick || broken(NoWait) -> me.wait = 0
+	:: else -> me.wait = max(0, plusDrift((broken(OwnLength) -> 1 : tail.length)) - me.quiet)
 	fi;
+	released = released && broken(LastingRelease);
 	propose();
 	me.term = newest
 }
@@ -128,28 +128,41 @@ inline apply() {
 	od;
 	printf("%d commits entry %d\n", r, e);
 	committed = committed | entry[e].log;
-	earned = (broken(UncommittedLength) -> me.lease : min(me.lease, entry[e].length));
-	me.left = max(me.left, earned - (broken(FromAck) -> 0 : entry[e].age));
+	me.left = max(me.left, (broken(FromAck) -> entry[e].length : entry[e].worth));
 	me.pending = me.pending & ~only(e);
 	me.opened = true
 }
 
+/* renewLease and lease.declare. With the length unchanged, it stands for any other entry too. */
 inline renewLease() {
 	propose();
-	tail.length = (waited(me) || broken(LowerEarly) -> me.lease : max(me.lease, tail.length));
+	tail.length = (serving(me) || broken(LowerEarly) -> pick : max(pick, tail.length));
+	tail.worth = tail.length;
+	me.left = (broken(KeepLongLease) -> me.left : min(me.left, tail.length));
+	for (e : 1 .. ENTRIES) {
+		if
+		:: (me.pending & only(e)) && broken(UncommittedLength) -> entry[e].worth = tail.length
+		:: (me.pending & only(e)) && !broken(UncommittedLength) && !broken(KeepLongProposals) ->
+			entry[e].worth = min(entry[e].worth, tail.length)
+		:: else
+		fi
+	}
 	printf("it declares a length of %d\n", tail.length)
 }
 
-inline handOver() {
-	propose();
-	tail.released = true;
-	me.gaveUp = true;
-	printf("it gives the lease up\n")
+inline leaveOffice() {
+	me.term = 0; me.wait = 0; me.left = 0; me.pending = 0;
+	me.opened = false; me.deposed = false
 }
 
-inline leaveOffice() {
-	me.term = 0; me.lease = 0; me.wait = 0; me.left = 0; me.pending = 0;
-	me.opened = false; me.gaveUp = false; me.deposed = false
+/* A release counts only in the next term, and a deposed master's next term has begun already. */
+inline release() {
+	printf("%d gives the lease up\n", r);
+	released = released || !me.deposed;
+	if
+	:: !broken(ServeAfterRelease) -> leaveOffice()
+	:: else
+	fi
 }
 
 inline advanceClock() {
@@ -158,7 +171,7 @@ inline advanceClock() {
 	me.wait = max(me.wait - pick, 0);
 	me.left = max(me.left - pick, 0);
 	for (e : 1 .. ENTRIES) {
-		entry[e].age = (me.pending & only(e) -> min(entry[e].age + pick, LONGEST) : entry[e].age)
+		entry[e].worth = (me.pending & only(e) -> max(entry[e].worth - pick, 0) : entry[e].worth)
 	}
 	r++
 }
@@ -166,12 +179,13 @@ inline advanceClock() {
 inline act() {
 	if
 	:: !me.term && newest < ENTRIES && complete(me.last) ->
-		choose(pick, 1, LONGEST);
+		choose(pick, 0, released);
 		d_step { takeOffice() }
 	:: d_step { me.pending -> apply() }
-	:: d_step { mayPropose -> renewLease() }
-	:: d_step { mayPropose && waited(me) -> propose() }
-	:: d_step { mayPropose && (waited(me) || broken(ReleaseEarly)) -> handOver() }
+	:: mayPropose ->
+		choose(pick, 1, LONGEST);
+		d_step { renewLease() }
+	:: d_step { serving(me) || me.opened && broken(ReleaseEarly) -> release() }
 	:: d_step { me.term -> printf("%d leaves office\n", r); leaveOffice() }
 	:: !me.term ->
 		/* Any log at all, from a master, a snapshot, a late message or an old disk. */
@@ -187,14 +201,22 @@ inline act() {
 
 /*
  * Nobody holds a lease once a later master has served. So never do two hold
- * one, and the holder has applied all that any master has revealed.
+ * one, and the holder has applied all that any master has revealed. Nor is there
+ * then an entry in flight whose commit would let out an answer that is made now.
  */
 inline checkLeases() {
 	for (i : 0 .. N - 1) {
 		served = (serving(replica[i]) -> max(served, replica[i].term) : served)
 	}
 	for (i : 0 .. N - 1) {
-		assert(!(serving(replica[i]) && replica[i].left > 0 && replica[i].term < served))
+		if
+		:: serving(replica[i]) && replica[i].term < served ->
+			assert(replica[i].left == 0);
+			for (e : 1 .. ENTRIES) {
+				assert(!(replica[i].pending & only(e)) || entry[e].worth == 0 && !broken(AnyCommit))
+			}
+		:: else
+		fi
 	}
 }
 
@@ -209,9 +231,9 @@ inline forgetStaleLogs() {
 		fi
 	}
 	for (e : 1 .. ENTRIES) {
-		entry[e].age = (unapplied & only(e) -> entry[e].age : 0);
+		entry[e].worth = (unapplied & only(e) -> entry[e].worth : 0);
 		if
-		:: !complete(e) && !((inUse | unapplied) & only(e)) -> entry[e].log = 0; entry[e].length = 0; entry[e].released = false
+		:: !complete(e) && !((inUse | unapplied) & only(e)) -> entry[e].log = 0; entry[e].length = 0
 		:: else
 		fi
 	}

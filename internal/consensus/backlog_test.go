@@ -78,3 +78,15 @@ func TestRestartsDoNotLetAFullLogGrowFreely(t *testing.T) {
 		c.fail("its log has grown by %d bytes, though its store is still stuck", grown)
 	}
 }
+
+func TestMasterWithAStuckStoreResigns(t *testing.T) {
+	c, master, _ := cellThatFillsQuickly(t, 5)
+	c.fillLogs(master, master)
+	c.write(c.wantSuccessor(master, 3*time.Second, "store is stuck"), 1)
+}
+
+func TestStoresThatAreAllStuckCauseNoElection(t *testing.T) {
+	c, master, _ := cellThatFillsQuickly(t, 3)
+	c.fillLogs(master, c.replicas...)
+	c.wantNoElection(10 * time.Second)
+}

@@ -26,8 +26,9 @@ type cell struct {
 	replicas []*replica
 
 	blocked map[[2]string]bool
-	loss    float64       // the chance that a message is lost; likewise duplicated; likewise late
-	late    time.Duration // how late, at most
+	delays  map[string]time.Duration // what each sender's messages take, beyond a millisecond
+	loss    float64                  // the chance that a message is lost; likewise duplicated; likewise late
+	late    time.Duration            // how late, at most
 	// intercept sees each message as it is sent, and returns true to take it off the network.
 	intercept  func(*pb.PeerMessage) bool
 	streamTime time.Duration
@@ -48,7 +49,7 @@ type cell struct {
 func newCell(t *testing.T, seed uint64, size int) *cell {
 	c := &cell{
 		t: t, rand: rand.New(rand.NewPCG(seed, 0)), streamTime: 20 * time.Millisecond,
-		events: map[time.Duration][]func(){}, blocked: map[[2]string]bool{},
+		events: map[time.Duration][]func(){}, blocked: map[[2]string]bool{}, delays: map[string]time.Duration{},
 		history: map[uint64]uint64{}, masters: map[uint64]uint64{},
 	}
 	for range size {
@@ -245,7 +246,7 @@ func (c *cell) deliver(msgs ...*pb.PeerMessage) {
 }
 
 func (c *cell) deliverTo(to *replica, msg *pb.PeerMessage) {
-	delay := time.Millisecond
+	delay := time.Millisecond + c.delays[msg.From]
 	if c.chance(c.loss) {
 		delay = c.upTo(c.late)
 	}

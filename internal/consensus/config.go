@@ -9,6 +9,7 @@ import (
 // Defaults for the zero fields of a Config.
 const (
 	DefaultElectionTimeout = 200 * time.Millisecond
+	DefaultLease           = 20 * time.Millisecond
 	DefaultLogBytes        = 256 << 20
 )
 
@@ -40,10 +41,12 @@ type Config struct {
 	// start, as it is how the others tell that this replica has restarted.
 	Seed uint64
 
-	// ElectionTimeout is how long a master must be silent before the first
-	// follower campaigns; the last waits half as long again. Every other
-	// period, the master lease included, is derived from it.
+	// ElectionTimeout is the longest that a master may be silent before a follower
+	// campaigns. While its heartbeats are regular, a quarter of that is enough.
 	ElectionTimeout time.Duration
+
+	// Lease is the shortest master lease. It is longer where commits are slow.
+	Lease time.Duration
 
 	// LogBytes is how much of the log is kept for followers that fall behind.
 	// Up to eight times as much is kept for one that is catching up.
@@ -54,6 +57,9 @@ func (c Config) withDefaults() (Config, error) {
 	if c.ElectionTimeout == 0 {
 		c.ElectionTimeout = DefaultElectionTimeout
 	}
+	if c.Lease == 0 {
+		c.Lease = DefaultLease
+	}
 	if c.LogBytes == 0 {
 		c.LogBytes = DefaultLogBytes
 	}
@@ -62,24 +68,32 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("the replica has no name: give it one from the list of members")
 	case c.ElectionTimeout < 10*time.Millisecond || c.ElectionTimeout > maxLease:
 		return c, fmt.Errorf("election timeout %v is out of range: choose one from 10ms to %v", c.ElectionTimeout, maxLease)
+	case c.Lease < 0 || c.Lease > maxLease:
+		return c, fmt.Errorf("master lease %v is out of range: choose one of at most %v", c.Lease, maxLease)
 	case c.LogBytes < 0:
 		return c, fmt.Errorf("cannot keep %d bytes of log: give a positive size, or zero for the default", c.LogBytes)
 	}
 	return c, nil
 }
 
-func (c Config) heartbeat() time.Duration { return c.ElectionTimeout / 8 }
+// heartbeat does not grow with the election timeout, since the followers' may be shorter than ours.
+func (c Config) heartbeat() time.Duration { return min(c.ElectionTimeout, DefaultElectionTimeout) / 8 }
 
-// lease is M. With drift added it is still shorter than the election timeout,
-// so a successor has waited it out by the time it campaigns.
-func (c Config) lease() time.Duration { return c.ElectionTimeout * 19 / 20 }
-
-// loyalty is how long after hearing from its master a follower refuses to help
-// a rival. It is well short of the rival's timeout, as the two may have heard
-// their last heartbeats at different times.
-func (c Config) loyalty() time.Duration { return c.ElectionTimeout * 2 / 3 }
+// idleCommit is how often a master with nothing to say commits an entry, which shows that it still can.
+func (c Config) idleCommit() time.Duration { return min(c.ElectionTimeout, DefaultElectionTimeout) / 2 }
 
 // hiccup is the longest delay of a tick or a sync that is taken as normal.
 func (c Config) hiccup() time.Duration { return c.ElectionTimeout / 3 }
+
+// solitude is how long a master stays in office though too few followers answer. It
+// outlasts the gap in their replies when the whole network suddenly becomes slow.
+func (c Config) solitude() time.Duration { return 5 * c.ElectionTimeout }
+
+// logPatience is how long a master bears with a disk that lags behind the others'. There
+// is no hurry, since commits go on without it.
+func (c Config) logPatience() time.Duration { return 3 * c.ElectionTimeout }
+
+// storePatience is how long it bears with a full log, which a burst of writes can cause for a while.
+func (c Config) storePatience() time.Duration { return min(10*c.ElectionTimeout, 2*time.Second) }
 
 func (c Config) catchUpBytes() int { return 8 * c.LogBytes }

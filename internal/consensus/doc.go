@@ -9,7 +9,8 @@
 //   - rejoin.go: how a replica comes to count again after a restart, whatever its disk (P7, P13).
 //   - quorum.go: when votes or copies of an entry suffice. The library decides neither.
 //   - election.go, voter.go: timers drawn from a seed, and the rounds of an election.
-//   - master.go, handover.go: when and how a master leaves office.
+//   - detector.go, ping.go: how long to wait for a master, and for the others.
+//   - master.go, fitness.go, handover.go: when and how a master leaves office.
 //   - reconfigure.go: adding and removing replicas.
 //   - tail.go, snapshot.go: bounding the log, and catching up without it.
 //

@@ -49,19 +49,23 @@ func (n *Node) weighVotes(votes map[string]*pb.PeerMessage) func(Member) support
 	}
 }
 
-// awaitMaster restarts the election timer. Replicas take turns, beginning after
-// the last master, so that two seldom campaign at once.
+// campaignInTurn sets the election timer to a wait, and then this replica's turn.
+// Turns begin after the last master, so that two seldom campaign at once.
+func (n *Node) campaignInTurn(now clock.Instant, wait time.Duration) {
+	turn := n.detector.timeout(now)/10 + n.roundTrip
+	before := n.position.members.votersBetween(n.following.name, n.cfg.Name)
+	n.campaignIn(now, wait+turn*time.Duration(before)+n.upTo(turn/4))
+}
+
+// awaitMaster sets the timer for when no master has been heard yet: one may be in the making.
 func (n *Node) awaitMaster(now clock.Instant) {
-	members := n.position.members
-	turn := n.cfg.ElectionTimeout / time.Duration(2*max(1, members.voters()))
-	wait := n.cfg.ElectionTimeout + turn*time.Duration(members.votersBetween(n.following.name, n.cfg.Name))
-	n.campaignIn(now, wait+n.upTo(turn/4))
+	n.campaignInTurn(now, n.cfg.ElectionTimeout+3*n.exchangeTime())
 }
 
 // awaitVotes sets the timer for the next campaign, should this one fail.
 func (n *Node) awaitVotes(now clock.Instant) {
-	half := n.cfg.ElectionTimeout / 2
-	n.campaignIn(now, half+n.upTo(half))
+	timeout := n.detector.timeout(now)
+	n.campaignIn(now, timeout/2+n.upTo(timeout/2)+3*n.exchangeTime())
 }
 
 // campaignIn sets the timer. It waits longer after repeated elections, which may

@@ -47,7 +47,7 @@ const (
 // caller's data if e holds any.
 func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error) {
 	next = p
-	next.Index, next.Term, next.lease = e.GetIndex(), e.GetTerm(), leaseTerms{length: p.lease.length}
+	next.Index, next.Term = e.GetIndex(), e.GetTerm()
 	switch {
 	case changesMembers(e):
 		next.members, err = decodeMembership(e.Data)

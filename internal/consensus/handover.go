@@ -4,9 +4,18 @@ import (
 	"errors"
 	"fmt"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
+
+// A master that leaves office tells every follower so, and asks one of them to
+// campaign at once. If it was serving, it also says that it has given up its lease,
+// and passes on its caller's note. Whoever wins the very next term then need not wait (L1).
+//
+// None of this goes through the log, so a master whose entries are slow to commit can still do it.
 
 var (
 	// ErrNotMaster is returned for a request that only a serving master can take.
@@ -15,10 +24,16 @@ var (
 	ErrBusy = errors.New("the master is busy with an earlier change: try again shortly")
 )
 
-// A handover is a master's last act: it gives up its lease, commits that it
-// has, and then asks its successor to campaign. Any later master that finds
-// that entry last in the log need not wait (L1).
+// A departure is why a term's master is gone.
+type departure struct {
+	reason   string // for operators
+	released bool   // it had outwaited all earlier leases, and has given up its own
+	note     []byte // only if released
+}
+
+// A handover is a master's wait, with its lease given up, for its successor to have the whole log.
 type handover struct {
+	departure
 	successor *follower
 	deadline  clock.Instant
 }
@@ -28,38 +43,65 @@ type handover struct {
 // returned by an earlier call of Mastership may be used again. What it has
 // already proposed still commits. The next master finds note in its Mastership.
 func (n *Node) HandOver(now clock.Instant, to string, note []byte) error {
-	if !n.serving(now) {
-		return ErrNotMaster
+	successor, err := n.chooseSuccessor(now, to)
+	if err != nil {
+		return err
 	}
-	if n.position.Index < n.master.changed {
-		return ErrBusy // the change may remove the successor, and a sole voter cannot leave office
+	n.master.handover = &handover{
+		departure: departure{reason: "it was asked to hand over", released: true, note: note},
+		successor: successor, deadline: now.Add(n.cfg.ElectionTimeout + n.exchangeTime()),
 	}
-	successor := n.successor(now, to)
-	switch {
-	case successor == nil && to == "":
-		return errors.New("no other replica is fit to be master: start one, and let it catch up")
-	case successor == nil:
-		return fmt.Errorf("%q is not a proven voter that is following this master: choose another, or let it catch up", to)
-	}
-	release := leaseTerms{length: n.master.lease.declared, released: true, note: note}
-	if !n.propose(now, tagLease, pb.Encode(release.proto())) {
-		return ErrBusy
-	}
-	n.master.handover = &handover{successor: successor, deadline: now.Add(n.cfg.ElectionTimeout)}
+	n.finishHandover(now)
 	return nil
 }
 
-// successor returns the fit follower with the longest log, among those called
-// name if that is not empty.
+// Resign is HandOver for a master that is unfit to go on. It waits for nothing, so
+// its last proposals may be lost. It fails if no other replica is fit to take over.
+func (n *Node) Resign(now clock.Instant, reason string, note []byte) error {
+	successor, err := n.chooseSuccessor(now, "")
+	if err != nil {
+		return err
+	}
+	n.leaveOffice(now, successor, departure{reason: reason, released: true, note: note})
+	return nil
+}
+
+func (n *Node) chooseSuccessor(now clock.Instant, name string) (*follower, error) {
+	if !n.serving(now) {
+		return nil, ErrNotMaster
+	}
+	if n.position.Index < n.master.changed {
+		return nil, ErrBusy // the change may remove the successor, and a sole voter cannot leave office
+	}
+	successor := n.successor(now, name)
+	switch {
+	case successor == nil && name == "":
+		return nil, errors.New("no other replica is fit to be master: start one, and let it catch up")
+	case successor == nil:
+		return nil, fmt.Errorf("%q is not a proven voter that is following this master: choose another, or let it catch up", name)
+	}
+	return successor, nil
+}
+
+// successor returns the best placed of the fit followers, among those called name if that is not empty.
 func (n *Node) successor(now clock.Instant, name string) *follower {
 	var best *follower
 	for _, f := range n.followers() {
-		fit := n.position.members.isVoter(f.name) && n.keepsUp(now, f)
-		if fit && (name == "" || name == f.name) && (best == nil || f.match > best.match) {
+		fit := n.position.members.isVoter(f.name) && n.keepsUp(now, f) && !f.backlogged
+		if fit && (name == "" || name == f.name) && (best == nil || f.isBetterPlacedThan(best)) {
 			best = f
 		}
 	}
 	return best
+}
+
+// isBetterPlacedThan prefers a follower that finds the master slow, since it has
+// a quicker way to a majority, and then the one with the longer log.
+func (f *follower) isBetterPlacedThan(other *follower) bool {
+	if f.complains != other.complains {
+		return f.complains
+	}
+	return f.match > other.match
 }
 
 // keepsUp reports whether f is proven, and within one window of what we have applied.
@@ -68,30 +110,54 @@ func (n *Node) keepsUp(now clock.Instant, f *follower) bool {
 		n.tail.bytesAfter(f.match)-n.tail.bytesAfter(n.position.Index) <= maxInflightBytes
 }
 
-// abdicate leaves office as gently as circumstances allow.
-func (n *Node) abdicate(now clock.Instant, why string) {
-	if n.HandOver(now, "", nil) == nil {
-		n.notice("handing over: %s", why)
-		return
-	}
-	n.leaveOffice(now, n.successor(now, ""), why)
-}
-
 func (n *Node) finishHandover(now clock.Instant) {
 	h := n.master.handover
 	switch {
 	case h == nil:
-	case n.position.Index == n.master.last && h.successor.match == n.master.last:
-		n.leaveOffice(now, h.successor, "handed over to "+h.successor.name)
+	case h.successor.match == n.master.last:
+		n.leaveOffice(now, h.successor, h.departure)
 	case now >= h.deadline:
-		n.leaveOffice(now, n.successor(now, ""), "the handover to "+h.successor.name+" took too long")
+		n.leaveOffice(now, n.successor(now, ""), h.departure)
 	}
 }
 
-// succeed takes up a departed master's invitation. However late it comes it
-// does no harm, since the master of that term has left for good.
-func (n *Node) succeed(now clock.Instant, msg *pb.PeerMessage) {
-	if msg.Term == n.term && n.master == nil && n.election == nil {
+// leaveOffice makes the master a follower in the same term, and asks successor,
+// if there is one, to campaign.
+func (n *Node) leaveOffice(now clock.Instant, successor *follower, d departure) {
+	n.notice("leaving office: %s", d.reason)
+	n.drain(now)
+	for _, f := range n.followers() {
+		msg := n.message(pb.PeerMessage_RESIGN, f.peer(), n.term)
+		if f == successor {
+			msg.Kind = pb.PeerMessage_SUCCEED
+		}
+		msg.Reason, msg.Released, msg.Note = d.reason, d.released, d.note
+		n.send(msg)
+	}
+	// Raft has no call for this, so we give it a second voter who never answers.
+	// Its first check of the quorum forgets who has been active, and the second fails.
+	n.changeRaft(raftpb.ConfChangeAddNode, nobody)
+	defer n.changeRaft(raftpb.ConfChangeRemoveNode, nobody)
+	for range 2 {
+		n.step(now, &raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	n.following.resigned, n.following.departure = true, d
+}
+
+// hearResignation takes a master's word that it has left office. However late
+// that comes it does no harm, since the master of that term has left for good.
+func (n *Node) hearResignation(now clock.Instant, msg *pb.PeerMessage) {
+	if msg.Term != n.term || n.master != nil || len(msg.Reason) > maxReasonBytes {
+		return
+	}
+	n.hearMaster(now, msg)
+	n.following.resigned = true
+	n.following.departure = departure{reason: msg.Reason, released: msg.Released, note: msg.Note}
+	switch {
+	case n.election != nil:
+	case msg.Kind == pb.PeerMessage_SUCCEED:
 		n.campaign(now, true)
+	default:
+		n.campaignInTurn(now, n.detector.timeout(now)/2+n.exchangeTime())
 	}
 }

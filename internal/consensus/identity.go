@@ -149,7 +149,7 @@ func (n *Node) runsTwice(now clock.Instant, candidate *pb.PeerMessage) bool {
 		n.sightings[name] = sighting{run: candidate.FromRun, at: now}
 	}
 	run, heard := n.lastHeard(name)
-	return run != 0 && run != candidate.FromRun && heard.Sub(n.sightings[name].at) > n.cfg.heartbeat() && now.Sub(heard) < n.cfg.loyalty()
+	return run != 0 && run != candidate.FromRun && heard.Sub(n.sightings[name].at) > n.cfg.heartbeat() && now.Sub(heard) < n.cfg.ElectionTimeout*2/3
 }
 
 // lastHeard returns the run of a member that we last heard from, or zero, and when.

@@ -9,23 +9,35 @@ import (
 
 // L1: the log is the master lease.
 //
-// A master's lease runs for M from the moment it proposed its newest committed
-// entry. Every successor holds that entry, and cannot have received it before
-// it was proposed. So a successor that waits M, plus drift, from when it last
+// A master's lease runs for a length M from the moment it proposed its newest
+// committed entry. Every successor holds that entry, and cannot have received it
+// before it was proposed. So a successor that waits M, plus drift, from when it last
 // received any entry (or started, and so forgot when) has outlasted every
 // lease there is. Nothing here depends on how votes are given, so restarts,
 // forced elections and membership changes cannot break it.
 //
-// Replicas may be configured with different M, so the log says how long a
-// lease may be. A master takes no more than the committed length, and lowers
-// that only once its own wait is over: until then a predecessor's longer lease
-// may still run, and its own successor must know.
+// What matters for an answer is that the lease covers the moment at which it was
+// made. The master may learn that later, when an entry commits, and send the answer
+// then. So a lapsed lease costs only time, and M can be short.
+//
+// M follows the time that commits take, and the log declares it. An entry earns
+// the length declared by it or before it. A master lowers the length only once its
+// own wait is over: until then a predecessor's longer lease may still run, and its
+// own successor must know.
 
-// maxLease bounds the lease length that a log may declare.
-const maxLease = time.Minute
+const (
+	// maxLease bounds the lease length that a log may declare.
+	maxLease = time.Minute
 
-// maxRenewals is how many entries may be in flight before renewing is pointless.
-const maxRenewals = 16
+	// The length is leasePerCommit times the quickest commit of the last fitEvery, but
+	// at most longestFit. A stall does not lengthen it, and a slow network or disk does.
+	leasePerCommit = 4
+	fitEvery       = time.Second
+	longestFit     = time.Second
+
+	// maxRenewals is how many entries may be in flight before renewing is pointless.
+	maxRenewals = 64
+)
 
 // Mastership says whether a replica may act as master.
 type Mastership struct {
@@ -37,25 +49,24 @@ type Mastership struct {
 	// it stays so until the replica leaves office, for good in that term.
 	Serving bool
 
-	// Until is when the lease ends unless it is renewed; zero if not Serving. A
-	// Serving master's lease may lapse and resume. Check it after reading an answer.
+	// Until is when the lease ends unless it is renewed; zero if not Serving.
+	// No later master has served, or will, before then. It may be in the past.
 	Until clock.Instant
 
-	// Note is what the previous master passed to HandOver, if this one is Serving
-	// and follows it directly. Otherwise it is empty.
+	// Note is what the previous master passed to HandOver or Resign, if this one is
+	// Serving and follows it directly. Otherwise it is empty.
 	Note []byte
 }
 
-// Holds reports whether the lease is valid at now.
-func (m Mastership) Holds(now clock.Instant) bool { return now < m.Until }
+// Holds reports whether the lease covers an instant, which may be past.
+func (m Mastership) Holds(at clock.Instant) bool { return at < m.Until }
 
 // Mastership returns this replica's claim to be master. It is cheap.
 func (n *Node) Mastership(now clock.Instant) Mastership {
 	if !n.serving(now) {
 		return Mastership{Term: n.term}
 	}
-	l := &n.master.lease
-	return Mastership{Term: n.term, Serving: true, Until: l.until, Note: l.note}
+	return Mastership{Term: n.term, Serving: true, Until: n.master.lease.until, Note: n.master.predecessor.note}
 }
 
 func (n *Node) serving(now clock.Instant) bool {
@@ -66,30 +77,90 @@ func (n *Node) serving(now clock.Instant) bool {
 type lease struct {
 	from     clock.Instant // when the wait ends; Never until the term's first entry is applied
 	until    clock.Instant
-	declared time.Duration   // the length at the end of our log
-	proposed []clock.Instant // when each entry not yet applied was proposed
-	latest   clock.Instant   // when the newest entry was
-	note     []byte
+	declared time.Duration // the length at the end of our log; zero until the first entry is applied
+	proposed []proposal    // each entry not yet applied, oldest first
+	latest   proposal      // the newest entry, applied or not
+
+	wanted   time.Duration // the length to declare
+	quickest time.Duration // of the commits since wanted was set; zero if there was none
+	fitAt    clock.Instant // when to set it again
 }
 
+// A proposal is when an entry was proposed, and how far its commit will take the lease.
+type proposal struct{ at, earns clock.Instant }
+
 func (l *lease) propose(now clock.Instant) {
-	l.proposed = append(l.proposed, now)
-	l.latest = now
+	l.latest = proposal{at: now, earns: now.Add(l.declared)}
+	l.proposed = append(l.proposed, l.latest)
+}
+
+// oldestWait returns for how long the oldest entry in flight has been so.
+func (l *lease) oldestWait(now clock.Instant) time.Duration {
+	if len(l.proposed) == 0 {
+		return 0
+	}
+	return now.Sub(l.proposed[0].at)
+}
+
+// declare notes that the newest entry has declared a length. A successor that holds
+// that entry waits only so long, so nothing before it may earn more.
+func (l *lease) declare(length time.Duration) {
+	l.declared, l.latest.earns = length, l.latest.at.Add(length)
+	l.until = min(l.until, l.latest.earns)
+	for i := range l.proposed {
+		l.proposed[i].earns = min(l.proposed[i].earns, l.latest.earns)
+	}
+	l.proposed[len(l.proposed)-1] = l.latest
+}
+
+// begin takes the length that the term has inherited, once its first entry is applied.
+func (l *lease) begin(now, from clock.Instant, inherited, least time.Duration) {
+	l.from, l.declared = from, inherited
+	l.wanted, l.fitAt = max(inherited, least), now.Add(fitEvery)
+	for i, p := range l.proposed {
+		l.proposed[i].earns = p.at.Add(inherited)
+	}
+	l.latest = l.proposed[len(l.proposed)-1]
+}
+
+// extend counts the commit of the oldest entry in flight.
+func (l *lease) extend(now clock.Instant, least time.Duration) {
+	p := l.proposed[0]
+	l.proposed = l.proposed[1:]
+	l.until = max(l.until, p.earns)
+	if took := max(now.Sub(p.at), 1); l.quickest == 0 || took < l.quickest {
+		l.quickest = took
+	}
+	if now >= l.fitAt {
+		l.wanted = max(least, min(leasePerCommit*l.quickest, longestFit))
+		l.quickest, l.fitAt = 0, now.Add(fitEvery)
+	}
 }
 
 // extendLease counts an entry of the master's own, which took it from one
 // position to the next.
-func (n *Node) extendLease(before, at Position) {
+func (n *Node) extendLease(now clock.Instant, before, at Position) {
 	l := &n.master.lease
 	if before.Term != at.Term {
-		l.declared, l.note = before.lease.length, before.lease.note
-		l.from = n.received.Add(clock.PlusDrift(before.lease.length))
-		if before.lease.released {
-			l.from = 0
+		from := n.received.Add(clock.PlusDrift(before.lease.length))
+		if n.master.predecessor.released {
+			from = 0
 		}
+		l.begin(now, from, before.lease.length, n.cfg.Lease)
 	}
-	l.until = max(l.until, l.proposed[0].Add(min(n.cfg.lease(), at.lease.length)))
-	l.proposed = l.proposed[1:]
+	l.extend(now, n.cfg.Lease)
+}
+
+// Cover makes sure that the lease will cover an answer made at madeAt, and that it
+// does not lapse if more follow soon. It proposes an entry unless one has been lately.
+// Call it again until the lease does cover the answer, since the log may be too busy.
+func (n *Node) Cover(now, madeAt clock.Instant) {
+	if !n.serving(now) {
+		return
+	}
+	if l := &n.master.lease; madeAt.Add(l.declared/2) >= l.latest.earns {
+		n.proposeLease(now, l.wanted)
+	}
 }
 
 // renewLease proposes an entry if the master has been idle, or if the log
@@ -99,12 +170,18 @@ func (n *Node) renewLease(now clock.Instant) {
 	if l.from == clock.Never || n.master.handover != nil {
 		return
 	}
-	length := n.cfg.lease()
+	length := l.wanted
 	if now < l.from {
 		length = max(length, l.declared)
 	}
-	idle := now.Sub(l.latest) >= n.cfg.lease()/4 && len(l.proposed) < maxRenewals
-	if (idle || length != l.declared) && n.propose(now, tagLease, pb.Encode(leaseTerms{length: length}.proto())) {
-		l.declared = length
+	if length != l.declared || now.Sub(l.latest.at) >= max(length/4, n.cfg.idleCommit()) {
+		n.proposeLease(now, length)
+	}
+}
+
+func (n *Node) proposeLease(now clock.Instant, length time.Duration) {
+	l := &n.master.lease
+	if len(l.proposed) < maxRenewals && n.propose(now, tagLease, pb.Encode(leaseTerms{length: length}.proto())) {
+		l.declare(length)
 	}
 }

@@ -177,3 +177,58 @@ func TestLateInvitationDoesNotDisturbTheNextMaster(t *testing.T) {
 	c.deliver((*invitation)[0])
 	c.never("the master was disturbed", func() bool { return !next.holdsLease() })
 }
+
+// slowCommits makes the master's lease grow to its longest, and returns once commits are quick again.
+func (c *cell) slowCommits(master *replica) {
+	for _, r := range c.replicas {
+		r.syncTime = timeout
+	}
+	c.await("the lease grows", func() bool { return master.store.at.lease.length == longestFit })
+	for _, r := range c.replicas {
+		r.syncTime = 2 * time.Millisecond
+	}
+}
+
+// The master lowers the length while it has a long lease, and an entry in flight that
+// would earn another. Its successor finds only the short length, and waits only for that.
+func TestLoweringTheLengthCutsTheLeaseShort(t *testing.T) {
+	c := newCell(t, 1, 5)
+	for _, r := range c.replicas {
+		r.cfg.Lease = DefaultLease
+	}
+	c.start(c.replicas...)
+	master := c.settle()
+	rival := c.except(master)[0]
+	c.slowCommits(master)
+	c.await("a quick commit is seen", func() bool { return master.node.master.lease.quickest < DefaultLease })
+
+	acks := c.hold(func(m *pb.PeerMessage) bool { return m.To == master.name && m.Kind == pb.PeerMessage_APPEND_REPLY })
+	master.propose()
+	master.node.master.lease.wanted = DefaultLease
+	c.run(20 * time.Millisecond)
+	c.split(master)
+	c.intercept = nil
+	c.deliver(*acks...)
+	rival.forceElection()
+	if !c.within(timeout/3, rival.holdsLease) {
+		c.fail("the successor waited for the long lease")
+	}
+}
+
+func TestResignationHoldsOnlyForTheNextTerm(t *testing.T) {
+	c, first, rest := servingCell(t, 5)
+	second, third := rest[0], rest[1]
+	c.check(first.node.HandOver(first.clock(), second.name, []byte("for the second")))
+	c.await("the third hears of it", func() bool { return third.node.following.resigned })
+	heard := third.node.following
+	c.await("the second serves", second.holdsLease)
+	c.write(second, 1)
+	c.split(second)
+	c.run(5 * time.Millisecond)
+	third.node.following = heard // as if the second's entries had come by way of a snapshot
+	third.forceElection()
+	c.await("the third serves", third.holdsLease)
+	if note := third.node.Mastership(third.clock()).Note; note != nil {
+		c.fail("the third has the note %q", note)
+	}
+}

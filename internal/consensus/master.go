@@ -3,7 +3,6 @@ package consensus
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -21,7 +20,9 @@ type master struct {
 	lease     lease
 	handover  *handover // non-nil once the lease is given up
 	beatAt    clock.Instant
-	diskDebt  time.Duration // how much longer our disk has lagged than kept up
+
+	predecessor         departure // how the last master went; released only if its term came just before ours
+	slowLog, stuckStore strain
 }
 
 // A follower is what the master knows of another member.
@@ -35,6 +36,8 @@ type follower struct {
 	fed   clock.Instant // when it was last sent entries
 	match uint64        // the last entry that this run has acknowledged
 	catchUp
+
+	complains, backlogged bool // as of its last reply to a heartbeat
 }
 
 func (f *follower) peer() peer { return peer{f.name, f.id, f.run} }
@@ -45,11 +48,12 @@ func (n *Node) takeOffice(now clock.Instant) {
 	// the entry with which raft has opened the term.
 	first := n.tail.last() + 1
 	n.master = &master{term: n.term, last: first, changed: first, round: 1, followers: map[string]*follower{}}
+	n.master.predecessor = n.following.departureBefore(n.term)
 	n.master.lease.from = clock.Never
 	n.master.lease.propose(now)
 	n.election, n.fruitless, n.waiting = nil, 0, ""
 	n.following = following{name: n.cfg.Name, term: n.term}
-	n.notice("elected master of term %d", n.term)
+	n.notice("elected master of term %d: %s", n.term, n.master.predecessor.reason)
 	n.trackMembers(now)
 	n.admitRuns(now)
 }
@@ -97,14 +101,12 @@ func (n *Node) lead(now clock.Instant, elapsed time.Duration) {
 	n.admitRuns(now)
 	n.requestSnapshots(now)
 	n.promoteLearner(now)
-	switch {
-	case n.overdue(now, n.supportedUntil(now)):
-		n.leaveOffice(now, nil, "too few proven replicas answer")
-	case n.master.handover != nil:
-		n.finishHandover(now)
-	case n.diskIsSlow(now, elapsed):
-		n.abdicate(now, "this replica's disk is far slower than the others'")
+	n.watchDisk(now, elapsed)
+	if n.overdue(now, n.supportedUntil(now)) {
+		n.leaveOffice(now, nil, departure{reason: "too few proven replicas answered it"})
+		return
 	}
+	n.finishHandover(now)
 }
 
 // needless reports whether a message is an empty append to a follower that was
@@ -140,6 +142,9 @@ func (n *Node) hearFollower(now clock.Instant, msg *pb.PeerMessage) {
 	f.heard = now
 	if msg.Round >= f.echo {
 		f.claim, f.echo = claimOf(msg), msg.Round
+	}
+	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
+		f.complains, f.backlogged = msg.Complaint, msg.Backlogged
 	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)
@@ -187,17 +192,18 @@ func (n *Node) answers(now clock.Instant, f *follower) bool {
 // followers stay loyal to a master that they hear, even if it cannot hear them.
 func (n *Node) supportedUntil(now clock.Instant) clock.Instant {
 	var until clock.Instant
+	patience := n.cfg.solitude() + n.roundTrip
 	consider := func(since clock.Instant) {
 		prospect := func(m Member) support {
 			switch f := n.master.followers[m.Name]; {
 			case f != nil && f.heard < since:
 				return absent
 			case f != nil && f.run == 0:
-				return sure // it has an election timeout in which to say otherwise
+				return sure // it has some time in which to say otherwise
 			}
 			return n.weighRun(m)
 		}
-		if deadline := since.Add(n.cfg.ElectionTimeout); deadline > until && n.electorate.quorum(prospect) {
+		if deadline := since.Add(patience); deadline > until && n.electorate.quorum(prospect) {
 			until = deadline
 		}
 	}
@@ -206,31 +212,4 @@ func (n *Node) supportedUntil(now clock.Instant) clock.Instant {
 		consider(f.heard)
 	}
 	return until
-}
-
-// diskIsSlow reports whether our disk is stuck, or lags more often than not.
-// There is no hurry, since commits go on without it.
-func (n *Node) diskIsSlow(now clock.Instant, elapsed time.Duration) bool {
-	if n.writes.lag(now, n.commit) <= n.cfg.hiccup() {
-		elapsed = -elapsed
-	}
-	n.master.diskDebt = max(0, n.master.diskDebt+elapsed)
-	return n.master.diskDebt > 3*n.cfg.ElectionTimeout
-}
-
-// leaveOffice makes the master a follower in the same term, and asks successor,
-// if there is one, to campaign.
-func (n *Node) leaveOffice(now clock.Instant, successor *follower, why string) {
-	n.notice("leaving office: %s", why)
-	n.drain(now)
-	if successor != nil {
-		n.send(n.message(pb.PeerMessage_SUCCEED, successor.peer(), n.term))
-	}
-	// Raft has no call for this, so we give it a second voter who never answers.
-	// Its first check of the quorum forgets who has been active, and the second fails.
-	n.changeRaft(raftpb.ConfChangeAddNode, nobody)
-	defer n.changeRaft(raftpb.ConfChangeRemoveNode, nobody)
-	for range 2 {
-		n.step(now, &raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-	}
 }

@@ -87,6 +87,9 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	case msg.Term == n.following.term:
 		msg.Round = n.following.round
 	}
+	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
+		msg.Complaint, msg.Backlogged = n.complains(), n.backlogged()
+	}
 	return msg
 }
 

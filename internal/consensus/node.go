@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +51,13 @@ type Node struct {
 	fruitless int    // votes cast since a master was last known
 	waiting   string // why the last campaign failed
 
+	detector  detector
+	paths     paths
+	pinged    clock.Instant
+	roundTrip time.Duration // to a majority, when pings were last sent; zero if not known
+	judge     judge
+
+	deferred   *pb.PeerMessage // the last pre-vote that we ignored out of loyalty, since we last heard the master
 	campaignAt clock.Instant
 	yielded    bool          // campaignAt has been put off for another candidate
 	ticked     clock.Instant // the last Tick
@@ -67,23 +76,75 @@ type following struct {
 	term  uint64
 	round uint64 // the highest seen in term
 	heard clock.Instant
+
+	hungUp    bool // its connections have closed since it was heard
+	resigned  bool // it has left office, and nothing more from it is heeded
+	departure departure
 }
 
-// Tick lets time pass. Call it every 5 to 10 ms; it may be late by any amount.
-func (n *Node) Tick(now clock.Instant) {
-	if now.Sub(n.ticked) > n.cfg.hiccup() {
-		n.alertAt = now.Add(n.cfg.hiccup())
+// departureBefore says what became of this master, to the winner of a later term.
+func (f following) departureBefore(term uint64) departure {
+	switch {
+	case f.name == "":
+		return departure{reason: "the cell had no master"}
+	case f.resigned:
+		d := departure{reason: f.name + " resigned because " + cmp.Or(f.departure.reason, "it was asked to")}
+		if f.departure.released && term == f.term+1 {
+			d.released, d.note = true, f.departure.note
+		}
+		return d
+	case f.hungUp:
+		return departure{reason: f.name + "'s connection closed"}
 	}
+	return departure{reason: f.name + " fell silent"}
+}
+
+// Tick lets time pass. Call it every 5 to 10 ms, and at the Deadline; it may be late by any amount.
+func (n *Node) Tick(now clock.Instant) {
 	elapsed := min(now.Sub(n.ticked), n.cfg.hiccup())
+	if elapsed > n.cfg.heartbeat() {
+		n.alertAt = now.Add(elapsed)
+	}
 	n.ticked = now
+	n.ping(now)
 	switch {
 	case n.master != nil:
 		n.lead(now, elapsed)
 	case n.founding():
 		n.introduce(now)
-	case n.overdue(now, n.campaignAt):
-		n.campaign(now, false)
+	default:
+		n.reconsiderCandidate(now)
+		if n.overdue(now, n.campaignAt) {
+			n.campaign(now, false)
+		}
 	}
+}
+
+// Deadline returns the next moment at which a millisecond's delay would prolong a
+// failover: that of a campaign, or the end of a new master's wait.
+func (n *Node) Deadline() clock.Instant {
+	switch {
+	case n.master == nil:
+		return max(n.campaignAt, n.actAt)
+	case n.master.lease.from > n.ticked:
+		return n.master.lease.from
+	}
+	return clock.Never
+}
+
+// Disconnected says that the last connection from a run of another replica has closed. If that is
+// the master, it has probably died, and there is no need to wait for a timeout.
+// If it has not, the others still hear it, and will not vote.
+func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
+	f := &n.following
+	if n.master != nil || f.term != n.term || f.name != name || f.run != run || f.resigned {
+		return
+	}
+	f.hungUp = true
+	if n.election == nil {
+		n.campaignInTurn(now, 0)
+	}
+	n.reconsiderCandidate(now)
 }
 
 // overdue reports whether to act on a deadline for hearing from others. After
@@ -108,7 +169,16 @@ func (n *Node) overdue(now, deadline clock.Instant) bool {
 // entries. One that is malformed or meant for another is dropped. L1 needs now
 // to have been read after the message arrived.
 func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
-	if !n.wellFormed(msg) || !n.screen(now, msg) {
+	switch {
+	case msg.GetKind() == pb.PeerMessage_PING:
+		if pong := Pong(msg, n.identity.cell); pong != nil && msg.To == n.cfg.Name {
+			n.send(pong)
+		}
+		return
+	case msg.GetKind() == pb.PeerMessage_PONG:
+		n.hearPong(now, msg)
+		return
+	case !n.wellFormed(msg) || !n.screen(now, msg):
 		return
 	}
 	switch msg.Kind {
@@ -124,20 +194,30 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		n.confirmVote(msg)
 	case pb.PeerMessage_CONFIRM_REPLY:
 		n.countConfirmation(now, msg)
-	case pb.PeerMessage_SUCCEED:
-		n.succeed(now, msg)
+	case pb.PeerMessage_SUCCEED, pb.PeerMessage_RESIGN:
+		n.hearResignation(now, msg)
 	case pb.PeerMessage_INTRODUCE:
 		n.answerFounder(now, msg)
 	case pb.PeerMessage_INTRODUCE_REPLY:
 		n.hearFounder(now, msg)
 	case pb.PeerMessage_REFUSAL:
 		n.noteDispute(now, msg.From, msg.Reason, msg.HasMaster)
-	case pb.PeerMessage_UNSPECIFIED:
+	case pb.PeerMessage_UNSPECIFIED, pb.PeerMessage_PING, pb.PeerMessage_PONG:
 	}
 }
 
 // follow takes in an append or a heartbeat.
 func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
+	f := n.following
+	if msg.Term == f.term && f.resigned && msg.Term == n.term {
+		return // it was overtaken by the resignation, and would call off our campaign
+	}
+	if msg.Repeated {
+		if msg.Term == n.term && msg.Term == f.term && n.master == nil {
+			n.hearMaster(now, msg)
+		}
+		return
+	}
 	m := toRaft(msg)
 	err := checkAppend(m)
 	if errors.Is(err, ErrUnknownEntry) && msg.Term >= n.term {
@@ -182,11 +262,12 @@ func (n *Node) answer(now clock.Instant, request *pb.PeerMessage, m *raftpb.Mess
 
 func (n *Node) hearMaster(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Term != n.following.term {
-		n.following = following{name: msg.From, run: msg.FromRun, term: msg.Term}
+		n.following = following{name: msg.From, run: msg.FromRun, term: msg.Term, heard: now}
 	}
-	n.following.heard = now
-	n.fruitless, n.waiting = 0, ""
-	n.awaitMaster(now)
+	n.detector.observe(now, now.Sub(n.following.heard))
+	n.following.heard, n.following.hungUp = now, false
+	n.fruitless, n.waiting, n.deferred = 0, "", nil
+	n.campaignInTurn(now, n.detector.timeout(now))
 }
 
 // step hands raft a message.

@@ -71,17 +71,14 @@ type leaseTerms struct {
 	// No lease that rests on this entry or an earlier one runs for longer than
 	// length after this entry was proposed.
 	length time.Duration
-	// released means that with this very entry the master gave its lease up.
-	released bool
-	note     []byte
 }
 
 func (t leaseTerms) proto() *pb.PeerLease {
-	return &pb.PeerLease{Nanos: int64(t.length), Released: t.released, Note: t.note}
+	return &pb.PeerLease{Nanos: int64(t.length)}
 }
 
 func leaseTermsFrom(m *pb.PeerLease) (leaseTerms, error) {
-	t := leaseTerms{length: time.Duration(m.GetNanos()), released: m.GetReleased(), note: m.GetNote()}
+	t := leaseTerms{length: time.Duration(m.GetNanos())}
 	if t.length < 0 || t.length > maxLease {
 		return leaseTerms{}, fmt.Errorf("master lease of %v is out of range", t.length)
 	}

@@ -112,7 +112,7 @@ func (n *Node) applyEntry(now clock.Instant, e *raftpb.Entry) {
 	n.position = at
 	n.out.Committed = append(n.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data, members: at.members})
 	if n.master != nil && at.Term == n.master.term {
-		n.extendLease(before, at)
+		n.extendLease(now, before, at)
 	}
 	if changesMembers(e) {
 		n.adoptMembers(now)

@@ -114,7 +114,7 @@ func (n *Node) adoptMembers(now clock.Instant) {
 	switch {
 	case n.master == nil:
 	case !n.electorate.isVoter(n.identity.member):
-		n.leaveOffice(now, n.successor(now, ""), "this replica has been removed from the cell")
+		n.leaveOffice(now, n.successor(now, ""), departure{reason: "it has been removed from the cell"})
 	default:
 		n.trackMembers(now)
 		n.advanceCommit(now) // the old membership is no longer needed

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -23,6 +25,7 @@ type replica struct {
 	lostLogs []tail // while it is bad, what it had each time that it forgot
 	foreign  bool   // it belongs to another cell
 	retired  bool   // it is never started again
+	repeats  bool   // it sends its last heartbeats again at every tick
 	noFlush  bool   // the store is never flushed
 
 	// These are lost in a crash.
@@ -36,7 +39,8 @@ type replica struct {
 	tickAt  time.Duration
 	wakeAt  time.Duration // it is paused until then
 	more    bool
-	owed    uint64 // what had been revealed when it started
+	beats   map[string]*pb.PeerMessage // the last to each follower
+	owed    uint64                     // what had been revealed when it started
 }
 
 type store struct {
@@ -99,11 +103,13 @@ func (r *replica) start() {
 	r.note("%s starts", r.name)
 	disk, cfg := r.disk.log, r.cfg
 	cfg.Name, cfg.Seed, cfg.ElectionTimeout = r.as, r.rand.Uint64(), cmp.Or(cfg.ElectionTimeout, timeout)
+	cfg.Lease = cmp.Or(cfg.Lease, cfg.ElectionTimeout*19/20) // long, so that leases would overlap if they could
 	var err error
 	disk.Position, err = ParsePosition(r.disk.store.at.Marshal())
 	r.check(err)
 	r.node, err = New(cfg, disk, r.clock())
 	r.check(err)
+	r.beats = map[string]*pb.PeerMessage{}
 	r.store, r.more, r.owed = r.disk.store, true, r.revealed
 }
 
@@ -143,9 +149,13 @@ func (r *replica) work() {
 	if r.node == nil || r.now < r.wakeAt {
 		return
 	}
-	if r.now >= r.tickAt {
+	if r.now >= r.tickAt || r.repeats && r.clock() >= r.node.Deadline() {
+		r.repeatHeartbeats()
 		r.tickAt = r.now + 5*time.Millisecond + r.upTo(5*time.Millisecond)
 		r.node.Tick(r.clock())
+		if reason := r.node.Sickness(r.clock()); reason != "" {
+			_ = r.node.Resign(r.clock(), reason, nil) // if nobody can take over, it goes on
+		}
 		r.more = true
 	}
 	r.workDisk()
@@ -167,6 +177,16 @@ func (r *replica) work() {
 	}
 }
 
+func (r *replica) repeatHeartbeats() {
+	for _, to := range r.replicas {
+		if beat := r.beats[to.as]; beat != nil && r.node.master != nil {
+			again := proto.CloneOf(beat)
+			again.Repeated = true
+			r.transmit(r, again)
+		}
+	}
+}
+
 func (r *replica) carryOut(rd Ready) {
 	r.more = rd.More
 	r.queue = append(r.queue, rd.Writes...)
@@ -175,6 +195,9 @@ func (r *replica) carryOut(rd Ready) {
 	}
 	for _, msg := range rd.Messages {
 		r.transmit(r, msg)
+		if r.repeats && msg.Kind == pb.PeerMessage_HEARTBEAT {
+			r.beats[msg.To] = msg
+		}
 	}
 	for _, e := range rd.Committed {
 		if !r.foreign {

@@ -58,6 +58,7 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 		durable:   disk.Position.Index,
 		received:  now,
 		ticked:    now,
+		detector:  newDetector(now, cfg.ElectionTimeout/4, cfg.ElectionTimeout),
 		disputes:  disputes{},
 		sightings: map[string]sighting{},
 		streaming: map[string]bool{},

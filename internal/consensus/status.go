@@ -54,7 +54,7 @@ func (n *Node) Status(now clock.Instant) Status {
 // knownMaster returns the name of this term's master, if it has been heard from lately.
 func (n *Node) knownMaster(now clock.Instant) string {
 	f := n.following
-	if n.master != nil || f.term == n.term && f.heard != 0 && now.Sub(f.heard) < n.cfg.ElectionTimeout {
+	if n.master != nil || f.term == n.term && f.heard != 0 && !f.resigned && now.Sub(f.heard) < n.cfg.ElectionTimeout {
 		return f.name
 	}
 	return ""
@@ -121,8 +121,8 @@ func (n *Node) masterDetail(now clock.Instant) string {
 		parts = append(parts, "handing over to "+n.master.handover.successor.name)
 	case !n.serving(now):
 		parts = append(parts, "taking office")
-	case !n.Mastership(now).Holds(now):
-		parts = append(parts, "the lease has lapsed: commits are slow")
+	case n.master.lease.oldestWait(now) > n.cfg.ElectionTimeout:
+		parts = append(parts, "commits are slow")
 	}
 	for _, f := range n.followers() {
 		if !n.answers(now, f) {

@@ -161,3 +161,8 @@ func (n *Node) askForFlush() {
 		n.out.Flush, n.flushAsked = true, n.position.Index
 	}
 }
+
+// isNoLongerThan reports whether a log that ends with the given entry is at least as up to date as this one.
+func (t *tail) isNoLongerThan(index, term uint64) bool {
+	return term > t.lastTerm() || term == t.lastTerm() && index >= t.last()
+}

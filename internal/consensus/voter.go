@@ -21,7 +21,9 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 		reply = pb.PeerMessage_PRE_VOTE_REPLY
 	}
 	switch {
-	case n.diskIsBehind(), pre && !msg.Urgent && n.loyal(now):
+	case n.diskIsBehind():
+	case pre && !msg.Urgent && n.loyal(now):
+		n.deferred = msg
 	case n.standing == lost:
 		n.send(n.reply(reply, msg, msg.Term))
 	case msg.Term <= n.term:
@@ -33,7 +35,9 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 		n.send(refusal)
 	case pre:
 		n.learnMembership(now, msg, msg.Term-1)
-		n.yield(now)
+		if n.tail.isNoLongerThan(msg.Index, msg.LogTerm) {
+			n.yield(now)
+		}
 		n.answer(now, msg, toRaft(msg))
 	default:
 		n.answer(now, msg, toRaft(msg))
@@ -45,19 +49,29 @@ func (n *Node) considerCandidate(now clock.Instant, msg *pb.PeerMessage) {
 	}
 }
 
+// reconsiderCandidate answers a candidate that noticed the master's failure a moment before we did.
+func (n *Node) reconsiderCandidate(now clock.Instant) {
+	if msg := n.deferred; msg != nil && !n.loyal(now) {
+		n.deferred = nil
+		n.considerCandidate(now, msg)
+	}
+}
+
 // yield puts our own campaign off, to let another finish. It does so only once,
 // or candidates that cannot win might for ever hold back the one that can.
 func (n *Node) yield(now clock.Instant) {
-	if until := now.Add(n.cfg.heartbeat()); until > n.campaignAt && !n.yielded {
+	if until := now.Add(n.cfg.heartbeat() + n.roundTrip); until > n.campaignAt && !n.yielded {
 		n.campaignAt, n.yielded = until, true
 	}
 }
 
 // loyal reports whether we know of a live master, and so should not help a
-// replica that merely cannot hear it.
+// replica that merely cannot hear it. Loyalty ends well before our own timeout,
+// as the two of us may have heard our last heartbeats at different times.
 func (n *Node) loyal(now clock.Instant) bool {
 	f := n.following
-	return n.master != nil || f.term == n.term && f.heard != 0 && now.Sub(f.heard) < n.cfg.loyalty()
+	alive := f.term == n.term && f.heard != 0 && !f.hungUp && !f.resigned
+	return n.master != nil || alive && now.Sub(f.heard) < n.detector.timeout(now)*2/3
 }
 
 // confirmVote tells a candidate that our vote, or our report of being lost, stands.

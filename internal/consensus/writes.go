@@ -49,12 +49,14 @@ type writeQueue struct {
 	pending []pendingWrite
 	seq     uint64 // of the newest
 	bytes   int
-	held    int // messages waiting in pending
+	held    int           // messages waiting in pending
+	took    time.Duration // how long the last entries or vote waited for the disk
 }
 
 type pendingWrite struct {
 	seq       uint64
 	bytes     int
+	queued    clock.Instant           // when it was handed out; zero unless it has entries or a vote
 	last      uint64                  // its last entry's index, or zero
 	overtaken clock.Instant           // when the master saw it committed by the others alone
 	then      func(now clock.Instant) // what to do once it is done, if anything
@@ -120,6 +122,9 @@ func (n *Node) persist(now clock.Instant, m *raftpb.Message) {
 	if w.HardState != nil || len(w.Entries) > 0 {
 		pending = n.write(w)
 	}
+	if pending != nil && !w.Install {
+		pending.queued = now
+	}
 	for _, response := range m.Responses {
 		switch {
 		case response.GetType() != raftpb.MsgStorageAppendResp:
@@ -166,6 +171,9 @@ func (n *Node) Written(now clock.Instant, w Write) {
 		q.pending = q.pending[1:]
 		q.bytes -= done.bytes
 		q.held -= len(done.promises)
+		if done.queued != 0 {
+			q.took = now.Sub(done.queued)
+		}
 		if done.then != nil {
 			done.then(now)
 		}

@@ -9,9 +9,9 @@
 //
 // change.go takes a change along that whole way, and read.go a read along its own.
 //
-// It does not know of the master lease (L1). Its caller does, and calls Tick,
-// Propose and Flush only while that lease holds: until then nothing that was
-// decided or read here is seen by anyone.
+// It does not know of the master lease (L1). Its caller does, and holds back what
+// Flush hands over until the lease covers that moment. Nothing else that is decided
+// or read here is seen by anyone, unless the log commits it.
 package master
 
 import (

@@ -28,8 +28,14 @@ var errPending = errors.New("the change has begun: it is complete when the repli
 
 var errUncommitted = errors.New("the eviction is on its way to the log")
 
-// Administer answers an operator's request, other than for a backup.
-func (n *Node) Administer(now clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
+// Administer answers an operator's request, other than for a backup, that came at askedAt.
+// It returns nil, and does nothing, until the master lease covers that moment: call it again.
+func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
+	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
+	if n.serving(now) && !leaves && !r.Vouch && !n.consensus.Mastership(now).Holds(askedAt) {
+		n.consensus.Cover(now, askedAt)
+		return nil
+	}
 	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
 	switch err := n.administer(now, r); {
 	case err == nil:

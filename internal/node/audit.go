@@ -70,6 +70,9 @@ func (n *Node) hearDigest(now clock.Instant, from string, d *pb.PeerDigest) {
 		return
 	}
 	record := n.audits.at(d.Index)
+	if proto.Equal(record.digests[from], d) {
+		return // a repeat must not raise again a doubt that later audits have ended
+	}
 	record.digests[from] = d
 	n.judge(now, record)
 }
@@ -142,7 +145,7 @@ func (n *Node) repeatDigests(now clock.Instant) {
 func (n *Node) yieldIfInDoubt(now clock.Instant) {
 	if n.master == nil || !n.audits.inDoubt() {
 		n.audits.yieldAt = now.Add(cmp.Or(n.cfg.Consensus.ElectionTimeout, consensus.DefaultElectionTimeout))
-	} else if now >= n.audits.yieldAt && n.consensus.HandOver(now, "", nil) == nil {
-		n.out.Notice("handing over: " + n.audits.describeDoubt())
+	} else if now >= n.audits.yieldAt {
+		_ = n.consensus.Resign(now, "its state was in doubt after an audit", nil) // if nobody can take over, the audits go on
 	}
 }

@@ -98,8 +98,11 @@ func TestDoubtEndsByLaterAudits(t *testing.T) {
 	if c.server() == nil {
 		t.Error("all three are up and two agree, but nobody serves")
 	}
-	if detail := right.node.Status(c.now).Detail; strings.Contains(detail, "in doubt") {
-		t.Errorf("%s still says: %s", right.name, detail)
+	for range 100 { // the damaged replica goes on repeating its old digests
+		c.run(10 * time.Millisecond)
+		if detail := right.node.Status(c.now).Detail; strings.Contains(detail, "in doubt") {
+			t.Fatalf("%s still says: %s", right.name, detail)
+		}
 	}
 }
 

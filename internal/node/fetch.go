@@ -30,8 +30,7 @@ type Fetch struct {
 }
 
 type fetches struct {
-	reading   []*Fetch // oldest first
-	patientTo clock.Instant
+	reading []*Fetch // oldest first
 
 	scrubbing *Fetch // nil between steps
 	scrubAt   clock.Instant
@@ -83,15 +82,12 @@ func (n *Node) Fetched(now clock.Instant, f *Fetch) {
 	}
 }
 
-// yieldIfStuck hands over if the store does not answer. Consensus sees only a disk that will not write.
-func (n *Node) yieldIfStuck(now clock.Instant) {
-	f := &n.fetches
+// storeSickness says why to resign if the store does not answer. Consensus sees only a disk that will not write.
+func (n *Node) storeSickness(now clock.Instant) string {
 	patience := fetchPatience * cmp.Or(n.cfg.Consensus.ElectionTimeout, consensus.DefaultElectionTimeout)
-	if len(f.reading) == 0 || now < max(f.reading[0].began.Add(patience), f.patientTo) {
-		return
+	reading := n.fetches.reading
+	if len(reading) == 0 || now.Sub(reading[0].began) < patience {
+		return ""
 	}
-	f.patientTo = now.Add(patience)
-	if n.HandOver(now, "") == nil { // if nobody can take over, we serve what we can
-		n.out.Notice(fmt.Sprintf("handing over: a read of the store has taken %v", now.Sub(f.reading[0].began).Round(time.Millisecond)))
-	}
+	return fmt.Sprintf("a read of its store has taken %v", now.Sub(reading[0].began).Round(time.Millisecond))
 }

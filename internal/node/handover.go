@@ -44,5 +44,7 @@ func (n *Node) HandOver(now clock.Instant, to string) error {
 	if to == n.cfg.Consensus.Name {
 		return nil
 	}
-	return n.consensus.HandOver(now, to, pb.Encode(n.master.Bequest(now)))
+	return n.consensus.HandOver(now, to, n.noteForSuccessor(now))
 }
+
+func (n *Node) noteForSuccessor(now clock.Instant) []byte { return pb.Encode(n.master.Bequest(now)) }

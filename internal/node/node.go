@@ -74,6 +74,8 @@ type Node struct {
 	consensus *consensus.Node
 	state     *state.State
 	master    *master.Master // nil unless in office
+	outbox    outbox         // empty unless in office
+	resignAt  clock.Instant  // it does not try to resign before then
 	waits     master.Waits
 	ticked    bool // since the last Settle
 
@@ -120,6 +122,13 @@ func (n *Node) Tick(now clock.Instant) {
 	n.ticked = true
 }
 
+// Disconnected says that the last connection from a run of another replica has closed.
+func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
+	if n.halted == nil {
+		n.consensus.Disconnected(now, name, run)
+	}
+}
+
 // FromPeer takes a message from another replica.
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
@@ -140,18 +149,22 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 		n.report(now)
 		return false
 	}
-	n.yieldIfStuck(now)
+	if now >= n.consensus.Deadline() {
+		n.consensus.Tick(now)
+	}
+	if n.ticked {
+		n.resignIfSick(now)
+	}
 	n.yieldIfInDoubt(now)
 	n.leaveOfficeIfDeposed(now)
 	n.propose(now)
 	more = n.advance(now)
 	n.takeOffice(now)
-	if n.propose(now) { // what the entries just applied have made room for
-		more = n.advance(now) || more
-	}
+	n.propose(now) // what the entries just applied have made room for
 	n.report(now)
-	if n.serving(now) {
-		more = n.master.Flush(n.out.ToProxy) || more
+	more = n.answer(now) || more
+	if n.master != nil {
+		more = n.advance(now) || more
 	}
 	n.ticked = false
 	n.fetch(now)
@@ -163,31 +176,26 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 // Deadline returns when Settle is next needed, if that may be before the next Tick.
 func (n *Node) Deadline() clock.Instant {
 	if n.master == nil {
-		return clock.Never
+		return n.consensus.Deadline()
 	}
 	return n.master.ProposeAt()
 }
 
-// propose gives the log the master's work, and reports whether there was any.
-func (n *Node) propose(now clock.Instant) (proposed bool) {
-	if !n.holdsLease(now) {
-		return false
+// propose gives the log the master's work.
+func (n *Node) propose(now clock.Instant) {
+	if !n.inOffice(now) {
+		return
 	}
-	appendToLog := func(data []byte) bool {
-		ok := n.consensus.Propose(now, data)
-		proposed = proposed || ok
-		return ok
-	}
+	appendToLog := func(data []byte) bool { return n.consensus.Propose(now, data) }
 	if n.audits.inDoubt() {
 		n.master.ProposeAudit(now, appendToLog)
-		return proposed
+		return
 	}
 	if n.ticked {
 		n.ticked = false
 		n.master.Tick(now)
 	}
 	n.master.Propose(now, appendToLog)
-	return proposed
 }
 
 // advance does what consensus asks.

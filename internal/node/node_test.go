@@ -21,6 +21,7 @@ type cell struct {
 	t        *testing.T
 	now      clock.Instant
 	replicas []*replica
+	syncTime time.Duration // what a Write takes, beyond that millisecond
 	// network, if set, returns what arrives in place of a message, or nil to lose it.
 	network func(*pb.PeerMessage) *pb.PeerMessage
 }
@@ -112,6 +113,7 @@ func (r *replica) answersKeepAlive(epoch uint64) bool {
 	before := r.answers
 	r.node.FromProxy(r.now, link, &pb.Uplink{Epoch: epoch, KeepAlives: &pb.KeepAlives{Sessions: []uint64{1}, Stamps: []int64{1}}})
 	r.node.Settle(r.now)
+	r.run(10 * time.Millisecond) // long enough to renew the lease
 	return r.answers > before
 }
 
@@ -126,6 +128,15 @@ func (r *replica) ToPeer(m *pb.PeerMessage) {
 	to.inbox = append(to.inbox, func() { to.node.FromPeer(r.now, m) })
 }
 
+// administer runs the cell until an operator's request is answered.
+func (r *replica) administer(request *pb.AdminRequest) *pb.AdminReply {
+	for askedAt := r.now; ; r.run(time.Millisecond) {
+		if reply := r.node.Administer(r.now, askedAt, request); reply != nil {
+			return reply
+		}
+	}
+}
+
 func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
 	if d.Epoch != 0 {
 		r.answers++
@@ -138,7 +149,16 @@ func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
 }
 
 func (r *replica) Write(w consensus.Write) {
-	r.inbox = append(r.inbox, func() { r.node.Written(r.now, w) })
+	due := r.now.Add(r.syncTime)
+	var finish func()
+	finish = func() {
+		if r.now < due {
+			r.inbox = append(r.inbox, finish)
+			return
+		}
+		r.node.Written(r.now, w)
+	}
+	r.inbox = append(r.inbox, finish)
 }
 
 func (r *replica) Save(s node.Save) {
@@ -178,5 +198,59 @@ func TestMasterThatWakesPastItsLeaseSaysNothing(t *testing.T) {
 	successor := c.awaitMaster()
 	if old.answersKeepAlive(epoch) {
 		t.Errorf("%s answers as master, though %s has taken over", old.name, successor.name)
+	}
+}
+
+// The master's answer is held while it cannot commit, and it is deposed meanwhile. The
+// acknowledgements of its earlier entries then arrive, which must not let the answer out.
+func TestEarlierCommitDoesNotLetAnAnswerOut(t *testing.T) {
+	c := newCell(t)
+	old := c.awaitMaster()
+	c.run(time.Second)
+	var late []*pb.PeerMessage
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.To == old.name && m.Kind == pb.PeerMessage_APPEND_REPLY && m.Term == old.node.Vitals(c.now).Term {
+			late = append(late, m)
+		}
+		if m.To == old.name {
+			return nil
+		}
+		return m
+	}
+	c.run(consensus.DefaultElectionTimeout)
+	old.paused = true
+	c.awaitMaster()
+
+	applied := old.node.Status(c.now).Applied
+	old.answersKeepAlive(old.epoch())
+	for _, m := range late {
+		old.node.FromPeer(c.now, m)
+	}
+	old.node.Settle(c.now)
+	if old.node.Status(c.now).Applied == applied || old.epoch() == 0 {
+		t.Fatal("the old master was to commit its earlier entries, and stay in office")
+	}
+	if old.answers > 0 {
+		t.Error("it answered after its successor had taken over")
+	}
+}
+
+func TestLapsedLeaseCostsOnlyTime(t *testing.T) {
+	c := newCell(t)
+	m := c.awaitMaster()
+	c.run(time.Second)
+	epoch := m.epoch()
+	c.syncTime = 300 * time.Millisecond // far longer than the lease
+	c.run(100 * time.Millisecond)
+	if m.answersKeepAlive(epoch) {
+		t.Fatal("the lease was to have lapsed")
+	}
+	c.run(c.syncTime)
+	if m.answers == 0 || m.epoch() != epoch {
+		t.Fatal("the answer did not follow the next commit")
+	}
+	c.run(3 * time.Second)
+	if !m.answersKeepAlive(epoch) {
+		t.Error("the lease has not grown to fit the commits")
 	}
 }

@@ -33,6 +33,7 @@ func (n *Node) LinkUp(now clock.Instant, link master.LinkID) {
 func (n *Node) LinkDown(link master.LinkID) {
 	n.proxies = slices.DeleteFunc(n.proxies, func(p *proxy) bool { return p.link == link })
 	n.rosterAt = 0
+	n.outbox.forget(link)
 	if n.master != nil {
 		n.master.LinkDown(link)
 	}
@@ -41,7 +42,7 @@ func (n *Node) LinkDown(link master.LinkID) {
 // FromProxy takes a batch from a proxy.
 func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 	if !up.IsAboutLink() {
-		if n.master != nil {
+		if n.master != nil && (up.IsBulk() || n.outbox.wait(now) < maxHold) {
 			n.master.Receive(now, link, up)
 		}
 		return

@@ -35,10 +35,10 @@ func upgradedCell(t *testing.T) (c *cell, rs []*replica, next uint32) {
 func (r *replica) raise(to uint32) *pb.Error {
 	request := &pb.AdminRequest{RaiseVersion: &pb.RaiseVersion{Version: to, After: r.node.Status(r.now).Applied}}
 	for range 50 {
-		r.node.Administer(r.now, request)
+		r.administer(request)
 		r.run(20 * time.Millisecond)
 	}
-	return r.node.Administer(r.now, request).Error
+	return r.administer(request).Error
 }
 
 func (c *cell) wantVersion(want uint32) {
@@ -97,7 +97,7 @@ func TestVersionWaitsForALearner(t *testing.T) {
 		}
 		return m
 	}
-	rs[0].node.Administer(c.now, &pb.AdminRequest{Add: &pb.Address{Name: "learner", Addr: "learner:1"}})
+	rs[0].administer(&pb.AdminRequest{Add: &pb.Address{Name: "learner", Addr: "learner:1"}})
 	c.run(time.Second)
 	if err := rs[0].raise(next); !strings.Contains(err.GetMessage(), "from learner") {
 		t.Errorf("got %v", err)

@@ -46,6 +46,11 @@ const (
 	PeerMessage_INTRODUCE_REPLY PeerMessage_Kind = 13
 	// The sender will have nothing to do with the receiver, and says why.
 	PeerMessage_REFUSAL PeerMessage_Kind = 14
+	// As SUCCEED, to the followers that are not asked to campaign.
+	PeerMessage_RESIGN PeerMessage_Kind = 20
+	// A pong echoes the round of a ping, and has no ids and no term.
+	PeerMessage_PING PeerMessage_Kind = 21
+	PeerMessage_PONG PeerMessage_Kind = 22
 )
 
 // Enum value maps for PeerMessage_Kind.
@@ -66,6 +71,9 @@ var (
 		12: "INTRODUCE",
 		13: "INTRODUCE_REPLY",
 		14: "REFUSAL",
+		20: "RESIGN",
+		21: "PING",
+		22: "PONG",
 	}
 	PeerMessage_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -83,6 +91,9 @@ var (
 		"INTRODUCE":       12,
 		"INTRODUCE_REPLY": 13,
 		"REFUSAL":         14,
+		"RESIGN":          20,
+		"PING":            21,
+		"PONG":            22,
 	}
 )
 
@@ -208,9 +219,18 @@ type PeerMessage struct {
 	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// On INTRODUCE and its reply.
 	Founding *PeerFounding `protobuf:"bytes,24,opt,name=founding,proto3" json:"founding,omitempty"`
-	// On REFUSAL: why, in words for an operator, and whether the sender's cell has a master.
+	// On REFUSAL, SUCCEED and RESIGN: why, in words for an operator. On REFUSAL: whether the sender's cell has a master.
 	Reason    string `protobuf:"bytes,25,opt,name=reason,proto3" json:"reason,omitempty"`
 	HasMaster bool   `protobuf:"varint,26,opt,name=has_master,json=hasMaster,proto3" json:"has_master,omitempty"`
+	// On HEARTBEAT: it was sent before, shows only that the master is alive, and needs no reply.
+	Repeated bool `protobuf:"varint,40,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// On HEARTBEAT_REPLY: the master is much slower to answer pings than the other replicas.
+	Complaint bool `protobuf:"varint,41,opt,name=complaint,proto3" json:"complaint,omitempty"`
+	// On HEARTBEAT_REPLY: the sender's disk or store is too far behind for it to take more entries.
+	Backlogged bool `protobuf:"varint,42,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// On SUCCEED and RESIGN: the sender has given up its lease, and has this note for its successor.
+	Released bool   `protobuf:"varint,43,opt,name=released,proto3" json:"released,omitempty"`
+	Note     []byte `protobuf:"bytes,44,opt,name=note,proto3" json:"note,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest        *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -420,6 +440,41 @@ func (x *PeerMessage) GetHasMaster() bool {
 		return x.HasMaster
 	}
 	return false
+}
+
+func (x *PeerMessage) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+func (x *PeerMessage) GetComplaint() bool {
+	if x != nil {
+		return x.Complaint
+	}
+	return false
+}
+
+func (x *PeerMessage) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
+}
+
+func (x *PeerMessage) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+func (x *PeerMessage) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
 }
 
 func (x *PeerMessage) GetDigest() *PeerDigest {
@@ -870,13 +925,13 @@ func (x *PeerMembership) GetMembers() []*PeerMember {
 	return nil
 }
 
-// A PeerLease renews the master lease, or gives it up.
+// A PeerLease renews the master lease.
 type PeerLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No lease that rests on this entry or an earlier one lasts longer.
-	Nanos    int64 `protobuf:"varint,1,opt,name=nanos,proto3" json:"nanos,omitempty"`
-	Released bool  `protobuf:"varint,2,opt,name=released,proto3" json:"released,omitempty"`
-	// With released: what the master tells its successor.
+	Nanos int64 `protobuf:"varint,1,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	// Earlier releases gave the lease up in the log. These are now ignored.
+	Released      bool   `protobuf:"varint,2,opt,name=released,proto3" json:"released,omitempty"`
 	Note          []byte `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1032,7 +1087,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xdf\b\n" +
+	"bastion.v1\x1a\rrequest.proto\"\x89\n" +
+	"\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1064,8 +1120,15 @@ const file_peer_proto_rawDesc = "" +
 	"\bfounding\x18\x18 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x12\x16\n" +
 	"\x06reason\x18\x19 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"has_master\x18\x1a \x01(\bR\thasMaster\x12.\n" +
-	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\xf3\x01\n" +
+	"has_master\x18\x1a \x01(\bR\thasMaster\x12\x1a\n" +
+	"\brepeated\x18( \x01(\bR\brepeated\x12\x1c\n" +
+	"\tcomplaint\x18) \x01(\bR\tcomplaint\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18* \x01(\bR\n" +
+	"backlogged\x12\x1a\n" +
+	"\breleased\x18+ \x01(\bR\breleased\x12\x12\n" +
+	"\x04note\x18, \x01(\fR\x04note\x12.\n" +
+	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\x93\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1084,7 +1147,11 @@ const file_peer_proto_rawDesc = "" +
 	"\aSUCCEED\x10\v\x12\r\n" +
 	"\tINTRODUCE\x10\f\x12\x13\n" +
 	"\x0fINTRODUCE_REPLY\x10\r\x12\v\n" +
-	"\aREFUSAL\x10\x0e\";\n" +
+	"\aREFUSAL\x10\x0e\x12\n" +
+	"\n" +
+	"\x06RESIGN\x10\x14\x12\b\n" +
+	"\x04PING\x10\x15\x12\b\n" +
+	"\x04PONG\x10\x16\";\n" +
 	"\bStanding\x12\f\n" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +

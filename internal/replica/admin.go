@@ -13,6 +13,7 @@ import (
 
 const (
 	backupWait   = 5 * time.Second // for the store to reach the index asked for
+	commitWait   = 3 * time.Second // for the master to show that it still is
 	handoverWait = time.Second     // on Close, for a successor to take over
 )
 
@@ -29,8 +30,7 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 		}
 		return
 	}
-	reply := &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "%v", errStopped)}
-	r.ask(func(now clock.Instant) { reply = r.node.Administer(now, request) })
+	reply := r.administer(request)
 	switch {
 	case request.Locate: // it changes nothing
 	case reply.Error == nil:
@@ -39,6 +39,20 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 		log.Info("not done for an operator", "error", reply.Error)
 	}
 	_ = wire.WriteMessage(conn, reply) // if it has gone, it asks again
+}
+
+// administer puts a request to the node until it has an answer.
+func (r *Replica) administer(request *pb.AdminRequest) (reply *pb.AdminReply) {
+	ctx, cancel := context.WithTimeout(r.ctx, commitWait)
+	defer cancel()
+	askedAt := clock.Now()
+	for ok := true; ok; ok = clock.Sleep(ctx, tick/4) {
+		r.ask(func(now clock.Instant) { reply = r.node.Administer(now, askedAt, request) })
+		if reply != nil {
+			return reply
+		}
+	}
+	return &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s is stopping, or cannot commit", r.cfg.Name)}
 }
 
 func (r *Replica) sendBackup(conn net.Conn, index uint64) error {

@@ -129,7 +129,8 @@ func (r *Replica) tick(now clock.Instant) {
 func (r *Replica) refresh(now clock.Instant) {
 	r.refreshAt = now.Add(pb.Heartbeat)
 	r.node.Durable(r.disk.store.Durable())
-	r.peers.Connect(r.ctx, r.node.Replicas())
+	r.entries.Connect(r.ctx, r.node.Replicas())
+	r.control.Connect(r.ctx, r.node.Replicas())
 	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {
 		r.proxy.BelongTo(cell, r.node.Replicas())
 	}

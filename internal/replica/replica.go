@@ -31,8 +31,10 @@ type Replica struct {
 	listener net.Listener
 	disk     *disk
 	proxy    *proxy.Proxy
-	peers    wire.Mesh
-	refusals *trust.Refusals
+	// There are two connections to each peer, so that no heartbeat, vote or ping waits behind entries.
+	entries, control *wire.Mesh
+	repeater         *repeater
+	refusals         *trust.Refusals
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -57,7 +59,7 @@ type Replica struct {
 	// Only the loop uses these.
 	node       *node.Node
 	links      map[master.LinkID]*wire.Conn
-	callers    map[uint64]*wire.Conn // peers' connections to us, by the run that speaks on each
+	callers    map[uint64][]*wire.Conn // peers' connections to us, by the run that speaks on each
 	toPeers    wire.Outbox
 	toProxies  wire.Outbox
 	refreshAt  clock.Instant
@@ -77,7 +79,7 @@ func Start(cfg Config) (r *Replica, err error) {
 		calls: make(chan input, queueLen), reads: make(chan input, queueLen),
 		writes: make(chan consensus.Write, consensus.MaxPendingWrites),
 		saves:  make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
-		links: map[master.LinkID]*wire.Conn{}, callers: map[uint64]*wire.Conn{},
+		links: map[master.LinkID]*wire.Conn{}, callers: map[uint64][]*wire.Conn{},
 	}
 	if r.disk, err = lockDisk(cfg); err != nil {
 		return nil, err
@@ -89,12 +91,11 @@ func Start(cfg Config) (r *Replica, err error) {
 		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
 	}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
-	r.peers = wire.Mesh{
-		Caller: wire.Caller{Dial: cfg.Credentials.ServerDialer(wire.DialerFrom(r.listener.Addr())), Cell: cfg.Cell, Replica: cfg.Name},
-		Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: r.hearPeer,
-	}
+	r.entries, r.control = r.newMesh(), r.newMesh()
+	r.repeater = newRepeater(cmp.Or(cfg.ElectionTimeout, consensus.DefaultElectionTimeout))
 	r.refresh(clock.Now())
 	r.running.Go(r.loop)
+	r.running.Go(func() { r.repeater.run(r.ctx) })
 	r.running.Go(r.writeLog)
 	r.running.Go(r.writeStore)
 	r.running.Go(func() { wire.Serve(r.ctx, wire.Secure(r.listener, cfg.Credentials, cfg.Logger), service{r}) })
@@ -174,7 +175,8 @@ func (r *Replica) shutDown() {
 	<-r.ctx.Done()
 	r.running.Wait()    // and so for its clients' connections, which the proxy polls
 	_ = r.proxy.Close() // it cannot fail
-	r.peers.Wait()
+	r.entries.Wait()
+	r.control.Wait()
 	if len(r.staged) > 0 {
 		(<-r.staged).Discard()
 	}

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"context"
 	"net"
-	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/master"
@@ -85,72 +83,4 @@ func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink) bool {
 		r.node.Lagged(now, now.Sub(came))
 		take(now)
 	})
-}
-
-// toPeer sends to the member's address, so that a copy of it which runs
-// elsewhere is never drawn in. But it answers a caller on that caller's own
-// connection if we have no other way to it, as when a master joined while we were
-// away, or if it is being refused. Safety rests on none of this: the ids in the
-// message say whom it is for.
-func (r *Replica) toPeer(m *pb.PeerMessage) {
-	conn, caller := r.peers.Conn(m.To), r.callers[m.ToRun]
-	if caller != nil && (conn == nil || m.Kind == pb.PeerMessage_REFUSAL || !r.node.IsMember(m.To, m.ToId)) {
-		conn = caller
-	}
-	if conn != nil {
-		r.toPeers.Send(conn, m, false)
-	}
-}
-
-// servePeer takes a peer's messages, and sends it heartbeats.
-func (r *Replica) servePeer(conn *wire.Conn, name string) {
-	var run uint64 // that of its first message
-	defer r.post(r.urgent, func(clock.Instant) {
-		if r.callers[run] == conn {
-			delete(r.callers, run)
-		}
-	})
-	ctx, stop := context.WithCancel(r.ctx)
-	var beating sync.WaitGroup
-	defer conn.Close()
-	defer beating.Wait()
-	defer stop()
-	beating.Go(func() {
-		for clock.Sleep(ctx, pb.Heartbeat) {
-			conn.Send(&pb.PeerMessage{}, true)
-		}
-	})
-	for {
-		m := &pb.PeerMessage{}
-		if conn.Receive(m) != nil {
-			return
-		}
-		if run == 0 && m.FromRun != 0 {
-			run = m.FromRun
-			r.post(r.urgent, func(clock.Instant) { r.callers[m.FromRun] = conn })
-		}
-		if !r.fromPeer(name, m) {
-			return
-		}
-	}
-}
-
-// fromPeer reports false if the connection should end. A replica speaks only for itself.
-func (r *Replica) fromPeer(name string, m *pb.PeerMessage) bool {
-	if m.From != name {
-		r.refusals.Log("who", name, "error", "it sent a message in another replica's name")
-		return false
-	}
-	return r.post(r.urgent, func(now clock.Instant) { r.node.FromPeer(now, m) })
-}
-
-// hearPeer takes what comes back on our own connection: heartbeats, which are
-// empty, and the answers of a peer that has no connection to us.
-func (r *Replica) hearPeer(name string, conn *wire.Conn) {
-	for {
-		m := &pb.PeerMessage{}
-		if conn.ReceiveWithin(wire.Silence, m) != nil || m.From != "" && !r.fromPeer(name, m) {
-			return
-		}
-	}
 }

@@ -44,7 +44,7 @@ func (r *Replica) snapshotFailed(what, peer string, err error) {
 }
 
 func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
-	nc, err := r.peers.Caller.Call(r.ctx, to, pb.Hello_SNAPSHOT)
+	nc, err := r.entries.Caller.Call(r.ctx, to, pb.Hello_SNAPSHOT)
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ func (r *replica) ToPeer(m *pb.PeerMessage) {
 	r.emit(func() {
 		r.net.datagram(r.machine, to.machine, func() {
 			to.post(func(now clock.Instant) {
-				if dialled {
+				if dialled && m.FromRun != 0 {
 					to.callers[m.FromRun] = from
 				}
 				if to.hears(r) || m.Kind == pb.PeerMessage_REFUSAL {

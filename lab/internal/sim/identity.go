@@ -31,7 +31,7 @@ func (r *replica) checkCell() {
 
 // checkMessage takes each message that a replica sends to another.
 func (r *replica) checkMessage(m *pb.PeerMessage) {
-	if r.id == 0 {
+	if r.id == 0 && m.Kind != pb.PeerMessage_PONG { // which names no run of its sender's
 		r.id, r.runs[m.FromRun] = m.FromRun, r.world
 	}
 	r.followProof(m)
@@ -43,6 +43,8 @@ func (r *replica) checkMessage(m *pb.PeerMessage) {
 		r.countVote(candidacy{m.FromRun, m.Term}, m)
 	case pb.PeerMessage_VOTE_REPLY:
 		r.countVote(candidacy{m.ToRun, m.Term}, m)
+	case pb.PeerMessage_SUCCEED, pb.PeerMessage_RESIGN:
+		r.ledger.released[m.Term] = m.Released
 	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:
 		r.checkLeader(m)
 	default:

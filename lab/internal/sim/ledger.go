@@ -42,6 +42,7 @@ type ledger struct {
 
 	offices    []*office // in order of term
 	owners     map[uint64]*client
+	released   map[uint64]bool          // the terms whose masters have said that they gave up their leases
 	promised   map[uint64]time.Duration // when the last lease granted to each token may end
 	sequencers []*pb.Sequencer          // all that clients were given
 }
@@ -57,7 +58,6 @@ const (
 
 	// The first byte of an entry's data, as internal/consensus writes it.
 	batchTag     = 1
-	leaseTag     = 2
 	admissionTag = 3
 )
 
@@ -66,7 +66,7 @@ func newLedger(w *world) *ledger {
 		world: w, model: newModel(), names: namesOf(allPaths[:w.settings.paths]),
 		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
 		state: state.NewWith(w.settings.room), records: store{records: map[string][]byte{}},
-		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{},
+		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
 	}
 	l.publish(0)
 	return l

@@ -20,7 +20,7 @@ type office struct {
 
 	taken      bool
 	from       time.Duration // when it was taken
-	lastServed time.Duration
+	lastServed time.Duration // when it made the last answer that it has let out
 	graceUntil time.Duration // for inherited sessions
 }
 
@@ -28,15 +28,11 @@ type office struct {
 func (l *ledger) followTerm(e *raftpb.Entry) {
 	o := &office{term: e.GetTerm(), leases: l.state.Leases(), longest: l.state.Leases(), inherited: l.model.revision}
 	if n := len(l.entries); n > 0 {
-		last := l.entries[n-1]
-		if last.GetTerm() == e.GetTerm() {
+		last := l.entries[n-1].GetTerm()
+		if last == o.term {
 			return
 		}
-		var lease pb.PeerLease
-		if data, ok := payload(last, leaseTag); ok {
-			must(lease.UnmarshalVT(data))
-		}
-		o.handedOver = lease.Released
+		o.handedOver = l.released[last] && last+1 == o.term
 	}
 	l.offices = append(l.offices, o)
 }
@@ -62,9 +58,7 @@ func (l *ledger) inOffice(r *replica, term uint64) {
 	if g := r.granted; g.GetSession() > o.longest.Session || g.GetCache() > o.longest.Cache || g.GetGrace() > o.longest.Grace {
 		l.fail("L1", "%s grants %v, but only %v is committed", r.name, g, o.longest)
 	}
-	if r.served {
-		o.lastServed = r.reading.at
-	}
+	o.lastServed = max(o.lastServed, r.served)
 	for j, other := range l.offices {
 		if j < i && other.lastServed > o.from || j > i && other.taken && o.lastServed > other.from {
 			l.fail("L1", "the masters of terms %d and %d have served at once", other.term, o.term)

@@ -41,8 +41,11 @@ func (w *world) isNoticeable(r *replica) bool {
 
 // canJudge reports whether a message would show its receiver that the sender is a
 // stray. One that is meant for an earlier member of the receiver's name is not
-// read, and a copy shows only by campaigning to a replica that hears the original.
+// read, nor is a ping, and a copy shows only by campaigning to a replica that hears the original.
 func (w *world) canJudge(to, from *replica, m *pb.PeerMessage) bool {
+	if m.Kind == pb.PeerMessage_PING || m.Kind == pb.PeerMessage_PONG {
+		return false
+	}
 	master := w.master()
 	if to != w.rightful(to.member) || master == nil || from.world == w && !from.disk.spurious && m.ToId != to.disk.id {
 		return false

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +51,7 @@ type run struct {
 	vouched         bool          // and it has not been proven since
 	spokeAt         time.Duration // when it last called on a member that could tell whether it is a stray
 	owed            uint64        // what had been revealed when it started
-	served          bool          // it has spoken as master in this step
+	served          time.Duration // when it made the newest answer that it has let out in this step
 	granted         *pb.Leases    // in this step, if any
 }
 
@@ -110,7 +111,7 @@ func (r *replica) start() {
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
-		Consensus: consensus.Config{Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, LogBytes: t.logBytes},
+		Consensus: consensus.Config{Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, Lease: t.lease, LogBytes: t.logBytes},
 		Leases:    t.leases(),
 		Seeds:     r.seeds,
 
@@ -149,9 +150,6 @@ func (r *replica) tick() {
 	r.post(func(now clock.Instant) {
 		r.ticking = false
 		r.node.Tick(now)
-		if epoch := r.status.Epoch; epoch != 0 {
-			r.node.FromProxy(now, probeLink, &pb.Uplink{Epoch: epoch, KeepAlives: &pb.KeepAlives{Sessions: []uint64{0}, Stamps: []int64{0}}})
-		}
 		if now >= r.refreshAt {
 			r.refresh(now)
 		}
@@ -171,11 +169,21 @@ func (r *replica) refresh(now clock.Instant) {
 }
 
 func (r *replica) settleNode(now clock.Instant) {
-	r.served, r.granted = false, nil
+	r.served, r.granted = 0, nil
+	r.probe(now)
 	if r.node.Settle(now) {
 		r.later(0, func() { r.post(func(clock.Instant) {}) })
 	}
 	r.observe(r.node.Status(now))
+}
+
+// probe asks a master something in every step, so that whatever else it says in that step
+// leaves with an answer that shows when it was made. It may leave long afterwards (L1).
+func (r *replica) probe(now clock.Instant) {
+	if epoch := r.node.Status(now).Epoch; epoch != 0 {
+		call := &pb.Call{Client: uint64(r.reading.at), Request: &pb.Request{Id: 1}}
+		r.node.FromProxy(now, probeLink, &pb.Uplink{Epoch: epoch, Calls: []*pb.Call{call}})
+	}
 }
 
 // observe tells the oracles what a step has done.
@@ -236,7 +244,10 @@ func (r *replica) accept(e *end) {
 }
 
 func (r *replica) ToProxy(link master.LinkID, d *pb.Downlink) {
-	if r.served = r.served || d.Epoch != 0; link == probeLink {
+	if link == probeLink {
+		for _, replies := range d.Replies {
+			r.served = max(r.served, time.Duration(slices.Max(replies.Clients)))
+		}
 		return
 	}
 	if d.Epoch != 0 {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
@@ -48,8 +49,8 @@ type settings struct {
 
 // timing is what replicas are configured with, and need not agree on.
 type timing struct {
-	election, session, cache, grace time.Duration
-	logBytes                        int
+	election, lease, session, cache, grace time.Duration
+	logBytes                               int
 }
 
 func (t timing) leases() *pb.Leases {
@@ -96,11 +97,12 @@ func drawSettings(d dice, seed uint64) settings {
 
 func (s settings) drawTiming(d dice) timing {
 	t := timing{
-		election: pick(d, 150*ms, 150*ms, 300*ms, 300*ms, 900*ms),
+		election: pick(d, 150*ms, consensus.DefaultElectionTimeout, consensus.DefaultElectionTimeout, 300*ms, 900*ms),
 		session:  pick(d, 600*ms, time.Second, 2*time.Second),
 		grace:    pick(d, 0, time.Second, 2*time.Second, 3*time.Second),
 		logBytes: 1 << (10 + d.rand.IntN(8)),
 	}
+	t.lease = pick(d, consensus.DefaultLease, t.election*19/20, t.election*19/20) // the long ones outlast an election
 	t.cache = t.session / pick[time.Duration](d, 1, 2, 3, 4)
 	if s.sheltered {
 		t.session, t.grace = 2*time.Second, 5*time.Second
