@@ -25,12 +25,14 @@ type database struct {
 	pebble    *pebble.DB
 	fuse      *fuse
 	flushSize int64
+	reclaimer reclaimer
+	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
 	users     atomic.Int32 // the owner and open views; the last to leave closes Pebble
 	waiters   atomic.Int32 // in awaitDurable
 	flushWish chan struct{}
 	flusher   sync.WaitGroup
-	gets      sync.WaitGroup // so that no file is removed under one
+	gets      sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
 
 	mu             sync.Mutex
 	saved, durable progress
@@ -50,7 +52,9 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		dir: dir, fuse: newFuse(), flushSize: opts.FlushSize,
 		flushWish: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
+	opts.FS = retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.fuse.err() == nil }}
 	o := pebbleOptions(opts, db.fuse, db.yieldDisk)
+	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
 	var err error
 	if create {
@@ -104,6 +108,7 @@ func (db *database) progress() (saved, durable progress) {
 
 // save must not run beside another save or close.
 func (db *database) save(at Position, records []Record) error {
+	db.reclaimer.awaitRoom()
 	saved, _ := db.progress()
 	// One flush's worth may be on its way to disk while another gathers.
 	if err := db.awaitDurable(saved.bytes - 2*db.flushSize); err != nil {

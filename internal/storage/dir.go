@@ -55,6 +55,7 @@ type Options struct {
 	InlineUpkeep bool
 
 	readOnly bool // for a Salvage
+	fullDisk *fullDisk
 }
 
 func (o Options) withDefaults() Options {
@@ -63,12 +64,6 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
-	}
-	if o.SegmentSize == 0 {
-		o.SegmentSize = 16 << 20
-	}
-	if o.FlushSize == 0 {
-		o.FlushSize = 32 << 20
 	}
 	return o
 }
@@ -95,10 +90,12 @@ var errUnformatted = errors.New("data directory is empty: format it first")
 // directory does open, so that it can be quarantined: OpenLog and OpenStore report the damage.
 func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	opts = opts.withDefaults()
-	d := &Dir{root: folder{opts.FS, path}, id: id, opts: opts}
+	opts.fullDisk = &fullDisk{}
+	d := &Dir{root: folder{retryingFS{opts.FS, opts.fullDisk, always}, path}, id: id}
 	if err := d.root.create(); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
+	d.opts = opts.fitDisk(path)
 	// Look before locking too, to leave no lock file in a stranger's directory.
 	if err := d.inspect(); err != nil {
 		return nil, err
@@ -172,7 +169,7 @@ func isContents(name string) bool {
 
 // isStrange reports whether name shows that some other program uses the directory.
 func isStrange(name string) bool {
-	harmless := []string{identityName + draftSuffix, lockName, disputeName, quarantineName, "lost+found"}
+	harmless := []string{identityName + draftSuffix, lockName, probeName, disputeName, quarantineName, "lost+found"}
 	return !isContents(name) && !slices.Contains(harmless, name)
 }
 

@@ -25,6 +25,9 @@
 // two calls. A caller that does not find the Store's position in the recovered
 // Log resets the Log to that position.
 //
+// A [Gauge] measures the disk, and space.go says how it is shared out. [Store.Reclaim] keeps
+// the Store within its share. If the disk fills even so, writes wait: see [Dir.WaitForRoom].
+//
 // All I/O goes through a vfs.FS, so that tests can supply a disk that fails or
 // forgets what was not synced.
 package storage

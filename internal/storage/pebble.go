@@ -40,7 +40,7 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 
 		BytesPerSync:           writeBackStep,
 		TargetByteDeletionRate: 64 << 20,
-		MaxManifestFileSize:    8 << 20,
+		MaxManifestFileSize:    max(opts.FlushSize/4, 256<<10),
 
 		Logger: pebbleLogger{opts.Logger, fuse},
 		EventListener: &pebble.EventListener{
@@ -53,7 +53,6 @@ func pebbleOptions(opts Options, fuse *fuse, pause func()) *pebble.Options {
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
-	o.Experimental.ValueSeparationPolicy = blobPolicy
 	return o
 }
 

@@ -83,7 +83,7 @@ func (d *Dir) QuarantinePath() string { return d.root.join(quarantineName) }
 
 // QuarantineBytes returns how much room those copies take. It may be called
 // beside any other method.
-func (d *Dir) QuarantineBytes() (int64, error) { return d.root.sub(quarantineName).size() }
+func (d *Dir) QuarantineBytes() (int64, error) { return d.root.sub(quarantineName).size(anyName) }
 
 // QuarantinedCopies returns the paths of the copies that were set aside in the data directory at path.
 func QuarantinedCopies(path string, opts Options) ([]string, error) {
@@ -95,13 +95,18 @@ func QuarantinedCopies(path string, opts Options) ([]string, error) {
 	return names, err
 }
 
-// size returns the bytes in all the files beneath the folder. Files may vanish meanwhile.
-func (f folder) size() (total int64, err error) {
+func anyName(string) bool { return true }
+
+// size returns the bytes in those of the folder's files and folders that count. Files may vanish meanwhile.
+func (f folder) size(counts func(name string) bool) (total int64, err error) {
 	names, err := f.list()
 	if err != nil {
 		return 0, err
 	}
 	for _, name := range names {
+		if !counts(name) {
+			continue
+		}
 		info, err := f.fs.Stat(f.join(name))
 		if errors.Is(err, os.ErrNotExist) {
 			continue
@@ -110,7 +115,7 @@ func (f folder) size() (total int64, err error) {
 		}
 		size := info.Size()
 		if info.IsDir() {
-			if size, err = f.sub(name).size(); err != nil {
+			if size, err = f.sub(name).size(anyName); err != nil {
 				return 0, err
 			}
 		}

@@ -33,7 +33,7 @@ type Salvage struct {
 // OpenSalvage reads the directory at path. It fails with ErrDamaged only if the Store
 // cannot be used, and otherwise as OpenDir does.
 func OpenSalvage(path string, opts Options) (*Salvage, error) {
-	opts = opts.withDefaults()
+	opts = opts.withDefaults().fitDisk(path)
 	opts.FS, opts.readOnly = unlockedFS{opts.FS}, true
 	s := &Salvage{root: folder{opts.FS, path}, opts: opts}
 	if _, err := opts.FS.Stat(path); err != nil {

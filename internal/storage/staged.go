@@ -65,6 +65,7 @@ func (st *Staged) Install() error {
 		old.fuse.blow(err)
 		return errors.Join(fmt.Errorf("install snapshot: %w", err), db.close())
 	}
+	db.live.Store(true)
 	s.mu.Lock()
 	s.live = db
 	s.mu.Unlock()

@@ -15,6 +15,8 @@ type View struct {
 	Position
 	db   *database
 	iter *pebble.Iterator // nil once closed
+
+	evictions int64 // of the database's Views, before this one was made
 }
 
 // view takes over one of the database's users, which the caller has acquired.
@@ -24,7 +26,7 @@ func (db *database) view() (*View, error) {
 	if err != nil {
 		return nil, errors.Join(db.fail(err), db.release())
 	}
-	v := &View{db: db, iter: iter}
+	v := &View{db: db, iter: iter, evictions: db.reclaimer.evictions.Load()}
 	if err := v.readPosition(); err != nil {
 		return nil, errors.Join(db.fail(err), v.Close())
 	}
@@ -57,6 +59,9 @@ func (v *View) scan(wanted func(int) bool, visit func(key, value []byte) error) 
 	for i, ok := 0, v.iter.SeekGE([]byte{recordPrefix}); ok; i, ok = i+1, v.iter.Next() {
 		if !wanted(i) {
 			continue
+		}
+		if v.db.reclaimer.evictions.Load() != v.evictions {
+			return ErrViewTooOld
 		}
 		value, err := v.iter.ValueAndErr()
 		if err != nil || v.db.fuse.err() != nil {
