@@ -112,6 +112,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has set damaged data aside. Check its disk, and delete the copy once it is not needed."
 
+      - alert: BastionCellNearlyFull
+        expr: max by (job, resource) (bastion_footprint_bytes / bastion_cap_bytes) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The files of {{ $labels.job }} take over 80% of its {{ $labels.resource }} cap."
+
+      - alert: BastionCellFull
+        expr: max by (job, resource) (bastion_footprint_bytes / bastion_cap_bytes) > 0.97
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.job }} is at its {{ $labels.resource }} cap, where it refuses to grow."
+
+      - alert: BastionDiskTooSmall
+        expr: bastion_footprint_bytes{resource="disk"} > ignoring (resource) bastion_replica_disk_capacity_bytes / 4
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has less than four times the files' size of its disk."
+
+      - alert: BastionDiskFull
+        expr: max by (job, replica) (bastion_replica_state{state="full"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is waiting for room on its disk."
+
       - alert: BastionProxyNearlyFull
         expr: bastion_proxy_connections > 0.9 * bastion_proxy_max_connections
         for: 10m

@@ -212,3 +212,35 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, instance: a, severity: ticket}
             exp_annotations: {summary: "a reaches the master only through a follower. Check the network between them."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_footprint_bytes{job="c", instance="a", resource="disk"}', values: 70x20 99x39}
+      - {series: 'bastion_cap_bytes{job="c", instance="a", resource="disk"}', values: 100x60}
+      - {series: 'bastion_replica_disk_capacity_bytes{job="c", instance="a"}', values: 300x60}
+      - {series: 'bastion_replica_state{job="c", instance="a", replica="r1", state="full"}', values: _x21 1x39}
+    alert_rule_test:
+      - {alertname: BastionCellNearlyFull, eval_time: 20m}
+      - {alertname: BastionCellFull, eval_time: 20m}
+      - {alertname: BastionDiskTooSmall, eval_time: 20m}
+      - {alertname: BastionDiskFull, eval_time: 20m}
+      - alertname: BastionCellNearlyFull
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, resource: disk, severity: ticket}
+            exp_annotations: {summary: "The files of c take over 80% of its disk cap."}
+      - alertname: BastionCellFull
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, resource: disk, severity: page}
+            exp_annotations: {summary: "c is at its disk cap, where it refuses to grow."}
+      - alertname: BastionDiskTooSmall
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "a has less than four times the files' size of its disk."}
+      - alertname: BastionDiskFull
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, replica: r1, severity: page}
+            exp_annotations: {summary: "Replica r1 is waiting for room on its disk."}

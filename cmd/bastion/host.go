@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion/internal/metrics"
+	"github.com/tallowmere/bastion/internal/replica"
 	"github.com/tallowmere/bastion/internal/trust"
 	"github.com/tallowmere/bastion/internal/tuning"
 	"github.com/tallowmere/bastion/internal/web"
@@ -46,9 +47,21 @@ func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(er
 		return err
 	}
 	stopped := untilStopped()
+	tuned, endTuning := context.WithCancel(context.Background())
+	defer endTuning()
+	tuning.Start(tuned, heap)
+	for {
+		err := h.runOnce(stopped, title, start)
+		if !errors.Is(err, replica.ErrStartAgain) || stopped.Err() != nil {
+			return err
+		}
+		h.logger().Info("starting "+title+" again", "after", err)
+	}
+}
+
+func (h *host) runOnce(stopped context.Context, title string, start func(fail func(error)) (server, error)) error {
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	tuning.Start(ctx, heap)
 	ln, err := h.listen() // first, so that a taken port changes nothing on disk
 	if err != nil {
 		return err

@@ -48,6 +48,39 @@ func (g *generator) reachRareRules() {
 	g.open(principals[0]).expireWithALockDelay(root)
 	root.holdManyInterests()
 	g.workInSteps()
+	if g.version >= state.CapVersion {
+		carol.exceedCap(g.open(principals[0]))
+	}
+}
+
+// exceedCap tries each kind of change at, and ever further over, a cap on disk and then one on memory.
+func (a actor) exceedCap(root actor) {
+	for over := range uint64(24) {
+		used := a.state.Size().Footprint
+		limit := &pb.Footprint{Disk: uint64(used.Disk) - over*over*8}
+		if over%2 == 1 {
+			limit = &pb.Footprint{Memory: uint64(used.Memory) - over*over*8}
+		}
+		path := fmt.Sprint("/rare/cap", over)
+		for i, op := range []*pb.Op{
+			{Kind: pb.Op_WRITE, Path: path, Contents: make([]byte, 256+over%3)},
+			{Kind: pb.Op_WRITE, Path: path},
+			{Kind: pb.Op_WRITE, Path: path + "e", Contents: []byte("address"), Ephemeral: true},
+			{Kind: pb.Op_WRITE, Path: path + "e", Contents: make([]byte, 9<<10), Ephemeral: true},
+			{Kind: pb.Op_MKDIR, Path: path + "d"},
+			{Kind: pb.Op_SET_ACL, Path: path, Acl: &pb.ACL{Read: "readers", Write: "*"}},
+			{Kind: pb.Op_WRITE, Path: fmt.Sprint("/acl/cap", over), Contents: []byte("carol"), Parents: true},
+		} {
+			who := a
+			if i >= 5 {
+				who = root
+			}
+			a.request++
+			c := &pb.Command{Session: who.sess.Token, Request: a.request, Change: txnOf(op)}
+			c.Invalidated = a.state.Touches(c)
+			a.propose(&pb.Batch{Cap: limit, Commands: []*pb.Command{c}})
+		}
+	}
 }
 
 func acquire(path string) *pb.Change {

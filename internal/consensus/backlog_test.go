@@ -90,3 +90,16 @@ func TestStoresThatAreAllStuckCauseNoElection(t *testing.T) {
 	c.fillLogs(master, c.replicas...)
 	c.wantNoElection(10 * time.Second)
 }
+
+func TestLogKeepsWithinWhatItsDiskCanSpare(t *testing.T) {
+	const limit = 8 << 20
+	c, master, _ := cellThatFillsQuickly(t, 3)
+	for _, r := range c.replicas {
+		r.node.LimitLog(limit)
+	}
+	before := master.node.LogRoom()
+	c.fillLogs(master, c.replicas...)
+	if size := master.node.tail.bytes(); size > limit+maxUncommittedBytes || before < limit/2 || master.node.LogRoom() != 0 {
+		t.Errorf("the log has %d bytes, and its room went from %d to %d", size, before, master.node.LogRoom())
+	}
+}

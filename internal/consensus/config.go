@@ -51,6 +51,8 @@ type Config struct {
 	// LogBytes is how much of the log is kept for followers that fall behind.
 	// Up to eight times as much is kept for one that is catching up.
 	LogBytes int
+
+	diskBytes int // the most that the disk can spare for the log; zero until LimitLog is called
 }
 
 func (c Config) withDefaults() (Config, error) {
@@ -95,5 +97,3 @@ func (c Config) logPatience() time.Duration { return 3 * c.ElectionTimeout }
 
 // storePatience is how long it bears with a full log, which a burst of writes can cause for a while.
 func (c Config) storePatience() time.Duration { return min(10*c.ElectionTimeout, 2*time.Second) }
-
-func (c Config) catchUpBytes() int { return 8 * c.LogBytes }

@@ -137,18 +137,18 @@ func (n *Node) Durable(index uint64) {
 // after keepAfter. It waits until it can take a quarter of the bound, so that
 // the cost of copying the rest is spread thin.
 func (n *Node) compact(keepAfter uint64) {
-	if n.installing != nil || n.tail.bytes() <= n.cfg.LogBytes {
+	if n.installing != nil || n.tail.bytes() <= n.cfg.keptBytes() {
 		return
 	}
 	if n.tail.bytes() > n.cfg.catchUpBytes() {
 		keepAfter = n.position.Index // that follower is not gaining on us
 	}
-	cut := min(n.tail.cutFor(n.cfg.LogBytes/2), keepAfter)
+	cut := min(n.tail.cutFor(n.cfg.keptBytes()/2), keepAfter)
 	if cut > n.durable {
 		cut = n.durable
 		n.askForFlush()
 	}
-	if n.tail.bytes()-n.tail.bytesAfter(cut) > n.cfg.LogBytes/4 {
+	if n.tail.bytes()-n.tail.bytesAfter(cut) > n.cfg.keptBytes()/4 {
 		n.tail.compact(cut)
 		n.write(Write{Compact: cut})
 	}

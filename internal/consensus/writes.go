@@ -95,7 +95,7 @@ func (n *Node) diskIsBehind() bool {
 // learn that they are. The others are bounded by what a master may have in flight.
 func (n *Node) storeIsBehind() bool {
 	committed := min(max(n.commit, n.tail.base), n.tail.last())
-	return n.tail.bytes()-n.tail.bytesAfter(committed) > n.cfg.catchUpBytes()+maxBacklogBytes
+	return n.tail.bytes()-n.tail.bytesAfter(committed) > n.cfg.maxLogBytes()
 }
 
 // persist turns raft's request to its storage into a Write.

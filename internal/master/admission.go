@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -17,7 +18,8 @@ import (
 //	         Relay.HoldReads     passes on no reads while their answers cannot leave
 //	link     welcome             gives proxies no more credit while entries wait for the log
 //	arrival  admit               refuses a change past the turn's effort (effort.go),
-//	                             its principal's rate (rate.go) or its share of the pools below
+//	                             its principal's rate (rate.go) or its share of the pools below,
+//	                             and a write while the disks are behind (space.go)
 //	log      share.go            lets a session have only so much in the log at once
 //	         throttle.go         and a principal only so much of the log's time
 //
@@ -87,6 +89,10 @@ func (m *Master) admit(sess *state.Session, ch *change) (touches []string, again
 		return nil, errOverloaded // when it asks again it will have expired
 	}
 	ch.principal, ch.size = sess.Principal(), weigh(c)
+	if m.space.holdsBack(sess, c.Change) {
+		m.logbook.HeldWrites++
+		return nil, errDisksBehind
+	}
 	crowded := m.shares.bySession[c.Session] != nil && pool.Held(ch.principal) > crowdedBytes
 	if crowded || !pool.Fits(ch.principal, ch.size) {
 		pool = m.pools.reserve
@@ -103,10 +109,12 @@ func (m *Master) admit(sess *state.Session, ch *change) (touches []string, again
 	if again != nil {
 		return nil, again
 	}
+	refusal = cmp.Or(refusal, m.space.refusal(sess, c.Change))
 	if refusal != nil {
 		c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, refusal
 		touches, ch.size = nil, weigh(c)
 	}
+	m.space.spent += ch.size
 	ch.charge = pool.Force(ch.principal, ch.size)
 	ch.share = m.shares.charge(c.Session, ch.size)
 	return touches, nil

@@ -16,6 +16,7 @@ type Tally struct {
 	Reads, Renewals      uint64
 	Opened, Expired      uint64 // sessions
 	Invalidations        uint64 // one for each cacher of each round
+	HeldWrites           uint64 // times that one had to ask again, because the disks were behind
 	Rounds, LapsedRounds uint64 // that have ended; that ended with a cacher still silent
 
 	// Clients' changes: from acceptance to the end of their invalidation, from

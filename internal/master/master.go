@@ -56,6 +56,7 @@ type Master struct {
 	steps    steps
 	restore  restoreWait
 	rates    rates
+	space    space
 
 	unproposed, proposed []*proposal
 	proposedAt           clock.Instant

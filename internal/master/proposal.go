@@ -153,6 +153,7 @@ func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) 
 // offer encodes a proposal, and reports whether the log took it.
 func (m *Master) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	p.batch.Version, p.batch.Gained = m.version, gained(p.reads)
+	p.batch.Cap = m.space.capFor(&p.batch)
 	p.batch.DropUnknown() // or every follower would halt (V2)
 	p.encoded = p.batch.SizeVT()
 	m.encoding = slices.Grow(m.encoding[:0], p.encoded)[:p.encoded]

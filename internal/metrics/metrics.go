@@ -55,6 +55,7 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 	if r, ok := s.Server.(*replica.Replica); ok {
 		v := r.Vitals()
 		out.replica(v)
+		out.space(v)
 		out.master(v)
 		if size, err := r.QuarantineBytes(); err == nil {
 			gauge(out, "replica_quarantine_bytes", "Data that this replica found damaged and set aside. Only an operator deletes it.", size)
@@ -119,6 +120,23 @@ func (out scrape) replica(v *replica.Vitals) {
 	gauge(out, "stored_bytes", "Bytes in files.", v.Size.Bytes)
 	gauge(out, "stored_interests", "Names that sessions cache or watch, counted for each session.", v.Size.Interests)
 	gauge(out, "session_memory_bytes", "The weight of all sessions, with their interests, claims and remembered results.", v.Size.SessionMemory)
+}
+
+func (out scrape) space(v *replica.Vitals) {
+	for _, r := range []struct {
+		resource  string
+		used, cap int
+	}{{"disk", v.Size.Footprint.Disk, v.Cap.Disk}, {"memory", v.Size.Footprint.Memory, v.Cap.Memory}} {
+		gauge(out, "footprint_bytes", "What the files and directories are reckoned to take at each replica.", r.used, "resource", r.resource)
+		if r.cap != 0 {
+			gauge(out, "cap_bytes", "The footprint at which the cell refuses to grow.", r.cap, "resource", r.resource)
+		}
+	}
+	if v.Disk != nil {
+		gauge(out, "replica_disk_capacity_bytes", "What this replica's log and store take, plus what is free on their disk.", v.Disk.Capacity)
+		gauge(out, "replica_disk_free_bytes", "What is free on this replica's disk.", v.Disk.Free)
+	}
+	out.counter("master_held_writes_total", "Times that a write was told to ask again, because the disks were behind.", v.Tally.HeldWrites)
 }
 
 // master is exported by every replica, so that a sum over them carries on through a failover.

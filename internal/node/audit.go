@@ -31,8 +31,11 @@ import (
 
 // audit tells the others what we made of the audit in an entry.
 func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
-	digest := &pb.PeerDigest{Index: e.Index, Hash: n.state.Audit(a), Program: n.program}
+	digest := &pb.PeerDigest{Index: e.Index, Hash: n.state.Audit(a), Program: n.program, Space: n.spaces.report(n.consensus.LogRoom())}
 	n.broadcast(digest)
+	n.spaces.audits++
+	n.spaces.hear(n.cfg.Consensus.Name, digest)
+	n.shareSpace()
 	record := n.audits.at(e.Index)
 	record.own, record.voters, record.progress = digest, e.Voters(), n.audits.progress
 	record.digests[n.cfg.Consensus.Name] = digest
@@ -69,6 +72,7 @@ func (n *Node) hearDigest(now clock.Instant, from string, d *pb.PeerDigest) {
 		n.haltCell(now, d.Index, "says "+from)
 		return
 	}
+	n.spaces.hear(from, d)
 	record := n.audits.at(d.Index)
 	if proto.Equal(record.digests[from], d) {
 		return // a repeat must not raise again a doubt that later audits have ended

@@ -30,7 +30,7 @@ type Config struct {
 	Leases    *pb.Leases
 	Seeds     []*pb.Address // the replicas, until the log says who they are
 	Release   string        // names the program; see version.Release
-	// Disputed is the ErrDisputed that an earlier run recorded, if any. The node then starts halted.
+	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
 
 	MusterPart int // see master.Config
@@ -82,6 +82,7 @@ type Node struct {
 	rhythm  rhythm
 	audits  audits
 	fetches fetches
+	spaces  spaces
 	program *pb.Program
 	halted  error // why it has stopped for good, if it has
 

@@ -53,6 +53,7 @@ func (n *Node) takeOffice(now clock.Instant) {
 	cfg := master.Config{Leases: n.cfg.Leases, MusterPart: n.cfg.MusterPart, AuditedSession: n.audits.lastSession}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.bequest(now, m.Note), &n.waits)
 	n.master.CountIn(&n.tally)
+	n.shareSpace()
 	n.offices++
 	n.reportAt = now // which announces it (F3)
 	for _, p := range n.proxies {

@@ -30,6 +30,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	if tunnels := n.describeTunnels(); tunnels != "" {
 		status.Detail = strings.TrimPrefix(status.Detail+"; "+tunnels, "; ")
 	}
+	n.describeSpace(status)
 	return status
 }
 

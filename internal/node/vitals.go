@@ -12,7 +12,8 @@ type Vitals struct {
 	Offices uint64 // times that it has become master
 	Master  bool   // whether it is now
 	Size    state.Size
-	Tally   master.Tally // of all its times in office
+	Cap     state.Footprint // that a majority of the voters have room for
+	Tally   master.Tally    // of all its times in office
 	Backlog master.Backlog
 
 	Disagreements uint64 // audits in which it received a hash other than its own
@@ -21,6 +22,7 @@ type Vitals struct {
 // Vitals takes constant time.
 func (n *Node) Vitals(now clock.Instant) Vitals {
 	v := Vitals{Term: n.consensus.Status(now).Term, Offices: n.offices, Size: n.state.Size(), Tally: n.tally, Disagreements: n.audits.disagreements}
+	v.Cap = n.cellSpace().Cap
 	if n.master != nil {
 		v.Master, v.Backlog = true, n.master.Backlog()
 	}

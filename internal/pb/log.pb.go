@@ -70,7 +70,7 @@ func (x SessionRecord_Ending) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRecord_Ending.Descriptor instead.
 func (SessionRecord_Ending) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5, 0}
+	return file_log_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // A Batch is the data of one log entry.
@@ -83,7 +83,9 @@ type Batch struct {
 	Audit    *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
 	Waiting  []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
 	// The cell version under which this entry and all later ones are applied (V1).
-	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
+	Cap           *Footprint `protobuf:"bytes,60,opt,name=cap,proto3" json:"cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,66 @@ func (x *Batch) GetVersion() uint32 {
 	return 0
 }
 
+func (x *Batch) GetCap() *Footprint {
+	if x != nil {
+		return x.Cap
+	}
+	return nil
+}
+
+// A Footprint is the bytes that files and directories take at each replica: see state/cap.go. In a cap, 0 is no limit.
+type Footprint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disk          uint64                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	Memory        uint64                 `protobuf:"varint,2,opt,name=memory,proto3" json:"memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Footprint) Reset() {
+	*x = Footprint{}
+	mi := &file_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Footprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Footprint) ProtoMessage() {}
+
+func (x *Footprint) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
+func (*Footprint) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Footprint) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Footprint) GetMemory() uint64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
 // An Audit has every replica hash the next part of the tree, and these sessions.
 type Audit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -177,7 +239,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +251,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +264,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Audit) GetSessions() []uint64 {
@@ -222,7 +284,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +296,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +309,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bequest) GetGrace() int64 {
@@ -279,7 +341,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +353,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +366,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Command) GetSession() uint64 {
@@ -412,7 +474,7 @@ type CellRecord struct {
 
 func (x *CellRecord) Reset() {
 	*x = CellRecord{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +486,7 @@ func (x *CellRecord) String() string {
 func (*CellRecord) ProtoMessage() {}
 
 func (x *CellRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +499,7 @@ func (x *CellRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRecord.ProtoReflect.Descriptor instead.
 func (*CellRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellRecord) GetRevision() uint64 {
@@ -496,7 +558,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +570,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +583,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -579,7 +641,7 @@ type RegisterRecord struct {
 
 func (x *RegisterRecord) Reset() {
 	*x = RegisterRecord{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +653,7 @@ func (x *RegisterRecord) String() string {
 func (*RegisterRecord) ProtoMessage() {}
 
 func (x *RegisterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +666,7 @@ func (x *RegisterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRecord.ProtoReflect.Descriptor instead.
 func (*RegisterRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegisterRecord) GetFirst() uint64 {
@@ -647,7 +709,7 @@ type RegisterPage struct {
 
 func (x *RegisterPage) Reset() {
 	*x = RegisterPage{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +721,7 @@ func (x *RegisterPage) String() string {
 func (*RegisterPage) ProtoMessage() {}
 
 func (x *RegisterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +734,7 @@ func (x *RegisterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterPage.ProtoReflect.Descriptor instead.
 func (*RegisterPage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterPage) GetSessions() []uint64 {
@@ -716,7 +778,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +790,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +803,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeRecord) GetDir() bool {
@@ -840,7 +902,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +914,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +927,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockRecord) GetGeneration() uint64 {
@@ -905,7 +967,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +979,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +992,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClaimRecord) GetToken() uint64 {
@@ -995,7 +1057,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\x83\x02\n" +
+	"link.proto\x1a\rrequest.proto\"\xac\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12,\n" +
@@ -1003,7 +1065,11 @@ const file_log_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x04lost\x12'\n" +
 	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\x12\x18\n" +
 	"\awaiting\x18\x06 \x03(\tR\awaiting\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\"#\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
+	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\"7\n" +
+	"\tFootprint\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
+	"\x06memory\x18\x02 \x01(\x04R\x06memory\"#\n" +
 	"\x05Audit\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
 	"\aBequest\x12\x14\n" +
@@ -1101,52 +1167,54 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_log_proto_goTypes = []any{
 	(SessionRecord_Ending)(0), // 0: bastion.v1.SessionRecord.Ending
 	(*Batch)(nil),             // 1: bastion.v1.Batch
-	(*Audit)(nil),             // 2: bastion.v1.Audit
-	(*Bequest)(nil),           // 3: bastion.v1.Bequest
-	(*Command)(nil),           // 4: bastion.v1.Command
-	(*CellRecord)(nil),        // 5: bastion.v1.CellRecord
-	(*SessionRecord)(nil),     // 6: bastion.v1.SessionRecord
-	(*RegisterRecord)(nil),    // 7: bastion.v1.RegisterRecord
-	(*RegisterPage)(nil),      // 8: bastion.v1.RegisterPage
-	(*NodeRecord)(nil),        // 9: bastion.v1.NodeRecord
-	(*LockRecord)(nil),        // 10: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),       // 11: bastion.v1.ClaimRecord
-	(*Interest)(nil),          // 12: bastion.v1.Interest
-	(*Error)(nil),             // 13: bastion.v1.Error
-	(*Change)(nil),            // 14: bastion.v1.Change
-	(*Open)(nil),              // 15: bastion.v1.Open
-	(*Sequencer)(nil),         // 16: bastion.v1.Sequencer
-	(*Leases)(nil),            // 17: bastion.v1.Leases
-	(*Reply)(nil),             // 18: bastion.v1.Reply
-	(*Principal)(nil),         // 19: bastion.v1.Principal
-	(*ACL)(nil),               // 20: bastion.v1.ACL
+	(*Footprint)(nil),         // 2: bastion.v1.Footprint
+	(*Audit)(nil),             // 3: bastion.v1.Audit
+	(*Bequest)(nil),           // 4: bastion.v1.Bequest
+	(*Command)(nil),           // 5: bastion.v1.Command
+	(*CellRecord)(nil),        // 6: bastion.v1.CellRecord
+	(*SessionRecord)(nil),     // 7: bastion.v1.SessionRecord
+	(*RegisterRecord)(nil),    // 8: bastion.v1.RegisterRecord
+	(*RegisterPage)(nil),      // 9: bastion.v1.RegisterPage
+	(*NodeRecord)(nil),        // 10: bastion.v1.NodeRecord
+	(*LockRecord)(nil),        // 11: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),       // 12: bastion.v1.ClaimRecord
+	(*Interest)(nil),          // 13: bastion.v1.Interest
+	(*Error)(nil),             // 14: bastion.v1.Error
+	(*Change)(nil),            // 15: bastion.v1.Change
+	(*Open)(nil),              // 16: bastion.v1.Open
+	(*Sequencer)(nil),         // 17: bastion.v1.Sequencer
+	(*Leases)(nil),            // 18: bastion.v1.Leases
+	(*Reply)(nil),             // 19: bastion.v1.Reply
+	(*Principal)(nil),         // 20: bastion.v1.Principal
+	(*ACL)(nil),               // 21: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
-	4,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	12, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
-	12, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
-	2,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	13, // 4: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	14, // 5: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	15, // 6: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	16, // 7: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	17, // 8: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	17, // 9: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	18, // 10: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	19, // 11: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 12: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	20, // 13: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	11, // 14: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	11, // 15: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
+	13, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
+	13, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
+	3,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
+	2,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
+	14, // 5: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	15, // 6: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	16, // 7: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	17, // 8: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	18, // 9: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	18, // 10: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	19, // 11: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	20, // 12: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 13: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	21, // 14: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	12, // 15: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	12, // 16: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1162,7 +1230,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

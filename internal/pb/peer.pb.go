@@ -491,7 +491,8 @@ type PeerDigest struct {
 	Hash    uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Program *Program               `protobuf:"bytes,30,opt,name=program,proto3" json:"program,omitempty"` // that the sender ran when it applied that entry
 	// In place of the hash: the sender has halted, because no majority can agree on this audit.
-	NoMajority    bool `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	NoMajority    bool       `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	Space         *PeerSpace `protobuf:"bytes,60,opt,name=space,proto3" json:"space,omitempty"` // that the sender had when it applied that entry; absent if it does not say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +555,85 @@ func (x *PeerDigest) GetNoMajority() bool {
 	return false
 }
 
+func (x *PeerDigest) GetSpace() *PeerSpace {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
+// A PeerSpace is the room that a replica has, in bytes.
+type PeerSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cap that suits its disk and its memory; 0 if it does not know.
+	DiskCap   uint64 `protobuf:"varint,1,opt,name=disk_cap,json=diskCap,proto3" json:"disk_cap,omitempty"`
+	MemoryCap uint64 `protobuf:"varint,2,opt,name=memory_cap,json=memoryCap,proto3" json:"memory_cap,omitempty"`
+	// How much more may be written before its store must catch up or make room.
+	Writable uint64 `protobuf:"varint,3,opt,name=writable,proto3" json:"writable,omitempty"`
+	// Its disk has no room for writes, and waiting will not help.
+	Full          bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerSpace) Reset() {
+	*x = PeerSpace{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerSpace) ProtoMessage() {}
+
+func (x *PeerSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerSpace.ProtoReflect.Descriptor instead.
+func (*PeerSpace) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PeerSpace) GetDiskCap() uint64 {
+	if x != nil {
+		return x.DiskCap
+	}
+	return 0
+}
+
+func (x *PeerSpace) GetMemoryCap() uint64 {
+	if x != nil {
+		return x.MemoryCap
+	}
+	return 0
+}
+
+func (x *PeerSpace) GetWritable() uint64 {
+	if x != nil {
+		return x.Writable
+	}
+	return 0
+}
+
+func (x *PeerSpace) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 // A PeerEntry is a log entry. Its index follows from its place in the message.
 type PeerEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +647,7 @@ type PeerEntry struct {
 
 func (x *PeerEntry) Reset() {
 	*x = PeerEntry{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +659,7 @@ func (x *PeerEntry) String() string {
 func (*PeerEntry) ProtoMessage() {}
 
 func (x *PeerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +672,7 @@ func (x *PeerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEntry.ProtoReflect.Descriptor instead.
 func (*PeerEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerEntry) GetTerm() uint64 {
@@ -629,7 +709,7 @@ type PeerMember struct {
 
 func (x *PeerMember) Reset() {
 	*x = PeerMember{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +721,7 @@ func (x *PeerMember) String() string {
 func (*PeerMember) ProtoMessage() {}
 
 func (x *PeerMember) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +734,7 @@ func (x *PeerMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMember.ProtoReflect.Descriptor instead.
 func (*PeerMember) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerMember) GetName() string {
@@ -698,7 +778,7 @@ type PeerFounding struct {
 
 func (x *PeerFounding) Reset() {
 	*x = PeerFounding{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +790,7 @@ func (x *PeerFounding) String() string {
 func (*PeerFounding) ProtoMessage() {}
 
 func (x *PeerFounding) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +803,7 @@ func (x *PeerFounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFounding.ProtoReflect.Descriptor instead.
 func (*PeerFounding) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerFounding) GetCharter() uint64 {
@@ -754,7 +834,7 @@ type PeerAdmission struct {
 
 func (x *PeerAdmission) Reset() {
 	*x = PeerAdmission{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +846,7 @@ func (x *PeerAdmission) String() string {
 func (*PeerAdmission) ProtoMessage() {}
 
 func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +859,7 @@ func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerAdmission.ProtoReflect.Descriptor instead.
 func (*PeerAdmission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerAdmission) GetMember() uint64 {
@@ -824,7 +904,7 @@ type PeerIdentity struct {
 
 func (x *PeerIdentity) Reset() {
 	*x = PeerIdentity{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +916,7 @@ func (x *PeerIdentity) String() string {
 func (*PeerIdentity) ProtoMessage() {}
 
 func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +929,7 @@ func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIdentity.ProtoReflect.Descriptor instead.
 func (*PeerIdentity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerIdentity) GetCell() uint64 {
@@ -890,7 +970,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +982,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +995,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerMembership) GetMembers() []*PeerMember {
@@ -939,7 +1019,7 @@ type PeerLease struct {
 
 func (x *PeerLease) Reset() {
 	*x = PeerLease{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1031,7 @@ func (x *PeerLease) String() string {
 func (*PeerLease) ProtoMessage() {}
 
 func (x *PeerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1044,7 @@ func (x *PeerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLease.ProtoReflect.Descriptor instead.
 func (*PeerLease) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerLease) GetNanos() int64 {
@@ -1004,7 +1084,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1096,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1109,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerPosition) GetIndex() uint64 {
@@ -1157,14 +1237,21 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
 	"\x04LOST\x10\x02\x12\v\n" +
-	"\aVOUCHED\x10\x03J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\x86\x01\n" +
+	"\aVOUCHED\x10\x03J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xb3\x01\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12-\n" +
 	"\aprogram\x18\x1e \x01(\v2\x13.bastion.v1.ProgramR\aprogram\x12\x1f\n" +
 	"\vno_majority\x18\x1f \x01(\bR\n" +
-	"noMajority\"S\n" +
+	"noMajority\x12+\n" +
+	"\x05space\x18< \x01(\v2\x15.bastion.v1.PeerSpaceR\x05space\"u\n" +
+	"\tPeerSpace\x12\x19\n" +
+	"\bdisk_cap\x18\x01 \x01(\x04R\adiskCap\x12\x1d\n" +
+	"\n" +
+	"memory_cap\x18\x02 \x01(\x04R\tmemoryCap\x12\x1a\n" +
+	"\bwritable\x18\x03 \x01(\x04R\bwritable\x12\x12\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\"S\n" +
 	"\tPeerEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1e\n" +
 	"\n" +
@@ -1222,40 +1309,42 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),     // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_Standing)(0), // 1: bastion.v1.PeerMessage.Standing
 	(*PeerMessage)(nil),       // 2: bastion.v1.PeerMessage
 	(*PeerDigest)(nil),        // 3: bastion.v1.PeerDigest
-	(*PeerEntry)(nil),         // 4: bastion.v1.PeerEntry
-	(*PeerMember)(nil),        // 5: bastion.v1.PeerMember
-	(*PeerFounding)(nil),      // 6: bastion.v1.PeerFounding
-	(*PeerAdmission)(nil),     // 7: bastion.v1.PeerAdmission
-	(*PeerIdentity)(nil),      // 8: bastion.v1.PeerIdentity
-	(*PeerMembership)(nil),    // 9: bastion.v1.PeerMembership
-	(*PeerLease)(nil),         // 10: bastion.v1.PeerLease
-	(*PeerPosition)(nil),      // 11: bastion.v1.PeerPosition
-	(*Program)(nil),           // 12: bastion.v1.Program
+	(*PeerSpace)(nil),         // 4: bastion.v1.PeerSpace
+	(*PeerEntry)(nil),         // 5: bastion.v1.PeerEntry
+	(*PeerMember)(nil),        // 6: bastion.v1.PeerMember
+	(*PeerFounding)(nil),      // 7: bastion.v1.PeerFounding
+	(*PeerAdmission)(nil),     // 8: bastion.v1.PeerAdmission
+	(*PeerIdentity)(nil),      // 9: bastion.v1.PeerIdentity
+	(*PeerMembership)(nil),    // 10: bastion.v1.PeerMembership
+	(*PeerLease)(nil),         // 11: bastion.v1.PeerLease
+	(*PeerPosition)(nil),      // 12: bastion.v1.PeerPosition
+	(*Program)(nil),           // 13: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1,  // 1: bastion.v1.PeerMessage.standing:type_name -> bastion.v1.PeerMessage.Standing
-	4,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
-	6,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
+	5,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
+	7,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
 	3,  // 4: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	12, // 5: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	6,  // 6: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	5,  // 7: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	9,  // 8: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	10, // 9: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	6,  // 10: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	7,  // 11: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 5: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	4,  // 6: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	7,  // 7: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	6,  // 8: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	10, // 9: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	11, // 10: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	7,  // 11: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	8,  // 12: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1270,7 +1359,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,9 @@ func (u *unknownSearch) batch(b *Batch) {
 	if b.Audit != nil {
 		u.visit(&b.Audit.unknownFields)
 	}
+	if b.Cap != nil {
+		u.visit(&b.Cap.unknownFields)
+	}
 }
 
 func (u *unknownSearch) command(c *Command) {

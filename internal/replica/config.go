@@ -37,8 +37,12 @@ type Config struct {
 	LogBytes int
 	// ContentsBytes is how much of the files' contents is kept in memory once it is in the store.
 	ContentsBytes int
+	// MemoryBytes is the memory that the replica may count on. By default the system is asked.
+	MemoryBytes int
 
 	Logger *slog.Logger
+
+	standby bool // see standby.go
 }
 
 // complete fills in the defaults, and says what is wrong with the rest.
@@ -47,6 +51,7 @@ func (c *Config) complete() error {
 	c.SessionLease = cmp.Or(c.SessionLease, pb.DefaultSessionLease)
 	c.CacheLease = cmp.Or(c.CacheLease, min(pb.DefaultCacheLease, c.SessionLease/3))
 	c.Grace = cmp.Or(c.Grace, pb.DefaultGrace)
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, memoryLimit())
 	switch {
 	case c.Cell == "" || c.Name == "" || c.Dir == "":
 		return errors.New("a replica needs the cell's name, its own name, and a data directory")

@@ -129,6 +129,7 @@ func (r *Replica) tick(now clock.Instant) {
 func (r *Replica) refresh(now clock.Instant) {
 	r.refreshAt = now.Add(pb.Heartbeat)
 	r.node.Durable(r.disk.store.Durable())
+	r.node.SetSpace(r.space())
 	r.entries.Connect(r.ctx, r.node.Replicas())
 	r.control.Connect(r.ctx, r.node.Replicas())
 	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {

@@ -21,8 +21,19 @@ type disk struct {
 }
 
 func lockDisk(cfg Config) (*disk, error) {
-	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{Logger: cfg.Logger})
-	return &disk{dir: dir, room: cfg.room(), logger: cfg.Logger}, err
+	opts := storage.Options{Logger: cfg.Logger}
+	if cfg.standby {
+		opts = storage.InMemory()
+	}
+	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, opts)
+	if err != nil {
+		return nil, err
+	}
+	// A Format that ran out of room would leave its pieces to be set aside, at every attempt.
+	if err := storage.Probe(cfg.Dir, opts); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	return &disk{dir: dir, room: cfg.room(), logger: cfg.Logger}, nil
 }
 
 // recover loads the disk. If it is damaged, recover sets it aside and starts

@@ -50,6 +50,7 @@ type Replica struct {
 	saving         sync.WaitGroup // the Save that is queued or under way
 	staged         chan *storage.Staged
 	intake         intake
+	watch          diskWatch
 	lastLink       atomic.Uint64
 	tunnels        atomic.Int32 // that are open
 	status         atomic.Pointer[pb.ReplicaStatus]
@@ -65,14 +66,11 @@ type Replica struct {
 	refreshAt  clock.Instant
 	logWrites  tally.Histogram
 	leaseTurns int // since the others had theirs
+
+	diskWasWrong bool // when the loop last looked
 }
 
-// Start opens the data directory and begins to serve. With an empty directory
-// the replica joins the cell and catches up; only Found begins a new one.
-func Start(cfg Config) (r *Replica, err error) {
-	if err := cfg.complete(); err != nil {
-		return nil, err
-	}
+func start(cfg Config) (r *Replica, err error) {
 	r = &Replica{
 		cfg: cfg, refusals: trust.NewRefusals(cfg.Logger), looped: make(chan struct{}), done: make(chan struct{}),
 		urgent: make(chan input, queueLen), leases: make(chan input, queueLen),
@@ -93,7 +91,9 @@ func Start(cfg Config) (r *Replica, err error) {
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.entries, r.control = r.newMesh(), r.newMesh()
 	r.repeater = newRepeater(cmp.Or(cfg.ElectionTimeout, consensus.DefaultElectionTimeout))
+	r.watchDisk()
 	r.refresh(clock.Now())
+	r.running.Go(r.reclaim)
 	r.running.Go(r.loop)
 	r.running.Go(func() { r.repeater.run(r.ctx) })
 	r.running.Go(r.writeLog)
@@ -112,6 +112,9 @@ func (r *Replica) open() (err error) {
 	var dispute error
 	if err == nil {
 		dispute, err = r.recordedDispute()
+	}
+	if r.cfg.standby {
+		dispute = node.ErrDiskFull
 	}
 	if err == nil {
 		r.node, err = node.New(clock.Now(), node.Config{
@@ -139,7 +142,7 @@ func (r *Replica) Ready() error {
 	if err := context.Cause(r.ctx); err != nil {
 		return err
 	}
-	if s := r.status.Load(); s.State == string(consensus.Unproven) || s.State == string(consensus.Refused) || s.State == node.StateHalted {
+	if s := r.status.Load(); s.State == string(consensus.Unproven) || s.State == string(consensus.Refused) || s.State == node.StateHalted || s.State == node.StateFull {
 		return fmt.Errorf("%s: %s", s.State, s.Detail)
 	}
 	return r.proxy.Ready()
@@ -183,6 +186,8 @@ func (r *Replica) shutDown() {
 	switch cause := context.Cause(r.ctx); {
 	case errors.Is(cause, storage.ErrDamaged):
 		r.err = errors.Join(fmt.Errorf("%w; start it again, and it will repair itself from the others", cause), r.disk.quarantine(cause))
+	case storage.IsFull(cause): // a sync has failed, so what is on disk must be read again
+		r.err = fmt.Errorf("%w: %w", ErrStartAgain, cause)
 	case !errors.Is(cause, errStopped):
 		r.err = cause
 	}

@@ -102,7 +102,7 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 	if cell := r.cell.Load(); cell != 0 && header.Cell != cell {
 		return // the node would refuse it too, but only after it had been read
 	}
-	if !r.intake.admit(nc, header.Term) {
+	if r.watch.refusesSnapshot() || !r.intake.admit(nc, header.Term) {
 		return
 	}
 	defer r.intake.end()
@@ -119,6 +119,7 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) error {
 	st := state.NewWith(r.disk.room)
 	staged, err := r.disk.store.Stage(bufio.NewReader(conn), st.Restore)
+	r.watch.noteSnapshot(err)
 	if err != nil {
 		return err
 	}

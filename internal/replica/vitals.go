@@ -13,10 +13,11 @@ type Vitals struct {
 	node.Vitals
 	Taken     clock.Instant
 	LogWrites tally.Histogram // each group, with its sync
+	Disk      *DiskVitals     // nil if it has not been measured
 }
 
 func (r *Replica) publishVitals(now clock.Instant) {
-	r.vitals.Store(&Vitals{r.node.Vitals(now), now, r.logWrites})
+	r.vitals.Store(&Vitals{r.node.Vitals(now), now, r.logWrites, r.watch.latest.Load()})
 }
 
 // Vitals returns the latest snapshot.

@@ -9,6 +9,7 @@ type account struct {
 	sessions  []*Session // in no order
 	interests int        // of all those
 	holdings
+	ephemeral Footprint // of its ephemeral files
 
 	memory, unreadable int // see Memory
 }

@@ -28,6 +28,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.applying = true
 	s.raiseVersion(b.Version)
 	s.promotionsLeft = s.step(maxPromotions)
+	s.cap = capOf(b)
 	s.changeInterests(b.Lost, s.loseInterest)
 	s.changeInterests(b.Gained, s.gainInterest)
 	outcomes := make([]Outcome, len(b.Commands))
@@ -73,6 +74,9 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		return
 	}
 	d, err := s.draft(sess, c)
+	if refusal := d.checkCap(); refusal != nil {
+		d, err = nil, refusal
+	}
 	touches := d.touched()
 	for _, name := range touches {
 		if _, ok := slices.BinarySearch(c.Invalidated, name); !ok {

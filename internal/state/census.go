@@ -8,11 +8,14 @@ import (
 )
 
 // A Size is how much the state holds.
-type Size struct{ Interests, Nodes, Bytes, SessionMemory int }
+type Size struct {
+	Interests, Nodes, Bytes, SessionMemory int
+	Footprint                              Footprint
+}
 
 // Size takes constant time.
 func (s *State) Size() Size {
-	return Size{s.sessions.interests, len(s.tree.nodes), s.tree.bytes, s.memoryOf(nil).Cell}
+	return Size{s.sessions.interests, len(s.tree.nodes), s.tree.bytes, s.memoryOf(nil).Cell, s.tree.footprint}
 }
 
 // Summary describes a session, but for what only the master knows.

@@ -27,6 +27,7 @@ type State struct {
 
 	tree     tree
 	contents contents
+	cap      Footprint        // that of the entry being applied; it is not saved
 	locks    map[string]*lock // by path
 	claims   claimIndex
 	sessions sessions

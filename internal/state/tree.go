@@ -80,6 +80,9 @@ type tree struct {
 	nodes map[string]*node     // by path
 	index *btree.BTreeG[child] // every node but the root, siblings side by side
 	bytes int                  // in all files
+
+	footprint Footprint // of every node but the root
+	ephemeral Footprint // the part of that in ephemeral files
 }
 
 func newTree(root *node) tree {
@@ -100,6 +103,8 @@ func (s *State) put(path string, n *node) { s.replace(path, s.tree.nodes[path], 
 // replace is put for a caller who knows what is there.
 func (s *State) replace(path string, old, n *node) {
 	s.tree.bytes += n.size() - old.size()
+	s.tree.count(path, old, -1)
+	s.tree.count(path, n, +1)
 	if n == nil {
 		delete(s.tree.nodes, path)
 	} else {

@@ -254,6 +254,22 @@ var table = []mutant{
 	{"Q2", "a large change that would fail is refused outside the log", catcher{"master", "TestALargeChangeThatFailedDoesNotSucceedWhenSentAgain"},
 		in("master/rate.go", "refusal = failure\n", "if failure != nil {\nreturn nil, failure\n}\n")},
 
+	{"B1", "whoever is over the cap cannot shrink", catcher{"state", "TestCapRefusesOnlyGrowth"},
+		in("state/cap.go", "d.added <= 0 || ", "")},
+	{"B1", "one principal may take the whole reserve", catcher{"state", "TestReserveIsBoundedAndNoPrincipalTakesItAll"},
+		in("state/cap.go", "min(taken, d.ownEphemeral+d.added) <= ", "0 <= ")},
+	{"B1", "the smallest disk sets the cap", catcher{"node", "TestCellHasTheRoomThatAMajorityHave"},
+		in("node/space.go", "figures[max(len(figures)-n, 0)]", "figures[0]")},
+
+	{"B2", "writes do not wait for the disks", catcher{"master", "TestWritesWaitWhileTheDisksAreBehind"},
+		in("master/space.go", "s.Full || !s.Limited ||", "true ||")},
+	{"B2", "the log takes no account of its disk", catcher{"consensus", "TestLogKeepsWithinWhatItsDiskCanSpare"},
+		in("consensus/logsize.go", "min(bytes, c.diskBytes/divisor)", "bytes")},
+	{"B2", "the store never rewrites its values", catcher{"storage", "TestOverwritesStayWithinTheStoresShare"},
+		in("storage/reclaim.go", "db.reclaimer.rewriting.Store(true)", "")},
+	{"B2", "a partial write starts again from the beginning", catcher{"storage", "TestPartialWriteGoesOnFromWhereItStopped"},
+		in("storage/full.go", "f.File.Write(p[written:])", "f.File.Write(p[:len(p)-written])")},
+
 	{"S1", "a start does not hold contents to their nodes", catcher{"replica", "TestBadContentsAreSetAsideAtTheStart"},
 		in("replica/open.go", "st.Restored(); err != nil {", "st.Restored(); err != nil && false {")},
 	{"S1", "fetched contents are served unchecked", catcher{"node", "TestMasterStopsRatherThanServeBadContents"},
