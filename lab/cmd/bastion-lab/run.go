@@ -42,7 +42,7 @@ func (f *runFlags) registerProcesses(cmd *cobra.Command) {
 
 func runCommand() *cobra.Command {
 	var f runFlags
-	var amendments []string
+	var amendments, without []string
 	cmd := &cobra.Command{
 		Use:   "run FILE",
 		Short: "Start a cell on this machine, run a workload, and check every answer",
@@ -51,12 +51,16 @@ func runCommand() *cobra.Command {
 			if f.Workload, err = readWorkload(args[0], f.Scale, amendments...); err != nil {
 				return err
 			}
+			if f.Workload, err = workload.Without(f.Workload, without...); err != nil {
+				return err
+			}
 			return f.run(cmd.Context())
 		},
 	}
 	f.register(cmd)
 	cmd.Flags().Float64Var(&f.Scale, "scale", 1, "multiply sessions, rates and counts by this")
 	cmd.Flags().StringArrayVar(&amendments, "set", nil, "replace a top-level key of the file, as in 'duration: 30m' or 'events: []'")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "leave out the events that do these `actions`, such as slow_disk")
 	return cmd
 }
 

@@ -241,6 +241,9 @@ func TestDelayStrikesOldAndNewConnections(t *testing.T) {
 		}
 	}
 	heal()
+	if c.LinkLag() <= 0 {
+		t.Error("the lab's own lag was not measured")
+	}
 	// Were this delay to strike anybody else, or to outlast its healing, nothing would come.
 	heal = impair(t, slow, Impairment{Delay: time.Hour})
 	newLine(t, other, c.Replicas[2]).timeToFetch(1)

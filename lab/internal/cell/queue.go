@@ -11,8 +11,7 @@ import (
 
 // A packetQueue is one of netfilter's queues (NFQUEUE). The kernel keeps each
 // packet that a rule sends there, tells us its number and size, and goes on with
-// it when we give a verdict. It first splits what TCP sent in one piece into
-// packets of the MTU.
+// it when we give a verdict.
 type packetQueue struct {
 	socket *os.File
 	number uint16
@@ -24,6 +23,7 @@ const (
 	messagePacket, messageVerdict, messageConfig, messageVerdictBatch = 0, 1, 2, 3
 
 	configCommand, configParams, configMaxLength = 1, 2, 3
+	configMask, configFlags, flagKeepWhole       = 4, 5, 4
 	commandBind, copyPacket                      = 1, 2
 
 	attributeHeader, attributeVerdict, attributePayload = 1, 2, 10
@@ -69,6 +69,18 @@ func (q *packetQueue) bind() error {
 		return unix.Errno(-code)
 	}
 	return nil
+}
+
+// split says whether the kernel is to split what TCP sent in one piece, of up to
+// 64 KiB, into packets of the MTU. That makes many times as much work.
+func (q *packetQueue) split(on bool) error {
+	flags := uint32(flagKeepWhole)
+	if on {
+		flags = 0
+	}
+	return q.send(messageConfig, 0, slices.Concat(
+		attribute(configMask, binary.BigEndian.AppendUint32(nil, flagKeepWhole)),
+		attribute(configFlags, binary.BigEndian.AppendUint32(nil, flags))))
 }
 
 // next waits for a packet. Their numbers count up from 1.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/nftables"
@@ -67,6 +68,9 @@ type shaper struct {
 	chain   *nftables.Chain
 	queue   *packetQueue
 	running sync.WaitGroup
+
+	// delivered counts packets, and lag sums the nanoseconds by which we made them later than they should be.
+	delivered, lag atomic.Int64
 
 	mu           sync.Mutex
 	active       []*Impairment
@@ -140,8 +144,9 @@ func (s *shaper) change(edit func()) error {
 		s.link.Impairment = s.link.and(*i)
 	}
 	impaired := len(s.active) > 0
+	split := s.link.Loss > 0 || s.link.Rate > 0 // a delay alone does the same to every part
 	s.mu.Unlock()
-	return s.divert(impaired)
+	return errors.Join(s.queue.split(split), s.divert(impaired))
 }
 
 // keptUp returns an error if the link was much worse than was asked for.
@@ -194,12 +199,26 @@ func (s *shaper) deliver(flights <-chan inFlight) {
 			flush()
 			time.Sleep(time.Until(packet.arrival))
 		}
+		s.delivered.Add(1)
+		s.lag.Add(int64(time.Since(packet.arrival)))
 		last = packet
 		batch++
 		if batch == maxBatch || len(flights) == 0 {
 			flush()
 		}
 	}
+}
+
+// LinkLag returns how much later than was asked for the packets of impaired links have come, on average.
+func (c *Cell) LinkLag() time.Duration {
+	var delivered, lag int64
+	for _, s := range c.Replicas {
+		if s.shaper != nil {
+			delivered += s.shaper.delivered.Load()
+			lag += s.shaper.lag.Load()
+		}
+	}
+	return time.Duration(lag / max(delivered, 1))
 }
 
 func (s *shaper) close() {

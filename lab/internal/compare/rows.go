@@ -41,6 +41,7 @@ var sections = []section{
 		{name: "server_rss_mib", of: func(r Run) float64 { return r.Result.RSSMiB }},
 		{name: "stale_reads", of: func(r Run) float64 { return float64(r.Result.StaleReads) }},
 		{name: "unprovoked_elections", of: func(r Run) float64 { return float64(r.Result.UnprovokedElections) }},
+		{name: "leaders_lost", of: func(r Run) float64 { return float64(r.Result.LeadersLost) }},
 		violations, lost, failed, lag,
 	}},
 	{Fanout, []row{

@@ -114,5 +114,12 @@ func (w *WorstSecond) String() string {
 	if w == nil {
 		return "-"
 	}
-	return fmt.Sprintf("%.1f / %.1f", w.P99Ms, w.ReadP99Ms)
+	return formatWait(w.P99Ms) + " / " + formatWait(w.ReadP99Ms)
+}
+
+func formatWait(ms float64) string {
+	if ms >= infinite {
+		return "failed"
+	}
+	return fmt.Sprintf("%.1f", ms)
 }

@@ -55,6 +55,7 @@ type Servers struct {
 	UnprovokedElections int            `json:"unprovoked_elections"`
 	CPUSeconds          float64        `json:"server_cpu_s"`
 	RSSMiB              float64        `json:"server_rss_mib"`
+	LinkLagMs           float64        `json:"link_lag_ms,omitempty"`
 }
 
 // A Percentile is the wait that some share of all changes, but the held, did not exceed.
@@ -154,6 +155,9 @@ func (r *Result) Print(w io.Writer) error {
 	line("cache hit ratio %.3f, %.0f invalidations/s, %d stale reads, driver lag p99 %.2f ms", r.CacheHitRatio, r.InvalidationsPerS, r.StaleReads, r.DriverLagP99Ms)
 	if r.Servers != nil {
 		line("servers: %.1f s of CPU, %.0f MiB, %d unprovoked elections", r.CPUSeconds, r.RSSMiB, r.UnprovokedElections)
+		if r.LinkLagMs > 0 {
+			line("slowed packets came %.2f ms later than was asked for, on average", r.LinkLagMs)
+		}
 	}
 	line("%d failed operations, %d of %d writes by woken holders accepted stale", r.Failed(), r.StaleWrites.Accepted, r.StaleWrites.Attempted)
 	line("\nchecked_ops          %d\nviolations           %d\nsessions_lost        %d", r.CheckedOps, r.Violations, r.SessionsLost)

@@ -236,6 +236,7 @@ func (r *run) measure(ctx context.Context, start, begin time.Time) *figures.Serv
 	return &figures.Servers{
 		MasterChanges:       changes,
 		UnprovokedElections: unprovoked,
+		LinkLagMs:           float64(r.cell.LinkLag().Microseconds()) / 1000,
 		CPUSeconds:          (cpu - before).Seconds(),
 		RSSMiB:              float64(peak >> 20),
 	}

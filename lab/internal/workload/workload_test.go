@@ -170,3 +170,16 @@ func TestAmendReplacesWholeKeys(t *testing.T) {
 		t.Fatalf("%v, from\n%s", err, text)
 	}
 }
+
+func TestWithoutRemovesEvents(t *testing.T) {
+	text, err := Without([]byte(small), "kill_replica")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if w := parse(t, string(text), 1); len(w.Events) != 2 || w.Has(KillReplica) || w.Events[1].On != "f" {
+		t.Errorf("what is left:\n%s", text)
+	}
+	if _, err := Without([]byte(small), "slow_disk"); err == nil {
+		t.Error("it left out an event that is not there")
+	}
+}

@@ -1,4 +1,4 @@
-# Every operation, field and event of FORMAT.md, on a tiny fleet.
+# Every operation, field and event of FORMAT.md, on a tiny fleet, but for the events of faults_test.go.
 name: everything
 seed: 7
 warmup: 1s
