@@ -37,6 +37,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 |---|---|
 | [bugs](bugs.md) | every bug found, and what found it |
 | [checker](checker.md), [simulator](simulator.md), [torture](torture.md) | how each judges, and what each cannot see |
+| [link-faults](link-faults.md) | how the lab delays, loses and rations a server's packets |
+| [failover-before](runs/failover-before.md) | sick masters, slow cells and restarts, before any work on them |
 | [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
 | [identity-model](runs/identity-model.md) | the model of admissions and changes of membership, and the hole that it showed |
