@@ -37,6 +37,7 @@ type addressBook struct {
 	placement       Placement
 	given, replicas []string
 	proxies         []string // a few, from the latest Welcome; never the whole roster
+	members         []string // the replicas as last heard, less those that may not be dialled
 	direct          bool     // it has reached a proxy at the address that the proxy advertises
 }
 
@@ -85,7 +86,13 @@ func (b *addressBook) learn(w *pb.Welcome, reachedBy ...string) {
 }
 
 func (b *addressBook) learnReplicas(replicas []*pb.Address) {
+	if len(replicas) > 0 {
+		b.members = b.members[:0]
+	}
 	for _, r := range replicas {
+		if b.placement != Pinned || slices.Contains(b.given, r.Addr) {
+			b.members = append(b.members, r.Addr)
+		}
 		if b.placement != Pinned && !slices.Contains(b.given, r.Addr) && !slices.Contains(b.replicas, r.Addr) {
 			b.replicas = slices.Insert(b.replicas, rand.N(len(b.replicas)+1), r.Addr)
 		}
@@ -105,4 +112,25 @@ func (b *addressBook) destinations(m *pb.Move) []string {
 		return slices.Concat(named, b.round())
 	}
 	return slices.Concat(b.given, named, b.replicas)
+}
+
+// alternatives returns a few places to try in place of a line, which is kept meanwhile:
+// the best two, and then one replica. They are few because a whole fleet may search at once.
+func (b *addressBook) alternatives(to line, onlyReplica bool) []string {
+	var found []string
+	add := func(most int, from []string) {
+		for _, addr := range from {
+			if len(found) < most && addr != to.addr && addr != to.remote && !slices.Contains(found, addr) {
+				found = append(found, addr)
+			}
+		}
+	}
+	if !onlyReplica {
+		add(scouts, b.round())
+	}
+	if len(b.members) > 0 {
+		first := rand.N(len(b.members))
+		add(len(found)+1, slices.Concat(b.members[first:], b.members[:first]))
+	}
+	return found
 }

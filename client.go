@@ -92,6 +92,7 @@ type Client struct {
 	mu         sync.Mutex
 	session    *session.Session
 	conn       *wire.Conn // nil between connections
+	searcher   *searcher  // likewise
 	dialErr    error      // why the last attempt failed
 	reconnects uint64
 	timer      *time.Timer
@@ -199,6 +200,9 @@ func (c *Client) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
 	now := clock.Now()
 	f(now)
 	c.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(c.conn, f, urgent) })
+	if c.searcher != nil {
+		c.searcher.do(c.session.TakeSearch(), c.session.Secret())
+	}
 	at := min(c.watchLease(now), c.session.Deadline())
 	if c.session.Finished() {
 		c.timer.Stop()

@@ -163,8 +163,8 @@ func (c *Client) stayConnected(ctx context.Context, k *connector, shunned func(e
 			shunned(err)
 		}
 		// Only the first Welcome may send it on, or proxies could pass it round for ever.
-		for conn, asked := l.conn, l.welcome.GetMove(); conn != nil; asked = nil {
-			conn = c.converse(ctx, conn, k, asked)
+		for asked := l.welcome.GetMove(); l.conn != nil; asked = nil {
+			l = c.converse(ctx, l, k, asked)
 		}
 	}
 }
@@ -175,40 +175,52 @@ func (c *Client) secret() uint64 {
 	return c.session.Secret()
 }
 
-// converse uses a connection until it ends. If a move ended it, it returns the next.
-func (c *Client) converse(ctx context.Context, conn *wire.Conn, k *connector, asked *pb.Move) *wire.Conn {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, conn.Hangup)()
+// converse uses a line until it ends. If a move or a search ended it, it returns the next.
+func (c *Client) converse(ctx context.Context, l line, k *connector, asked *pb.Move) line {
+	defer l.conn.Close()
+	defer context.AfterFunc(ctx, l.conn.Hangup)()
+	l.welcome = nil // which would be kept for as long as the connection
+	searcher := &searcher{connector: k, from: l}
+	l.conn.OnProgress(func() { c.step(func(now clock.Instant) { c.session.Receive(now, &pb.ServerFrame{Receiving: true}) }) })
 	c.step(func(now clock.Instant) {
 		if c.session.Secret() != 0 {
 			c.reconnects++
 		}
-		c.conn = conn
+		c.conn, c.searcher = l.conn, searcher
 		c.session.Connected(now)
 	})
-	defer c.step(func(clock.Instant) {
+	moving := c.listen(ctx, l.conn, k, asked)
+	c.step(func(clock.Instant) {
 		c.session.Disconnected()
-		c.conn = nil
+		c.conn, c.searcher = nil, nil
 	})
-	var moving *move
+	return k.arrive(moving, searcher.end())
+}
+
+// listen gives the session a connection's frames until it fails. It returns the latest move, if one was begun.
+func (c *Client) listen(ctx context.Context, conn *wire.Conn, k *connector, asked *pb.Move) (moving *move) {
 	for {
 		f := &pb.ServerFrame{}
 		if conn.Receive(f) != nil {
-			return k.arrive(moving)
+			return moving
 		}
 		if f.Renewal != nil {
 			k.worked()
 		}
-		k.book.learnReplicas(f.Replicas)
-		c.step(func(now clock.Instant) { c.session.Receive(now, f) })
-		if k.cellID == 0 && c.secret() != 0 {
-			k.cellID = k.metID
-		}
+		var secret uint64
+		c.step(func(now clock.Instant) {
+			k.book.learnReplicas(f.Replicas)
+			c.session.Receive(now, f)
+			secret = c.session.Secret()
+			if k.cellID == 0 && secret != 0 {
+				k.cellID = k.metID
+			}
+		})
 		if f.Move != nil {
 			asked = f.Move
 		}
-		if asked != nil && c.secret() != 0 { // the next hello must name the session
-			moving, asked = k.consider(ctx, asked, moving, conn, c.secret()), nil
+		if asked != nil && secret != 0 { // the next hello must name the session
+			moving, asked = k.consider(ctx, asked, moving, conn, secret), nil
 		}
 	}
 }

@@ -37,15 +37,17 @@ func (k *connector) consider(ctx context.Context, asked *pb.Move, latest *move, 
 	ctx, m.cancel = context.WithCancel(ctx)
 	go func(c caller) {
 		defer close(m.done)
-		if m.found = m.seek(ctx, c, to, secret); m.found.conn != nil {
+		// Unless anywhere will do, an address that from here leads somewhere else is no good.
+		m.found = c.seek(ctx, to, secret, func(l line) bool { return m.draining || l.welcome.Addr == l.addr })
+		if m.found.conn != nil {
 			from.Hangup()
 		}
 	}(k.caller)
 	return m
 }
 
-// seek returns the first line to be had, if any.
-func (m *move) seek(ctx context.Context, c caller, to []string, secret uint64) line {
+// seek returns the first good line to be had, if any.
+func (c caller) seek(ctx context.Context, to []string, secret uint64, good func(line) bool) line {
 	for _, addr := range to {
 		attempt, cancel := context.WithTimeout(ctx, dialTimeout)
 		l, err := c.call(attempt, addr, secret)
@@ -54,10 +56,10 @@ func (m *move) seek(ctx context.Context, c caller, to []string, secret uint64) l
 		case ctx.Err() != nil && err != nil:
 			return line{}
 		case err != nil:
-		case m.draining || l.welcome.Addr == addr:
+		case good(l):
 			return l
 		default:
-			l.conn.Close() // from here that address leads somewhere else
+			l.conn.Close()
 		}
 	}
 	return line{}
@@ -69,13 +71,17 @@ func (m *move) end() line {
 	return m.found
 }
 
-// arrive ends a move, which may be nil, and returns the connection that it found, if any.
-func (k *connector) arrive(m *move) *wire.Conn {
-	if m == nil || m.end().conn == nil {
-		return nil
+// arrive ends a move, which may be nil, and returns the line that it found, or else the one that a search did.
+func (k *connector) arrive(m *move, found line) line {
+	if m != nil && m.end().conn != nil {
+		if found.conn != nil {
+			found.conn.Close()
+		}
+		k.settledUntil, found = 0, m.found
 	}
-	k.settledUntil = 0
-	k.learn(m.found)
-	k.book.tried(m.found.addr)
-	return m.found.conn
+	if found.conn != nil {
+		k.learn(found)
+		k.book.tried(found.addr)
+	}
+	return found
 }

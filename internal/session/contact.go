@@ -19,6 +19,9 @@ import (
 //   - This machine is overloaded, and the answer is here unread. Our own timers
 //     are then late too, and we allow the proxy several times as much. But
 //     timers can be prompt while sockets wait, so we also look before we ping or leave.
+//
+// A large frame on a slow link holds up all that is behind it, so its bytes count as an answer too.
+// search.go says how a session in a hurry leaves sooner than this.
 const (
 	pingAfter  = 400 * time.Millisecond
 	pingAgain  = 2 * time.Second // after a pong
@@ -30,27 +33,35 @@ const (
 	steadfast   = 3 // times as long, if the proxy has a master
 
 	maxDoublings = 2 // of all these waits, while moving does not help
-	// However patient it has become, a client tries another proxy once with a sixth of its lease left.
+	// However patient it has become, a client tries another proxy once with a sixth of its lease left,
+	// if this one has had an eighth of it to answer in.
 	lastPart  = 6
+	leastPart = 8
 	lagFactor = 4
 	maxLag    = time.Second
 )
 
 // contact judges whether the connection is worth keeping.
 type contact struct {
-	up       bool
-	vigilant bool
-	heardAt  clock.Instant
-	moves    int           // since a renewal last came promptly
-	lag      time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
-	adrift   bool          // so the last pong said
-	patience time.Duration // renewWithin, with this connection's jitter
+	up        bool
+	vigilant  bool
+	heardAt   clock.Instant
+	moves     int           // since a renewal last came promptly
+	lag       time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
+	adrift    bool          // so the last pong said
+	patience  time.Duration // renewWithin, with this connection's jitter
+	roundTrip time.Duration // of the latest renewal, up to maxLag
+	lease     time.Duration // that it granted; zero until the session is open
+
+	search    Search // for TakeSearch
+	searching bool   // one was asked for, and has not been stopped
 
 	// Each is zero when nothing of the kind is awaited.
 	quietUntil  clock.Instant // we ping unless we hear something by then
 	pingedAt    clock.Instant
 	askedSince  clock.Instant // the first KeepAlive not answered
 	askedLatest clock.Instant
+	blockedAt   clock.Instant // when a frame was last slowly on its way, with the renewal perhaps behind it
 
 	lastChance clock.Instant // to move, and still be renewed in time; zero once it has passed
 }
@@ -60,7 +71,7 @@ type contact struct {
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
 	old := s.contact
-	s.contact = contact{up: true, vigilant: s.cfg.Vigilant, moves: old.moves, lag: old.lag, patience: s.jitter(renewWithin)}
+	s.contact = contact{up: true, vigilant: s.cfg.Vigilant, moves: old.moves, lag: old.lag, lease: old.lease, patience: s.jitter(renewWithin)}
 	if s.now < old.lastChance {
 		s.contact.lastChance = old.lastChance
 	}
@@ -119,7 +130,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		size += c.size
 		c.sent++
 		if !c.patient {
-			s.contact.expect(s.now)
+			s.contact.expect(s.now, true)
 		}
 	}
 	if f != nil {
@@ -131,14 +142,26 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 // frameBytes is where one frame ends and the next begins.
 const frameBytes = 64 << 10
 
-func (c *contact) expect(now clock.Instant) {
-	if c.quietUntil == 0 && c.pingedAt == 0 {
-		c.quietUntil = now.Add(pingAfter)
+// expect notes that an answer is due. One that is hurried brings the ping forward, unless all is known to be slow.
+func (c *contact) expect(now clock.Instant, hurried bool) {
+	wait := c.pingAfter(hurried)
+	if c.pingedAt == 0 && (c.quietUntil == 0 || wait < pingAfter && now.Add(wait) < c.quietUntil) {
+		c.quietUntil = now.Add(wait)
 	}
 }
 
+func (c *contact) pingAfter(hurried bool) time.Duration {
+	if hurried || c.hasShortLease() {
+		return min(hurriedPing+c.slack(), pingAfter)
+	}
+	return pingAfter
+}
+
+// slack is added to a wait, for what is known to be slow.
+func (c *contact) slack() time.Duration { return lagFactor*c.lag + c.roundTrip }
+
 func (c *contact) askedRenewal(now clock.Instant) {
-	c.expect(now)
+	c.expect(now, false)
 	if c.askedSince == 0 {
 		c.askedSince = now
 	}
@@ -146,6 +169,7 @@ func (c *contact) askedRenewal(now clock.Instant) {
 }
 
 func (c *contact) renewed(now, sentAt clock.Instant, lease time.Duration) {
+	c.lease, c.roundTrip = lease, min(now.Sub(sentAt), maxLag)
 	c.lastChance = max(c.lastChance, sentAt.Add(lease-lease/lastPart))
 	if c.adrift = false; now.Sub(sentAt) < pingAfter {
 		c.moves, c.lag = 0, 0
@@ -162,6 +186,9 @@ func (c *contact) heard(now clock.Instant, f *pb.ServerFrame, owed bool) {
 	if c.heardAt = now; f.Busy {
 		c.lag = maxLag
 	}
+	if f.Receiving {
+		c.blockedAt = now
+	}
 	c.quietUntil, c.pingedAt = 0, 0
 	switch {
 	case !owed && c.askedSince == 0:
@@ -169,7 +196,7 @@ func (c *contact) heard(now clock.Instant, f *pb.ServerFrame, owed bool) {
 		c.adrift = f.Adrift && !f.Outage
 		c.quietUntil = now.Add(pingAgain)
 	default:
-		c.quietUntil = now.Add(pingAfter)
+		c.quietUntil = now.Add(c.pingAfter(owed))
 	}
 }
 
@@ -181,12 +208,16 @@ func (c *contact) pingAt() clock.Instant {
 }
 
 func (c *contact) leaveAt() clock.Instant {
-	patience, slack := c.patience, lagFactor*c.lag
+	patience, slack := c.patience, c.slack()
 	if !c.adrift {
 		patience *= steadfast
 	}
-	lastChance := max(after(c.lastChance, 0), after(c.askedSince, renewWithin/2))
-	return min(after(c.pingedAt, pongWithin<<c.moves+slack), after(c.askedSince, patience<<c.moves+slack), lastChance)
+	unrenewed := max(after(c.askedSince, 0), c.blockedAt)
+	if unrenewed != clock.Never {
+		unrenewed = unrenewed.Add(patience<<c.moves + slack)
+	}
+	lastChance := max(after(c.lastChance, 0), after(c.askedSince, min(renewWithin/2, c.lease/leastPart)))
+	return min(after(c.pingedAt, pongWithin<<c.moves+slack), unrenewed, lastChance)
 }
 
 func (c *contact) ticked(late time.Duration) { c.lag = min(max(c.lag, late), maxLag) }

@@ -185,3 +185,102 @@ func TestWhenAnIdleClientLeavesAHungProxy(t *testing.T) {
 		}
 	}
 }
+
+// opened returns a session whose Open has just been answered, at once.
+func opened(lease, cache time.Duration) (*Session, clock.Instant) {
+	now := clock.Instant(1)
+	s := New(now, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}})
+	s.Connected(now)
+	s.Flush(func(*pb.ClientFrame, bool) {})
+	leases := &pb.Leases{Session: int64(lease), Cache: int64(cache), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
+	return s, now
+}
+
+// silence runs a session that hears nothing. It returns how long after from it searches, or 0, and how long after it leaves.
+func silence(s *Session, from clock.Instant) (searched, left time.Duration) {
+	for {
+		s.Flush(func(*pb.ClientFrame, bool) {})
+		now := s.Deadline()
+		if s.Tick(now) {
+			return searched, now.Sub(from)
+		}
+		if s.TakeSearch() == SearchAnyServer {
+			searched = now.Sub(from)
+		}
+	}
+}
+
+func TestWhoSearchesForAnotherProxy(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name        string
+		call, busy  bool
+		least, most time.Duration
+	}{
+		{"an idle client does not", false, false, 0, 0},
+		{"one with a call does, soon", true, false, 300 * ms, 300 * ms},
+		{"but not if the proxy is busy", true, true, 4000 * ms, 5000 * ms},
+	} {
+		s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+		s.Receive(now, &pb.ServerFrame{Busy: c.busy})
+		if c.call {
+			s.Read(now, "/f", false, func(*Answer, error) {})
+		}
+		if searched, _ := silence(s, now); searched < c.least || searched > c.most {
+			t.Errorf("%s: it searched after %v", c.name, searched)
+		}
+	}
+}
+
+func TestAnAnswerStopsASearch(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	for _, step := range []struct {
+		frame *pb.ServerFrame
+		want  Search
+	}{
+		{&pb.ServerFrame{Pong: true}, NoSearch},
+		{&pb.ServerFrame{CutOff: true}, SearchMaster},
+		{&pb.ServerFrame{Pong: true, CutOff: true, Adrift: true, Outage: true}, SearchReplicas},
+		{&pb.ServerFrame{Pong: true}, StopSearch},
+	} {
+		s.Receive(now, step.frame)
+		if got := s.TakeSearch(); got != step.want {
+			t.Errorf("after %v it asked for search %d, want %d", step.frame, got, step.want)
+		}
+	}
+}
+
+func TestAnIdleClientLeavesAHungProxyWithinAShortLease(t *testing.T) {
+	const lease = 3 * time.Second
+	for _, cache := range []time.Duration{lease / 3, lease} {
+		for _, busy := range []bool{false, true} {
+			s, now := opened(lease, cache)
+			s.Receive(now, &pb.ServerFrame{Busy: busy})
+			s.renewAt = now.Add(s.renewEvery)
+			searched, left := silence(s, now)
+			if left > lease-lease/lastPart || !busy && (searched == 0 || searched > cache/2+300*time.Millisecond) {
+				t.Errorf("with a cache lease of %v, and busy %v, it searched after %v and left after %v", cache, busy, searched, left)
+			}
+		}
+	}
+}
+
+// Its pings and KeepAlives are stuck behind the frame, or their answers are.
+func TestAClientStaysWhileAFrameIsSlowlyOnItsWay(t *testing.T) {
+	s, began := opened(time.Minute, pb.DefaultCacheLease)
+	s.Read(began, "/f", false, func(*Answer, error) {})
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(10 * time.Millisecond) {
+		s.Flush(func(*pb.ClientFrame, bool) {})
+		if now.Sub(began)%(250*time.Millisecond) == 0 {
+			s.Receive(now, &pb.ServerFrame{Receiving: true})
+		}
+		if now >= s.Deadline() && s.Tick(now) || s.TakeSearch() != NoSearch {
+			if stayed := now.Sub(began); stayed != 50*time.Second {
+				t.Errorf("it gave up after %v, and not when its lease was about to end", stayed)
+			}
+			return
+		}
+	}
+	t.Error("it outwaited its lease")
+}

@@ -138,6 +138,7 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 		s.keepAlive() // our patience with this proxy runs from then
 	}
 	s.contact.heard(s.now, f, s.calls.prompt > 0)
+	s.reviseSearch(f)
 }
 
 // Tick does what has fallen due. It reports whether the connection has been
@@ -156,6 +157,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 		s.contact.leave()
 		return true
 	}
+	s.searchIfDue()
 	if s.mustPing() {
 		s.frame().Routine = s.now < after(s.contact.quietUntil, 0)
 		s.contact.pinged(s.now)
@@ -179,7 +181,7 @@ func (s *Session) Deadline() clock.Instant {
 		next = min(next, s.graceUntil)
 	}
 	if s.contact.up {
-		next = min(next, s.renewAt, s.contact.pingAt(), s.contact.leaveAt())
+		next = min(next, s.renewAt, s.contact.pingAt(), s.contact.leaveAt(), s.searchAt())
 	}
 	return next
 }

@@ -3,8 +3,13 @@
 package promises
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 )
@@ -62,4 +67,52 @@ func tunnelled(s bastion.Status) bool {
 		}
 	}
 	return false
+}
+
+// A slowConn sends about 400 kB a second, and receives 100.
+type slowConn struct{ net.Conn }
+
+const slowChunk, slowPause = 4000, 10 * time.Millisecond
+
+func (c slowConn) Read(p []byte) (int, error) {
+	time.Sleep(slowPause)
+	return c.Conn.Read(p[:min(len(p), slowChunk/4)])
+}
+
+func (c slowConn) Write(p []byte) (int, error) {
+	for chunk := range slices.Chunk(p, slowChunk) {
+		time.Sleep(slowPause)
+		if _, err := c.Conn.Write(chunk); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+// Each transfer takes twice as long as a client waits for a silent proxy.
+func TestLargeFramesCrossASlowLink(t *testing.T) {
+	ctx, c := parallel(t), startCell(t, small)
+	client := c.dial(bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		nc, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return slowConn{nc}, err
+	}))
+	var ops []bastion.Op
+	for i := range 4 {
+		ops = append(ops, bastion.OpWrite(fmt.Sprint("/", i), make([]byte, 250_000)))
+	}
+	got(client.Commit(ctx, ops...)).ok(t)
+	equal(t, "the size", len(read(ctx, client.Read, "/0").ok(t).Data), 250_000)
+}
+
+func TestClientsLeaveAProxyThatIsCutOff(t *testing.T) {
+	s := cuttable
+	s.size = 1
+	ctx, c := parallel(t), startCell(t, s)
+	first, second := c.addProxy(), c.addProxy()
+	c.shares(0, first, second)
+	client := c.dialAt(first.addr, roaming)
+	c.net.isolate(first)
+	c.shares(1, second)
+	c.net.isolate(second)
+	got(client.Write(ctx, "/f", nil)).ok(t) // at the replica
 }

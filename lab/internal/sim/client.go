@@ -19,6 +19,7 @@ type client struct {
 	state     session.State
 	conn      *end // nil between connections
 	nextProxy int
+	searches  int    // that have been started or stopped
 	cellID    uint64 // of the cell that opened its session; zero until then
 	metID     uint64 // of the cell whose proxy last welcomed it
 	timerAt   clock.Instant
@@ -64,6 +65,7 @@ func (c *client) actAfter(d time.Duration, in input) { c.later(d, func() { c.act
 func (c *client) flush(now clock.Instant) {
 	c.examine(now)
 	c.session.Flush(c.send)
+	c.search(c.session.TakeSearch())
 	if c.session.Finished() {
 		c.later(0, func() { c.exit(false) })
 	} else if at := c.session.Deadline(); at < c.timerAt {
@@ -110,17 +112,48 @@ func (c *client) connect() {
 			c.later(c.about(redialPause), c.connect)
 			return
 		}
-		c.metID = p.relay.Cell()
-		near.receive = c.receive
-		near.broken = func(now clock.Instant) {
-			c.disconnected()
-			c.flush(now)
+		c.act(c.adopt(p, near, far, secret))
+	})
+}
+
+// adopt sets up a connection that a proxy has welcomed, and returns the input that begins to use it.
+func (c *client) adopt(p *proxy, near, far *end, secret uint64) input {
+	c.metID = p.relay.Cell()
+	near.receive = c.receive
+	near.broken = func(now clock.Instant) {
+		c.disconnected()
+		c.flush(now)
+	}
+	p.accept(far, c.who, secret)
+	return func(now clock.Instant) {
+		c.note("%s is connected to %s", c.name, p.name)
+		c.conn = near
+		c.session.Connected(now)
+	}
+}
+
+// search dials some proxy while the connection is kept, and turns to it unless the search has been stopped by then.
+func (c *client) search(search session.Search) {
+	if search == session.NoSearch {
+		return
+	}
+	c.searches++
+	p, from, number := c.someProxy(), c.conn, c.searches
+	if search == session.StopSearch || from == nil || from.peer.owner == &p.process {
+		return
+	}
+	c.dial(&p.process, func(near, far *end) {
+		if near == nil || c.paused || c.busy || c.conn != from || c.searches != number || !p.welcomes(c) ||
+			search != session.SearchAnyServer && p.relay.Adrift() {
+			near.abandon()
+			return
 		}
-		p.accept(far, c.who, secret)
+		c.reach(FoundAnotherProxy)
+		from.hangUp()
+		connected := c.adopt(p, near, far, c.session.Secret())
 		c.act(func(now clock.Instant) {
-			c.note("%s is connected to %s", c.name, p.name)
-			c.conn = near
-			c.session.Connected(now)
+			c.session.Disconnected()
+			connected(now)
 		})
 	})
 }

@@ -19,7 +19,7 @@ var everyPath = []Path{
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, RevalidatedGood, RevalidatedBad, InterestDropped, Redone, WatchFired,
 	WaitDeclared, WaitInherited,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
-	Tunnelled, LeftTunnel, LeftSilentProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
+	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
 	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
 	WaitCancelled, StaleSequencer, LockDelayEnded, LockDelayInherited,
 }
