@@ -81,6 +81,16 @@ func (r *Relay) follow() {
 	r.resend()
 }
 
+// relink notes that a replica is reached by a new link. The report is
+// taken first, since the link may not lead to the process that the last one did.
+func (r *Relay) relink(name string, report *pb.Report) {
+	epoch := r.epoch
+	r.FromReplica(name, &pb.Downlink{Report: report})
+	if name == r.master && epoch == r.epoch {
+		r.resend()
+	}
+}
+
 // resend starts afresh with the master, which has had nothing by the present link.
 func (r *Relay) resend() {
 	r.pending = pending{began: r.now}

@@ -101,8 +101,8 @@ func (r *Router) Send(replica string, batch *pb.Uplink) {
 // Receive takes a batch from a link. Only the link in use speaks to the relay.
 func (r *Router) Receive(id LinkID, d *pb.Downlink) {
 	rt, l := r.find(id)
-	if l == nil {
-		return
+	if l == nil || l != rt.used && d.Report != nil && r.relay.cell.isForeign(d.Report) {
+		return // a link to another cell is never put to use (P13)
 	}
 	r.heardIn = r.round
 	l.receive(r.round, d)
@@ -188,10 +188,7 @@ func (r *Router) use(rt *route, next *link) {
 	r.closeIf(rt, func(l *link) bool { return l == last || l != next && l.via != "" })
 	r.claims++
 	r.net.Send(next.id, &pb.Uplink{Claim: &pb.LinkClaim{Proxy: r.id, Number: r.claims, Via: next.via}})
-	if rt.to.Name == r.relay.master {
-		r.relay.resend()
-	}
-	r.relay.FromReplica(rt.to.Name, &pb.Downlink{Report: next.report})
+	r.relay.relink(rt.to.Name, next.report)
 }
 
 func (r *Router) closeIf(rt *route, unwanted func(*link) bool) {

@@ -32,6 +32,7 @@ type world struct {
 
 type conn struct {
 	to, addr, via string
+	foreign       bool
 }
 
 var three = []*pb.Address{{Name: "r1", Addr: "a1"}, {Name: "r2", Addr: "a2"}, {Name: "r3", Addr: "a3"}}
@@ -39,6 +40,7 @@ var three = []*pb.Address{{Name: "r1", Addr: "a1"}, {Name: "r2", Addr: "a2"}, {N
 func newWorld() *world {
 	w := &world{events: map[clock.Instant][]func(){}, conns: map[LinkID]*conn{}}
 	w.Router = NewRouter(New(w), (*network)(w), 1)
+	w.relay.BelongTo(1)
 	w.relay.Connect(1, nil, 100)
 	w.Connect(three)
 	w.run(time.Second)
@@ -108,6 +110,10 @@ func (w *world) report(id LinkID, c *conn) {
 	if c.to == "r1" {
 		report.Status.Epoch = 1
 	}
+	report.CellId = 1
+	if c.foreign {
+		report.CellId = 2
+	}
 	if c.to == "r1" && w.old {
 		report.Master = ""
 	}
@@ -120,7 +126,7 @@ func (w *world) report(id LinkID, c *conn) {
 type network world
 
 func (n *network) Dial(id LinkID, to, via *pb.Address) {
-	w, c := (*world)(n), &conn{to: to.Name, addr: to.Addr, via: via.GetName()}
+	w, c := (*world)(n), &conn{to: to.Name, addr: to.Addr, via: via.GetName(), foreign: to.Addr == "foreign"}
 	w.conns[id] = c
 	if via != nil {
 		w.tunnels++
@@ -247,10 +253,12 @@ func TestADirectLinkThatKeepsFailingIsTrustedMoreSlowly(t *testing.T) {
 
 func TestAWorkingLinkIsKeptUntilANewAddressAnswers(t *testing.T) {
 	w := newWorld()
-	w.Connect([]*pb.Address{{Name: "r1", Addr: "nowhere"}, three[1], three[2]})
-	w.run(time.Minute)
-	if len(w.claims) != 1 || w.relay.Master() != "r1" {
-		t.Fatalf("it made the claims %v, and its master is %q", w.claims, w.relay.Master())
+	for _, addr := range []string{"nowhere", "foreign"} {
+		w.Connect([]*pb.Address{{Name: "r1", Addr: addr}, three[1], three[2]})
+		w.run(time.Minute)
+		if len(w.claims) != 1 || w.relay.Master() != "r1" {
+			t.Fatalf("%s: it made the claims %v, and its master is %q", addr, w.claims, w.relay.Master())
+		}
 	}
 	w.Connect([]*pb.Address{{Name: "r1", Addr: "b1"}, three[1], three[2]})
 	w.run(time.Second)
