@@ -60,3 +60,25 @@ func TestCloseFailsIfTheGracePeriodEndsFirst(t *testing.T) {
 	cell := bastiontest.Start(t)
 	is(t, cutOffHolder(t, cell).Shutdown(cell.Context()), bastion.ErrUnavailable)
 }
+
+// The cell grants so many claims, and ends a session that has them, over several log entries.
+func TestThousandsOfSharedLocksAreGrantedAndThenClosed(t *testing.T) {
+	t.Parallel()
+	const claims = 1500
+	cell := bastiontest.Start(t)
+	ctx, writer, reader := cell.Context(), cell.Dial(), cell.Dial()
+	held := expect.That(writer.Acquire(ctx, "/l", bastion.CreateIfAbsent())).OK(t)
+	results := make(chan error, claims)
+	for range claims {
+		go func() { results <- errOf(reader.Acquire(ctx, "/l", bastion.Shared())) }()
+	}
+	for len(expect.That(writer.LockInfo(ctx, "/l")).OK(t).Waiters) < claims {
+		time.Sleep(10 * time.Millisecond)
+	}
+	is(t, held.Release(ctx), nil)
+	for range claims {
+		is(t, <-results, nil)
+	}
+	is(t, reader.Shutdown(ctx), nil)
+	expect.That(writer.TryAcquire(ctx, "/l")).OK(t)
+}

@@ -194,6 +194,10 @@ func (g *generator) workInSteps() {
 	}
 	g.propose(&pb.Batch{Commands: expire, Lost: b.Gained[:100]})
 	holder.exceedWorkLimits()
+	for _, lane := range []uint32{100, 17, pb.MaxLanes - 1} { // in pages of their own
+		holder.do(&pb.Change{Release: held, Lane: lane})
+	}
+	holder.do(&pb.Change{Close: true})
 }
 
 // exceedWorkLimits makes the changes that are too much for one entry, and one whose losses are too long to name.

@@ -60,6 +60,9 @@ func (r *rig) timed(kind string, step func()) {
 
 func (r *rig) save() {
 	var changes state.Changes
+	for ready := false; !ready; {
+		r.timed("save", func() { ready = r.state.PrepareChanges() })
+	}
 	r.timed("save", func() { changes = r.state.TakeChanges() })
 	for record := range changes.Records() {
 		r.most.recordBytes = max(r.most.recordBytes, len(record.Value))

@@ -27,7 +27,7 @@ func longPath(dir string, i int) string {
 func (r *rig) checkPeaks() {
 	r.t.Helper()
 	r.save()
-	if m := r.most; m.entryBytes > 3<<20 || m.recordBytes > 128<<10 || m.claims > 2048 || m.interests > 4096 {
+	if m := r.most; m.entryBytes > 3<<20 || m.recordBytes > 80<<10 || m.claims > 2048 || m.interests > 4096 {
 		r.t.Errorf("the largest entry or record was too large: %+v", m)
 	}
 }

@@ -28,6 +28,9 @@ func (n *Node) save(now clock.Instant) {
 	if n.state.Rewriting() && !n.flush && now < n.saveAt.Add(maxSaveDelay) {
 		return
 	}
+	if !n.state.PrepareChanges() {
+		return // the next Settle goes on
+	}
 	if at := n.consensus.Position(); at.Index > n.savedIndex || n.flush {
 		n.out.Save(Save{Position: at, Version: n.state.Version(), Changes: n.state.TakeChanges(), Flush: n.flush})
 		n.saving, n.flush, n.savedIndex, n.saveAt = true, false, at.Index, now.Add(saveEvery)

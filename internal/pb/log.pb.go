@@ -544,6 +544,7 @@ func (x *CellRecord) GetWritesBarred() bool {
 	return false
 }
 
+// From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
 type SessionRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`

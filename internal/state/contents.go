@@ -24,10 +24,8 @@ package state
 // and cannot be cut until they are saved, so its bound is theirs.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -84,7 +82,7 @@ func (n *node) spilled() bool { return n.isApart() && n.contents == nil }
 // noteEdit marks the records that an edit changes.
 func (s *State) noteEdit(e edit) {
 	path, old, n := e.path, e.old, e.next
-	if old.isApart() && old.generation > s.contents.taken {
+	if old.isApart() && old.generation > s.contents.taken && len(s.prepared) == 0 {
 		return // both are marked already
 	}
 	s.dirty[nodeKey(path)] = struct{}{}
@@ -109,10 +107,6 @@ func (s *State) takeContents(path string) []byte {
 // Saved says that the changes last taken can be read from the store.
 func (s *State) Saved() {
 	c := &s.contents
-	// They were taken in a map's order, and a simulation must replay exactly.
-	slices.SortFunc(c.saving, func(a, b resident) int {
-		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.path, b.path))
-	})
 	for _, r := range c.saving {
 		c.keep(r)
 	}

@@ -31,7 +31,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	default:
 		sess.ending = pb.SessionRecord_CLOSED
 	}
-	s.dirty[sessionKey(sess.Token)] = struct{}{}
+	s.markSession(sess)
 
 	// Newest first, so that no claim of its own is granted as an older one goes.
 	for left := s.step(stepClaims); left > 0 && sess.claims.len() > 0; left-- {
@@ -51,6 +51,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	if len(sess.interests) > 0 {
 		s.register.note(sess.Token, allNames, 0)
 	}
+	s.markLanePages(sess)
 	s.dropInterests(sess)
 	s.disenrol(sess)
 	s.sessions.remove(sess)
@@ -87,7 +88,7 @@ func (s *State) evict(id uint64, out *Outcome) {
 		return
 	}
 	sess.Evicted = true
-	s.dirty[sessionKey(sess.Token)] = struct{}{}
+	s.markSession(sess)
 	var waiting []uint64
 	for c := range sess.claims.from(0) {
 		if !c.Granted() && len(waiting) < s.step(stepClaims) {

@@ -51,7 +51,7 @@ type Record = struct {
 // They share nothing that can change with the State, so another goroutine may
 // take the trouble of encoding them.
 type Changes struct {
-	records  []changedRecord // each once, however often it changed
+	records  []changedRecord // a key may come again, and then the later counts
 	register register
 	claims   map[claimKey]*pb.ClaimRecord
 }
@@ -60,35 +60,73 @@ type changedRecord struct {
 	key      string
 	value    pb.Message // nil if it has gone, or is contents
 	contents []byte     // which are their record's value as they are
+	order    int        // among all the changes; only Records uses it
 }
 
 // Rewriting reports whether the changes since TakeChanges are many, and mostly
 // to records that had changed already. To wait then spares the store the most.
 func (s *State) Rewriting() bool {
 	const many = 1000
-	return s.revision-s.contents.taken > uint64(len(s.dirty)+len(s.claims.changed)+many)
+	return s.revision-s.contents.taken > uint64(len(s.dirty)+len(s.prepared)+len(s.claims.changed)+many)
 }
 
-// TakeChanges returns the changes since it was last called.
-func (s *State) TakeChanges() Changes {
-	changes := Changes{make([]changedRecord, 0, len(s.dirty)), s.register.take(), s.claims.changed}
+// PrepareChanges does a part of TakeChanges' work if that is too much for one step, and reports whether
+// the rest is little enough. Entries may be applied between calls, but no Save may be under way.
+// Each call also makes up for those entries, so that it gets to the end however many they are.
+func (s *State) PrepareChanges() (ready bool) {
+	const part = 4096 // records, which take a millisecond or two
+	if len(s.prepared) == 0 {
+		s.unprepared = len(s.dirty)
+	}
+	if s.unprepared <= part {
+		return true
+	}
+	s.unprepared -= part
+	s.prepare(len(s.dirty) - s.unprepared)
+	return false
+}
+
+// prepare moves up to so many of the dirty keys to prepared, with their present values.
+func (s *State) prepare(limit int) {
+	first := len(s.contents.saving)
+	s.prepared = slices.Grow(s.prepared, len(s.dirty))
 	for key := range s.dirty {
+		if limit == 0 {
+			break
+		}
+		limit--
 		r := changedRecord{key: key, value: s.record(key)}
 		if key[0] == kindContents {
 			r.contents = s.takeContents(key[1:])
 		}
-		changes.records = append(changes.records, r)
+		s.prepared = append(s.prepared, r)
+		delete(s.dirty, key)
 	}
+	// They were taken in a map's order, and a simulation must replay exactly.
+	slices.SortFunc(s.contents.saving[first:], func(a, b resident) int {
+		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.path, b.path))
+	})
+}
+
+// TakeChanges returns the changes since it was last called.
+func (s *State) TakeChanges() Changes {
+	s.prepare(len(s.dirty))
+	changes := Changes{s.prepared, s.register.take(), s.claims.changed}
+	s.prepared = nil
 	s.contents.taken = s.revision
 	s.dirty = map[string]struct{}{}
 	s.claims.changed = map[claimKey]*pb.ClaimRecord{}
 	return changes
 }
 
-// Records encodes the changes, in key order.
+// Records encodes the changes, in key order and each key once.
 func (c Changes) Records() iter.Seq[Record] {
 	all := slices.Concat(c.records, c.register.changes(), changedClaims(c.claims))
-	slices.SortFunc(all, func(a, b changedRecord) int { return strings.Compare(a.key, b.key) })
+	for i := range all {
+		all[i].order = i
+	}
+	slices.SortFunc(all, func(a, b changedRecord) int { return cmp.Or(strings.Compare(a.key, b.key), b.order-a.order) })
+	all = slices.CompactFunc(all, func(a, b changedRecord) bool { return a.key == b.key }) // keeps the latest
 	return func(yield func(Record) bool) {
 		for _, changed := range all {
 			r := Record{Key: []byte(changed.key), Value: changed.contents, Delete: changed.value == nil && changed.contents == nil}
@@ -109,9 +147,7 @@ func (s *State) record(key string) pb.Message {
 	case kindCell:
 		return &pb.CellRecord{Version: s.version, Revision: s.revision, Leases: s.leases, Barred: s.barred, WritesBarred: s.writesBarred, Audited: s.audited}
 	case kindSession:
-		if sess := s.sessionIn(rest); sess != nil {
-			return &pb.SessionRecord{Id: sess.ID, Evicted: sess.Evicted, Ending: sess.ending, Lanes: slices.Clone(sess.lanes), Cancelled: slices.Clone(sess.cancelled), Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}}
-		}
+		return s.sessionRecord(rest)
 	case kindNode:
 		if n := s.tree.nodes[rest]; n != nil {
 			return n.record()
@@ -178,6 +214,8 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 		s.sessions.add(sess)
 		s.enrol(sess, r.Principal)
 		return err
+	case kind == kindSession && len(rest) == tokenLen+1:
+		return s.restoreLanePage(rest, value)
 	case kind == kindInterest:
 		return s.restoreInterests(string(rune(kind))+rest, value)
 	case kind == kindNode && pb.CheckPath(rest) == nil:

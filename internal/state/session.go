@@ -34,6 +34,7 @@ type Session struct {
 	// Evicted says that an operator wants it gone: no master renews it, and it is
 	// granted no more locks.
 	Evicted bool
+	paged   bool                    // lanes after the first page have records of their own: see lanes.go
 	ending  pb.SessionRecord_Ending // see end.go
 
 	role      pb.Principal_Role
@@ -127,7 +128,7 @@ func (s *State) open(o *pb.Open, out *Outcome) {
 	}
 	s.sessions.add(sess)
 	s.enrol(sess, o.Principal)
-	s.dirty[sessionKey(sess.Token)] = struct{}{}
+	s.markSession(sess)
 	out.Opened = sess
 }
 
@@ -167,21 +168,6 @@ func (sess *Session) Recall(c *pb.Command) *pb.Reply {
 		return &pb.Reply{Id: c.Request, Error: errSuperseded}
 	}
 	return nil
-}
-
-// Lanes returns the most changes that the session has had in flight.
-func (sess *Session) Lanes() int { return len(sess.lanes) }
-
-var unusedLane = &pb.Reply{Error: errSuperseded}
-
-func (s *State) remember(sess *Session, lane uint32, r *pb.Reply) {
-	for int(lane) >= len(sess.lanes) {
-		sess.lanes = append(sess.lanes, unusedLane)
-	}
-	sess.messages += messageBytes(r) - messageBytes(sess.lanes[lane])
-	sess.lanes[lane] = r
-	s.sessions.reweigh(sess)
-	s.dirty[sessionKey(sess.Token)] = struct{}{}
 }
 
 func (sess *Session) own(path string) {

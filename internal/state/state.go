@@ -37,8 +37,10 @@ type State struct {
 	accounts map[string]*account  // by principal
 	quotas   map[string]*pb.Quota // likewise
 
-	dirty    map[string]struct{} // keys of the records changed since TakeChanges
-	register register            // interests, as they are saved
+	dirty      map[string]struct{} // keys of the records changed since TakeChanges
+	prepared   []changedRecord     // earlier changes since then; see PrepareChanges
+	unprepared int                 // how many keys PrepareChanges last left in dirty
+	register   register            // interests, as they are saved
 
 	promotionsLeft int // to the entry that is being applied; see maxPromotions
 

@@ -38,6 +38,9 @@ func (p *player) batch() *pb.Batch {
 	}
 	sess := p.Session(tokens[p.rand.IntN(len(tokens))])
 	c := &pb.Command{Session: sess.Token, Request: p.request, Change: &pb.Change{Lane: p.rand.Uint32N(3)}}
+	if p.rand.IntN(20) == 0 {
+		c.Change.Lane = p.rand.Uint32N(5 * pageLanes)
+	}
 	interest := []*pb.Interest{{Session: sess.Token, Name: p.path(), Number: p.request}}
 	switch n := p.rand.IntN(50); {
 	case n == 0:

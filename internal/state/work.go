@@ -66,7 +66,7 @@ func (s *State) Work(c *pb.Command) int {
 		}
 	case ends(c):
 		if sess := s.Session(c.Session); sess != nil {
-			return len(sess.ephemerals) + min(sess.claims.len(), s.step(stepClaims)) + min(len(sess.interests), s.step(stepInterests))
+			return len(sess.ephemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.step(stepClaims)) + min(len(sess.interests), s.step(stepInterests))
 		}
 	}
 	return s.TouchWork(c) + len(c.Change.GetTxn().GetOps())/2

@@ -93,3 +93,57 @@ func TestManyInterestsAreSavedAndAuditedInParts(t *testing.T) {
 		t.Errorf("an audit takes %d of %d interests, and the first page is %d", sample, p.Size().Interests, p.register.first)
 	}
 }
+
+func TestChangeSavesOnlyItsPageOfLanes(t *testing.T) {
+	p, token := openAtNewest(1)
+	fail := func(lane uint32) {
+		c := p.txn(token, &pb.Op{Kind: pb.Op_DELETE, Path: "/" + strings.Repeat("a", 200)})
+		c.Change.Lane = lane
+		p.Apply(0, &pb.Batch{Commands: []*pb.Command{c}})
+	}
+	for lane := range uint32(pb.MaxLanes) {
+		fail(lane)
+	}
+	p.save()
+	fail(500)
+	size := 0
+	for r := range p.TakeChanges().Records() {
+		size += len(r.Value)
+	}
+	if size > 2*pageLanes*300 {
+		t.Errorf("one change took %d bytes to save", size)
+	}
+	p.Apply(0, &pb.Batch{Commands: []*pb.Command{{Session: token, Expire: true}}})
+	p.reload(t) // fails if a page outlives its session
+}
+
+func TestChangesThatArePreparedInPartsAreThoseOfTheLastMoment(t *testing.T) {
+	const files = 10_000
+	p, token := openAtNewest(1)
+	change := func(kind pb.Op_Kind, file int) {
+		op := &pb.Op{Kind: kind, Path: fmt.Sprint("/", file)}
+		if kind == pb.Op_WRITE {
+			op.Contents = fmt.Appendf(nil, "%300d", p.request)
+		}
+		p.Apply(0, &pb.Batch{Commands: []*pb.Command{p.txn(token, op)}})
+	}
+	for file := range files {
+		change(pb.Op_WRITE, file)
+	}
+	parts := 0
+	for ; !p.PrepareChanges(); parts++ {
+		for range 200 {
+			change(pb.Op_WRITE, p.rand.IntN(files))
+			change(pb.Op_DELETE, p.rand.IntN(files))
+		}
+	}
+	loaded := p.reload(t)
+	if err := loaded.Restored(); err != nil || parts < 3 {
+		t.Fatalf("after %d parts: %v", parts, err)
+	}
+	for done := false; !done; done = p.AuditedAll() {
+		if auditAll(loaded) != auditAll(p.State) {
+			t.Fatal("the state read back differs")
+		}
+	}
+}
