@@ -3,7 +3,7 @@ package state
 // Most sessions end in one command. From cell version 2, one that has more than
 // a step's worth of claims or interests ends in several:
 //
-//  1. The first command marks it as ending and removes all its ephemeral files. They go
+//  1. The first command removes all its ephemeral files, and leaves it marked as ending. The files go
 //     before any of its locks, so that a lock's next holder does not find them in its way.
 //  2. That command and each later one release some of its claims, newest first.
 //  3. Replicas keep a session's interests in different orders, so the state cannot
@@ -24,12 +24,13 @@ func (sess *Session) Ending() bool { return sess.ending != pb.SessionRecord_NOT_
 
 // end takes one step in the end of a session whose ephemeral files have already gone.
 func (s *State) end(sess *Session, expired bool, out *Outcome) {
+	ending := sess.ending // the first command decides whether there are lock-delays
 	switch {
-	case sess.Ending(): // the first command decides whether there are lock-delays
+	case sess.Ending():
 	case expired:
-		sess.ending = pb.SessionRecord_EXPIRED
+		ending = pb.SessionRecord_EXPIRED
 	default:
-		sess.ending = pb.SessionRecord_CLOSED
+		ending = pb.SessionRecord_CLOSED
 	}
 	s.markSession(sess)
 
@@ -37,13 +38,14 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	for left := s.step(stepClaims); left > 0 && sess.claims.len() > 0; left-- {
 		c := sess.claims.newest()
 		sess.removeClaim(c)
-		if sess.ending == pb.SessionRecord_EXPIRED && c.Granted() && c.Delay > 0 {
+		if ending == pb.SessionRecord_EXPIRED && c.Granted() && c.Delay > 0 {
 			s.delay(c, out)
 		} else {
 			s.withdraw(c, out)
 		}
 	}
 	if sess.claims.len() > 0 || len(sess.interests) > s.step(stepInterests) {
+		sess.ending = ending
 		s.sessions.reweigh(sess)
 		out.Ending, out.Reply = sess, nil
 		return
