@@ -139,6 +139,7 @@ func (x *expansion) recoveries() {
 			case mem.runs[1-j].role != stopped:
 				x.begin().members[i].runs[1-j] = run{}
 				x.finish(step{kind: stop, member: i, slot: 1 - j})
+				x.stopBesideWitness(i, 1-j)
 			case mem.runs[j].term < mem.votedIn:
 				x.begin().members[i].runs[j].enter(mem.votedIn)
 				x.finish(step{kind: learnTerm, member: i, slot: j, term: mem.votedIn})

@@ -20,7 +20,7 @@ func (m *member) hash() uint64 {
 		own = own<<6 | uint64(p.match)<<2 | bit(p.echoed)<<1 | bit(p.lost)
 	}
 	runs := mix(m.runs[0].pack()) + mix(m.runs[1].pack())
-	return mix(mix(runs^own) ^ m.delayed.pack() ^ uint64(m.votedIn)<<40)
+	return mix(mix(mix(runs^own)^m.witness.pack()) ^ m.delayed.pack() ^ uint64(m.votedIn)<<40)
 }
 
 func (r *run) pack() uint64 {

@@ -53,6 +53,8 @@ func parseFlags() *options {
 	flag.IntVar(&o.emptyDisks, "empty", 0, "how many disks are empty in a cold start")
 	flag.BoolVar(&o.stepwise, "stepwise", false, "let one election at a time go vote by vote")
 	flag.BoolVar(&o.lateReplies, "late", false, "let one reply to a master at a time be delayed")
+	flag.BoolVar(&o.witnesses, "witness", false, "let a restarted process inherit a proof from a witness")
+	flag.BoolVar(&o.leftBehind, "left", false, "with -witness: let a disk go on without its witness, and an old copy come back to it")
 	flag.Func("break", "a rule to weaken: see weakening.go", func(name string) error { return lookUp(weakenings, name, &o.weakened) })
 	flag.Func("reach", "a goal to reach: see properties.go", func(name string) error { return lookUp(goals, name, &o.goal) })
 	flag.IntVar(&o.slotBits, "slots", 25, "the table of states has 2 to this power slots, of 8 bytes each")

@@ -25,6 +25,7 @@ type bounds struct {
 	coldStart                  bool
 	emptyDisks                 int
 	stepwise, lateReplies      bool
+	witnesses, leftBehind      bool
 }
 
 func newModel(b bounds, weakened weakening) *model {
@@ -88,6 +89,9 @@ func (x *expansion) expand(from *state) {
 	}
 	if x.lateReplies {
 		x.lateArrivals()
+	}
+	if x.witnesses {
+		x.witnessSteps()
 	}
 	if x.weakened == clonedMemory {
 		x.clones()
