@@ -14,6 +14,8 @@
 //	store-N/     a Pebble database: the Store, or a snapshot being staged
 //	quarantine/  a numbered copy of the contents for each time that they were found damaged
 //
+// A [WitnessFile] is kept apart from all this, in memory, to show that the directory has not been rolled back.
+//
 // A [Salvage] reads what it can from a directory that no replica is using, to make a backup.
 //
 // The Store must never be behind the start of the Log, so callers keep two rules:

@@ -1,0 +1,49 @@
+package storage
+
+// A witness file is memory that outlives a replica's process but not its machine:
+// a file in tmpfs, mapped into the process, so that using it takes no system call.
+// Package consensus says what is kept there, and why (see its witness.go).
+//
+// What is in the file decides whether a disk is trusted. So it is used only if it
+// is in memory, nobody but this user could have written it, it was made under this
+// start of the kernel and is no copy, and no other process has it.
+//
+// There is one file for each data directory. It must stay when its process ends,
+// so each start removes those whose data directories are gone.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const witnessSuffix = ".witness"
+
+// A WitnessFile is a replica's locked and mapped witness file.
+type WitnessFile struct {
+	file    *os.File
+	mapping []byte
+	words   []atomic.Uint64 // the part of mapping that follows the label
+}
+
+// Load returns one word.
+func (w *WitnessFile) Load(word int) uint64 { return w.words[word].Load() }
+
+// Store sets one word. It outlasts the process, however that ends.
+func (w *WitnessFile) Store(word int, value uint64) { w.words[word].Store(value) }
+
+// DefaultWitnessDir returns the folder in which this user's witness files are kept, unless another is chosen.
+func DefaultWitnessDir() string { return fmt.Sprintf("/dev/shm/bastion-%d", os.Geteuid()) }
+
+// WitnessPath returns the witness file, in folder, of the data directory at dataPath.
+// To remove the file does to a stopped replica what a restart of its machine would.
+func WitnessPath(folder, dataPath string) (string, error) {
+	absolute, err := filepath.Abs(dataPath)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Join(folder, fmt.Sprintf("%016x%s", xxhash.Sum64String(absolute), witnessSuffix)), nil
+}

@@ -1,0 +1,198 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	// witnessFormat must rise with any change to the file, or to the meaning of its words.
+	witnessFormat = 1
+	// witnessLabelSize has room for any path that Linux allows.
+	witnessLabelSize = 8 << 10
+	// A process that is ending may let go of its data directory a moment before its witness file.
+	witnessLockTries = 20
+	witnessLockPause = 10 * time.Millisecond
+)
+
+// A witnessLabel begins the file, as JSON padded with zeros. Under any label but
+// the one that this process would write, the words that follow are discarded.
+type witnessLabel struct {
+	Format int    `json:"format"`
+	Words  int    `json:"words"`
+	BootID string `json:"boot_id"`
+	Inode  uint64 `json:"inode"` // of the file itself, which a copy does not share
+	Data   []byte `json:"data"`  // the data directory's absolute path, which need not be UTF-8
+}
+
+// OpenWitness locks and maps the witness file of the data directory at dataPath,
+// creating it and its folder if need be. It has the given number of words, which
+// are zero unless an earlier process on this machine has set them since it started.
+func OpenWitness(folder, dataPath string, words int) (*WitnessFile, error) {
+	path, err := WitnessPath(folder, dataPath)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := openWitnessFolder(folder)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = dir.Close() }() // only read
+	removeOrphanedWitnesses(dir)
+
+	file, err := openPrivate(dir, filepath.Base(path), unix.O_RDWR|unix.O_CREAT)
+	if err != nil {
+		return nil, err
+	}
+	w := &WitnessFile{file: file}
+	err = inOrder(w.lock, func() error { return w.attach(dataPath, words) })
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return w, nil
+}
+
+// openWitnessFolder returns the folder once it is known to be this user's own, and in memory.
+// Files are opened through the result, so that nobody can swap the folder afterwards.
+func openWitnessFolder(path string) (*os.File, error) {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	dir, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPrivateMemory(dir); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	return dir, nil
+}
+
+func openPrivate(dir *os.File, name string, flags int) (*os.File, error) {
+	path := filepath.Join(dir.Name(), name)
+	fd, err := unix.Openat(int(dir.Fd()), name, flags|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	file := os.NewFile(uintptr(fd), path)
+	if err := checkPrivateMemory(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// checkPrivateMemory returns an error unless a file or folder is in tmpfs, and only this user can write it.
+func checkPrivateMemory(file *os.File) error {
+	var stat unix.Stat_t
+	var fs unix.Statfs_t
+	if err := errors.Join(unix.Fstat(int(file.Fd()), &stat), unix.Fstatfs(int(file.Fd()), &fs)); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	switch {
+	case fs.Type != unix.TMPFS_MAGIC:
+		return fmt.Errorf("%s is not in a tmpfs", file.Name())
+	case int(stat.Uid) != os.Geteuid():
+		return fmt.Errorf("%s belongs to another user", file.Name())
+	case stat.Mode&0o022 != 0:
+		return fmt.Errorf("%s can be written by other users", file.Name())
+	}
+	return nil
+}
+
+func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+
+func (w *WitnessFile) lock() error {
+	for range witnessLockTries {
+		if err := tryLock(w.file); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+		time.Sleep(witnessLockPause)
+	}
+	return errors.New("another process has it, and so has run from the same path")
+}
+
+// attach maps the file, and empties it unless its label is the right one.
+func (w *WitnessFile) attach(dataPath string, words int) error {
+	label, err := w.label(dataPath, words)
+	if err != nil {
+		return err
+	}
+	// With its pages allocated now, a full tmpfs is an error here and not a signal later.
+	size := witnessLabelSize + 8*words
+	if err := unix.Fallocate(int(w.file.Fd()), 0, 0, int64(size)); err != nil {
+		return err
+	}
+	w.mapping, err = unix.Mmap(int(w.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(w.mapping[:witnessLabelSize], label) {
+		clear(w.mapping) // first, so that the right label is never found over the wrong words
+		copy(w.mapping, label)
+	}
+	w.words = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&w.mapping[witnessLabelSize])), words)
+	return nil
+}
+
+// label returns the bytes with which the file should begin.
+func (w *WitnessFile) label(dataPath string, words int) ([]byte, error) {
+	absolute, absErr := filepath.Abs(dataPath)
+	bootID, bootErr := os.ReadFile(bootIDPath)
+	info, statErr := w.file.Stat()
+	if err := errors.Join(absErr, bootErr, statErr); err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(witnessLabel{witnessFormat, words, strings.TrimSpace(string(bootID)), info.Sys().(*syscall.Stat_t).Ino, []byte(absolute)})
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > witnessLabelSize {
+		return nil, errors.New("the data directory's path is too long")
+	}
+	return append(text, make([]byte, witnessLabelSize-len(text))...), nil
+}
+
+// Close unlocks the file, and leaves it for the next process.
+func (w *WitnessFile) Close() error { return errors.Join(unix.Munmap(w.mapping), w.file.Close()) }
+
+// removeOrphanedWitnesses removes each witness file that no process has, and whose data
+// directory is gone. It ignores errors, since the next start tries again.
+func removeOrphanedWitnesses(dir *os.File) {
+	names, _ := dir.Readdirnames(0)
+	for _, name := range names {
+		if !strings.HasSuffix(name, witnessSuffix) {
+			continue
+		}
+		file, err := openPrivate(dir, name, unix.O_RDONLY)
+		if err != nil {
+			continue
+		}
+		if isOrphaned(file) && tryLock(file) == nil {
+			_ = unix.Unlinkat(int(dir.Fd()), name, 0)
+		}
+		_ = file.Close()
+	}
+}
+
+func isOrphaned(file *os.File) bool {
+	var label witnessLabel
+	if json.NewDecoder(file).Decode(&label) != nil {
+		// It is being made at this moment, or else its maker failed.
+		info, err := file.Stat()
+		return err == nil && time.Since(info.ModTime()) > time.Minute
+	}
+	_, err := os.Stat(string(label.Data))
+	return errors.Is(err, os.ErrNotExist)
+}

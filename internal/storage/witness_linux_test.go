@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// A witnessSite is a folder in tmpfs and a data directory, whose witness file holds a 7.
+type witnessSite struct {
+	t                  *testing.T
+	folder, data, file string
+}
+
+func newWitnessSite(t *testing.T) *witnessSite {
+	parent, err := os.MkdirTemp("/dev/shm", "bastion-test-")
+	if err != nil {
+		t.Skip("there is no tmpfs:", err)
+	}
+	s := &witnessSite{t: t, folder: filepath.Join(parent, "witnesses"), data: t.TempDir()}
+	t.Cleanup(func() { s.must(os.RemoveAll(parent)) })
+	s.file, err = WitnessPath(s.folder, s.data)
+	s.must(err)
+	w := s.open(s.data)
+	w.Store(3, 7)
+	s.must(w.Close())
+	return s
+}
+
+func (s *witnessSite) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *witnessSite) open(data string) *WitnessFile {
+	s.t.Helper()
+	w, err := OpenWitness(s.folder, data, 4)
+	s.must(err)
+	return w
+}
+
+func (s *witnessSite) read() []byte {
+	contents, err := os.ReadFile(s.file)
+	s.must(err)
+	return contents
+}
+
+func TestWitnessFileKeepsItsWordsOnlyOnItsOwnMachine(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*witnessSite)
+		want   uint64
+	}{
+		"untouched": {func(*witnessSite) {}, 7},
+		"from another start of the kernel": {func(s *witnessSite) {
+			id, err := os.ReadFile(bootIDPath)
+			s.must(err)
+			id = bytes.TrimSpace(id)
+			s.must(os.WriteFile(s.file, bytes.Replace(s.read(), id, bytes.Repeat([]byte("0"), len(id)), 1), 0o600))
+		}, 0},
+		"a copy": {func(s *witnessSite) {
+			s.must(errors.Join(os.WriteFile(s.file+".copy", s.read(), 0o600), os.Rename(s.file+".copy", s.file)))
+		}, 0},
+		"cut short": {func(s *witnessSite) { s.must(os.Truncate(s.file, 10)) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWitnessSite(t)
+			test.change(s)
+			w := s.open(s.data)
+			if got := w.Load(3); got != test.want {
+				t.Errorf("the word is %d, want %d", got, test.want)
+			}
+			s.must(w.Close())
+		})
+	}
+}
+
+func TestWitnessFileThatOthersCouldUseIsRefused(t *testing.T) {
+	giveAway := func(s *witnessSite, path string) {
+		if err := os.Chown(path, os.Geteuid()+1, -1); err != nil {
+			s.t.Skip("only root can give a file away")
+		}
+	}
+	link := func(s *witnessSite, path string) {
+		s.must(errors.Join(os.Rename(path, path+".real"), os.Symlink(path+".real", path)))
+	}
+	for name, test := range map[string]struct {
+		change func(*witnessSite)
+		want   string
+	}{
+		"another's folder": {func(s *witnessSite) { giveAway(s, s.folder) }, "another user"},
+		"another's file":   {func(s *witnessSite) { giveAway(s, s.file) }, "another user"},
+		"open folder":      {func(s *witnessSite) { s.must(os.Chmod(s.folder, 0o777)) }, "other users"},
+		"open file":        {func(s *witnessSite) { s.must(os.Chmod(s.file, 0o660)) }, "other users"},
+		"linked folder":    {func(s *witnessSite) { link(s, s.folder) }, "not a directory"},
+		"linked file":      {func(s *witnessSite) { link(s, s.file) }, "symbolic links"},
+		"in use": {func(s *witnessSite) {
+			w := s.open(s.data)
+			s.t.Cleanup(func() { s.must(w.Close()) })
+		}, "another process"},
+		"on a disk": {func(s *witnessSite) {
+			var fs unix.Statfs_t
+			if unix.Statfs(s.data, &fs) != nil || fs.Type == unix.TMPFS_MAGIC {
+				s.t.Skip("the temporary directory is in memory")
+			}
+			s.folder = filepath.Join(s.data, "witnesses")
+		}, "not in a tmpfs"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWitnessSite(t)
+			test.change(s)
+			if _, err := OpenWitness(s.folder, s.data, 4); err == nil || !strings.Contains(err.Error(), test.want) {
+				t.Errorf("got %v, want an error about %q", err, test.want)
+			}
+		})
+	}
+}
+
+func TestWitnessFilesGoWithTheirDataDirectories(t *testing.T) {
+	s := newWitnessSite(t)
+	gone, goneButRunning := t.TempDir(), t.TempDir()
+	s.must(s.open(gone).Close())
+	running := s.open(goneButRunning)
+	s.must(errors.Join(os.Remove(gone), os.Remove(goneButRunning)))
+	s.must(s.open(t.TempDir()).Close())
+	for data, want := range map[string]bool{s.data: true, gone: false, goneButRunning: true} {
+		path, _ := WitnessPath(s.folder, data)
+		if _, err := os.Stat(path); (err == nil) != want {
+			t.Errorf("the witness file of %s exists: %v, want %v", data, err == nil, want)
+		}
+	}
+	s.must(running.Close())
+}
