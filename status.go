@@ -37,7 +37,7 @@ type ProxyStatus struct {
 // ReplicaStatus is one replica's part of a Status.
 type ReplicaStatus struct {
 	Name, Addr string
-	State      string // master, follower, candidate, unproven, refused, halted, full or unreachable
+	State      string // master, follower, candidate, behind, unproven, refused, halted, full or unreachable
 	Applied    uint64 // the index of the last log entry that it has applied
 	Detail     string // what it is waiting for, or why it has halted
 

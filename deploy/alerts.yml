@@ -10,6 +10,19 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has no master. 'bastion status' says what it waits for."
 
+      - alert: BastionAwaitsVouch
+        expr: max by (job) (bastion_replica_awaits_vouch) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Too few replicas of {{ $labels.job }} can show that their disks are current. Start the missing ones, or run the 'bastion vouch' that 'bastion status' gives."
+
+      - alert: BastionNoWitness
+        expr: bastion_replica_has_witness == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has no witness, so it will not count at once after a restart. Its log says why."
+
       - alert: BastionProcessDown
         expr: up == 0 and on (job, instance) max_over_time(bastion_ready[1d]) >= 0
         for: 5m
@@ -25,7 +38,7 @@ groups:
           summary: "{{ $labels.job }} stops if one more replica fails."
 
       - alert: BastionReplicaOut
-        expr: max by (job, replica) (bastion_replica_state{state=~"unreachable|unproven|refused"})
+        expr: max by (job, replica) (bastion_replica_state{state=~"unreachable|unproven|behind|refused"})
         for: 10m
         labels: {severity: ticket}
         annotations:

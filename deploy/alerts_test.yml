@@ -15,6 +15,30 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'bastion_replica_awaits_vouch{job="c", instance="a"}', values: 0x60}
+      - {series: 'bastion_replica_awaits_vouch{job="c", instance="b"}', values: 0x20 1x39}
+    alert_rule_test:
+      - {alertname: BastionAwaitsVouch, eval_time: 20m}
+      - alertname: BastionAwaitsVouch
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {job: c, severity: page}
+            exp_annotations:
+              summary: "Too few replicas of c can show that their disks are current. Start the missing ones, or run the 'bastion vouch' that 'bastion status' gives."
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_replica_has_witness{job="c", instance="a"}', values: 1x20 0x39}
+    alert_rule_test:
+      - {alertname: BastionNoWitness, eval_time: 20m}
+      - alertname: BastionNoWitness
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "a has no witness, so it will not count at once after a restart. Its log says why."}
+
+  - interval: 1m
+    input_series:
       - {series: 'up{job="c", instance="a"}', values: 1x20 0x39}
       - {series: 'bastion_ready{job="c", instance="a"}', values: 1x20}
       - {series: 'up{job="other", instance="z"}', values: 0x60}

@@ -110,6 +110,7 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	}
 	identityFlags(cmd, &cfg)
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
+	cmd.Flags().StringVar(&cfg.WitnessDir, "witness-dir", "", "a `directory` in a tmpfs, for the record that lets a restarted process count at once (default /dev/shm/bastion-UID)")
 	cmd.Flags().AddFlagSet(timingFlags(&cfg))
 	contentsMiB := cmd.Flags().Uint32("contents-cache", uint32(state.DefaultRoom.Recent>>20), "`MiB` of files' contents to keep in memory; the rest is read from disk")
 	host := g.newHost(cmd)

@@ -7,6 +7,7 @@
 //   - lease.go: the master lease, L1.
 //   - identity.go, founding.go: ids for the cell and its members, which cannot be used twice (P13).
 //   - rejoin.go: how a replica comes to count again after a restart, whatever its disk (P7, P13).
+//   - witness.go: how a restarted process counts at once, if its machine and disk are as it left them (P10).
 //   - quorum.go: when votes or copies of an entry suffice. The library decides neither.
 //   - election.go, voter.go: timers drawn from a seed, and the rounds of an election.
 //   - detector.go, ping.go: how long to wait for a master, and for the others.

@@ -52,6 +52,7 @@ func (n *Node) takeOffice(now clock.Instant) {
 	n.master.lease.from = clock.Never
 	n.master.lease.propose(now)
 	n.election, n.fruitless, n.waiting = nil, 0, ""
+	n.backfill = backfill{}
 	n.following = following{name: n.cfg.Name, term: n.term}
 	n.notice("elected master of term %d: %s", n.term, n.master.predecessor.reason)
 	n.trackMembers(now)
@@ -150,7 +151,7 @@ func (n *Node) hearFollower(now clock.Instant, msg *pb.PeerMessage) {
 		f.match = max(f.match, msg.Index)
 	}
 	n.step(now, toRaft(msg))
-	n.admit(now, f.id, f.run)
+	n.admit(now, f.id, f.claim)
 	n.advanceCommit(now)
 	n.finishHandover(now)
 }

@@ -28,6 +28,7 @@ type Node struct {
 	proving   admission           // the last for which it has begun to prove itself
 	heardOf   admission           // the end of the latest log that a candidate has shown; it names no run
 	mended    bool                // it was lost, and the Write that says otherwise is under way or done
+	backfill  backfill
 
 	raft         *raft.RawNode
 	term, commit uint64 // raft's, as of the last call to observe
@@ -249,6 +250,7 @@ func (n *Node) follow(now clock.Instant, msg *pb.PeerMessage) {
 	n.answer(now, msg, m)
 	if msg.Term == n.term {
 		n.proveIfAdmitted(min(n.commit, m.GetCommit()))
+		n.backfill.hear(beat, m.GetCommit(), n.position.Index)
 	}
 }
 

@@ -162,7 +162,7 @@ func (n *Node) weighRun(m Member) support {
 	latest, _ := n.progress(m)
 	last := n.electorate.admissions[m.ID]
 	switch {
-	case latest.run == 0 || latest.run != last.run:
+	case !latest.admittedBy(last):
 		return absent
 	case last.index <= n.commit:
 		return sure

@@ -24,6 +24,16 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// The same, but most crashes spare the machine, and so the witness.
+func TestRandomFaultsWithWitnesses(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runStormWith(t, seed, 0.8)
+		})
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(5) {
 		if first, second := runStorm(t, seed), runStorm(t, seed); !slices.Equal(first.journal, second.journal) {
@@ -42,11 +52,14 @@ type storm struct {
 	copied   map[*replica]bool // those whose directories were copied, until that has been put right
 	backups  map[*replica][]image
 	outage   time.Duration // the longest that a fault lasts
+	spared   float64       // the chance that a crash is only of the process
 }
 
-func runStorm(t *testing.T, seed uint64) *cell {
+func runStorm(t *testing.T, seed uint64) *cell { return runStormWith(t, seed, 0) }
+
+func runStormWith(t *testing.T, seed uint64, spared float64) *cell {
 	size := []int{5, 5, 5, 5, 5, 3, 3, 1}[seed%8]
-	s := &storm{cell: newCell(t, seed, size), size: size, backups: map[*replica][]image{}, copied: map[*replica]bool{}}
+	s := &storm{cell: newCell(t, seed, size), size: size, backups: map[*replica][]image{}, copied: map[*replica]bool{}, spared: spared}
 	if size == 5 {
 		s.addReplica()
 	}
@@ -119,15 +132,23 @@ func (s *storm) victim() *replica {
 
 func (s *storm) later(f func()) { s.after(s.upTo(s.outage), f) }
 
+func (s *storm) stop(r *replica) {
+	if s.spared > 0 && s.chance(s.spared) {
+		r.kill()
+	} else {
+		r.crash()
+	}
+}
+
 func (s *storm) crashOne() {
 	r := s.victim()
-	r.crash()
+	s.stop(r)
 	s.later(r.start)
 }
 
 func (s *storm) crashAll() {
 	for _, r := range s.machines {
-		r.crash()
+		s.stop(r)
 		s.later(r.start)
 	}
 }
@@ -204,7 +225,7 @@ func (s *storm) spoilDisk() {
 	if !s.maySpoil(r) {
 		return
 	}
-	r.crash()
+	s.stop(r)
 	disk, old := r.disk, pick(s, s.backups[r]...)
 	switch s.rand.IntN(6) {
 	case 0:
@@ -218,7 +239,7 @@ func (s *storm) spoilDisk() {
 	default:
 		disk = old
 	}
-	r.restartWith(disk)
+	r.restartProcessWith(disk)
 }
 
 func (s *storm) pauseOne() {

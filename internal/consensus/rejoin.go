@@ -30,6 +30,8 @@ import (
 // few of those, as after a restart of the whole cell, it takes every voter:
 // see quorum.go.
 //
+// A run may also inherit the proof of the one before it: see witness.go.
+//
 // A member's disk is bad from when it forgets something, is reported damaged, or
 // is copied, until its last admitted run is proven and its other runs have stopped.
 // The rule is safe while no more than a minority are bad at once.
@@ -98,6 +100,7 @@ type claim struct {
 	standing standing
 	// proof is the last admission that proved it, and is committed. For a run that
 	// is vouched for, it is instead the latest entry that the run then knew of.
+	// proof.run is always this run, though an inherited admission names an earlier one.
 	proof admission
 	// listed is Config.Listed while it is unproven or lost, and nil afterwards.
 	listed []string
@@ -118,8 +121,11 @@ func claimOf(msg *pb.PeerMessage) claim {
 // provenBy reports whether a is the very entry that proved the run. That it was
 // proven by an earlier one is not enough: another run may have come in between.
 func (c claim) provenBy(a admission) bool {
-	return c.standing == proven && a.index != 0 && c.proof == a
+	return c.standing == proven && a.index != 0 && c.proof.index == a.index && c.proof.term == a.term
 }
+
+// admittedBy reports whether a names the run, or one whose proof it has inherited.
+func (c claim) admittedBy(a admission) bool { return c.run != 0 && c.run == a.run || c.provenBy(a) }
 
 // isProven reports whether our own vote is sure, going by our own log.
 func (n *Node) isProven() bool {
@@ -134,18 +140,18 @@ func (n *Node) proveIfAdmitted(commit uint64) {
 		return
 	}
 	n.proving = last
-	n.ceaseToBeLost(func() {
-		n.claim = claim{run: n.run, standing: proven, proof: last}
-		n.notice("proven: this run was admitted by log entry %d", last.index)
-	})
+	n.prove(claim{run: n.run, standing: proven, proof: last}, fmt.Sprintf("this run was admitted by log entry %d", last.index))
 }
 
-// ceaseToBeLost calls then once the log so far is durable, and no longer marked
+// prove makes c this run's claim once the log so far is durable, and no longer marked
 // as lost. If a crash could bring the mark back, the replica would claim a place
 // among the bad disks that another may since have taken.
-func (n *Node) ceaseToBeLost(then func()) {
+func (n *Node) prove(c claim, why string) {
 	n.mended = true
-	n.write(Write{Meta: n.meta(), Sync: true}).then = func(clock.Instant) { then() }
+	n.write(Write{Meta: n.meta(), Sync: true, proof: &c}).then = func(clock.Instant) {
+		n.claim = c
+		n.notice("proven: %s", why)
+	}
 }
 
 // Vouch takes an operator's word that this replica's disk has forgotten nothing
@@ -164,10 +170,7 @@ func (n *Node) Vouch(now clock.Instant) error {
 	n.proving = admission{} // so that the next commit puts a proof in place of the word
 	n.hearOfEntry(n.tail.last(), n.tail.lastTerm())
 	word := admission{run: n.run, index: n.heardOf.index, term: n.heardOf.term}
-	n.ceaseToBeLost(func() {
-		n.claim = claim{run: n.run, standing: vouched, proof: word}
-		n.notice("proven: an operator vouches for its disk")
-	})
+	n.prove(claim{run: n.run, standing: vouched, proof: word}, "an operator vouches for its disk")
 	return nil
 }
 
@@ -180,19 +183,19 @@ func (n *Node) hearOfEntry(index, term uint64) {
 
 // admitRuns proposes an admission for each run that needs one, the master's own included.
 func (n *Node) admitRuns(now clock.Instant) {
-	n.admit(now, n.identity.member, n.run)
+	n.admit(now, n.identity.member, n.claim)
 	for _, f := range n.followers() {
-		n.admit(now, f.id, f.run)
+		n.admit(now, f.id, f.claim)
 	}
 }
 
-// admit proposes that run speak for a member, unless the log says so already. If
+// admit proposes that a run speak for a member, unless the log says so already. If
 // the master is too busy, a later tick tries again.
-func (n *Node) admit(now clock.Instant, member, run uint64) {
-	if run == 0 || n.electorate.admissions[member].run == run || n.master.handover != nil {
+func (n *Node) admit(now clock.Instant, member uint64, c claim) {
+	if c.run == 0 || c.admittedBy(n.electorate.admissions[member]) || n.master.handover != nil {
 		return
 	}
-	if n.propose(now, tagAdmission, pb.Encode(&pb.PeerAdmission{Member: member, Run: run})) {
+	if n.propose(now, tagAdmission, pb.Encode(&pb.PeerAdmission{Member: member, Run: c.run})) {
 		n.master.round++
 		n.drain(now) // so that it is in the electorate before anything more is counted
 	}

@@ -427,6 +427,9 @@ func TestOperatorVouchesForACellThatWaitsForASnapshot(t *testing.T) {
 	c.streamTime = time.Hour
 	c.start(c.replicas...)
 	c.never("four doubtful copies made a commit", c.hasMaster)
+	if !slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.status().AwaitsVouch }) {
+		c.fail("nobody says how to end the wait")
+	}
 	for _, r := range c.except(behind)[:3] {
 		c.check(r.node.Vouch(r.clock()))
 	}

@@ -28,8 +28,11 @@ type replica struct {
 	repeats  bool   // it sends its last heartbeats again at every tick
 	noFlush  bool   // the store is never flushed
 
+	memory *PrivateMemory // the witness's; it outlives the process, but not a power cut
+
 	// These are lost in a crash.
 	node    *Node
+	witness *Witness
 	store   store
 	staged  store
 	inbox   []func()
@@ -40,7 +43,7 @@ type replica struct {
 	wakeAt  time.Duration // it is paused until then
 	more    bool
 	beats   map[string]*pb.PeerMessage // the last to each follower
-	owed    uint64                     // what had been revealed when it started
+	owed    uint64                     // what had been revealed when it, or the run whose proof it has, started
 }
 
 type store struct {
@@ -107,20 +110,33 @@ func (r *replica) start() {
 	var err error
 	disk.Position, err = ParsePosition(r.disk.store.at.Marshal())
 	r.check(err)
+	r.memory = cmp.Or(r.memory, new(PrivateMemory))
+	r.witness = NewWitness(r.memory)
+	disk.Witness = r.witness
 	r.node, err = New(cfg, disk, r.clock())
 	r.check(err)
 	r.beats = map[string]*pb.PeerMessage{}
-	r.store, r.more, r.owed = r.disk.store, true, r.revealed
+	r.store, r.more = r.disk.store, true
+	if r.node.standing != proven {
+		r.owed = r.revealed
+	}
 }
 
-// crash cuts the power. Some of the unsynced Writes survive, and the next may
-// have got as far as swapping the store.
+// crash cuts the power.
 func (r *replica) crash() {
+	r.kill()
+	r.memory = nil
+}
+
+// kill ends the process, and leaves its machine running. Some of the unsynced
+// Writes survive, and the next may have got as far as swapping the store.
+func (r *replica) kill() {
 	if r.node == nil {
 		return
 	}
 	r.note("%s crashes", r.name)
 	done := r.rand.IntN(len(r.queue) + 1)
+	r.begin(r.queue[min(r.syncing, done):done])
 	r.save(r.queue[:done])
 	if done < len(r.queue) && r.queue[done].Install && r.chance(0.5) {
 		r.disk.store = r.staged
@@ -131,6 +147,12 @@ func (r *replica) crash() {
 // restartWith brings the replica back with another disk.
 func (r *replica) restartWith(disk image) {
 	r.crash()
+	r.restartProcessWith(disk)
+}
+
+// restartProcessWith is restartWith on a machine that stays up.
+func (r *replica) restartProcessWith(disk image) {
+	r.kill()
 	r.note("%s has a bad disk, at index %d", r.name, disk.store.at.Index)
 	r.lostLogs = append(r.lostLogs, r.disk.tail())
 	r.disk, r.bad = disk, true
@@ -219,10 +241,18 @@ func (r *replica) workDisk() {
 		done := r.queue[:r.syncing]
 		r.queue, r.syncing = r.queue[r.syncing:], 0
 		r.save(done)
+		r.witness.Synced()
 		r.input(func() { r.node.Written(r.clock(), done[len(done)-1]) })
 	}
 	if r.syncing == 0 {
 		r.syncing, r.syncAt = len(r.queue), r.now
+		r.begin(r.queue)
+	}
+}
+
+func (r *replica) begin(writes []Write) {
+	for _, w := range writes {
+		r.witness.Begin(w)
 	}
 }
 

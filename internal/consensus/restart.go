@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log"
@@ -32,6 +33,9 @@ type Disk struct {
 	// Damaged means that something once synced may be missing. A torn tail that
 	// was never synced is not damage: a cell with three damaged disks stops.
 	Damaged bool
+
+	// Witness, unless nil, may show that the disk is as the last run left it.
+	Witness *Witness
 }
 
 // lost reports whether d shows that the replica has forgotten something.
@@ -72,12 +76,50 @@ func New(cfg Config, disk Disk, now clock.Instant) (*Node, error) {
 	}
 	n.recoverLog(disk)
 	n.survey()
+	n.inherit(disk)
 	n.startRaft()
 	n.observe(now)
 	if !n.founding() {
 		n.awaitMaster(now) // even a sole voter waits, in case the cell has since grown and has a master
 	}
 	return n, nil
+}
+
+// inherit takes over the last run's proof, if the witness allows it.
+//
+// A disk that lists too few members inherits nothing. Its directory may have been
+// moved to another machine, and the cell have grown there, unknown to the witness.
+func (n *Node) inherit(disk Disk) {
+	if disk.Witness == nil {
+		return
+	}
+	last, ok := disk.Witness.start(disk)
+	if !ok || n.standing == lost || n.suspectsOwnMembership() {
+		disk.Witness.Void()
+		return
+	}
+	last.run, last.proof.run = n.run, n.run
+	n.claim, n.backfill = last, backfill{pending: true}
+	n.notice("proven: the witness shows that the disk is as the last process left it")
+}
+
+// backfill tracks whether a run that inherited its proof has made up for the time
+// that it was down. It counts either way, like any slow follower. But whoever
+// restarts replicas in turn must not go on to the next while this one is far behind.
+type backfill struct {
+	pending bool
+	target  uint64 // the master's commit index when it first sent entries; zero until then
+}
+
+// hear takes the commit index of a message from the master. That of a heartbeat
+// goes no further than what the master knows this run to hold.
+func (b *backfill) hear(heartbeat bool, commit, applied uint64) {
+	switch {
+	case !heartbeat:
+		b.target = cmp.Or(b.target, commit)
+	case b.target != 0 && min(commit, applied) >= b.target:
+		b.pending = false
+	}
 }
 
 // recoverLog makes the log agree with the store. A log that does not lead to

@@ -11,15 +11,26 @@ import (
 // A Role is what a replica is doing, in the operator's words.
 type Role string
 
-// The roles. A follower or candidate that is not proven is Unproven. One that a
-// working cell will not take for the member that it claims to be is Refused.
+// The roles. A follower or candidate that is not proven is Unproven. A follower that has
+// inherited its proof is Behind until it has caught up with a master. One that a working cell will not take for the member that it claims to be is Refused.
 const (
 	Master    Role = "master"
 	Follower  Role = "follower"
 	Candidate Role = "candidate"
 	Unproven  Role = "unproven"
+	Behind    Role = "behind"
 	Refused   Role = "refused"
 )
+
+const vouchCommand = "bastion vouch"
+
+// vouchAdvice names the command that ends a wait for want of proven replicas.
+func vouchAdvice(names ...string) string {
+	return fmt.Sprintf("run '%s %s'", vouchCommand, strings.Join(names, " "))
+}
+
+// IsReady reports whether a replica in this role counts in its cell, and has caught up.
+func (r Role) IsReady() bool { return r == Master || r == Follower || r == Candidate }
 
 // Status describes a replica for operators.
 type Status struct {
@@ -30,6 +41,8 @@ type Status struct {
 	Master string
 	// Detail says what the replica is waiting for, if anything.
 	Detail string
+	// AwaitsVouch means that Detail names the command with which an operator can end the wait.
+	AwaitsVouch bool
 	// Refusals says why it has lately refused other replicas, or been refused by them.
 	Refusals []string
 }
@@ -47,7 +60,10 @@ func (n *Node) Status(now clock.Instant) Status {
 		s.Role = Unproven
 	case n.election != nil:
 		s.Role = Candidate
+	case n.backfill.pending:
+		s.Role = Behind
 	}
+	s.AwaitsVouch = strings.Contains(s.Detail, vouchCommand)
 	return s
 }
 
@@ -61,14 +77,14 @@ func (n *Node) knownMaster(now clock.Instant) string {
 }
 
 // Spare returns how many more voters can fail before commits stop. Only a master
-// can tell, and it counts no follower that is silent or unproven.
+// can tell, and it counts no follower that is silent, unproven or far behind.
 func (n *Node) Spare(now clock.Instant) int {
 	if n.master == nil {
 		return 0
 	}
 	sound := 1
 	for _, f := range n.followers() {
-		if n.position.members.isVoter(f.name) && n.answers(now, f) && n.counts(f) {
+		if n.position.members.isVoter(f.name) && n.keepsUp(now, f) {
 			sound++
 		}
 	}
@@ -82,7 +98,7 @@ func (n *Node) detail(now clock.Instant) string {
 		return n.masterDetail(now)
 	case n.founding():
 		return n.foundingDetail()
-	case master != "" && !n.isProven():
+	case master != "" && (!n.isProven() || n.backfill.pending):
 		return "catching up with " + master
 	case members == nil:
 		return "the disk is empty, or was damaged and set aside: waiting for a master to send the cell's state; " +
@@ -103,7 +119,7 @@ func (n *Node) detail(now clock.Instant) string {
 
 func (n *Node) suspicionDetail() string {
 	return fmt.Sprintf("the disk lists %d voters but --members lists %d, so the disk may be an old copy: waiting for a master; "+
-		"if the cell really is that small, correct --members or run 'bastion vouch'", n.position.members.voters(), len(n.cfg.Listed))
+		"if the cell really is that small, correct --members or %s", n.position.members.voters(), len(n.cfg.Listed), vouchAdvice(n.cfg.Name))
 }
 
 // warnOfSuspicion logs once that this voter does not campaign because it suspects its disk's membership.
@@ -120,18 +136,37 @@ func (n *Node) masterDetail(now clock.Instant) string {
 	case n.master.handover != nil:
 		parts = append(parts, "handing over to "+n.master.handover.successor.name)
 	case !n.serving(now):
-		parts = append(parts, "taking office")
+		parts = append(parts, "taking office"+n.snapshotWait())
 	case n.master.lease.oldestWait(now) > n.cfg.ElectionTimeout:
 		parts = append(parts, "commits are slow")
 	}
 	for _, f := range n.followers() {
 		if !n.answers(now, f) {
 			parts = append(parts, f.name+" does not answer")
-		} else if !n.counts(f) {
+		} else if !n.keepsUp(now, f) {
 			parts = append(parts, f.name+" is catching up")
 		}
 	}
 	return strings.Join(parts, "; ")
+}
+
+// snapshotWait advises the operator if the master's first commit needs every voter, and one needs a snapshot first.
+func (n *Node) snapshotWait() string {
+	var behind, unsure []string
+	for _, m := range n.position.members {
+		switch weight := n.weighRun(m); {
+		case m.Learner, weight != doubtful:
+		case n.streaming[m.Name]:
+			behind = append(behind, m.Name)
+		default:
+			unsure = append(unsure, m.Name)
+		}
+	}
+	if len(behind) == 0 || len(unsure) == 0 || n.position.Term == n.term {
+		return ""
+	}
+	return fmt.Sprintf(": too few replicas can show that their disks are current, so it waits until %s has a snapshot; "+
+		"if you know that no disk of the rest is an old one, %s", strings.Join(behind, ", "), vouchAdvice(unsure...))
 }
 
 // explain says why e has not been won, by the first membership in which it lacks a quorum.
@@ -140,23 +175,27 @@ func (n *Node) explain(e *election) string {
 	lacking := slices.IndexFunc(memberships, func(members membership) bool { return !members.quorum(n.weighVotes(e.votes)) })
 	members := memberships[max(lacking, 0)]
 
-	var silent []string
+	var silent, unsure []string
 	usable := 0
 	for _, m := range members {
 		switch vote := e.votes[m.Name]; {
 		case m.Learner:
 		case e.refusers[m.Name]:
 			usable++
+			unsure = append(unsure, m.Name) // a refusal is not weighed
 		case vote == nil:
 			silent = append(silent, m.Name)
 		case n.electorate.isSuspect(vote.Listed):
 			return fmt.Sprintf("%s is told by --members of more members than this disk lists, so the disks may be old copies: "+
-				"waiting for a master; if the cell really is that small, correct --members or run 'bastion vouch'", m.Name)
+				"waiting for a master; if the cell really is that small, correct --members or %s", m.Name, vouchAdvice(m.Name))
 		case vote.Standing == vouched && n.electorate.admitsAnotherSince(m, claimOf(vote).proof):
 			return fmt.Sprintf("%s was vouched for before it had heard of another run of it: "+
-				"if no copy of its directory is running, vouch for it again", m.Name)
+				"if no copy of its directory is running, vouch for it again: %s", m.Name, vouchAdvice(m.Name))
+		case n.weighVotes(e.votes)(m) == sure:
+			usable++
 		case vote.Standing != lost:
 			usable++
+			unsure = append(unsure, m.Name)
 		}
 	}
 	majority := members.majority()
@@ -166,7 +205,7 @@ func (n *Node) explain(e *election) string {
 		return "too many disks have lost data: stop the replicas, save the best disk with 'bastion backup --data', and restore that"
 	case len(silent) > 0 && usable >= majority:
 		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
-			"start the missing replicas, or vouch for the disks of the rest", names)
+			"start the missing replicas or, if you know that no disk of the rest is an old one, %s", names, vouchAdvice(unsure...))
 	case len(silent) > 0:
 		return fmt.Sprintf("waiting for %s: too few replicas can vote", names)
 	}

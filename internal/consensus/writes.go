@@ -34,7 +34,8 @@ type Write struct {
 	// reported. One sync may serve many Writes.
 	Sync bool
 
-	seq uint64
+	seq   uint64
+	proof *claim // what the run says of itself once this Write is done, if that changes; for the Witness
 }
 
 // A ballot is the part of raft's hard state that must be saved.

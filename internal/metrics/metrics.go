@@ -57,6 +57,7 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 		out.replica(v)
 		out.space(v)
 		out.master(v)
+		gauge(out, "replica_has_witness", "Whether this replica has a witness, without which a restart of its process is like one of its machine.", oneIf(r.HasWitness()))
 		if size, err := r.QuarantineBytes(); err == nil {
 			gauge(out, "replica_quarantine_bytes", "Data that this replica found damaged and set aside. Only an operator deletes it.", size)
 		}
@@ -111,6 +112,7 @@ func (out scrape) proxy(v relay.Vitals) {
 
 func (out scrape) replica(v *replica.Vitals) {
 	gauge(out, "replica_is_master", "Whether this replica is master.", oneIf(v.Master))
+	gauge(out, "replica_awaits_vouch", "Whether this replica finds that the cell must wait for missing replicas, or for 'bastion vouch'.", oneIf(v.AwaitsVouch))
 	gauge(out, "replica_term", "This replica's term. It rises with each election, won or not.", v.Term)
 	gauge(out, "replica_vitals_age_seconds", "Since this replica's loop last reported; 0.1 at most, unless it is stalled.", clock.Now().Sub(v.Taken).Seconds())
 	out.counter("replica_elections_won_total", "Times that this replica has become master.", v.Offices)

@@ -17,11 +17,14 @@ type Vitals struct {
 	Backlog master.Backlog
 
 	Disagreements uint64 // audits in which it received a hash other than its own
+	AwaitsVouch   bool   // see consensus.Status
 }
 
 // Vitals takes constant time.
 func (n *Node) Vitals(now clock.Instant) Vitals {
-	v := Vitals{Term: n.consensus.Status(now).Term, Offices: n.offices, Size: n.state.Size(), Tally: n.tally, Disagreements: n.audits.disagreements}
+	status := n.consensus.Status(now)
+	v := Vitals{Term: status.Term, Offices: n.offices, Size: n.state.Size(), Tally: n.tally, Disagreements: n.audits.disagreements}
+	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil
 	v.Cap = n.cellSpace().Cap
 	if n.master != nil {
 		v.Master, v.Backlog = true, n.master.Backlog()

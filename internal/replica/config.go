@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/storage"
 	"github.com/tallowmere/bastion/internal/trust"
 )
 
@@ -27,6 +28,9 @@ type Config struct {
 	Members []Member
 	Dir     string
 	Listen  string // by default, this member's address
+	// WitnessDir is a directory in a tmpfs, for the record that lets a restarted process count at once.
+	// By default it is one in /dev/shm.
+	WitnessDir string
 	// Credentials put every connection in TLS. Without them it runs in the clear.
 	Credentials *trust.Credentials
 
@@ -48,6 +52,7 @@ type Config struct {
 // complete fills in the defaults, and says what is wrong with the rest.
 func (c *Config) complete() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.WitnessDir = cmp.Or(c.WitnessDir, storage.DefaultWitnessDir())
 	c.SessionLease = cmp.Or(c.SessionLease, pb.DefaultSessionLease)
 	c.CacheLease = cmp.Or(c.CacheLease, min(pb.DefaultCacheLease, c.SessionLease/3))
 	c.Grace = cmp.Or(c.Grace, pb.DefaultGrace)

@@ -25,6 +25,7 @@ func (r *Replica) writeLog() {
 		}
 		began := clock.Now()
 		if err := r.writeGroup(group); err != nil {
+			r.disk.witness.Void()
 			r.stop(fmt.Errorf("cannot write the log in %s: %w", r.cfg.Dir, err))
 			return
 		}
@@ -41,6 +42,7 @@ func (r *Replica) writeLog() {
 func (r *Replica) writeGroup(group []consensus.Write) error {
 	sync := false
 	for _, w := range group {
+		r.disk.witness.Begin(w)
 		if err := r.write(w); err != nil {
 			return err
 		}
@@ -49,7 +51,11 @@ func (r *Replica) writeGroup(group []consensus.Write) error {
 	if !sync {
 		return nil
 	}
-	return r.disk.log.Sync()
+	if err := r.disk.log.Sync(); err != nil {
+		return err
+	}
+	r.disk.witness.Synced()
+	return nil
 }
 
 func (r *Replica) write(w consensus.Write) (err error) {

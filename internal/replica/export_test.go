@@ -27,3 +27,12 @@ func (r *Replica) Stored(key []byte) ([]byte, error) { return r.disk.store.Get(s
 func (r *Replica) Dispute() {
 	r.ask(func(now clock.Instant) { r.node.Halt(now, node.ErrDisputed) })
 }
+
+// StartStandby starts a replica as if its disk were full.
+func StartStandby(cfg Config) (*Replica, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	cfg.standby = true
+	return start(cfg)
+}

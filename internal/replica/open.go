@@ -18,6 +18,9 @@ type disk struct {
 	store  *storage.Store
 	room   state.Room
 	logger *slog.Logger
+
+	witness     *consensus.Witness   // once the replica runs, only writeLog uses it
+	witnessFile *storage.WitnessFile // nil if there can be none
 }
 
 func lockDisk(cfg Config) (*disk, error) {
@@ -121,4 +124,4 @@ func (d *disk) unload() (err error) {
 	return err
 }
 
-func (d *disk) close() error { return errors.Join(d.unload(), d.dir.Close()) }
+func (d *disk) close() error { return errors.Join(d.unload(), d.closeWitness(), d.dir.Close()) }

@@ -108,7 +108,9 @@ func (r *Replica) open() (err error) {
 	if r.listener, err = wire.Listen(r.cfg.ListenAddr()); err != nil {
 		return err
 	}
+	r.disk.openWitness(r.cfg)
 	found, st, err := r.disk.recover()
+	found.Witness = r.disk.witness
 	var dispute error
 	if err == nil {
 		dispute, err = r.recordedDispute()
@@ -142,7 +144,7 @@ func (r *Replica) Ready() error {
 	if err := context.Cause(r.ctx); err != nil {
 		return err
 	}
-	if s := r.status.Load(); s.State == string(consensus.Unproven) || s.State == string(consensus.Refused) || s.State == node.StateHalted || s.State == node.StateFull {
+	if s := r.status.Load(); !consensus.Role(s.State).IsReady() {
 		return fmt.Errorf("%s: %s", s.State, s.Detail)
 	}
 	return r.proxy.Ready()

@@ -88,7 +88,7 @@ func TestLoadThroughShrinkingAndRestart(t *testing.T) {
 		old.stop()
 		c.settle()
 	}
-	kill(c.replicas...)
+	reboot(c.replicas...)
 	start(c.replicas...)
 	c.settle()
 	kill(c.master()) // two of three are a majority, and two of five were not
@@ -99,7 +99,7 @@ func TestLoadThroughRestartOfThreeThatAreVouchedFor(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)
 	l := startLoad(c)
-	kill(c.replicas...)
+	reboot(c.replicas...)
 	start(c.replicas[:3]...)
 	eventually(t, "all three answer", func() bool {
 		return status(c.replicas[0]).Cell != "" && status(c.replicas[1]).Cell != "" && status(c.replicas[2]).Cell != ""

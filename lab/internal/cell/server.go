@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/storage"
 )
 
 // A Server is one replica or proxy, through all its restarts. It is safe for
@@ -126,6 +128,15 @@ func (s *Server) Kill() {
 func (s *Server) Wipe() error {
 	s.Kill()
 	return os.RemoveAll(s.Data)
+}
+
+// ForgetWitness makes the killing of a Bastion replica count as a crash of its machine, though no unsynced write is lost.
+func (s *Server) ForgetWitness() error {
+	path, err := storage.WitnessPath(storage.DefaultWitnessDir(), s.Data)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(path)
 }
 
 // Restart undoes Kill, by running the same command again.

@@ -101,7 +101,7 @@ func (w *world) replaceDisk(r *replica, change func(held image) image) bool {
 	if !w.allowsImage(r, change(r.disk.image)) {
 		return false
 	}
-	r.crash(true) // which may save some more
+	r.crash(w.chance(0.5)) // which may save some more
 	w.undo(r.start)
 	changed := change(r.disk.image)
 	if !w.allowsImage(r, changed) {

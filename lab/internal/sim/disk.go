@@ -33,6 +33,8 @@ type disk struct {
 type cache struct {
 	unsynced        []consensus.Write
 	written         int // how many of them have been reported done
+	begun           int // how many of them the witness has been told of
+	witness         *consensus.Witness
 	writing, saving bool
 	fetches         []*fetch // under way
 	saved, staged   store
@@ -142,6 +144,7 @@ func (d *disk) open() consensus.Disk {
 // persist makes the first n unsynced Writes durable.
 func (r *replica) persist(n int) {
 	d := &r.disk
+	d.begin(n)
 	for _, w := range d.unsynced[:n] {
 		if w.Install {
 			d.store, d.saved = d.staged, d.staged
@@ -158,7 +161,7 @@ func (r *replica) persist(n int) {
 			d.log.base, d.log.baseTerm, d.log.entries = w.Compact, e.GetTerm(), d.log.entries[w.Compact-d.log.base:]
 		}
 	}
-	d.unsynced = d.unsynced[n:]
+	d.unsynced, d.begun = d.unsynced[n:], d.begun-n
 }
 
 // loseCache leaves the disk as a crash might: with some of what was unsynced.
@@ -197,15 +200,18 @@ func (r *replica) writeLog() {
 		return
 	}
 	d.writing = true
+	d.begin(len(d.unsynced))
 	r.operate(&d.logHungTill, func() {
 		if r.syncFails(group) {
+			d.witness.Void()
 			r.restart(r, false)
 			return
 		}
 		d.writing, d.written = false, d.written+len(group)
 		if slices.ContainsFunc(group, func(w consensus.Write) bool { return w.Sync }) {
 			r.persist(d.written)
-			d.written = 0
+			d.witness.Synced()
+			d.written, r.memory.synced = 0, d.log.end()
 		}
 		if slices.ContainsFunc(group, installs) {
 			r.hurryFetches()

@@ -21,6 +21,7 @@ var replicaFaults = []fault{
 	{"replica pause", (*world).pauseReplica},
 	{"cell pause", (*world).pauseCell},
 	{"power loss", (*world).cutPower},
+	{"cell's processes killed", (*world).killProcesses},
 	{"bad disk", (*world).spoilDisk},
 	{"bad disk", (*world).spoilDisk},
 	{"stale majority", (*world).staleMajority},

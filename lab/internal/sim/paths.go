@@ -20,6 +20,10 @@ const (
 	CrashInInstall    Path = "crash between a snapshot and its log"
 	BadDiskRepaired   Path = "bad disk repaired"
 
+	ProofInherited          Path = "restarted process inherited a proof"
+	WitnessMetBadDisk       Path = "bad disk refused by a witness"
+	RestartedMajorityServed Path = "bare majority of restarted processes served"
+
 	NameReused         Path = "name used again while the removed replica ran"
 	RemovedStarted     Path = "removed replica started"
 	CopyProven         Path = "copy proven while another run of its member lived"

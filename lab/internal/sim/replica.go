@@ -26,6 +26,7 @@ type replica struct {
 	process
 	member string // the name that it is started with
 	disk   disk
+	memory machineMemory
 	inUse  bool   // it is started again if it crashes
 	site   *world // whose addresses it calls; by mistake, that may be the other cell's
 	run
@@ -50,7 +51,7 @@ type run struct {
 	proof           admission     // the last that proved it, as its messages say
 	vouched         bool          // and it has not been proven since
 	spokeAt         time.Duration // when it last called on a member that could tell whether it is a stray
-	owed            uint64        // what had been revealed when it started
+	owed            uint64        // what had been revealed when it, or the run whose proof it has, started
 	served          time.Duration // when it made the newest answer that it has let out in this step
 	granted         *pb.Leases    // in this step, if any
 }
@@ -106,6 +107,7 @@ func (r *replica) start() {
 		r.note("%s has %+v", r.name, t)
 	}
 	found := r.disk.open()
+	found.Witness = r.openWitness()
 	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings.room), log: r.disk.log, owed: r.ledger.revealed}
 	r.seeds, r.callers, r.lines = r.listFor(r.member), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
@@ -118,6 +120,7 @@ func (r *replica) start() {
 		MusterPart: r.settings.musterPart,
 	}, found, r.state, r)
 	must(err)
+	r.checkHeir()
 	r.node.LinkUp(r.clockAt(r.now), probeLink)
 	r.tick()
 	for _, p := range r.proxies {
@@ -127,11 +130,19 @@ func (r *replica) start() {
 	}
 }
 
+// crash ends the process. A power cut ends the machine too, and with it the witness.
 func (r *replica) crash(powerCut bool) {
-	if !r.up {
-		return
+	if r.up {
+		r.endRun(powerCut)
 	}
+	if powerCut {
+		r.memory = machineMemory{}
+	}
+}
+
+func (r *replica) endRun(powerCut bool) {
 	r.loseCache()
+	r.memory.left, r.memory.lastRun.owed, r.memory.lastRun.vouched = r.disk.log.end(), r.owed, r.vouched
 	r.halt(powerCut)
 	r.run = run{}
 	for _, p := range r.proxies {
@@ -213,7 +224,7 @@ func (r *replica) checkCaughtUp() {
 }
 
 func takesPart(status *pb.ReplicaStatus) bool {
-	return status.State != string(consensus.Unproven) && status.State != string(consensus.Refused)
+	return consensus.Role(status.State).IsReady()
 }
 
 func (r *replica) written(now clock.Instant, w consensus.Write) {

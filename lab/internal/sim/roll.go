@@ -94,7 +94,7 @@ func (r *roll) committed(e *raftpb.Entry) {
 // isLast reports whether a is a member's last admission, and none is left that may yet commit.
 func (r *roll) isLast(id uint64, a admission) bool {
 	mayCommit := func(other admission) bool { return other.index > r.last.index && other.term >= r.last.term }
-	return a.index != 0 && r.admitted[id] == a && !slices.ContainsFunc(r.proposed[id], mayCommit)
+	return a.index != 0 && r.admitted[id].position == a.position && !slices.ContainsFunc(r.proposed[id], mayCommit)
 }
 
 func membershipIn(e *raftpb.Entry) (members membership, ok bool) {

@@ -7,7 +7,7 @@
 //	             internal/proxy and the root package do with real I/O
 //	the trials   workload.go claim.go faults.go baddisk.go partition.go recovery.go
 //	the operator operator.go mistakes.go neighbour.go repair.go, within assumption.go
-//	the oracles  ledger.go office.go belief.go identity.go, against model.go locks.go view.go roll.go
+//	the oracles  ledger.go office.go belief.go identity.go witness.go, against model.go locks.go view.go roll.go
 //
 // The oracles see only what goes into and out of the cores, but they see it in
 // true time, which no core knows. docs/simulation.md says how to use all this.
@@ -122,6 +122,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	w.open(store{})
 	w.storm()
 	w.awaitRecovery()
+	w.checkRestarts()
 	return u.Result
 }
 

@@ -12,6 +12,7 @@ var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds runs")
 var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,
 	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
+	ProofInherited, WitnessMetBadDisk, RestartedMajorityServed,
 	NameReused, RemovedStarted, CopyProven, OriginalReadmitted, DirectoriesSwapped, PreparedAgain,
 	EarlierCellRefused, OtherCellRefused, RestoredBeside, ProxyMetOtherCell, ProxyRefused, SessionRefused,
 	AddedFirst, RemovedFirst, ChangedWithBadDisk, MostBadDisks, BackToSmallerCell, StrayShown, MissingShown,

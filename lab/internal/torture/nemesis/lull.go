@@ -31,6 +31,9 @@ func (s *striker) keepLulls() (err error) {
 		} else if sleep(s.ctx, lull) {
 			err = s.strike(s.draw(strayTraps))
 		}
+		if err == nil && n%2 == 0 && s.Recover(s.ctx) {
+			err = s.strike(fault{kind: "restart_bare_majority", silences: true, do: (*striker).restartBareMajority})
+		}
 		s.stormy.Unlock()
 	}
 	return err

@@ -26,15 +26,29 @@ var clientFaults = []fault{{"pause_clients", 2, true, (*striker).pauseClients}}
 
 func (s *striker) kill(victims []*cell.Server) error {
 	killAtOnce(s.aim(victims...))
+	err := s.mayBeMachines(victims)
 	s.hold()
-	return restart(victims)
+	return errors.Join(err, restart(victims))
+}
+
+// mayBeMachines decides whether it is the victims' machines that have crashed, or only their processes.
+func (s *striker) mayBeMachines(victims []*cell.Server) (err error) {
+	if s.rng.IntN(2) == 0 {
+		return nil
+	}
+	s.note.Victims += " (machines)"
+	for _, v := range victims {
+		err = errors.Join(err, v.ForgetWitness())
+	}
+	return err
 }
 
 func (s *striker) killCell() error {
 	killAtOnce(s.Cell.Replicas)
 	s.note.Blackout = history.Now()
+	err := s.mayBeMachines(s.Cell.Replicas)
 	s.wait(time.Second)
-	return restart(shuffled(s.rng, s.Cell.Replicas))
+	return errors.Join(err, restart(shuffled(s.rng, s.Cell.Replicas)))
 }
 
 func killAtOnce(victims []*cell.Server) {

@@ -1,15 +1,18 @@
 package nemesis
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
 
-// Chance seldom lines faults up as these two do. Without them, a cell that
+// Chance seldom lines faults up as these do. Without them, a cell that
 // ignored the rejoin rule or the grace period got through a minute's run.
 
 var diskAndNetworkFaults = []fault{{"amnesiac_majority", 3, true, onDisk(forgets, (*striker).amnesiacMajority)}}
@@ -40,6 +43,42 @@ func (s *striker) amnesiacMajority(r *cell.Server) error {
 	sleep(s.ctx, 2*time.Second)
 	r.Kill()
 	return errors.Join(err, heal(), healSelf())
+}
+
+// restartBareMajority kills two members for the time being, and then the processes
+// of the other three, which must serve again with no help (P10).
+func (s *striker) restartBareMajority() error {
+	members := s.reserveSoon(len(s.Members()), harmless)
+	if members == nil {
+		return errNotNow
+	}
+	defer s.release(members...)
+	// A start finds any damage that is still hidden, after which that replica rightly has to wait.
+	if err := s.killCell(); err != nil || !s.Recover(s.ctx) {
+		return err
+	}
+	rest, gone := members[:len(members)/2+1], members[len(members)/2+1:]
+	killAtOnce(members)
+	err := restart(rest)
+	if failure := awaitMaster(s.ctx, Addresses(rest)); err == nil && failure != nil && s.ctx.Err() == nil {
+		s.violate("P10", failure)
+	}
+	return errors.Join(err, restart(gone))
+}
+
+func awaitMaster(ctx context.Context, cell string) error {
+	ctx, cancel := context.WithTimeout(ctx, RecoverWithin)
+	defer cancel()
+	var last bastion.Status
+	for ok := true; ok; ok = sleep(ctx, pollPace) {
+		status, err := bastion.FetchStatus(ctx, cell)
+		if err == nil && status.Master != "" {
+			return nil
+		} else if err == nil {
+			last = status
+		}
+	}
+	return fmt.Errorf("a majority of restarted processes had no master after %v; they last said %+v", RecoverWithin, last)
 }
 
 // pauseThroughBlackout has clients miss a failover, and wake when their lease

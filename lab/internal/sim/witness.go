@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/consensus"
+)
+
+// restartLimit is how long a majority of restarted processes may take to serve.
+// It allows for several elections with the longest timeout that a replica may draw.
+const restartLimit = 10 * time.Second
+
+// machineMemory is what a replica's machine keeps from one process to the next, until its power fails.
+type machineMemory struct {
+	record *consensus.PrivateMemory // the witness's
+
+	// The rest is for the oracles.
+	synced, left logEnd // the log as it was last synced, and as the last process left it
+	lastRun      struct {
+		owed    uint64
+		vouched bool
+	}
+}
+
+// A logEnd is a log's term and its last entry.
+type logEnd struct {
+	term uint64
+	last position
+}
+
+func (l *logFile) end() logEnd {
+	end := logEnd{l.hard.GetTerm(), position{l.last(), l.baseTerm}}
+	if e := l.at(l.last()); e != nil {
+		end.last.term = e.GetTerm()
+	}
+	return end
+}
+
+// openWitness gives a replica that is starting the witness on its machine.
+func (r *replica) openWitness() *consensus.Witness {
+	if r.memory.record == nil {
+		r.memory.record = new(consensus.PrivateMemory)
+	}
+	r.disk.witness = consensus.NewWitness(r.memory.record)
+	return r.disk.witness
+}
+
+// begin tells the witness of the first n unsynced Writes, of which it may know some already.
+func (d *disk) begin(n int) {
+	for ; d.begun < n; d.begun++ {
+		d.witness.Begin(d.unsynced[d.begun])
+	}
+}
+
+// checkHeir is P7 for a run that has just started. If it has inherited a proof, its
+// log must have all that was synced. It then answers for no more than the last run did.
+func (r *replica) checkHeir() {
+	m, log := &r.memory, &r.disk.log
+	if r.disk.witness.HasProof() {
+		r.reach(ProofInherited)
+		holds := log.base >= m.synced.last.index || log.at(m.synced.last.index).GetTerm() == m.synced.last.term
+		if end := log.end(); end != m.left && (end.term < m.synced.term || !holds) {
+			r.fail("P7", "%s inherits a proof with a log that ends at %+v, though %+v was synced", r.name, end, m.synced)
+		}
+		r.owed, r.vouched = m.lastRun.owed, m.lastRun.vouched
+	} else if r.disk.bad && m.left != (logEnd{}) {
+		r.reach(WitnessMetBadDisk)
+	}
+	m.synced = log.end()
+}
+
+// killProcesses crashes every replica's process, and no machine.
+func (w *world) killProcesses() {
+	w.count("cell's processes killed")
+	for _, r := range w.replicas {
+		w.restart(r, false)
+	}
+}
+
+// checkRestarts is P10 for a cell that has recovered. As many voters as can be spared
+// are lost for good, and the others' processes crash in any order. No operator helps.
+func (w *world) checkRestarts() {
+	voters := w.shuffledVoters()
+	if w.abandoned || w.pastRepair || !w.isOrderly(voters) {
+		return
+	}
+	w.pass(recoveryPoll) // for the stores to take in the last change of members
+	w.note("RESTARTS")
+	for _, r := range voters[len(voters)/2+1:] {
+		r.crash(true)
+	}
+	rest := voters[:len(voters)/2+1]
+	for range w.rand.IntN(6) {
+		r := pick(w.dice, rest...)
+		r.crash(false)
+		w.after(w.upTo(50*ms), r.start)
+		w.pass(w.upTo(pick(w.dice, 10*ms, 300*ms)))
+	}
+	for _, r := range rest {
+		r.crash(false)
+		r.start()
+	}
+	for deadline := w.now + restartLimit; w.master() == nil; w.pass(10 * ms) {
+		if w.now > deadline {
+			w.fail("P10", "a majority of restarted processes has no master after %v%s", restartLimit, w.describe())
+		}
+	}
+	w.reach(RestartedMajorityServed)
+}
+
+// isOrderly reports whether the members are all voters, with sound disks, and would be started with the right list.
+func (w *world) isOrderly(voters []*replica) bool {
+	return len(voters) == len(w.roll.members) && len(w.strays()) == 0 && !slices.ContainsFunc(voters, func(r *replica) bool {
+		return r.disk.bad || len(w.listFor(r.member)) > len(voters)+1
+	})
+}
