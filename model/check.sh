@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml with Spin, and identity/ with its own checker.
+# Checks the models: lease.pml and session.pml with Spin, and identity/ with its own checker.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -33,15 +33,18 @@ check_identity() {
 	go run -C "$here/identity" . "${@/#/-}" >report && tail -1 report
 }
 
-check_lease() {
-	cp "$here/lease.pml" "$here/symmetry.h" .
+check_lease() { check_with_spin "$@"; }
+check_session() { check_with_spin "$@"; }
+
+check_with_spin() {
+	cp "$here/$model.pml" "$here/symmetry.h" .
 	# Most broken runs take longer to compile than to search.
 	case $tier in
 	broken) optimise=-O1 megabytes=1500 slots=22 ;;
 	quick) optimise=-O2 megabytes=1500 slots=23 ;;
 	*) optimise=-O2 megabytes=7000 slots=26 ;;
 	esac
-	spin "${@/#/-D}" -a lease.pml >report || return
+	spin "${@/#/-D}" -a "$model.pml" >report || return
 	# With one process, partial-order reduction has nothing to reduce.
 	cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=$megabytes -o pan pan.c || return
 	./pan -n -m1000000 -w$slots >report || return

@@ -1,0 +1,189 @@
+/*
+ * When a session may be expired (the rules F2, contact and handover), as in internal/master/expiry.go,
+ * contact.go and handover.go.
+ *
+ * There is one session, which has chosen its lease, and two proxies: its own and
+ * another. In each step of time each proxy works both ways, toward the master only,
+ * or not at all. Between steps the client may be renewed, and the master may hand
+ * over or fail, any number of times. Clocks are perfect, and only ages and
+ * remainders are kept, so a run may last for ever.
+ */
+
+#ifndef GRACE
+#define GRACE 5
+#endif
+#ifndef DEFAULT
+#define DEFAULT 4  /* the cell's lease; the session's is one less, the same, or one more */
+#endif
+#define BREAK_AFTER 2  /* steps without an answer that end a contact */
+#define OVERDUE 1      /* a session that was renewed longer ago than this is overdue */
+#define DELAY 3        /* its lock-delay */
+#define OLDEST (2 * (DEFAULT + 1 + GRACE))
+#ifndef BREAK
+#define BREAK Nothing
+#endif
+
+/* The rules that -DBREAK can break. The first group expire too soon, and the second too late. */
+mtype = {
+	Nothing,
+	NoProxyGrace,     /* a session behind a lost proxy gets only its lease */
+	OneWay,           /* whatever comes from a proxy shows that it can be reached */
+	BreakForgotten,   /* a proxy that is back is as good as one that never left */
+	NoLastAnswer,     /* the proxy need not answer after the lease has ended */
+	NoProxiesInNote,  /* the successor does not wait for its predecessor's proxies */
+	NoCutOffInNote,   /* the note does not say that a listed session is cut off */
+	NoFallback,       /* a session for which the note has no room loses its grace period */
+	NoFailoverInNote, /* a handover ends a failover's grace period */
+	DefaultLease,     /* a successor assumes the cell's lease */
+
+	NoSessionsInNote, /* each handover starts every lease again */
+	OnlyOverdue,      /* a session that this master has never renewed is listed only once it is overdue */
+	FreshGrace,       /* each handover starts a cut-off session's grace period again */
+	GraceFromBreak,   /* each break starts it again */
+	UnboundedFallback,/* the fallback, or a stall, may keep a session past its own grace period */
+	NoDelaysInNote    /* each handover starts the lock-delay again */
+};
+#define broken(rule) (BREAK == rule)
+
+/* The truth. */
+byte lease;
+byte age;          /* since the last renewal, or since the expiry */
+byte missed;       /* steps in a row in which its proxy has not worked both ways */
+bool owed;         /* such a break began within the lease */
+byte failoverLeft; /* of the last failover's lease and grace period */
+bool troubled;     /* since the last renewal a proxy has failed, the master has stalled, or a note has overflowed */
+bool restarted;    /* and a failover, or a note that had no room for it, has rightly started its times again */
+bool expired;
+
+/* What the master knows. */
+short left;        /* of the lease; negative once that has ended */
+byte silent[2];    /* steps since each proxy answered */
+bool waitsFor[2];  /* the proxies through which the session may last have been renewed */
+bool cutOff;       /* contact with one of them has been broken since */
+bool confirmed;    /* they have all answered since the lease ended */
+bool renewedHere, listed;
+byte spared;       /* what is left of the fallback, or of the time allowed after a stall */
+byte inherited;    /* and of a failover's grace period */
+byte delayLeft;
+
+byte p, works;
+#define BOTH_WAYS 0
+#define INWARD 1
+#define NEITHER 2
+
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define less(a)   ((a) > 0 -> (a) - 1 : 0)
+#define assumed   (broken(DefaultLease) -> DEFAULT : lease)
+#define graceOver (left + GRACE <= 0 && !(broken(UnboundedFallback) && spared > 0))
+#define due       (inherited == 0 && left <= 0 && (graceOver || spared == 0 && (confirmed || broken(NoProxyGrace))))
+
+/* Master.extend. A KeepAlive can arrive by a proxy that hears nothing, until that gives the master up. */
+inline renew() {
+	age = 0; owed = false; troubled = missed > 0 || silent[1] > 0 || spared > 0; restarted = failoverLeft > 0;
+	left = lease; waitsFor[0] = true; waitsFor[1] = false;
+	cutOff = false; confirmed = false; renewedHere = true
+}
+
+/* contacts.hear, or its absence, for proxy p. */
+inline hear() {
+	if
+	:: p == 0 -> missed = (works == BOTH_WAYS -> 0 : min(missed + 1, BREAK_AFTER))
+	:: else
+	fi;
+	troubled = troubled || works != BOTH_WAYS;
+	silent[p] = (works == BOTH_WAYS || works == INWARD && broken(OneWay) -> 0 : min(silent[p] + 1, BREAK_AFTER));
+	if
+	:: waitsFor[p] && silent[p] == BREAK_AFTER ->
+		cutOff = true;
+		left = (broken(GraceFromBreak) -> max(left, 0) : left)
+	:: waitsFor[p] && silent[p] == 0 && broken(BreakForgotten) -> cutOff = false
+	:: else
+	fi;
+	p++
+}
+
+/* Master.expireSessions. It expires as soon as it may, so both bounds are checked at their tightest. */
+inline sweep() {
+	owed = owed || missed == BREAK_AFTER && age - missed < lease;
+	confirmed = confirmed || left <= 0 && !cutOff &&
+		(broken(NoLastAnswer) || !(waitsFor[0] && silent[0] > 0) && !(waitsFor[1] && silent[1] > 0));
+	if
+	:: due ->
+		assert(age >= lease && failoverLeft == 0);
+		assert(age >= lease + GRACE || !owed && !(missed > 0 && age - missed < lease));
+		expired = true; age = 0; delayLeft = DELAY
+	:: else ->
+		assert(restarted || age < lease + OVERDUE + (troubled -> GRACE : 0))
+	fi
+}
+
+/* The successor knows only that the session was renewed through one of the note's proxies. */
+inline leaveOut() {
+	left = assumed; cutOff = false; listed = false;
+	waitsFor[0] = silent[0] < BREAK_AFTER && !broken(NoProxiesInNote);
+	waitsFor[1] = silent[1] < BREAK_AFTER && !broken(NoProxiesInNote)
+}
+
+/* Master.Bequest and Master.inherit. A session that is listed once stays listed until it is renewed. */
+inline handOver() {
+	if
+	:: cutOff || (renewedHere || broken(OnlyOverdue) -> lease - left > OVERDUE : true) ->
+		if
+		:: broken(NoSessionsInNote) && !cutOff -> leaveOut()
+		:: !broken(NoSessionsInNote) || cutOff ->
+			listed = true;
+			left = (cutOff && broken(FreshGrace) -> lease : left);
+			cutOff = cutOff && !broken(NoCutOffInNote)
+		:: !listed || renewedHere -> /* there is no room */
+			spared = (cutOff && !broken(NoFallback) -> max(spared, left + GRACE) : spared);
+			restarted = true;
+			leaveOut()
+		fi
+	:: else -> leaveOut()
+	fi;
+	renewedHere = false; confirmed = false;
+	inherited = (broken(NoFailoverInNote) -> 0 : inherited)
+}
+
+inline failOver() {
+	failoverLeft = lease + GRACE; restarted = true;
+	left = assumed; inherited = assumed + GRACE; spared = 0;
+	waitsFor[0] = false; waitsFor[1] = false;
+	cutOff = false; confirmed = false; renewedHere = false; listed = false
+}
+
+active proctype cell() {
+	if
+	:: lease = DEFAULT - 1
+	:: lease = DEFAULT
+	:: lease = DEFAULT + 1
+	fi;
+	d_step { renew() };
+	do
+	:: d_step { !expired && missed < BREAK_AFTER -> renew() }
+	:: atomic { !expired -> handOver() }
+	:: d_step { !expired -> failOver() }
+	:: d_step { !expired -> spared = max(spared, 2); troubled = true } /* a stall, or others overflow a note */
+	:: atomic {
+		!expired ->
+		age = min(age + 1, OLDEST); failoverLeft = less(failoverLeft);
+		left = max(left - 1, -GRACE); inherited = less(inherited); spared = less(spared);
+		do
+		:: p < 2 ->
+			if
+			:: works = BOTH_WAYS
+			:: works = INWARD
+			:: works = NEITHER
+			fi;
+			d_step { hear() }
+		:: else -> break
+		od;
+		p = 0; works = 0;
+		d_step { sweep() }
+	}
+	:: d_step { expired && delayLeft > 0 && broken(NoDelaysInNote) -> delayLeft = DELAY }
+	:: d_step { expired && delayLeft > 0 -> age++; delayLeft--; assert((delayLeft == 0) == (age == DELAY)) }
+	:: expired && delayLeft == 0 -> break
+	od
+}
