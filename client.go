@@ -21,8 +21,8 @@ import (
 // MaxFileSize is the most bytes that a file can hold.
 const MaxFileSize = pb.MaxFile
 
-// The leases that a cell grants unless it is told otherwise. A client renews
-// both every half of the cache lease.
+// The leases that a cell grants unless it is told otherwise. A client renews both
+// twice in each cache lease, or six times in each session lease if that is more often.
 const (
 	DefaultSessionLease = pb.DefaultSessionLease
 	DefaultCacheLease   = pb.DefaultCacheLease
@@ -41,6 +41,7 @@ type options struct {
 	credentials *trust.Credentials
 	placement   Placement
 	vigilant    bool
+	lease       time.Duration
 }
 
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
@@ -60,6 +61,13 @@ func WithPrincipal(name string, admin bool) Option {
 
 // WithCacheSize bounds the cache, watched names aside. The default is 64 MiB.
 func WithCacheSize(bytes int) Option { return func(o *options) { o.cacheBytes = bytes } }
+
+// WithLease asks for a session lease other than the cell's own, which is 12 s by
+// default. That is how long the session's locks outlast a client that has died, and
+// so also how long a living one may stall before it loses them. The cell grants the
+// nearest lease that it allows, by default from 3 s to a minute, and a cell at
+// version 1 grants its own. [Client.SessionLease] says what was granted.
+func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
 
 // WithVigilance makes a client leave a hung proxy within 2 s even when it is idle,
 // and not within 3.2 s. It then pings between KeepAlives, which doubles its idle traffic.
@@ -158,6 +166,7 @@ func openOnce(ctx context.Context, cell string, o options, connector *connector)
 	}
 	c.session = session.New(clock.Now(), session.Config{
 		CacheBytes: o.cacheBytes,
+		Lease:      o.lease,
 		Vigilant:   o.vigilant,
 		Rand:       rand.New(rand.NewChaCha8(seed)),
 		Notify:     c.notify,

@@ -63,6 +63,12 @@ func (c *Client) Lease() (state State, left time.Duration, changed <-chan struct
 	return state, left, changed
 }
 
+// SessionLease returns the length of the session lease that the cell has granted: see [WithLease].
+func (c *Client) SessionLease() (lease time.Duration) {
+	c.step(func(clock.Instant) { lease = c.session.Granted() })
+	return lease
+}
+
 // Done is closed when the session has expired or been closed.
 func (c *Client) Done() <-chan struct{} { return c.done }
 

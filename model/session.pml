@@ -105,6 +105,7 @@ inline hear() {
 
 /* Master.expireSessions. It expires as soon as it may, so both bounds are checked at their tightest. */
 inline sweep() {
+	assert(age + left >= lease || left == -GRACE); /* so no cache lease outlasts left either (F1) */
 	owed = owed || missed == BREAK_AFTER && age - missed < lease;
 	confirmed = confirmed || left <= 0 && !cutOff &&
 		(broken(NoLastAnswer) || !(waitsFor[0] && silent[0] > 0) && !(waitsFor[1] && silent[1] > 0));

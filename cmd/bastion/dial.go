@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -26,7 +28,7 @@ func (g *globals) addresses() (string, error) {
 // reach returns where the cell is, and how a client gets in.
 func (g *globals) reach() (string, []bastion.Option, error) {
 	cell, err := g.addresses()
-	var opts []bastion.Option
+	opts := []bastion.Option{bastion.WithLease(g.lease)}
 	if g.pin {
 		opts = append(opts, bastion.WithPlacement(bastion.Pinned))
 	}
@@ -57,7 +59,11 @@ func (g *globals) dial(ctx context.Context) (*bastion.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, g.timeout)
 	defer cancel()
-	return bastion.Dial(ctx, cell, opts...)
+	c, err := bastion.Dial(ctx, cell, opts...)
+	if err == nil && g.lease != 0 && c.SessionLease() != g.lease {
+		fmt.Fprintf(os.Stderr, "bastion: the cell does not allow a lease of %v, and has granted %v\n", g.lease, c.SessionLease())
+	}
+	return c, err
 }
 
 func shutDown(c *bastion.Client, patience time.Duration) error {

@@ -37,10 +37,14 @@ func whose(s *pb.SessionSummary) string {
 }
 
 func lease(s *pb.SessionSummary) string {
-	if s.Evicted {
-		return lasting(s.ExpiresInSeconds) + ", evicted"
+	text := lasting(s.ExpiresInSeconds)
+	if s.InGrace {
+		text += ", silent and in a grace period"
 	}
-	return lasting(s.ExpiresInSeconds)
+	if s.Evicted {
+		text += ", evicted"
+	}
+	return text
 }
 
 // section is a table after a blank line, or nothing if it has no rows. It owns up to any of total that are left out.

@@ -32,6 +32,7 @@ type globals struct {
 	as       string
 	config   string
 	timeout  time.Duration
+	lease    time.Duration
 	json     bool
 	pin      bool
 }
@@ -65,6 +66,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	flags.StringVar(&g.as, "as", "", "act as this `principal`, and no administrator, in a cell that runs in the clear")
 	flags.StringVar(&g.config, "config", "", "a YAML `file` of flags that are not otherwise given")
 	flags.Var((*duration)(&g.timeout), "timeout", "limit on reaching the cell, and on each operation")
+	flags.Var((*duration)(&g.lease), "lease", "the session lease to ask for: how long locks outlast this command if it dies (default the cell's)")
 	flags.BoolVar(&g.json, "json", false, "print results, and a server's log, as JSON")
 
 	addGroup(root, "Files", g.get(), g.put(), g.stat(), g.ls(), g.mkdir(), g.rm(), g.watch())

@@ -62,6 +62,10 @@ func timingFlags(cfg *replica.Config) *pflag.FlagSet {
 		flags.Var((*duration)(value), name, fmt.Sprintf("%s (default %v)", usage, standard))
 	}
 	add(&cfg.SessionLease, "session-lease", "how long a silent client keeps its locks, at most "+pb.MaxSessionLease.String(), bastion.DefaultSessionLease)
+	add(&cfg.LeaseBounds.Min, "min-session-lease", "the shortest lease that a session may choose",
+		pb.DefaultMinSessionLease.String()+", or a shorter session lease")
+	add(&cfg.LeaseBounds.Max, "max-session-lease", "the longest lease that a session may choose, at most "+pb.MaxSessionLease.String(),
+		pb.DefaultMaxSessionLease.String()+", or a longer session lease")
 	add(&cfg.CacheLease, "cache-lease", "how long a silent client can hold up a write, at most "+pb.MaxCacheLease.String(),
 		bastion.DefaultCacheLease.String()+", or a third of a shorter session lease")
 	add(&cfg.Grace, "grace", "how long a client in jeopardy looks for the cell", bastion.DefaultGrace)

@@ -88,6 +88,9 @@ func (g *generator) play(entries int) {
 	for range entries {
 		if len(g.sessions) == 0 || g.oneIn(12) {
 			open := &pb.Open{Nonce: g.rand.Uint64(), Principal: pick(g, principals...)}
+			if g.version >= state.OwnLeaseVersion {
+				open.Lease = g.rand.Int64N(3)
+			}
 			g.propose(&pb.Batch{Commands: []*pb.Command{{Open: open}}})
 		} else {
 			g.propose(g.batch())

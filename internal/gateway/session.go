@@ -16,15 +16,16 @@ import (
 )
 
 // renewals is how many KeepAlives a caller is told to make in one lease. With
-// the default lease that is as often as the Go client does.
+// the default cache lease that is as often as the Go client does.
 const renewals = 6
 
-func (s service) Open(ctx context.Context, _ *api.OpenRequest) (*api.Session, error) {
+func (s service) Open(ctx context.Context, r *api.OpenRequest) (*api.Session, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // never fails
-	reply, err := s.request(ctx, 0, &pb.Request{Id: 1, Open: &pb.Open{Nonce: binary.BigEndian.Uint64(nonce[:])}})
+	open := &pb.Open{Nonce: binary.BigEndian.Uint64(nonce[:]), Lease: int64(r.Lease.AsDuration())}
+	reply, err := s.request(ctx, 0, &pb.Request{Id: 1, Open: open})
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +65,10 @@ func (s service) KeepAlive(ctx context.Context, r *api.SessionRequest) (*api.Lea
 func lease(l *pb.Leases) *api.Lease {
 	session := time.Duration(l.GetSession())
 	return &api.Lease{
-		Renew:  durationpb.New(session / renewals),
-		Safe:   durationpb.New(clock.LessDrift(session)),
-		GiveUp: durationpb.New(session + time.Duration(l.GetGrace())),
+		Renew:   durationpb.New(session / renewals),
+		Safe:    durationpb.New(clock.LessDrift(session)),
+		GiveUp:  durationpb.New(session + time.Duration(l.GetGrace())),
+		Granted: durationpb.New(session),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
@@ -14,6 +15,15 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/replica"
 )
+
+func TestASessionChoosesItsLease(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	opened := must(c.gateways[0].Open(c.ctx, &api.OpenRequest{Lease: durationpb.New(30 * time.Second)}))
+	equal(c, opened.Lease.Granted.AsDuration(), 30*time.Second)
+	renewed := must(c.gateways[0].KeepAlive(c.ctx, &api.SessionRequest{Session: opened.Secret}))
+	equal(c, renewed.Granted.AsDuration(), 30*time.Second)
+	equal(c, renewed.Renew.AsDuration(), 5*time.Second)
+}
 
 func TestASessionOutlivesItsGatewayAndTheMaster(t *testing.T) {
 	c := startCell(t, 3, replica.Config{})

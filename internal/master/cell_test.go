@@ -46,7 +46,9 @@ type cell struct {
 	musterPart    int
 	master        *master.Master // nil while there is none
 	relay         *relay.Relay
-	cacheBytes    int // of each client that is opened
+	cacheBytes    int           // of each client that is opened
+	askedLease    time.Duration // by each client that is opened
+	proxyLink     proxyLink
 
 	logHeld, stalled bool
 	storeHeld        bool
@@ -83,6 +85,7 @@ func newCell(t testing.TB) *cell {
 	c := &cell{t: t, now: 1, state: state.NewWith(state.Room{}), disk: map[string][]byte{}, cacheBytes: 1 << 20}
 	c.leases = &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
 	c.relay = relay.New(c)
+	c.relay.Identify(1)
 	c.elect(nil)
 	return c
 }
@@ -95,7 +98,9 @@ func (c *cell) say(who *client, format string, args ...any) {
 }
 
 func (c *cell) ToReplica(_ string, up *pb.Uplink) {
-	c.uplinks, c.sent = append(c.uplinks, up), append(c.sent, up)
+	if !c.proxyLink.losesUplinks {
+		c.uplinks, c.sent = append(c.uplinks, up), append(c.sent, up)
+	}
 }
 
 func (c *cell) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
@@ -155,9 +160,10 @@ func (c *cell) elect(bequest *pb.Bequest) {
 	}
 	c.term++
 	c.note(nil)
-	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, master.Config{Leases: c.leases, MusterPart: c.musterPart, SessionMemory: c.sessionMemory}, bequest, &c.waits)
-	c.master.LinkUp(c.now, link)
-	c.relay.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
+	bounds := master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease}
+	cfg := master.Config{Leases: c.leases, LeaseBounds: bounds, MusterPart: c.musterPart, SessionMemory: c.sessionMemory}
+	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, cfg, bequest, &c.waits)
+	c.linkUp()
 }
 
 // restore leaves on the disk what a restore of the present state would.
@@ -176,6 +182,7 @@ func (c *cell) open(name string, who *pb.Principal) {
 	cl := &client{name: name, who: who, claims: map[string]*session.Claim{}, grants: map[string]*pb.Sequencer{}, state: session.Safe}
 	cl.session = session.New(c.now, session.Config{
 		CacheBytes: c.cacheBytes,
+		Lease:      c.askedLease,
 		Rand:       rand.New(rand.NewPCG(uint64(len(c.clients)), 1)),
 		Notify: func(s session.State) {
 			if s != cl.state {
@@ -228,6 +235,7 @@ func (c *cell) advance(d time.Duration) {
 		}
 		if c.master != nil && !c.stalled {
 			c.master.Tick(c.now)
+			c.heartbeat()
 		}
 	}
 }
@@ -289,7 +297,7 @@ func (c *cell) runMaster() (busy bool) {
 			c.overhear(d)
 			return
 		}
-		c.relay.FromReplica("master", d)
+		c.toProxy(d)
 	})
 	return busy
 }

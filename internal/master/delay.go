@@ -14,8 +14,8 @@ import (
 // Dead sessions can leave hundreds of thousands.
 const delaysAtOnce = 2048
 
-// A lockDelay is a time for which a holder that has gone keeps others out. A
-// new master cannot know how much of it has passed, and counts it all again.
+// A lockDelay is a time for which a holder that has gone keeps others out. Unless
+// a handover says how much of it is left, a new master counts it all again.
 type lockDelay struct {
 	until clock.Instant
 	order uint64 // of those with the same until
@@ -30,11 +30,28 @@ type lockDelays struct {
 	// The claims whose numbers are from inheritFrom to inheritTo may have been delayed
 	// under earlier masters, and have yet to be looked at.
 	inheritFrom, inheritTo uint64
+	// handedOver is when some of those end, by the number of the grant.
+	handedOver map[uint64]clock.Instant
 }
 
-func newLockDelays(st *state.State) lockDelays {
+func newLockDelays(now clock.Instant, st *state.State, note []*pb.Bequest_Delay) lockDelays {
 	sooner := func(a, b lockDelay) bool { return a.until < b.until || a.until == b.until && a.order < b.order }
-	return lockDelays{running: btree.NewG(32, sooner), inheritTo: st.Revision()}
+	d := lockDelays{running: btree.NewG(32, sooner), inheritTo: st.Revision(), handedOver: map[uint64]clock.Instant{}}
+	for _, delay := range note {
+		d.handedOver[delay.Grant] = now.Add(time.Duration(delay.Left))
+	}
+	return d
+}
+
+// handOver lists for a successor the delays that end soonest. It counts the others again.
+func (d *lockDelays) handOver(now clock.Instant) (note []*pb.Bequest_Delay) {
+	d.running.Ascend(func(delay lockDelay) bool {
+		if grant := delay.end.EndDelay; grant != nil {
+			note = append(note, &pb.Bequest_Delay{Grant: grant.Number, Left: int64(delay.until.Sub(now))})
+		}
+		return len(note) < maxInNote
+	})
+	return note
 }
 
 // inherit starts some more of the delays that earlier masters left. It may start again one that
@@ -56,15 +73,24 @@ func (d *lockDelays) inherit(now clock.Instant, st *state.State) {
 }
 
 func (d *lockDelays) addClaim(now clock.Instant, c *state.Claim) {
-	d.add(now, c.Delay, stepOwner{session: c.Token}, &pb.Command{EndDelay: c.Sequencer()})
+	owner, end := stepOwner{session: c.Token}, &pb.Command{EndDelay: c.Sequencer()}
+	if until, ok := d.handedOver[end.EndDelay.Number]; ok {
+		d.addUntil(until, owner, end)
+		return
+	}
+	d.add(now, c.Delay, owner, end)
 }
 
 // add has a command proposed once a delay has passed on every clock, and returns when that will be.
 func (d *lockDelays) add(now clock.Instant, delay time.Duration, owner stepOwner, end *pb.Command) clock.Instant {
-	d.added++
 	until := now.Add(clock.PlusDrift(delay))
-	d.running.ReplaceOrInsert(lockDelay{until, d.added, owner, end})
+	d.addUntil(until, owner, end)
 	return until
+}
+
+func (d *lockDelays) addUntil(until clock.Instant, owner stepOwner, end *pb.Command) {
+	d.added++
+	d.running.ReplaceOrInsert(lockDelay{until, d.added, owner, end})
 }
 
 // queueEnded moves the commands of delays that are over to the queue.

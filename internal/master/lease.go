@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -8,30 +9,42 @@ import (
 	"github.com/tallowmere/bastion/internal/state"
 )
 
+// LeaseBounds are the shortest and the longest session lease that a session may choose.
+type LeaseBounds struct{ Min, Max time.Duration }
+
+// grant returns the lease of a session that asks for one, or zero for the cell's own.
+func (b LeaseBounds) grant(asked time.Duration) time.Duration {
+	if asked == 0 {
+		return 0
+	}
+	return min(max(asked, b.Min), b.Max)
+}
+
 // leases is what the master has promised, and assumes that others have.
 type leases struct {
 	want    *pb.Leases // as configured
 	granted *pb.Leases // no longer than those committed (L1); they never shrink
+	bounds  LeaseBounds
 
-	// Sessions up to inheritedID were opened under earlier masters.
-	inheritedID    uint64
-	inheritedCache clock.Instant // their cache leases may run until then (F1)
-	inheritedGrace clock.Instant // and none expires before then (F2)
+	inheritedCache clock.Instant // the cache leases of earlier masters may run until then (F1)
 	shortened      bool
+	expiry         expiry
 
 	bySlot   paged[standing]
 	sweep    int // the next slot to look at
 	expiring int // expiries on their way that are not paced as steps
 
 	lastTick clock.Instant
-	amnesty  clock.Instant // no session expires before then (L5)
 }
 
 // A standing is what this master knows of one session. The zero value is
 // right for a session that it has not heard from.
 type standing struct {
-	sessionUntil, cacheUntil clock.Instant
-	expiring                 bool // it will be renewed no more (L4)
+	sessionUntil clock.Instant
+	cacheUntil   clock.Instant // zero until this master renews it
+	expiring     bool          // it will be renewed no more (L4)
+	listed       bool          // a handover's note gave the end of its lease, so sessionUntil covers earlier masters' too
+	contact      *contact      // through which it was last renewed; nil if that is not known
 
 	route *link  // where it was last heard
 	stamp int64  // of its newest KeepAlive
@@ -48,18 +61,21 @@ func (st *standing) reachable() bool {
 
 func (m *Master) standing(sess *state.Session) *standing { return m.leases.bySlot.at(sess.Slot) }
 
-func (m *Master) inheritLeases(want *pb.Leases, bequest *pb.Bequest) {
-	old := m.state.Leases()
-	grace := old.GetSession() + old.GetGrace()
-	if bequest != nil {
-		grace = max(old.GetSession(), bequest.Grace)
-	}
+func (m *Master) inheritLeases(cfg Config, bequest *pb.Bequest) {
+	want, old := cfg.Leases, m.state.Leases()
 	m.leases = leases{
-		want: want, lastTick: m.now,
-		inheritedID:    m.state.Revision(),
+		want: want, bounds: cfg.LeaseBounds, lastTick: m.now,
 		inheritedCache: m.now.Add(time.Duration(old.GetCache())),
-		inheritedGrace: m.now.Add(clock.PlusDrift(time.Duration(grace))),
+		expiry: expiry{
+			inheritedID: m.state.Revision(), inheritedLease: time.Duration(old.GetSession()), tookOffice: m.now,
+			failoverID: m.state.Revision(), failoverGrace: m.now.Add(clock.PlusDrift(time.Duration(old.GetGrace()))),
+			contacts: newContacts(cmp.Or(cfg.LeaseBounds.Min, time.Duration(want.Session))),
+		},
 	}
+	if bequest != nil {
+		m.leases.inherit(m.now, bequest, m.state)
+	}
+	m.leases.expiry.inheritedHeardAt = m.leases.expiry.contacts.inheritedHeardAt()
 	m.adoptLeases()
 	m.commitLeases(&pb.Leases{
 		Session: max(want.Session, old.GetSession()),
@@ -68,14 +84,10 @@ func (m *Master) inheritLeases(want *pb.Leases, bequest *pb.Bequest) {
 	})
 }
 
-// Bequest returns what a successor needs so as to start no new grace period (F2).
-func (m *Master) Bequest(now clock.Instant) *pb.Bequest {
-	return &pb.Bequest{Grace: max(int64(m.leases.inheritedGrace.Sub(now)), 1)} // never empty, which is no bequest
-}
-
 // shortenLeases commits the configured lengths once no longer lease can be running.
 func (m *Master) shortenLeases() {
-	if !m.leases.shortened && m.now >= m.leases.inheritedGrace {
+	e := &m.leases.expiry
+	if !m.leases.shortened && m.now >= max(e.tookOffice, e.failoverGrace).Add(clock.PlusDrift(e.inheritedLease)) {
 		m.leases.shortened = true
 		m.commitLeases(m.leases.want)
 	}
@@ -95,36 +107,35 @@ func (m *Master) adoptLeases() {
 		Cache:   min(want.Cache, committed.GetCache()),
 		Grace:   min(want.Grace, committed.GetGrace()),
 	}
+	m.leases.expiry.grace = time.Duration(committed.GetGrace())
 }
 
 // cacheUntil returns when the session will stop trusting its cache, unless renewed.
 func (m *Master) cacheUntil(sess *state.Session) clock.Instant {
-	until := m.standing(sess).cacheUntil
-	if sess.ID <= m.leases.inheritedID {
-		until = max(until, m.leases.inheritedCache) // F1
+	ls, st := &m.leases, m.standing(sess)
+	until := st.cacheUntil
+	if sess.ID <= ls.expiry.inheritedID && until < ls.inheritedCache {
+		// No cache lease outlasts its session lease. Without that bound, frequent handovers
+		// could keep a dead session's expiry waiting for ever for its own cache.
+		until = max(until, min(ls.inheritedCache, ls.expiry.leaseEnd(sess, st))) // F1
 	}
 	return until
 }
 
-// sessionUntil returns when the session may be expired, unless renewed.
-func (m *Master) sessionUntil(sess *state.Session) clock.Instant {
-	if sess.Ending() {
-		return 0 // an earlier master may have begun its end
+// extend renews a session through a proxy, and returns the leases that it has granted.
+// It counts them from now, which is after the client asked (L2).
+func (ls *leases) extend(now clock.Instant, sess *state.Session, st *standing, via *contact) *pb.Leases {
+	granted := ls.granted
+	if own := int64(sess.Lease); own != 0 {
+		granted = &pb.Leases{Session: own, Cache: min(granted.Cache, own), Grace: granted.Grace}
 	}
-	until := max(m.standing(sess).sessionUntil, m.leases.amnesty)
-	if sess.ID <= m.leases.inheritedID {
-		until = max(until, m.leases.inheritedGrace) // F2
-	}
-	return until
+	st.sessionUntil = max(st.sessionUntil, now.Add(time.Duration(granted.Session)))
+	st.cacheUntil = max(st.cacheUntil, now.Add(time.Duration(granted.Cache)))
+	st.contact, via.leasesUntil = via, max(via.leasesUntil, st.sessionUntil)
+	return granted
 }
 
-// extend counts both leases from now, which is after the client asked (L2).
-func (m *Master) extend(st *standing) {
-	st.sessionUntil = max(st.sessionUntil, m.now.Add(time.Duration(m.leases.granted.Session)))
-	st.cacheUntil = max(st.cacheUntil, m.now.Add(time.Duration(m.leases.granted.Cache)))
-}
-
-func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
+func (m *Master) keepAlive(from *link, via *contact, token uint64, stamp int64) {
 	from.renews = true
 	out := from.urgentBatch()
 	sess := m.state.Session(token)
@@ -142,9 +153,9 @@ func (m *Master) keepAlive(from *link, token uint64, stamp int64) {
 		return
 	}
 	m.logbook.Renewals++
-	m.extend(st)
-	if len(owed) > 0 { // C5
-		renewal := &pb.Renewal{KeepAlive: stamp, Leases: m.leases.granted, Owed: owed}
+	granted := m.leases.extend(m.now, sess, st, via)
+	if len(owed) > 0 || sess.Lease != 0 { // the short form has no room for invalidations (C5), or for a lease of its own
+		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Owed: owed}
 		out.Renewals = append(out.Renewals, &pb.SessionRenewal{Session: token, Renewal: renewal})
 		return
 	}

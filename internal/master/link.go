@@ -19,9 +19,10 @@ type LinkID uint64
 
 // A link gathers what is to be sent to one proxy.
 type link struct {
-	id     LinkID
-	closed bool
-	renews bool // a KeepAlive has come by it
+	id      LinkID
+	proxyID uint64 // zero until the proxy gives it
+	closed  bool
+	renews  bool // a KeepAlive has come by it
 	// successor is the link that its proxy uses instead, if it is closed for that reason.
 	successor *link
 
@@ -31,6 +32,13 @@ type link struct {
 	answers map[answerKey]*pb.Replies
 
 	takenReads, takenCalls uint32 // batches for which the proxy has yet to be given credit
+}
+
+func (l *link) proxy() proxyKey {
+	if l.proxyID == 0 {
+		return proxyKey{link: l}
+	}
+	return proxyKey{id: l.proxyID}
 }
 
 // A caller is where a reply goes. The zero caller is the master itself.
@@ -50,7 +58,7 @@ func (m *Master) LinkUp(now clock.Instant, id LinkID) {
 // LinkDown notes its end, which says nothing about the sessions behind it (L4).
 func (m *Master) LinkDown(id LinkID) {
 	if l := m.link(id); l != nil {
-		*l = link{closed: true}
+		*l = link{closed: true, proxyID: l.proxyID}
 		m.links = slices.DeleteFunc(m.links, func(l *link) bool { return l.closed })
 	}
 }

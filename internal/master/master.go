@@ -75,8 +75,9 @@ type request struct{ session, id uint64 }
 
 // Config is what a master starts with.
 type Config struct {
-	Leases     *pb.Leases // to grant
-	MusterPart int        // cachers to enlist in one step; zero, unless a test has too few for the default
+	Leases      *pb.Leases  // to grant
+	LeaseBounds LeaseBounds // if zero, no session has a lease of its own
+	MusterPart  int         // cachers to enlist in one step; zero, unless a test has too few for the default
 
 	SessionMemory int // bytes for the pool of memory.go; zero, unless a test needs it smaller
 
@@ -86,7 +87,7 @@ type Config struct {
 
 // New takes over at now, which must be after the L1 wait. The bequest is nil
 // unless this is a planned handover. It does no work for each session or file
-// (F1), but for those that changes were waiting for (F5).
+// (F1), but for those in the bequest and those that changes were waiting for (F5).
 func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *pb.Bequest, waits *Waits) *Master {
 	m := &Master{
 		epoch: epoch, version: st.VersionToPropose(), state: st, now: now,
@@ -107,8 +108,8 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *
 
 		auditedSession: cfg.AuditedSession,
 	}
-	m.inheritLeases(cfg.Leases, bequest)
-	m.delays = newLockDelays(st)
+	m.inheritLeases(cfg, bequest)
+	m.delays = newLockDelays(now, st, bequest.GetDelays())
 	m.delays.inherit(now, st)
 	m.startRestoreWait()
 	m.inheritWaits(waits)
@@ -125,6 +126,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if l == nil || up.Epoch != m.epoch {
 		return // the proxy sends it again when it hears of us
 	}
+	via := m.leases.expiry.contacts.receive(now, l, up)
 	m.warm(up)
 	for _, acks := range up.Acks {
 		m.acknowledge(acks)
@@ -132,7 +134,7 @@ func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
 	if ka := up.KeepAlives; len(ka.GetSessions()) == len(ka.GetStamps()) {
 		for i, token := range ka.GetSessions() {
 			m.warmKeepAlives(ka.Sessions, i)
-			m.keepAlive(l, token, ka.Stamps[i])
+			m.keepAlive(l, via, token, ka.Stamps[i])
 		}
 	}
 	for _, call := range up.Calls {

@@ -62,7 +62,8 @@ func (m *Master) usage(from caller, sess *state.Session, principal string) {
 
 func (m *Master) summary(sess *state.Session) *pb.SessionSummary {
 	s := sess.Summary()
-	s.Address, s.ExpiresInSeconds = m.address(sess), seconds(max(m.sessionUntil(sess).Sub(m.now), 0))
+	d := m.leases.expiry.deadlines(m.now, sess, m.standing(sess))
+	s.Address, s.ExpiresInSeconds, s.InGrace = m.address(sess), seconds(max(d.expire.Sub(m.now), 0)), d.inGrace(m.now)
 	return s
 }
 

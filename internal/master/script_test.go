@@ -67,9 +67,7 @@ func (c *cell) run(words []string) {
 		c.depose()
 		c.elect(nil)
 	case "handover":
-		bequest := c.master.Bequest(c.now)
-		c.depose()
-		c.elect(bequest)
+		c.handOver()
 	case "restore": // the cell is replaced by one restored from a backup of it, and its clients are cut off
 		c.depose()
 		c.restore()
@@ -95,16 +93,15 @@ func (c *cell) run(words []string) {
 		c.stalled = words[0] == "stall"
 	case "tick-first": // the master wakes, and looks at the time before its inbox
 		c.master.Tick(c.now)
-	case "break-link":
-		c.master.LinkDown(link)
-		c.relay.LinkDown("master")
 	case "replay": // a proxy that hung sends everything again
 		c.uplinks = slices.Concat(c.uplinks, c.sent)
 	case "replay-oldest-last":
 		c.uplinks = slices.Clone(c.sent)
 		slices.Reverse(c.uplinks)
 	default:
-		c.runFor(c.client(words[0]), words[1], words[2:])
+		if !c.runLeases(words[0], args) {
+			c.runFor(c.client(words[0]), words[1], words[2:])
+		}
 	}
 }
 

@@ -8,7 +8,8 @@ import (
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-// A session begins and ends by a log entry (L4). lease.go has what keeps it alive in between.
+// A session begins and ends by a log entry (L4). lease.go has what keeps it alive in between,
+// and expiry.go says when it may be expired.
 
 const (
 	// stall is a gap between Ticks, or a wait in a queue, in which KeepAlives may have piled up unread.
@@ -24,6 +25,10 @@ func (m *Master) open(from caller, o *pb.Open) {
 	if o.Principal == nil {
 		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
 		return
+	}
+	o.Lease = int64(m.leases.bounds.grant(time.Duration(o.Lease)))
+	if m.version < state.OwnLeaseVersion {
+		o.Lease = 0 // the field would halt a replica of an earlier release (V2)
 	}
 	if err := m.memory.refuseSession(m.state, o.Principal); err != nil {
 		from.fail(err)
@@ -43,8 +48,8 @@ func (m *Master) open(from caller, o *pb.Open) {
 func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
 	st := m.standing(sess)
 	st.route = by.link
-	m.extend(st)
-	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: m.leases.granted}})
+	granted := m.leases.extend(m.now, sess, st, m.leases.expiry.contacts.with(m.now, by.link.proxy()))
+	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted}})
 }
 
 // ended tells a client of its session's end, now that the log has it (L4).
@@ -65,7 +70,7 @@ func (m *Master) ended(sess *state.Session) {
 // against a client only if we were listening (L5).
 func (m *Master) Lagged(now clock.Instant, gap time.Duration) {
 	if ls := &m.leases; gap > stall {
-		ls.amnesty = max(ls.amnesty, now.Add(min(8*gap, time.Duration(ls.granted.Session))))
+		ls.expiry.amnesty = max(ls.expiry.amnesty, now.Add(min(8*gap, time.Duration(ls.granted.Session))))
 	}
 }
 
@@ -73,13 +78,17 @@ func (m *Master) expireSessions() {
 	ls := &m.leases
 	m.Lagged(m.now, m.now.Sub(ls.lastTick))
 	ls.lastTick = m.now
+	ls.expiry.inheritedHeardAt = ls.expiry.contacts.inheritedHeardAt()
 
 	slots, work := m.state.Slots(), 0
 	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && ls.expiring < maxExpiring && work < expiryWork; n-- {
 		ls.sweep = (ls.sweep + 1) % len(slots)
+		if ls.sweep == 0 {
+			ls.expiry.endSweep()
+		}
 		// The standings lie in order, and nearly always say enough. The sessions are all over the heap.
 		sess, st := slots[ls.sweep], ls.bySlot.at(ls.sweep)
-		if sess == nil || st.expiring || m.now < st.sessionUntil || m.now < m.sessionUntil(sess) {
+		if sess == nil || st.expiring || m.now < st.sessionUntil || !ls.expiry.isDue(m.now, sess, st) {
 			continue
 		}
 		st.expiring = true

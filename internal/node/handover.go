@@ -8,28 +8,47 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A handover that the cell was slow to finish is a failover to its clients,
-// and they are owed the whole grace period. So a successor accepts a bequest
-// only if it has seen entries commit without a long gap, for some time.
+// A handover that the cell was slow to finish is a failover to its clients, and
+// they are owed the whole grace period. The note does not say how old it is. So a
+// successor accepts it only if it has been seeing entries commit, up to now and
+// since before the note was written. Even an idle master commits some.
 const (
-	longGap   = time.Second
-	steadyFor = 2 * time.Second
+	// longGap allows for a sick master's slow commits, and then an election on slow disks.
+	longGap = 3 * time.Second
+	// Entries must have kept coming for steadyFor. One gap counts for at most gapCredit
+	// of that, or a burst of old entries and then a slow election would be enough.
+	steadyFor = 1500 * time.Millisecond
+	gapCredit = 500 * time.Millisecond
 )
 
-// A rhythm is how entries have lately been committed. Even an idle master commits some.
-type rhythm struct{ last, steadySince clock.Instant }
+// A rhythm is how entries have lately been committed.
+type rhythm struct {
+	replayed uint64 // the last entry that was on disk at the start; those up to it may be of any age
+	last     clock.Instant
+	steady   time.Duration // since the last long gap
+}
 
-func (r *rhythm) beat(now clock.Instant) {
-	if r.last == 0 || now.Sub(r.last) > longGap {
-		r.steadySince = now
+// beat notes that an entry has been applied.
+func (r *rhythm) beat(now clock.Instant, index uint64) {
+	if index <= r.replayed {
+		return
+	}
+	gap := now.Sub(r.last)
+	r.steady += min(gap, gapCredit)
+	if r.last == 0 || gap > longGap {
+		r.steady = 0
 	}
 	r.last = now
+}
+
+func (r *rhythm) isSteady(now clock.Instant) bool {
+	return now.Sub(r.last) <= longGap && r.steady >= steadyFor
 }
 
 // bequest returns what the last master left us, or nil if it did not hand over in good order.
 func (n *Node) bequest(now clock.Instant, note []byte) *pb.Bequest {
 	b := &pb.Bequest{}
-	if len(note) == 0 || b.UnmarshalVT(note) != nil || now.Sub(n.rhythm.last) > longGap || now.Sub(n.rhythm.steadySince) < steadyFor {
+	if len(note) == 0 || b.UnmarshalVT(note) != nil || !n.rhythm.isSteady(now) {
 		return nil
 	}
 	return b

@@ -26,10 +26,11 @@ const maxSaveDelay = 900 * time.Millisecond
 
 // Config is what a node starts with.
 type Config struct {
-	Consensus consensus.Config
-	Leases    *pb.Leases
-	Seeds     []*pb.Address // the replicas, until the log says who they are
-	Release   string        // names the program; see version.Release
+	Consensus   consensus.Config
+	Leases      *pb.Leases
+	LeaseBounds master.LeaseBounds
+	Seeds       []*pb.Address // the replicas, until the log says who they are
+	Release     string        // names the program; see version.Release
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
 
@@ -110,6 +111,7 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 	}
 	return &Node{
 		cfg: cfg, out: out, consensus: c, state: st, savedIndex: disk.Position.Index,
+		rhythm: rhythm{replayed: disk.BaseIndex + uint64(len(disk.Entries))},
 		audits: newAudits(), program: thisProgram(cfg.Release), halted: cfg.Disputed,
 	}, nil
 }
@@ -234,7 +236,8 @@ func (n *Node) apply(now clock.Instant, e consensus.Entry) {
 	if n.master != nil && !n.masterOf(e.Term) {
 		n.leaveOffice(now) // a successor's entry must not meet our bookkeeping
 	}
-	if n.rhythm.beat(now); e.Data == nil {
+	n.rhythm.beat(now, e.Index)
+	if e.Data == nil {
 		n.waits.Note(now, e.Index, e.Term, nil, n.state)
 		return
 	}

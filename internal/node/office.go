@@ -50,7 +50,7 @@ func (n *Node) takeOffice(now clock.Instant) {
 	if n.master != nil || !m.Serving || n.halted != nil {
 		return
 	}
-	cfg := master.Config{Leases: n.cfg.Leases, MusterPart: n.cfg.MusterPart, AuditedSession: n.audits.lastSession}
+	cfg := master.Config{Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, MusterPart: n.cfg.MusterPart, AuditedSession: n.audits.lastSession}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.bequest(now, m.Note), &n.waits)
 	n.master.CountIn(&n.tally)
 	n.shareSpace()

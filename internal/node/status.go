@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -24,14 +23,22 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(n.consensus.Spare(now))
 	}
-	if n.master != nil && n.state.Barred() {
-		status.Detail = strings.TrimPrefix(status.Detail+"; "+n.master.RestoreStatus(now), "; ")
+	if n.master != nil {
+		status.Detail = addDetail(addDetail(status.Detail, n.master.RestoreStatus(now)), n.master.GraceStatus(now))
 	}
 	if tunnels := n.describeTunnels(); tunnels != "" {
-		status.Detail = strings.TrimPrefix(status.Detail+"; "+tunnels, "; ")
+		status.Detail = addDetail(status.Detail, tunnels)
 	}
 	n.describeSpace(status)
 	return status
+}
+
+// addDetail joins two parts of a status's detail, either of which may be empty.
+func addDetail(detail, more string) string {
+	if detail == "" || more == "" {
+		return detail + more
+	}
+	return detail + "; " + more
 }
 
 // Cell returns the id of this replica's cell, or zero if it has none yet.

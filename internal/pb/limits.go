@@ -28,7 +28,16 @@ const (
 	DefaultSessionLease = 12 * time.Second
 	DefaultCacheLease   = 4 * time.Second
 	DefaultGrace        = 45 * time.Second
+
+	// A session may choose a lease between these. The shortest is as long as a client
+	// may need to notice that its proxy has hung, and to be renewed through another (P10).
+	DefaultMinSessionLease = 3 * time.Second
+	DefaultMaxSessionLease = time.Minute
 )
+
+// RenewalInterval returns how often a client renews leases: twice in each cache
+// lease, and six times in each session lease, so that it has time to find another proxy.
+func (l *Leases) RenewalInterval() time.Duration { return time.Duration(min(l.Cache/2, l.Session/6)) }
 
 // No cell grants longer leases than these, and a restored cell waits them out (R1). A
 // release may raise them. It must never lower them, or its wait would be too short

@@ -27,18 +27,21 @@ const (
 // forgets, or has other calls. It is never two of these, so that each kind can
 // overtake the others.
 type Uplink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that it is meant for
-	KeepAlives    *KeepAlives            `protobuf:"bytes,2,opt,name=keep_alives,json=keepAlives,proto3" json:"keep_alives,omitempty"`
-	Acks          []*Acks                `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
-	Probe         uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"` // asks any replica for a Report
-	Calls         []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Forgets       []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
-	Proxy         *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
-	Arrivals      []*Arrival             `protobuf:"bytes,8,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
-	Reads         bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
-	Ping          bool                   `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`  // any replica answers at once; it travels alone
-	Claim         *LinkClaim             `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"` // it travels alone
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that it is meant for
+	KeepAlives *KeepAlives            `protobuf:"bytes,2,opt,name=keep_alives,json=keepAlives,proto3" json:"keep_alives,omitempty"`
+	Acks       []*Acks                `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
+	Probe      uint64                 `protobuf:"varint,4,opt,name=probe,proto3" json:"probe,omitempty"` // asks any replica for a Report
+	Calls      []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Forgets    []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
+	Proxy      *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
+	Arrivals   []*Arrival             `protobuf:"bytes,8,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Reads      bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
+	// As in its LinkClaim. It comes with keep_alives and with echo.
+	ProxyId       uint64     `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	Echo          bool       `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"`  // the answer to a Report from the master: the two can reach each other both ways
+	Ping          bool       `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`  // any replica answers at once; it travels alone
+	Claim         *LinkClaim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"` // it travels alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +135,20 @@ func (x *Uplink) GetArrivals() []*Arrival {
 func (x *Uplink) GetReads() bool {
 	if x != nil {
 		return x.Reads
+	}
+	return false
+}
+
+func (x *Uplink) GetProxyId() uint64 {
+	if x != nil {
+		return x.ProxyId
+	}
+	return 0
+}
+
+func (x *Uplink) GetEcho() bool {
+	if x != nil {
+		return x.Echo
 	}
 	return false
 }
@@ -1010,7 +1027,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa2\x03\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd1\x03\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1021,7 +1038,9 @@ const file_link_proto_rawDesc = "" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
 	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\x12/\n" +
 	"\barrivals\x18\b \x03(\v2\x13.bastion.v1.ArrivalR\barrivals\x12\x14\n" +
-	"\x05reads\x18\t \x01(\bR\x05reads\x12\x12\n" +
+	"\x05reads\x18\t \x01(\bR\x05reads\x12\x19\n" +
+	"\bproxy_id\x18\x16 \x01(\x06R\aproxyId\x12\x12\n" +
+	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x12\n" +
 	"\x04ping\x18( \x01(\bR\x04ping\x12+\n" +
 	"\x05claim\x18) \x01(\v2\x15.bastion.v1.LinkClaimR\x05claim\"K\n" +
 	"\tLinkClaim\x12\x14\n" +

@@ -274,10 +274,18 @@ func (x *Audit) GetSessions() []uint64 {
 	return nil
 }
 
-// A Bequest is what a master tells its successor in a planned handover.
+// A Bequest is the note that a master gives its successor in a planned handover: see
+// internal/master/handover.go. Times are nanoseconds from when it was written, and
+// are negative if they had passed. A successor may ignore any field but the first.
 type Bequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grace         int64                  `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // nanoseconds for which it would have expired no session (F2)
+	Grace         int64                  `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // for a successor of an earlier release, which expires no session until then
+	Failover      *Bequest_Failover      `protobuf:"bytes,2,opt,name=failover,proto3" json:"failover,omitempty"`
+	Proxies       []*Bequest_Proxy       `protobuf:"bytes,3,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	Sessions      []*Bequest_Session     `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Delays        []*Bequest_Delay       `protobuf:"bytes,5,rep,name=delays,proto3" json:"delays,omitempty"`
+	UnlistedGrace int64                  `protobuf:"varint,6,opt,name=unlisted_grace,json=unlistedGrace,proto3" json:"unlisted_grace,omitempty"` // the end of the grace periods of sessions for which there was no room
+	Amnesty       int64                  `protobuf:"varint,7,opt,name=amnesty,proto3" json:"amnesty,omitempty"`                                  // the end of the time allowed after a stall (L5)
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +323,48 @@ func (*Bequest) Descriptor() ([]byte, []int) {
 func (x *Bequest) GetGrace() int64 {
 	if x != nil {
 		return x.Grace
+	}
+	return 0
+}
+
+func (x *Bequest) GetFailover() *Bequest_Failover {
+	if x != nil {
+		return x.Failover
+	}
+	return nil
+}
+
+func (x *Bequest) GetProxies() []*Bequest_Proxy {
+	if x != nil {
+		return x.Proxies
+	}
+	return nil
+}
+
+func (x *Bequest) GetSessions() []*Bequest_Session {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Bequest) GetDelays() []*Bequest_Delay {
+	if x != nil {
+		return x.Delays
+	}
+	return nil
+}
+
+func (x *Bequest) GetUnlistedGrace() int64 {
+	if x != nil {
+		return x.UnlistedGrace
+	}
+	return 0
+}
+
+func (x *Bequest) GetAmnesty() int64 {
+	if x != nil {
+		return x.Amnesty
 	}
 	return 0
 }
@@ -551,6 +601,7 @@ type SessionRecord struct {
 	Lanes         []*Reply               `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	Principal     *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	Evicted       bool                   `protobuf:"varint,4,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Lease         int64                  `protobuf:"varint,22,opt,name=lease,proto3" json:"lease,omitempty"`                                        // from cell version 2: the session lease that it chose, if any
 	Cancelled     []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`                         // claims that were released before they were made, in rising order
 	Ending        SessionRecord_Ending   `protobuf:"varint,21,opt,name=ending,proto3,enum=bastion.v1.SessionRecord_Ending" json:"ending,omitempty"` // from cell version 2
 	unknownFields protoimpl.UnknownFields
@@ -613,6 +664,13 @@ func (x *SessionRecord) GetEvicted() bool {
 		return x.Evicted
 	}
 	return false
+}
+
+func (x *SessionRecord) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
 }
 
 func (x *SessionRecord) GetCancelled() []uint64 {
@@ -1052,6 +1110,241 @@ func (x *ClaimRecord) GetDelayed() bool {
 	return false
 }
 
+// The last failover's grace period (F2). Each session has its lease besides.
+type Bequest_Failover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastSession   uint64                 `protobuf:"varint,1,opt,name=last_session,json=lastSession,proto3" json:"last_session,omitempty"` // the highest ID that was open then
+	Grace         int64                  `protobuf:"zigzag64,2,opt,name=grace,proto3" json:"grace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest_Failover) Reset() {
+	*x = Bequest_Failover{}
+	mi := &file_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest_Failover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest_Failover) ProtoMessage() {}
+
+func (x *Bequest_Failover) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest_Failover.ProtoReflect.Descriptor instead.
+func (*Bequest_Failover) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Bequest_Failover) GetLastSession() uint64 {
+	if x != nil {
+		return x.LastSession
+	}
+	return 0
+}
+
+func (x *Bequest_Failover) GetGrace() int64 {
+	if x != nil {
+		return x.Grace
+	}
+	return 0
+}
+
+// A proxy through which a lease that is still running may have been granted.
+type Bequest_Proxy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`          // zero if it gave none
+	Heard         int64                  `protobuf:"zigzag64,2,opt,name=heard,proto3" json:"heard,omitempty"`   // when it last answered
+	Leases        int64                  `protobuf:"zigzag64,3,opt,name=leases,proto3" json:"leases,omitempty"` // when the last of those leases ends
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest_Proxy) Reset() {
+	*x = Bequest_Proxy{}
+	mi := &file_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest_Proxy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest_Proxy) ProtoMessage() {}
+
+func (x *Bequest_Proxy) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest_Proxy.ProtoReflect.Descriptor instead.
+func (*Bequest_Proxy) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *Bequest_Proxy) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Bequest_Proxy) GetHeard() int64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *Bequest_Proxy) GetLeases() int64 {
+	if x != nil {
+		return x.Leases
+	}
+	return 0
+}
+
+// A session that is overdue for renewal.
+type Bequest_Session struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lease         int64                  `protobuf:"zigzag64,2,opt,name=lease,proto3" json:"lease,omitempty"`               // when it ends
+	Proxy         uint32                 `protobuf:"varint,3,opt,name=proxy,proto3" json:"proxy,omitempty"`                 // its place in proxies, counted from 1; zero if it may be any
+	CutOff        bool                   `protobuf:"varint,4,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // contact with its proxy has been broken, so it has a grace period
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest_Session) Reset() {
+	*x = Bequest_Session{}
+	mi := &file_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest_Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest_Session) ProtoMessage() {}
+
+func (x *Bequest_Session) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest_Session.ProtoReflect.Descriptor instead.
+func (*Bequest_Session) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{3, 2}
+}
+
+func (x *Bequest_Session) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Bequest_Session) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Bequest_Session) GetProxy() uint32 {
+	if x != nil {
+		return x.Proxy
+	}
+	return 0
+}
+
+func (x *Bequest_Session) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+type Bequest_Delay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Grant         uint64                 `protobuf:"varint,1,opt,name=grant,proto3" json:"grant,omitempty"` // the number of its sequencer
+	Left          int64                  `protobuf:"zigzag64,2,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest_Delay) Reset() {
+	*x = Bequest_Delay{}
+	mi := &file_log_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest_Delay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest_Delay) ProtoMessage() {}
+
+func (x *Bequest_Delay) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest_Delay.ProtoReflect.Descriptor instead.
+func (*Bequest_Delay) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{3, 3}
+}
+
+func (x *Bequest_Delay) GetGrant() uint64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
+func (x *Bequest_Delay) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
 var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
@@ -1072,9 +1365,30 @@ const file_log_proto_rawDesc = "" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x04R\x06memory\"#\n" +
 	"\x05Audit\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x1f\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\xda\x04\n" +
 	"\aBequest\x12\x14\n" +
-	"\x05grace\x18\x01 \x01(\x03R\x05grace\"\xbf\x03\n" +
+	"\x05grace\x18\x01 \x01(\x03R\x05grace\x128\n" +
+	"\bfailover\x18\x02 \x01(\v2\x1c.bastion.v1.Bequest.FailoverR\bfailover\x123\n" +
+	"\aproxies\x18\x03 \x03(\v2\x19.bastion.v1.Bequest.ProxyR\aproxies\x127\n" +
+	"\bsessions\x18\x04 \x03(\v2\x1b.bastion.v1.Bequest.SessionR\bsessions\x121\n" +
+	"\x06delays\x18\x05 \x03(\v2\x19.bastion.v1.Bequest.DelayR\x06delays\x12%\n" +
+	"\x0eunlisted_grace\x18\x06 \x01(\x03R\runlistedGrace\x12\x18\n" +
+	"\aamnesty\x18\a \x01(\x03R\aamnesty\x1aC\n" +
+	"\bFailover\x12!\n" +
+	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x12\x14\n" +
+	"\x05grace\x18\x02 \x01(\x12R\x05grace\x1aE\n" +
+	"\x05Proxy\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05heard\x18\x02 \x01(\x12R\x05heard\x12\x16\n" +
+	"\x06leases\x18\x03 \x01(\x12R\x06leases\x1a^\n" +
+	"\aSession\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x12R\x05lease\x12\x14\n" +
+	"\x05proxy\x18\x03 \x01(\rR\x05proxy\x12\x17\n" +
+	"\acut_off\x18\x04 \x01(\bR\x06cutOff\x1a1\n" +
+	"\x05Delay\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\"\xbf\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1097,12 +1411,13 @@ const file_log_proto_rawDesc = "" +
 	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
 	"\aaudited\x18\x04 \x01(\tR\aaudited\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12#\n" +
-	"\rwrites_barred\x18\x14 \x01(\bR\fwritesBarred\"\xa2\x02\n" +
+	"\rwrites_barred\x18\x14 \x01(\bR\fwritesBarred\"\xb8\x02\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
 	"\tprincipal\x18\x03 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x18\n" +
-	"\aevicted\x18\x04 \x01(\bR\aevicted\x12\x1c\n" +
+	"\aevicted\x18\x04 \x01(\bR\aevicted\x12\x14\n" +
+	"\x05lease\x18\x16 \x01(\x03R\x05lease\x12\x1c\n" +
 	"\tcancelled\x18( \x03(\x04R\tcancelled\x128\n" +
 	"\x06ending\x18\x15 \x01(\x0e2 .bastion.v1.SessionRecord.EndingR\x06ending\"1\n" +
 	"\x06Ending\x12\x0e\n" +
@@ -1168,7 +1483,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_log_proto_goTypes = []any{
 	(SessionRecord_Ending)(0), // 0: bastion.v1.SessionRecord.Ending
 	(*Batch)(nil),             // 1: bastion.v1.Batch
@@ -1183,39 +1498,47 @@ var file_log_proto_goTypes = []any{
 	(*NodeRecord)(nil),        // 10: bastion.v1.NodeRecord
 	(*LockRecord)(nil),        // 11: bastion.v1.LockRecord
 	(*ClaimRecord)(nil),       // 12: bastion.v1.ClaimRecord
-	(*Interest)(nil),          // 13: bastion.v1.Interest
-	(*Error)(nil),             // 14: bastion.v1.Error
-	(*Change)(nil),            // 15: bastion.v1.Change
-	(*Open)(nil),              // 16: bastion.v1.Open
-	(*Sequencer)(nil),         // 17: bastion.v1.Sequencer
-	(*Leases)(nil),            // 18: bastion.v1.Leases
-	(*Reply)(nil),             // 19: bastion.v1.Reply
-	(*Principal)(nil),         // 20: bastion.v1.Principal
-	(*ACL)(nil),               // 21: bastion.v1.ACL
+	(*Bequest_Failover)(nil),  // 13: bastion.v1.Bequest.Failover
+	(*Bequest_Proxy)(nil),     // 14: bastion.v1.Bequest.Proxy
+	(*Bequest_Session)(nil),   // 15: bastion.v1.Bequest.Session
+	(*Bequest_Delay)(nil),     // 16: bastion.v1.Bequest.Delay
+	(*Interest)(nil),          // 17: bastion.v1.Interest
+	(*Error)(nil),             // 18: bastion.v1.Error
+	(*Change)(nil),            // 19: bastion.v1.Change
+	(*Open)(nil),              // 20: bastion.v1.Open
+	(*Sequencer)(nil),         // 21: bastion.v1.Sequencer
+	(*Leases)(nil),            // 22: bastion.v1.Leases
+	(*Reply)(nil),             // 23: bastion.v1.Reply
+	(*Principal)(nil),         // 24: bastion.v1.Principal
+	(*ACL)(nil),               // 25: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	13, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
-	13, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
+	17, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
+	17, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
 	3,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
 	2,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
-	14, // 5: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	15, // 6: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	16, // 7: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	17, // 8: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	18, // 9: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	18, // 10: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	19, // 11: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	20, // 12: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 13: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	21, // 14: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	12, // 15: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	12, // 16: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 5: bastion.v1.Bequest.failover:type_name -> bastion.v1.Bequest.Failover
+	14, // 6: bastion.v1.Bequest.proxies:type_name -> bastion.v1.Bequest.Proxy
+	15, // 7: bastion.v1.Bequest.sessions:type_name -> bastion.v1.Bequest.Session
+	16, // 8: bastion.v1.Bequest.delays:type_name -> bastion.v1.Bequest.Delay
+	18, // 9: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	19, // 10: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	20, // 11: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	21, // 12: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	22, // 13: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	22, // 14: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	23, // 15: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	24, // 16: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 17: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	25, // 18: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	12, // 19: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	12, // 20: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1231,7 +1554,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -203,7 +203,8 @@ type SessionSummary struct {
 	Evicted          bool                   `protobuf:"varint,5,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	Locks            uint32                 `protobuf:"varint,6,opt,name=locks,proto3" json:"locks,omitempty"` // held or awaited
 	Ephemerals       uint32                 `protobuf:"varint,7,opt,name=ephemerals,proto3" json:"ephemerals,omitempty"`
-	Interests        uint32                 `protobuf:"varint,8,opt,name=interests,proto3" json:"interests,omitempty"` // names that it caches or watches
+	Interests        uint32                 `protobuf:"varint,8,opt,name=interests,proto3" json:"interests,omitempty"`             // names that it caches or watches
+	InGrace          bool                   `protobuf:"varint,22,opt,name=in_grace,json=inGrace,proto3" json:"in_grace,omitempty"` // its lease has run out, and only a grace period is keeping it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -292,6 +293,13 @@ func (x *SessionSummary) GetInterests() uint32 {
 		return x.Interests
 	}
 	return 0
+}
+
+func (x *SessionSummary) GetInGrace() bool {
+	if x != nil {
+		return x.InGrace
+	}
+	return false
 }
 
 type LockClaim struct {
@@ -1182,7 +1190,7 @@ const file_question_proto_rawDesc = "" +
 	"\bsessions\x18\x03 \x01(\v2\x17.bastion.v1.SessionPageR\bsessions\x12-\n" +
 	"\aholdups\x18\x04 \x01(\v2\x13.bastion.v1.HoldupsR\aholdups\x12-\n" +
 	"\abusiest\x18\x05 \x01(\v2\x13.bastion.v1.BusiestR\abusiest\x12'\n" +
-	"\x05pulse\x18\x06 \x01(\v2\x11.bastion.v1.PulseR\x05pulse\"\xf4\x01\n" +
+	"\x05pulse\x18\x06 \x01(\v2\x11.bastion.v1.PulseR\x05pulse\"\x8f\x02\n" +
 	"\x0eSessionSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x18\n" +
@@ -1193,7 +1201,8 @@ const file_question_proto_rawDesc = "" +
 	"\n" +
 	"ephemerals\x18\a \x01(\rR\n" +
 	"ephemerals\x12\x1c\n" +
-	"\tinterests\x18\b \x01(\rR\tinterests\"\x97\x01\n" +
+	"\tinterests\x18\b \x01(\rR\tinterests\x12\x19\n" +
+	"\bin_grace\x18\x16 \x01(\bR\ainGrace\"\x97\x01\n" +
 	"\tLockClaim\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x14\n" +

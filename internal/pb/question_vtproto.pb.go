@@ -228,6 +228,18 @@ func (m *SessionSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InGrace {
+		i--
+		if m.InGrace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Interests != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interests))
 		i--
@@ -1195,6 +1207,9 @@ func (m *SessionSummary) SizeVT() (n int) {
 	}
 	if m.Interests != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Interests))
+	}
+	if m.InGrace {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2194,6 +2209,26 @@ func (m *SessionSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InGrace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InGrace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

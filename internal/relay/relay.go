@@ -24,6 +24,7 @@ type Outbox interface {
 // Relay is the state of one proxy. It is not safe for concurrent use.
 type Relay struct {
 	out       Outbox
+	id        uint64        // see Identify
 	now       clock.Instant // of the last Tick, or frame from a client
 	clients   map[ClientID]*client
 	bySession map[uint64]*client
@@ -56,6 +57,10 @@ func New(out Outbox) *Relay {
 	}
 }
 
+// Identify gives the proxy an id, which must be random and not zero. By it the
+// master knows the proxy on any link, and so whether its clients can be heard (P6).
+func (r *Relay) Identify(id uint64) { r.id = id }
+
 // Master returns the name of the replica that is being sent to, or "".
 func (r *Relay) Master() string { return r.master }
 
@@ -78,6 +83,7 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 		r.follow()
 		r.learnReplicas(name, d.Report)
 		r.answerStatus()
+		r.echo(name)
 	}
 	r.dealLeases(d)
 	// A call must have one reply, so the old master's are dropped once a new one is asked. Or a
@@ -93,6 +99,13 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	}
 	if name == r.master && d.Epoch == r.epoch {
 		r.pending.credit(r.now, d.Bulk, int(d.Taken))
+	}
+}
+
+// echo answers the master's heartbeat. It goes after the KeepAlives that a new master is sent again.
+func (r *Relay) echo(to string) {
+	if to == r.master && r.id != 0 {
+		r.out.ToReplica(to, &pb.Uplink{Epoch: r.epoch, ProxyId: r.id, Echo: true})
 	}
 }
 

@@ -69,6 +69,7 @@ type Router struct {
 
 // NewRouter returns a router with no links. The id must be random, and not zero.
 func NewRouter(r *Relay, net Network, id uint64) *Router {
+	r.Identify(id)
 	return &Router{relay: r, net: net, id: id}
 }
 

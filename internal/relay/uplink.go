@@ -200,5 +200,5 @@ func (r *Relay) flushKeepAlives() {
 		ka.Sessions, ka.Stamps = append(ka.Sessions, c.token), append(ka.Stamps, c.stamp)
 	}
 	r.pending.keepAlives = nil
-	r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, KeepAlives: ka})
+	r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, ProxyId: r.id, KeepAlives: ka})
 }

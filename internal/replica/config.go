@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 	"github.com/tallowmere/bastion/internal/storage"
@@ -36,6 +37,8 @@ type Config struct {
 
 	SessionLease, CacheLease, Grace time.Duration
 	ElectionTimeout                 time.Duration
+	// LeaseBounds limit the session lease that a session may choose in place of SessionLease.
+	LeaseBounds master.LeaseBounds
 
 	// LogBytes is how much of the log is kept for a replica that falls behind.
 	LogBytes int
@@ -73,6 +76,9 @@ func (c *Config) complete() error {
 	case c.Grace < 0:
 		return fmt.Errorf("the grace period (%v) must not be negative", c.Grace)
 	}
+	if err := c.completeLeaseBounds(); err != nil {
+		return err
+	}
 	for i, m := range c.Members {
 		if _, _, err := net.SplitHostPort(m.Addr); err != nil {
 			return fmt.Errorf("the address %q of member %q is not of the form host:port", m.Addr, m.Name)
@@ -82,6 +88,20 @@ func (c *Config) complete() error {
 		}
 	}
 	return c.Credentials.CheckReplica(c.Cell, c.Name)
+}
+
+func (c *Config) completeLeaseBounds() error {
+	b := &c.LeaseBounds
+	if b.Max > pb.MaxSessionLease {
+		return fmt.Errorf("the longest session lease (%v) may be at most %v, which is what a restored cell waits for", b.Max, pb.MaxSessionLease)
+	}
+	b.Min = cmp.Or(b.Min, min(pb.DefaultMinSessionLease, c.SessionLease))
+	b.Max = cmp.Or(b.Max, max(pb.DefaultMaxSessionLease, c.SessionLease))
+	if b.Min < minCacheLease || b.Min > c.SessionLease || b.Max < c.SessionLease {
+		return fmt.Errorf("the session lease (%v) must be between the shortest (%v) and the longest (%v) that a session may choose, and none may be under %v",
+			c.SessionLease, b.Min, b.Max, minCacheLease)
+	}
+	return nil
 }
 
 func (c *Config) self() Member {

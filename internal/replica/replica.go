@@ -120,11 +120,12 @@ func (r *Replica) open() (err error) {
 	}
 	if err == nil {
 		r.node, err = node.New(clock.Now(), node.Config{
-			Consensus: consensus.Config{Name: r.cfg.Name, Seed: rand.Uint64(), ElectionTimeout: r.cfg.ElectionTimeout, LogBytes: r.cfg.LogBytes},
-			Leases:    r.cfg.leases(),
-			Seeds:     r.cfg.seeds(),
-			Release:   release(),
-			Disputed:  dispute,
+			Consensus:   consensus.Config{Name: r.cfg.Name, Seed: rand.Uint64(), ElectionTimeout: r.cfg.ElectionTimeout, LogBytes: r.cfg.LogBytes},
+			Leases:      r.cfg.leases(),
+			LeaseBounds: r.cfg.LeaseBounds,
+			Seeds:       r.cfg.seeds(),
+			Release:     release(),
+			Disputed:    dispute,
 		}, found, st, effects{r})
 	}
 	if err != nil {

@@ -165,6 +165,8 @@ func TestMistakesAreRefused(t *testing.T) {
 		"not among the members":  func(c *replica.Config) { c.Name, c.Dir = "r9", filepath.Join(t.TempDir(), "r9") },
 		"may be at most 2m0s":    func(c *replica.Config) { c.SessionLease = 3 * time.Minute },
 		"may be at most 8s":      func(c *replica.Config) { c.CacheLease = 9 * time.Second },
+		"longest session lease":  func(c *replica.Config) { c.LeaseBounds.Max = 3 * time.Minute },
+		"a session may choose":   func(c *replica.Config) { c.LeaseBounds.Min = 2 * bastion.DefaultSessionLease },
 		"cache lease":            func(c *replica.Config) { c.CacheLease = 2 * bastion.DefaultSessionLease },
 	} {
 		cfg := cell.Configs[2]

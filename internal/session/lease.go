@@ -13,6 +13,9 @@ func (s *Session) Lease(now clock.Instant) (State, clock.Instant) {
 	return s.state, s.sessionUntil
 }
 
+// Granted returns the length of the session lease, as the cell last granted it.
+func (s *Session) Granted() time.Duration { return s.granted }
+
 // Err returns nil if the session is Safe at now, and so may act as a holder.
 func (s *Session) Err(now clock.Instant) error {
 	s.advance(now)
@@ -51,7 +54,7 @@ func (s *Session) enter(state State) {
 // renew applies the master's answer to a KeepAlive.
 func (s *Session) renew(r *pb.Renewal) {
 	sentAt := clock.Instant(r.KeepAlive)
-	if sentAt > s.lastKeepAlive || r.Leases.GetCache() <= 0 {
+	if sentAt > s.lastKeepAlive || r.Leases.GetCache() <= 0 || r.Leases.Session <= 0 {
 		return // not an answer to anything that we sent
 	}
 	// While our lease had lapsed the master was free to write without telling us (C6).
@@ -61,7 +64,7 @@ func (s *Session) renew(r *pb.Renewal) {
 	s.cacheUntil = max(s.cacheUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Cache))))
 	s.sessionUntil = max(s.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session))))
 	s.graceUntil = max(s.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))
-	s.renewEvery = time.Duration(r.Leases.Cache / 2)
+	s.granted, s.renewEvery = time.Duration(r.Leases.Session), r.Leases.RenewalInterval()
 	s.contact.renewed(s.now, sentAt, time.Duration(r.Leases.Session))
 
 	if lapsed {

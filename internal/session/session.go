@@ -36,7 +36,8 @@ var (
 // Config is what a session is made with.
 type Config struct {
 	CacheBytes int
-	Rand       *rand.Rand // for the nonce and for jitter
+	Lease      time.Duration // the session lease to ask for; zero for the cell's own
+	Rand       *rand.Rand    // for the nonce and for jitter
 	// Notify is called at each change of state and each renewal.
 	Notify func(State)
 	// Vigilant has it ping a silent proxy even when no answer is due.
@@ -62,7 +63,7 @@ type Session struct {
 	// Each is counted from when a KeepAlive was sent, less drift (L2).
 	cacheUntil, sessionUntil clock.Instant
 	graceUntil               clock.Instant
-	renewEvery               time.Duration
+	granted, renewEvery      time.Duration
 	renewAt                  clock.Instant // of the next KeepAlive
 	lastKeepAlive            clock.Instant
 
@@ -78,7 +79,7 @@ type Session struct {
 func New(now clock.Instant, cfg Config) *Session {
 	s := &Session{cfg: cfg, now: now, renewAt: clock.Never, cache: newCache(cfg.CacheBytes), calls: newCalls()}
 	s.start(&Call{
-		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64()}},
+		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64(), Lease: int64(cfg.Lease)}},
 		done: func(r *pb.Reply, err error) {
 			if r.GetOpened() != nil {
 				s.opened(now, r.Opened)

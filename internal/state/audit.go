@@ -154,6 +154,9 @@ func (h *auditor) session(sess *Session) {
 		h.numbers(r.Id, uint64(r.Error.GetCode()), r.Revision, r.Grant.GetNumber(), r.Fingerprint)
 	}
 	h.numbers(sess.cancelled...)
+	if h.state.version >= OwnLeaseVersion {
+		h.numbers(uint64(sess.Lease))
+	}
 	var sum uint64 // the same in any order
 	one := auditor{sum: xxhash.New()}
 	for _, in := range h.sampleInterests(sess) {

@@ -92,7 +92,7 @@ func (s *State) sessionRecord(rest string) pb.Message {
 		lanes = lanes[:min(len(lanes), pageLanes)]
 	}
 	return &pb.SessionRecord{
-		Id: sess.ID, Evicted: sess.Evicted, Ending: sess.ending, Lanes: slices.Clone(lanes), Cancelled: slices.Clone(sess.cancelled),
+		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: slices.Clone(lanes), Cancelled: slices.Clone(sess.cancelled),
 		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -210,7 +211,7 @@ func (s *State) restore(kind byte, rest string, value []byte) error {
 	case kind == kindSession && len(rest) == tokenLen:
 		var r pb.SessionRecord
 		err := decode(&r, value)
-		sess := &Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, lanes: r.Lanes, cancelled: r.Cancelled}
+		sess := &Session{Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease), lanes: r.Lanes, cancelled: r.Cancelled}
 		s.sessions.add(sess)
 		s.enrol(sess, r.Principal)
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/google/btree"
 
@@ -23,6 +24,9 @@ var (
 // client to give the session up, although the cell has yet to end it.
 var ErrEvicted = pb.Errorf(pb.Code_EXPIRED, "the session has been evicted, and is granted no more locks; open a new one")
 
+// OwnLeaseVersion is the cell version from which a session can choose its lease.
+const OwnLeaseVersion = 2
+
 // A Session is one client's standing with the cell. Its leases are not here:
 // they are times, and the master keeps them.
 type Session struct {
@@ -36,6 +40,8 @@ type Session struct {
 	Evicted bool
 	paged   bool                    // lanes after the first page have records of their own: see lanes.go
 	ending  pb.SessionRecord_Ending // see end.go
+	// Lease is the length of session lease that it chose, or zero for the cell's own. It never changes.
+	Lease time.Duration
 
 	role      pb.Principal_Role
 	interests []interest      // in order of topic, unless there are positions
@@ -123,6 +129,9 @@ func (s *State) open(o *pb.Open, out *Outcome) {
 		return
 	}
 	sess := &Session{ID: s.next()}
+	if s.version >= OwnLeaseVersion {
+		sess.Lease = time.Duration(o.Lease)
+	}
 	for secret := digest(o.Nonce, sess.ID); sess.Token == 0 || s.Session(sess.Token) != nil; secret++ {
 		out.Secret, sess.Token = secret, pb.Token(secret, o.Principal)
 	}
@@ -169,6 +178,9 @@ func (sess *Session) Recall(c *pb.Command) *pb.Reply {
 	}
 	return nil
 }
+
+// HasClaims reports whether the session holds or awaits any lock.
+func (sess *Session) HasClaims() bool { return sess.claims.len() > 0 }
 
 func (sess *Session) own(path string) {
 	if sess.ephemerals == nil {

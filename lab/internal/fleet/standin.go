@@ -71,6 +71,7 @@ func newStandIn(cell string, names []string, sessions []session) *standIn {
 	s := &standIn{names: names, sessions: sessions, census: census{bytes: map[string]int{}}}
 	s.links = wire.Mesh{Caller: wire.Caller{Dial: wire.DialerFrom(nil), Cell: cell}, Role: pb.Hello_PROXY, Log: slog.Default(), Listen: s.listen}
 	s.relay = relay.New(s)
+	s.relay.Identify(rand.Uint64() | 1)
 	return s
 }
 

@@ -39,6 +39,7 @@ func newClient(w *world, m *machine, place int) *client {
 	c.belief.openedAt = c.clockAt(c.now)
 	c.session = session.New(c.belief.openedAt, session.Config{
 		CacheBytes: pick(w.dice, 0, 600, 1200, 1<<20, 1<<20, 1<<20),
+		Lease:      pick(w.dice, 0, 0, 0, 100*ms, time.Second, time.Hour),
 		Rand:       rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Notify:     c.notify,
 	})

@@ -44,6 +44,8 @@ type ledger struct {
 	owners     map[uint64]*client
 	released   map[uint64]bool          // the terms whose masters have said that they gave up their leases
 	promised   map[uint64]time.Duration // when the last lease granted to each token may end
+	ownLeases  map[uint64]time.Duration // by token, for the sessions that chose one
+	hearings   map[uint64]*hearing      // by token
 	sequencers []*pb.Sequencer          // all that clients were given
 }
 
@@ -67,6 +69,7 @@ func newLedger(w *world) *ledger {
 		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
 		state: state.NewWith(w.settings.room), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
+		ownLeases: map[uint64]time.Duration{}, hearings: map[uint64]*hearing{},
 	}
 	l.publish(0)
 	return l
@@ -158,8 +161,10 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 	case c.Open != nil:
 		l.model.sessions[outcome.Opened.Token] = l.model.next()
 		l.model.principals[outcome.Opened.Token] = c.Open.Principal
+		l.open(outcome.Opened.Token, time.Duration(c.Open.Lease))
 	case c.Leases != nil:
 		l.offices[len(l.offices)-1].allow(c.Leases)
+		l.commitGrace(time.Duration(c.Leases.Grace))
 	case c.EndDelay != nil:
 		l.endDelay(l.model.holder(c.EndDelay))
 	case !l.model.isOpen(c.Session):

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,7 +22,7 @@ type office struct {
 	taken      bool
 	from       time.Duration // when it was taken
 	lastServed time.Duration // when it made the last answer that it has let out
-	graceUntil time.Duration // for inherited sessions
+	graceUntil time.Duration // inherited sessions have their leases beyond it
 }
 
 // followTerm notes an entry that begins a term.
@@ -73,10 +74,10 @@ func (l *ledger) inOffice(r *replica, term uint64) {
 func (l *ledger) take(i int, at time.Duration) {
 	o := l.offices[i]
 	o.taken, o.from = true, at
-	o.graceUntil = at + onFastestClock(time.Duration(o.leases.Session+o.leases.Grace))
+	o.graceUntil = at + onFastestClock(time.Duration(o.leases.Grace))
 	if o.handedOver && l.offices[i-1].taken {
 		l.reach(HandedOver)
-		o.graceUntil = min(o.graceUntil, max(l.offices[i-1].graceUntil, at+onFastestClock(time.Duration(o.leases.Session))))
+		o.inherited, o.graceUntil = l.offices[i-1].inherited, min(o.graceUntil, l.offices[i-1].graceUntil)
 	} else if o.leases.Session != 0 {
 		l.reach(Failover)
 	}
@@ -86,6 +87,12 @@ func (l *ledger) take(i int, at time.Duration) {
 func (l *ledger) overhear(by *replica, d *pb.Downlink) {
 	grant := func(token uint64, stamp int64, leases *pb.Leases) {
 		by.granted = leases
+		if own := l.ownLeases[token]; own != 0 {
+			if leases.Session != int64(own) || leases.Cache > leases.Session {
+				l.fail("own lease", "%s grants %v to a session whose lease is %v", by.name, leases, own)
+			}
+			by.granted = &pb.Leases{Cache: leases.Cache, Grace: leases.Grace}
+		}
 		if c := l.owners[token]; c != nil {
 			until := c.trueTime(clock.Instant(stamp)) + onFastestClock(time.Duration(leases.Session))
 			l.promised[token] = max(l.promised[token], until)
@@ -95,23 +102,39 @@ func (l *ledger) overhear(by *replica, d *pb.Downlink) {
 		grant(token, d.Renewed.Stamps[i], d.Leases)
 	}
 	for _, r := range d.Renewals {
-		l.reach(RenewalWithInvalidation)
+		if len(r.Renewal.Owed) > 0 {
+			l.reach(RenewalWithInvalidation)
+		}
 		grant(r.Session, r.Renewal.KeepAlive, r.Renewal.Leases)
 	}
+}
+
+// open notes the lease that a new session has chosen, if any.
+func (l *ledger) open(token uint64, lease time.Duration) {
+	if lease == 0 {
+		return
+	}
+	l.reach(OwnLease)
+	if lease < leaseBounds.Min || lease > leaseBounds.Max {
+		l.fail("own lease", "a session is granted a lease of %v, which is out of bounds", lease)
+	}
+	l.ownLeases[token] = lease
 }
 
 // expire holds the end of a session to P6.
 func (l *ledger) expire(r *replica, token uint64) {
 	l.reach(Expired)
 	id, o, c := l.model.sessions[token], l.offices[len(l.offices)-1], l.owners[token]
+	graceUntil := o.graceUntil + onFastestClock(cmp.Or(l.ownLeases[token], time.Duration(o.leases.Session)))
 	switch {
 	case l.now+rounding < l.promised[token]:
 		l.fail("P6", "session %d has expired, but was promised a lease until %v", id, l.promised[token])
-	case id <= o.inherited && l.now+rounding < o.graceUntil:
-		l.fail("P6", "session %d has expired in the grace period of term %d, which lasts until %v", id, o.term, o.graceUntil)
+	case id <= o.inherited && l.now+rounding < graceUntil:
+		l.fail("P6", "session %d has expired in the grace period of term %d, which lasts until %v", id, o.term, graceUntil)
 	case l.settings.sheltered && c != nil && c.up && !c.session.Finished():
-		l.fail("L5", "session %d of %s has expired, though only replicas have failed", id, c.name)
+		l.fail("L5", "session %d of %s has expired, though only replicas and their links have failed", id, c.name)
 	}
+	l.checkProxyGrace(token)
 	l.model.end(token, true)
 	for _, claim := range l.model.claims(func(c *modelClaim) bool { return c.session == token }) {
 		claim.delayFrom = r.reading.at

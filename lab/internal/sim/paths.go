@@ -81,6 +81,10 @@ const (
 	Expired           Path = "session expired"
 	Closed            Path = "session closed"
 
+	OwnLease                Path = "session chose its lease"
+	ProxyGraceRanOut        Path = "session behind a lost proxy expired, after its grace period"
+	ExpiredThroughHandovers Path = "dead client expired on time through frequent handovers"
+
 	ReadRefused      Path = "read refused by an ACL"
 	CacheRevoked     Path = "whole cache invalidated by a list"
 	WatchRevoked     Path = "watch ended by a revocation"

@@ -27,6 +27,7 @@ type proxy struct {
 	refusingTill time.Duration // it acts as if it were full
 
 	serves     *world // by mistake, the other cell; nil until it has found one
+	id         uint64
 	relay      *relay.Relay
 	router     *relay.Router
 	lines      []*line
@@ -53,7 +54,8 @@ func (p *proxy) start() {
 	}
 	p.launch()
 	p.relay, p.lines, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
-	p.router, p.serves = relay.NewRouter(p.relay, lines{p}, p.rand.Uint64()|1), nil
+	p.id = p.rand.Uint64() | 1
+	p.router, p.serves = relay.NewRouter(p.relay, lines{p}, p.id), nil
 	p.tendLines()
 	if p.host == nil {
 		p.discover(0)
@@ -184,7 +186,7 @@ func (p *proxy) replayAcks(clock.Instant) { p.sendAgain(&pb.Uplink{Acks: p.acks}
 func (p *proxy) sendAgain(batch *pb.Uplink) {
 	if l := p.claimed(p.relay.Master()); l != nil && l.to.up {
 		p.reach(Replayed)
-		batch.Epoch = l.to.status.Epoch
+		batch.Epoch, batch.ProxyId = l.to.status.Epoch, p.id
 		l.conn.send(batch, !batch.IsBulk())
 	}
 }

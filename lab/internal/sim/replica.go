@@ -53,7 +53,8 @@ type run struct {
 	spokeAt         time.Duration // when it last called on a member that could tell whether it is a stray
 	owed            uint64        // what had been revealed when it, or the run whose proof it has, started
 	served          time.Duration // when it made the newest answer that it has let out in this step
-	granted         *pb.Leases    // in this step, if any
+	granted         *pb.Leases    // in this step, if any; with no session lease if that was the session's own
+	heard           []uint64      // the sessions whose KeepAlives it has taken in this step
 }
 
 func (w *world) foundCell(first store) {
@@ -113,9 +114,10 @@ func (r *replica) start() {
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
-		Consensus: consensus.Config{Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, Lease: t.lease, LogBytes: t.logBytes},
-		Leases:    t.leases(),
-		Seeds:     r.seeds,
+		Consensus:   consensus.Config{Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, Lease: t.lease, LogBytes: t.logBytes},
+		Leases:      t.leases(),
+		Seeds:       r.seeds,
+		LeaseBounds: leaseBounds,
 
 		MusterPart: r.settings.musterPart,
 	}, found, r.state, r)
@@ -202,6 +204,7 @@ func (r *replica) observe(status *pb.ReplicaStatus) {
 	for index := max(r.status.Applied, r.log.base) + 1; index <= status.Applied; index++ {
 		r.ledger.applied(r, r.log.at(index))
 	}
+	r.ledger.endHearings(r, status.Epoch != 0)
 	if status.Epoch != 0 {
 		r.ledger.inOffice(r, status.Epoch-r.ledger.state.Epoch(0))
 		r.ledger.reveal(status.Applied)
@@ -242,6 +245,7 @@ func (r *replica) accept(e *end) {
 	e.receive = func(now clock.Instant, frame []byte) {
 		up := &pb.Uplink{}
 		must(up.UnmarshalVT(frame))
+		r.ledger.hearProxy(r, up)
 		r.node.FromProxy(now, link, up)
 	}
 	e.broken = func(clock.Instant) {

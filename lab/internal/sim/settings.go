@@ -38,8 +38,8 @@ type settings struct {
 
 	storm, gap, outage time.Duration // how long faults go on, lie apart, and last at most
 	provocable         float64       // the chance that a replica is struck at a delicate moment
-	// sheltered says that faults strike only replicas, and leases are long
-	// enough for a proxy to find a new master. Then no session may be lost.
+	// sheltered says that faults strike only replicas and the ways to them, and
+	// the grace period is long enough to outlast one. Then no session may be lost.
 	sheltered bool
 	guarded   bool // see access.go
 

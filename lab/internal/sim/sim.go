@@ -7,7 +7,7 @@
 //	             internal/proxy and the root package do with real I/O
 //	the trials   workload.go claim.go faults.go baddisk.go partition.go recovery.go
 //	the operator operator.go mistakes.go neighbour.go repair.go, within assumption.go
-//	the oracles  ledger.go office.go belief.go identity.go witness.go, against model.go locks.go view.go roll.go
+//	the oracles  ledger.go office.go patience.go belief.go identity.go witness.go, against model.go locks.go view.go roll.go
 //
 // The oracles see only what goes into and out of the cores, but they see it in
 // true time, which no core knows. docs/simulation.md says how to use all this.
@@ -123,6 +123,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	w.storm()
 	w.awaitRecovery()
 	w.checkRestarts()
+	if w.settings.sheltered && !w.pastRepair {
+		w.checkDeadHolder()
+	}
 	return u.Result
 }
 

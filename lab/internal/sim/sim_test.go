@@ -21,6 +21,7 @@ var everyPath = []Path{
 	WaitDeclared, WaitInherited,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
+	OwnLease, ProxyGraceRanOut, ExpiredThroughHandovers,
 	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
 	WaitCancelled, StaleSequencer, LockDelayEnded, LockDelayInherited,
 }
