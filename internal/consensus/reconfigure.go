@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -51,6 +52,18 @@ func (n *Node) RemoveMember(now clock.Instant, name string) error {
 	members := slices.Delete(slices.Clone(n.position.members), i, i+1)
 	if !n.couldCommit(now, members) {
 		return fmt.Errorf("without %q too few replicas would be up and proven: bring the others back first", name)
+	}
+	return n.proposeMembers(now, members)
+}
+
+// MoveMembers proposes new addresses for the members named. A nil error means what it does for AddMember.
+func (n *Node) MoveMembers(now clock.Instant, addrs map[string]string) error {
+	if err := n.mayChangeMembers(now); err != nil {
+		return err
+	}
+	members := slices.Clone(n.position.members)
+	for i, m := range members {
+		members[i].Addr = cmp.Or(addrs[m.Name], m.Addr)
 	}
 	return n.proposeMembers(now, members)
 }

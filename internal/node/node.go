@@ -83,6 +83,7 @@ type Node struct {
 	rhythm  rhythm
 	audits  audits
 	fetches fetches
+	lists   addressLists
 	spaces  spaces
 	program *pb.Program
 	halted  error // why it has stopped for good, if it has
@@ -136,6 +137,10 @@ func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
 	case n.halted != nil:
+	case len(m.Addresses) > 0:
+		if n.consensus.FromMember(m) {
+			n.lists.hear(now, m.From, m.Addresses)
+		}
 	case m.Digest == nil:
 		n.consensus.Step(now, m)
 	case n.consensus.FromMember(m):
@@ -159,6 +164,7 @@ func (n *Node) Settle(now clock.Instant) (more bool) {
 		n.resignIfSick(now)
 	}
 	n.yieldIfInDoubt(now)
+	n.compareAddresses(now)
 	n.leaveOfficeIfDeposed(now)
 	n.propose(now)
 	more = n.advance(now)

@@ -51,7 +51,7 @@ func (n *Node) IsMember(name string, id uint64) bool { return n.consensus.IsMemb
 //
 // Their addresses are the log's. But if this replica has been started at an
 // address other than its own there, the whole cell has been moved, and the
-// addresses that it was started with are the newer.
+// addresses that it was started with are the newer, until they reach the log (addresses.go).
 func (n *Node) Replicas() []*pb.Address {
 	members := n.consensus.Position().Members()
 	if len(members) == 0 {

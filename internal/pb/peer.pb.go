@@ -232,7 +232,9 @@ type PeerMessage struct {
 	Released bool   `protobuf:"varint,43,opt,name=released,proto3" json:"released,omitempty"`
 	Note     []byte `protobuf:"bytes,44,opt,name=note,proto3" json:"note,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
-	Digest        *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
+	Addresses     []*Address `protobuf:"bytes,140,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *PeerMessage) GetNote() []byte {
 func (x *PeerMessage) GetDigest() *PeerDigest {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetAddresses() []*Address {
+	if x != nil {
+		return x.Addresses
 	}
 	return nil
 }
@@ -1167,7 +1176,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\x89\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xbd\n" +
 	"\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
@@ -1208,7 +1217,8 @@ const file_peer_proto_rawDesc = "" +
 	"backlogged\x12\x1a\n" +
 	"\breleased\x18+ \x01(\bR\breleased\x12\x12\n" +
 	"\x04note\x18, \x01(\fR\x04note\x12.\n" +
-	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\"\x93\x02\n" +
+	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
+	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\x93\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1324,7 +1334,8 @@ var file_peer_proto_goTypes = []any{
 	(*PeerMembership)(nil),    // 10: bastion.v1.PeerMembership
 	(*PeerLease)(nil),         // 11: bastion.v1.PeerLease
 	(*PeerPosition)(nil),      // 12: bastion.v1.PeerPosition
-	(*Program)(nil),           // 13: bastion.v1.Program
+	(*Address)(nil),           // 13: bastion.v1.Address
+	(*Program)(nil),           // 14: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
@@ -1332,19 +1343,20 @@ var file_peer_proto_depIdxs = []int32{
 	5,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
 	7,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
 	3,  // 4: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	13, // 5: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	4,  // 6: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
-	7,  // 7: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	6,  // 8: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	10, // 9: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	11, // 10: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	7,  // 11: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	8,  // 12: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 5: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	14, // 6: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	4,  // 7: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	7,  // 8: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	6,  // 9: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	10, // 10: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	11, // 11: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	7,  // 12: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	8,  // 13: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1352,6 +1364,7 @@ func file_peer_proto_init() {
 	if File_peer_proto != nil {
 		return
 	}
+	file_frame_proto_init()
 	file_request_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -116,3 +116,32 @@ func TestClientsLeaveAProxyThatIsCutOff(t *testing.T) {
 	c.net.isolate(second)
 	got(client.Write(ctx, "/f", nil)).ok(t) // at the replica
 }
+
+// The new member and the proxy learn the others' addresses from the log.
+func TestAMovedCellTakesANewMember(t *testing.T) {
+	s := roomy
+	s.size = 3
+	ctx, c := parallel(t), startCell(t, s)
+	kill(c.replicas...)
+	for _, r := range c.replicas[1:] { // the first stays where it is
+		to := c.newProcess("unused")
+		r.host, r.addr, r.http = to.host, to.addr, to.http
+	}
+	for _, r := range c.replicas {
+		c.configure(r)
+	}
+	start(c.replicas...)
+	c.settle()
+	p, added := c.addProxy(), c.newProcess("r")
+	c.replicas = append(c.replicas, added)
+	c.configure(added)
+	added.start()
+	c.command("member", "add", added.name+"="+added.addr).exits(t, 0)
+	c.settle()
+	for _, at := range append(c.except(), p) {
+		got(c.dialAt(at.addr, pinned).Write(ctx, "/f", nil)).ok(t)
+		eventually(t, at.name+" knows the new addresses", func() bool {
+			return slices.EqualFunc(status(at).Replicas, c.replicas, func(s bastion.ReplicaStatus, r *process) bool { return s.Addr == r.addr })
+		})
+	}
+}

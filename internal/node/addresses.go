@@ -1,0 +1,95 @@
+package node
+
+// An operator moves a cell by starting its replicas with new addresses in --members. Those must
+// reach the log, from which later members and all proxies learn them. But one replica's list proves
+// nothing: it may be out of date, or belong to a copy of a member that runs elsewhere (P13). So the
+// master logs a member's new address once the lists of a majority of the voters have it, and the member's own does.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// A replica whose list differs from the log sends it this often, and it counts for listLife.
+	listEvery = 250 * time.Millisecond
+	listLife  = 4 * listEvery
+)
+
+// addressLists holds the members' --members lists, where those differ from the log.
+type addressLists struct {
+	byMember map[string]addressList
+	dueAt    clock.Instant
+}
+
+type addressList struct {
+	addresses []*pb.Address
+	until     clock.Instant
+}
+
+func (l *addressLists) hear(now clock.Instant, from string, addresses []*pb.Address) {
+	if l.byMember == nil {
+		l.byMember = map[string]addressList{}
+	}
+	l.byMember[from] = addressList{addresses, now.Add(listLife)}
+}
+
+// says returns the address that one member's list has for another, or "".
+func (l *addressLists) says(now clock.Instant, who, of string) string {
+	if list := l.byMember[who]; now < list.until {
+		return pb.FindAddress(list.addresses, of).GetAddr()
+	}
+	return ""
+}
+
+// agreed returns the members' new addresses, by name.
+func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map[string]string {
+	moved := map[string]string{}
+	for _, m := range members {
+		addr, margin := l.says(now, m.Name, m.Name), 0
+		for _, voter := range members {
+			switch {
+			case voter.Learner:
+			case l.says(now, voter.Name, m.Name) == addr:
+				margin++
+			default:
+				margin--
+			}
+		}
+		if addr != "" && addr != m.Addr && margin > 0 {
+			moved[m.Name] = addr
+		}
+	}
+	return moved
+}
+
+// compareAddresses sends this replica's list if it differs from the log, and logs what is agreed if this is the master.
+func (n *Node) compareAddresses(now clock.Instant) {
+	if now < n.lists.dueAt {
+		return
+	}
+	n.lists.dueAt = now.Add(listEvery)
+	members := n.consensus.Position().Members()
+	differs := slices.ContainsFunc(members, func(m consensus.Member) bool {
+		given := pb.FindAddress(n.cfg.Seeds, m.Name)
+		return given != nil && given.Addr != m.Addr
+	})
+	for _, m := range members {
+		switch {
+		case !differs:
+		case m.Name == n.cfg.Consensus.Name:
+			n.lists.hear(now, m.Name, n.cfg.Seeds)
+		default:
+			msg := n.consensus.Envelope(m)
+			msg.Addresses = n.cfg.Seeds
+			n.out.ToPeer(msg)
+		}
+	}
+	if moved := n.lists.agreed(now, members); n.master != nil && len(moved) > 0 {
+		_ = n.consensus.MoveMembers(now, moved) // if it cannot be done now, it is tried again
+	}
+}
