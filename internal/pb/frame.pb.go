@@ -514,7 +514,7 @@ type ServerFrame struct {
 	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
 	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                // with adrift: nor are the other proxies that it has asked, so moving will not help
 	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`                   // many of the proxy's clients find it slow, so give it longer to answer a ping
-	CutOff        bool                   `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the proxy hears no replica: move, if a server that has a master can be found
+	CutOff        bool                   `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the proxy has lost touch with the replicas: move, if a server that has a master can be found
 	Receiving     bool                   `protobuf:"varint,41,opt,name=receiving,proto3" json:"receiving,omitempty"`         // a frame from the client is slowly arriving, and what was sent after it must wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -162,12 +162,22 @@ func (p *Proxy) step(f func()) {
 func (p *Proxy) settle() { p.step(func() {}) }
 
 func (p *Proxy) tick() {
+	var via, logged string
 	for clock.Sleep(p.ctx, tick) {
 		p.step(func() {
 			now := clock.Now()
 			p.relay.Tick(now)
 			p.router.Tick(now)
+			via = p.relay.Vitals().Via
 		})
+		switch {
+		case via == logged:
+		case via == "":
+			p.log.Info("no longer going through a follower")
+		default:
+			p.log.Warn("cannot reach the master directly; going through a follower", "follower", via)
+		}
+		logged = via
 	}
 }
 

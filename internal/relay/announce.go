@@ -27,6 +27,8 @@ type self struct {
 // List starts to announce the proxy to the replicas.
 func (r *Relay) List(l Listing) { r.self.Listing = l }
 
+func (r *Relay) isEmbedded() bool { return r.self.Addr == "" }
+
 func (r *Relay) state() string {
 	switch self := &r.self; {
 	case self.draining:

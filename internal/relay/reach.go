@@ -9,15 +9,15 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// cutOffPatience is how long a proxy that hears no replica waits before it says
+// cutOffPatience is how long a proxy that is cut off waits before it says
 // so to clients, unless it knows of another proxy that has a master.
 const cutOffPatience = time.Second
 
 // reach is how well a relay is connected to its cell, as its Router sees it.
 type reach struct {
 	via     string // the follower through which it reaches the master, if any
-	stalled bool   // the master's answers are overdue
-	cutOff  bool   // no replica has been heard lately
+	stalled bool   // there is no master, or its answers are overdue
+	cutOff  bool   // and too few replicas have been heard lately
 }
 
 // isolation is what a relay has made of being cut off. It is zero while it is not.
@@ -39,7 +39,7 @@ func (r *Relay) setReach(now reach) {
 // Adrift reports whether the relay has no master, or one whose answers are overdue.
 func (r *Relay) Adrift() bool { return r.master == "" || r.reach.stalled }
 
-// NeedsVerdict reports whether the relay hears no replica, and has yet to be told how other proxies fare.
+// NeedsVerdict reports whether the relay is cut off, and has yet to be told how other proxies fare.
 func (r *Relay) NeedsVerdict() bool { return r.reach.cutOff && !r.isolation.judged }
 
 // Verdict says whether another proxy has a master. If so, a relay that is still cut off tells all its

@@ -8,6 +8,7 @@ type route struct {
 	links []*link
 	used  *link // one of links that has a report, or nil
 
+	heardIn   int // the last round in which any of them brought anything
 	missing   int // rounds for which it may have been master, with no link in use
 	probation int // that a direct link must now serve; zero if no tunnel has been needed lately
 	trouble   int // rounds until that is forgiven
@@ -20,15 +21,13 @@ type link struct {
 	via    string     // the follower that carries it; empty if it is direct
 	report *pb.Report // the latest; nil until the replica has spoken
 
-	heardIn    int // the last round in which it brought anything
 	unanswered int // pings since it last showed that it works both ways
 	sound      int // rounds since it was last overdue
 }
 
 // receive notes a batch. Reports and invalidations come unasked, so they say nothing of the
 // way there. Any answer will do as well as a pong, which may be stuck behind many of them.
-func (l *link) receive(round int, d *pb.Downlink) {
-	l.heardIn = round
+func (l *link) receive(d *pb.Downlink) {
 	if d.Report != nil {
 		l.report = d.Report
 	}

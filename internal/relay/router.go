@@ -64,7 +64,6 @@ type Router struct {
 
 	round   int
 	roundAt clock.Instant // when the next begins
-	heardIn int           // the last round in which any link brought anything
 }
 
 // NewRouter returns a router with no links. The id must be random, and not zero.
@@ -105,8 +104,8 @@ func (r *Router) Receive(id LinkID, d *pb.Downlink) {
 	if l == nil || l != rt.used && d.Report != nil && r.relay.cell.isForeign(d.Report) {
 		return // a link to another cell is never put to use (P13)
 	}
-	r.heardIn = r.round
-	l.receive(r.round, d)
+	rt.heardIn = r.round
+	l.receive(d)
 	if l == rt.used {
 		r.relay.FromReplica(rt.to.Name, d)
 	} else if rt.used == nil && l.report != nil {
@@ -168,7 +167,7 @@ func (r *Router) probe(rt *route, isMaster bool) {
 	}
 	for i := range r.routes {
 		via := r.routes[(r.id>>1+uint64(r.round+i))%uint64(len(r.routes))] // so that proxies share out the followers
-		usable := via != rt && r.follows(via, rt.to.Name) && r.round-via.used.heardIn < cutOffAfter
+		usable := via != rt && r.follows(via, rt.to.Name) && r.hears(via)
 		if usable && !slices.ContainsFunc(rt.links, func(l *link) bool { return l.via == via.to.Name }) {
 			r.dial(rt, via.to)
 			return
@@ -208,12 +207,26 @@ func (r *Router) closeIf(rt *route, unwanted func(*link) bool) {
 
 // describe tells the relay how well it is connected.
 func (r *Router) describe() {
-	reach := reach{cutOff: r.round-r.heardIn >= cutOffAfter}
+	reach := reach{stalled: true}
 	if rt := r.route(r.relay.master); rt != nil && rt.used != nil {
 		reach.via, reach.stalled = rt.used.via, rt.isRacing()
 	}
+	reach.cutOff = reach.stalled && r.isCutOff()
 	r.relay.setReach(reach)
 }
+
+// isCutOff reports whether the proxy hears no replica. One inside a replica always hears that, so it asks for a majority.
+func (r *Router) isCutOff() bool {
+	heard := 0
+	for _, rt := range r.routes {
+		if r.hears(rt) {
+			heard++
+		}
+	}
+	return heard == 0 || r.relay.isEmbedded() && 2*heard <= len(r.routes)
+}
+
+func (r *Router) hears(rt *route) bool { return r.round-rt.heardIn < cutOffAfter }
 
 func (r *Router) route(name string) *route {
 	for _, rt := range r.routes {

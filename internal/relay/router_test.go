@@ -21,6 +21,7 @@ type world struct {
 	deaf     bool          // nothing gets from it directly
 	paused   bool          // the master is
 	alone    bool          // the proxy can reach no replica
+	only     string        // if set, it can reach only this one, which cannot reach the master
 	stranded string        // a follower that cannot reach the master
 	old      bool          // the master answers no pings
 
@@ -82,7 +83,7 @@ func (w *world) until(done func() bool) time.Duration {
 
 func (w *world) passes(c *conn, blocked bool) bool {
 	switch {
-	case w.alone || c.addr == "nowhere":
+	case w.alone, c.addr == "nowhere", w.only != "" && c.to != w.only:
 		return false
 	case c.to != "r1":
 		return true
@@ -286,6 +287,19 @@ func TestAProxyThatAloneIsCutOffSendsItsClientsAway(t *testing.T) {
 		w.alone = false
 		if took := w.until(func() bool { return !w.relay.Adrift() && !w.relay.pong().CutOff }); took > 1200*time.Millisecond {
 			t.Errorf("it took %v to recover", took)
+		}
+	}
+}
+
+// The clients of proxies that stand alone would all call on the few replicas that are left in an outage.
+func TestOnlyAReplicasOwnProxyIsCutOffWithAMinority(t *testing.T) {
+	for _, addr := range []string{"", "proxy:1"} {
+		w := newWorld()
+		w.relay.List(Listing{Addr: addr})
+		w.only = "r2"
+		w.run(2 * time.Second)
+		if got := w.relay.pong().CutOff; got != (addr == "") {
+			t.Errorf("listed as %q, it says that it is cut off: %v", addr, got)
 		}
 	}
 }
