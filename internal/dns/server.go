@@ -11,17 +11,17 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/netutil"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/name"
 )
 
 const (
 	patience    = time.Second // for the cell; less than a resolver has for us
 	redialPause = time.Second
-	maxQueries  = 1024 // being answered at once; more get SERVFAIL
+	maxQueries  = 2048 // being answered at once, half of them for one network; more get SERVFAIL
 	maxConns    = 1024
 	maxDatagram = 1232 // which no network fragments
 	portTries   = 10   // to find a port that is free for both UDP and TCP
@@ -43,7 +43,7 @@ type Config struct {
 type Server struct {
 	cfg     Config
 	client  atomic.Pointer[bastion.Client]
-	queries chan struct{} // has one element for each
+	queries *fair.Room
 	udp     net.PacketConn
 	tcp     net.Listener
 }
@@ -57,7 +57,7 @@ func Listen(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	cfg.Zone = dns.CanonicalName(cfg.Zone)
-	s := &Server{cfg: cfg, queries: make(chan struct{}, maxQueries)}
+	s := &Server{cfg: cfg, queries: fair.NewRoom(maxQueries)}
 	var err error
 	for range portTries {
 		if s.tcp, err = net.Listen("tcp", cfg.Listen); err != nil {
@@ -87,7 +87,8 @@ func (s *Server) Serve(ctx context.Context) error {
 	life, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var running sync.WaitGroup
-	for _, server := range []*dns.Server{{PacketConn: s.udp, UDPSize: maxDatagram}, {Listener: netutil.LimitListener(s.tcp, maxConns)}} {
+	streams := fair.Listener(s.tcp, fair.NewPool(fair.Fixed(maxConns))) // every caller is a stranger
+	for _, server := range []*dns.Server{{PacketConn: s.udp, UDPSize: maxDatagram}, {Listener: streams}} {
 		server.Handler = dns.HandlerFunc(s.respond)
 		running.Go(func() { fail(server.ActivateAndServe()) })
 	}
@@ -129,7 +130,7 @@ func (s *Server) respond(w dns.ResponseWriter, query *dns.Msg) {
 	case edns != nil && edns.Version() != 0:
 		reply.Rcode = dns.RcodeBadVers
 	default:
-		reply.Rcode = s.answer(query.Question[0], reply)
+		reply.Rcode = s.answer(fair.Address(w.RemoteAddr().String()).Group, query.Question[0], reply)
 	}
 	if edns != nil {
 		size = min(max(int(edns.UDPSize()), size), maxDatagram)
@@ -145,16 +146,14 @@ func (s *Server) respond(w dns.ResponseWriter, query *dns.Msg) {
 }
 
 // answer fills in the reply's records, and returns its code.
-func (s *Server) answer(q dns.Question, reply *dns.Msg) (code int) {
+func (s *Server) answer(network string, q dns.Question, reply *dns.Msg) (code int) {
 	if q.Qclass != dns.ClassINET || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR || !dns.IsSubDomain(s.cfg.Zone, q.Name) {
 		return dns.RcodeRefused
 	}
-	select {
-	case s.queries <- struct{}{}:
-		defer func() { <-s.queries }()
-	default:
+	if !s.queries.Enter(network) {
 		return dns.RcodeServerFailure
 	}
+	defer s.queries.Leave(network)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	labels := dns.SplitDomainName(dns.CanonicalName(q.Name))

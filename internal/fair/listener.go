@@ -1,27 +1,36 @@
 package fair
 
 import (
+	"context"
+	"errors"
+	"math"
 	"net"
-	"net/netip"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
-// Source names the caller at a host:port, for want of anything better. One
-// machine may have a whole /64 of IPv6 addresses.
-func Source(addr string) string {
-	at, _ := netip.ParseAddrPort(addr) // all that are not IP are one caller
-	if ip := at.Addr().Unmap(); !ip.Is6() {
-		return ip.String()
-	}
-	return netip.PrefixFrom(at.Addr(), 64).Masked().String()
-}
+// A stranger is a caller that has not proved who it is. Its connection may last so long, and
+// bring so many bytes: enough for a TLS handshake with a chain of several RSA certificates.
+const (
+	StrangerTime  = 10 * time.Second
+	StrangerBytes = 16 << 10
+)
 
-// Listener shares so many connections among their sources. It closes one that gets no place.
-func Listener(l net.Listener, places int) net.Listener { return listener{l, NewRoom(places)} }
+// ErrTooMuch is what Read returns once a connection has brought all that it may.
+var ErrTooMuch = errors.New("the caller has sent more bytes than it may")
+
+// Listener gives each connection one place in a pool of strangers, in the name of its
+// address, and closes one that gets none or loses it. What it accepts is a *Conn.
+// If listeners share a pool, an address has a share at each, so that to fill one does not close the other.
+func Listener(l net.Listener, strangers *Pool) net.Listener {
+	return listener{l, l.Addr().String(), strangers}
+}
 
 type listener struct {
 	net.Listener
-	room *Room
+	name      string
+	strangers *Pool
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -30,19 +39,101 @@ func (l listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if source := Source(nc.RemoteAddr().String()); l.room.Enter(source) {
-			return &conn{nc, sync.OnceFunc(func() { l.room.Leave(source) })}, nil
+		c := &Conn{Conn: nc}
+		c.Allow(StrangerBytes)
+		c.ctx, c.cancel = context.WithCancel(context.Background())
+		from := Address(nc.RemoteAddr().String())
+		from.Group += " to " + l.name
+		if c.move(l.strangers, from, time.AfterFunc(StrangerTime, c.drop)) {
+			return c, nil
 		}
-		_ = nc.Close()
+		c.drop()
 	}
 }
 
-type conn struct {
+// A Conn is a connection that holds a place in a Pool until it is closed.
+type Conn struct {
 	net.Conn
-	leave func()
+	allowance atomic.Int64 // bytes that may still be read
+	ctx       context.Context
+	cancel    context.CancelFunc
+
+	mu     sync.Mutex
+	place  *Claim
+	expiry *time.Timer // nil once it has been admitted
 }
 
-func (c *conn) Close() error {
-	defer c.leave()
-	return c.Conn.Close()
+// ConnOf returns the Conn that nc is or wraps, or nil. Wrappers have a NetConn method, as tls.Conn does.
+func ConnOf(nc net.Conn) *Conn {
+	for {
+		switch c := nc.(type) {
+		case *Conn:
+			return c
+		case interface{ NetConn() net.Conn }:
+			nc = c.NetConn()
+		default:
+			return nil
+		}
+	}
 }
+
+// NetConn returns the connection that was accepted.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
+
+// Context ends when the connection is closed.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+// Admit gives the connection a place in another pool, in its owner's name, and lifts a
+// stranger's limits. If it gets no place it stays a stranger, and Admit reports false.
+func (c *Conn) Admit(pool *Pool, owner Owner) bool {
+	admitted := c.move(pool, owner, nil)
+	if admitted {
+		c.Allow(math.MaxInt64)
+	}
+	return admitted
+}
+
+// move takes over expiry, whether or not it succeeds.
+func (c *Conn) move(pool *Pool, owner Owner, expiry *time.Timer) bool {
+	place := pool.Take(owner, 1, c.drop)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	moved := place != nil && c.ctx.Err() == nil
+	if moved {
+		c.place, place = place, c.place
+		c.expiry, expiry = expiry, c.expiry
+	}
+	place.Release()
+	if expiry != nil {
+		expiry.Stop()
+	}
+	return moved
+}
+
+// Allow sets how many more bytes may be read.
+func (c *Conn) Allow(bytes int64) { c.allowance.Store(bytes) }
+
+func (c *Conn) Read(p []byte) (int, error) {
+	allowance := c.allowance.Load()
+	if allowance <= 0 {
+		return 0, ErrTooMuch
+	}
+	n, err := c.Conn.Read(p[:min(int64(len(p)), allowance)])
+	c.allowance.Add(int64(-n))
+	return n, err
+}
+
+// Close gives back the connection's place.
+func (c *Conn) Close() error {
+	err := c.Conn.Close()
+	c.cancel()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.place.Release()
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
+	return err
+}
+
+func (c *Conn) drop() { _ = c.Close() } // it fails only if closed already

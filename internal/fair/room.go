@@ -1,4 +1,5 @@
-// Package fair shares out a bounded number of places among callers that may be greedy.
+// Package fair shares out what is bounded among callers that may be greedy: connections
+// and bytes (Pool), time on the CPU (Lane), and calls that cannot be evicted (Room).
 package fair
 
 import "sync"

@@ -10,13 +10,14 @@ import (
 	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/gateway/api"
 	"github.com/tallowmere/bastion/internal/identity"
+	"github.com/tallowmere/bastion/internal/meter"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // How many calls of each kind may be under way. Each holds at most one
 // connection to the proxy. The kinds are counted apart so that neither a crowd
 // of watchers nor a flood of writes can keep out a KeepAlive (L5).
-// Each kind is shared among principals, or among the addresses of strangers.
+// Each kind is shared among principals, or among the networks of strangers.
 const (
 	maxKeepAlives = 4096
 	maxWaiting    = 4096
@@ -59,6 +60,7 @@ func (d *door) limit(next http.Handler) http.HandlerFunc {
 		case api.BastionFramesProcedure:
 			// The request goes on for as long as the stream. The proxy ends a silent one.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // if it fails, the client connects again
+			meter.Of(r.Context()).Expect(pb.MaxFrameParts)
 			serveIn(d.waiting, caller, next, w, r)
 		case api.BastionAcquireProcedure, api.BastionWatchProcedure, api.BastionPollProcedure:
 			serveIn(d.waiting, caller, next, w, r)
@@ -70,7 +72,7 @@ func (d *door) limit(next http.Handler) http.HandlerFunc {
 
 func (d *door) limitStrangers(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		serveIn(d.strangers, fair.Source(r.RemoteAddr), next, w, r)
+		serveIn(d.strangers, fair.Address(r.RemoteAddr).Group, next, w, r)
 	}
 }
 

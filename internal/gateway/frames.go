@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/gateway/api"
+	"github.com/tallowmere/bastion/internal/meter"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/internal/wire"
@@ -35,7 +36,7 @@ func (s service) Frames(ctx context.Context, stream *frames) error {
 	conn := wire.NewConn(nc, wire.ClientLimits)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
-	go passUp(stream, nc)
+	go passUp(stream, nc, meter.Of(ctx))
 
 	for down := (&api.FromServer{Welcome: welcome}); ; {
 		if err := stream.Send(down); err != nil {
@@ -50,12 +51,13 @@ func (s service) Frames(ctx context.Context, stream *frames) error {
 
 // passUp waits for each frame to be taken, so that it is gRPC's flow control
 // that holds back a hasty client, and no queue of ours.
-func passUp(stream *frames, nc net.Conn) {
+func passUp(stream *frames, nc net.Conn, body *meter.Body) {
 	defer nc.Close()
 	for {
 		up, err := stream.Receive()
 		if err != nil || up.Frame == nil || wire.WriteMessage(nc, up.Frame) != nil {
 			return
 		}
+		body.Consumed()
 	}
 }

@@ -48,9 +48,7 @@ type service struct{ Config }
 // Register adds the gateway's routes to a mux. For gRPC its server must speak HTTP/2.
 func Register(mux *http.ServeMux, cfg Config) {
 	path, handler := api.NewBastionHandler(service{cfg},
-		connect.WithReadMaxBytes(maxMessage),
-		connect.WithCodec(strictJSON("json")),
-		connect.WithCodec(strictJSON("json; charset=utf-8")),
+		bounded(maxMessage),
 		connect.WithInterceptors(translator{}, connect.UnaryInterceptorFunc(refuseUnknownFields)),
 	)
 	d := newDoor()
@@ -58,7 +56,7 @@ func Register(mux *http.ServeMux, cfg Config) {
 
 	// These tell nothing of the cell's data, and so need not know who calls.
 	open := func(path string, handler http.Handler) { mux.Handle(path, d.limitStrangers(handler)) }
-	small := connect.WithReadMaxBytes(maxSmallMessage)
+	small := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSmallMessage), uncompressed)
 	reflector := grpcreflect.NewStaticReflector(api.BastionName, grpchealth.HealthV1ServiceName)
 	open(grpchealth.NewHandler(health(cfg.Ready), small))
 	open(grpcreflect.NewHandlerV1(reflector, small))

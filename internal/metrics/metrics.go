@@ -15,15 +15,18 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/relay"
 	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A Server is a proxy or a replica.
 type Server interface {
 	Ready() error
 	ProxyVitals() relay.Vitals
+	Gate() *wire.Gate
 }
 
 // A Source is what a scrape reads. What it cannot learn it leaves out, since a
@@ -38,7 +41,7 @@ type Source struct {
 func Handler(source Source) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), source)
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}) // a compressor holds a megabyte while its reader stalls
 }
 
 // Describe implements prometheus.Collector. It promises nothing, for the set varies.
@@ -52,6 +55,10 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 		gauge(out, "certificate_expiry_timestamp_seconds", "When this process's certificate, or its authority's, expires.", s.Expires().Unix())
 	}
 	out.proxy(s.Server.ProxyVitals())
+	gate := s.Server.Gate()
+	out.budget("strangers", gate.Strangers)
+	out.budget("clients", gate.Clients)
+	out.budget("servers", gate.Servers)
 	if r, ok := s.Server.(*replica.Replica); ok {
 		v := r.Vitals()
 		out.replica(v)
@@ -107,6 +114,15 @@ func (out scrape) proxy(v relay.Vitals) {
 		if code := pb.Code(code); count > 0 || code == pb.Code_OVERLOADED || code == pb.Code_LIMIT || code == pb.Code_PERMISSION {
 			out.counter("proxy_errors_total", "Requests that failed or were refused, here or by the master.", count, "code", strings.ToLower(code.String()))
 		}
+	}
+}
+
+func (out scrape) budget(callers string, b wire.Budget) {
+	for resource, pool := range map[string]*fair.Pool{"connections": b.Connections, "bytes": b.Memory} {
+		usage, labels := pool.Usage(), []string{"callers", callers, "resource", resource}
+		gauge(out, "port_held", "Connections, or bytes of memory, that one kind of caller holds at this process's ports.", usage.Held, labels...)
+		gauge(out, "port_capacity", "How much of that it may hold.", usage.Capacity, labels...)
+		out.counter("port_evictions_total", "Connections that were refused or closed for want of that.", usage.Evicted, labels...)
 	}
 }
 

@@ -27,7 +27,7 @@ func EncodeInto(b []byte, m Message) {
 	}
 }
 
-// DecodeClientFrame counts a frame's requests before it decodes any, since two
+// DecodeClientFrame counts a frame's requests and parts before it decodes any, since two
 // bytes on the wire can be a hundred in memory, and a reply.
 func DecodeClientFrame(b []byte) (*ClientFrame, error) {
 	const requestsField = 1
@@ -44,6 +44,9 @@ func DecodeClientFrame(b []byte) (*ClientFrame, error) {
 		}
 	}
 	f := &ClientFrame{}
+	if err := CheckParts(b, f, MaxFrameParts); err != nil {
+		return nil, err
+	}
 	return f, f.UnmarshalVT(b)
 }
 

@@ -21,7 +21,6 @@ var receiving = &pb.ServerFrame{Receiving: true}
 
 // Welcome implements wire.Service. Any caller may learn the cell's addresses.
 func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
-	maxClients := wire.MaxClients() // a system call, since the limit may change
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, Adrift: p.relay.Adrift()}
@@ -34,8 +33,6 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = errDraining
 	case p.cell == "", w.CellId == 0 && hello.CellId != 0:
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
-	case len(p.clients) >= maxClients:
-		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy is full at %d clients; add another", len(p.clients))
 	}
 	p.relay.Direct(w)
 	return w
@@ -44,6 +41,7 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 // Serve implements wire.Service.
 func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	conn := wire.NewConn(nc, wire.ClientLimits)
+	conn.Charge(p.gate.Clients.Memory, wire.OwnerOf(nc, hello))
 	conn.OnProgress(func() { conn.Send(receiving, true) })
 	var id relay.ClientID
 	p.step(func() {

@@ -40,6 +40,7 @@ type Proxy struct {
 	dialer wire.Dialer // reaches other servers
 	log    *slog.Logger
 	poller *wire.Poller
+	gate   *wire.Gate
 
 	refusals sync.Map // by replica, the text of the last that was logged
 
@@ -83,7 +84,7 @@ func Start(cfg Config) (*Proxy, error) {
 	}
 	p.running.Go(func() { p.discover(cfg.Cell, cfg.Advertise) })
 	p.running.Go(p.watchForOutage)
-	p.running.Go(func() { wire.Serve(p.ctx, wire.Secure(l, cfg.Credentials, cfg.Logger), p) })
+	p.running.Go(func() { wire.Serve(p.ctx, wire.Secure(p.gate.Listener(l), cfg.Credentials, cfg.Logger), p) })
 	return p, nil
 }
 
@@ -93,7 +94,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 		log = slog.Default()
 	}
 	p = &Proxy{
-		addr: addr, creds: creds, dialer: creds.ServerDialer(connectFrom(addr)), log: log,
+		addr: addr, creds: creds, dialer: creds.ServerDialer(connectFrom(addr)), log: log, gate: wire.NewGate(),
 		clients: map[relay.ClientID]*wire.Conn{}, links: map[relay.LinkID]*link{},
 	}
 	if p.poller, err = wire.NewPoller(p.settle); err != nil {
@@ -112,6 +113,9 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 
 // Addr returns the address that clients connect to.
 func (p *Proxy) Addr() string { return p.addr.String() }
+
+// Gate returns what bounds the callers of the whole process. It implements wire.Service.
+func (p *Proxy) Gate() *wire.Gate { return p.gate }
 
 // Dialer reaches the proxy from within this process, for a gateway that has
 // itself found out who its callers are.

@@ -98,7 +98,9 @@ func start(cfg Config) (r *Replica, err error) {
 	r.running.Go(func() { r.repeater.run(r.ctx) })
 	r.running.Go(r.writeLog)
 	r.running.Go(r.writeStore)
-	r.running.Go(func() { wire.Serve(r.ctx, wire.Secure(r.listener, cfg.Credentials, cfg.Logger), service{r}) })
+	r.running.Go(func() {
+		wire.Serve(r.ctx, wire.Secure(r.Gate().Listener(r.listener), cfg.Credentials, cfg.Logger), service{r})
+	})
 	go r.shutDown()
 	return r, nil
 }
@@ -139,6 +141,9 @@ func (r *Replica) Addr() string { return r.listener.Addr().String() }
 
 // Dialer reaches the replica's proxy from within this process.
 func (r *Replica) Dialer() wire.Dialer { return r.proxy.Dialer() }
+
+// Gate returns what bounds the callers of the whole process.
+func (r *Replica) Gate() *wire.Gate { return r.proxy.Gate() }
 
 // Ready returns nil if the replica has caught up and can reach a master.
 func (r *Replica) Ready() error {

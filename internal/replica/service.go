@@ -36,16 +36,22 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	defer done()
 	switch hello.Role {
 	case pb.Hello_PROXY:
-		s.serveProxy(wire.NewConn(nc, wire.ServerLimits))
+		s.serveProxy(s.serverConn(nc, hello))
 	case pb.Hello_TUNNEL:
 		s.serveTunnel(nc, hello.TunnelTo)
 	case pb.Hello_PEER:
-		s.servePeer(wire.NewConn(nc, wire.ServerLimits), hello.Replica)
+		s.servePeer(s.serverConn(nc, hello), hello.Replica)
 	case pb.Hello_ADMIN:
 		s.serveAdmin(nc, hello.Principal)
 	case pb.Hello_SNAPSHOT:
 		s.receiveSnapshot(nc, hello.Replica)
 	}
+}
+
+func (s service) serverConn(nc net.Conn, hello *pb.Hello) *wire.Conn {
+	conn := wire.NewConn(nc, wire.ServerLimits)
+	conn.Charge(s.Gate().Servers.Memory, wire.OwnerOf(nc, hello))
+	return conn
 }
 
 func (r *Replica) serveProxy(conn *wire.Conn) {
@@ -62,7 +68,7 @@ func (r *Replica) serveProxy(conn *wire.Conn) {
 	})
 	for {
 		up := &pb.Uplink{}
-		if conn.Receive(up) != nil || !r.postUplink(link, up) {
+		if conn.Receive(pb.CheckedUplink{Uplink: up}) != nil || !r.postUplink(link, up) {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -9,21 +10,33 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/fair"
 )
 
 func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first, then := make(lane, 1), make(lane, 1)
+		first, then := fair.NewLane(1), fair.NewLane(1)
+		occupants := func(lane *fair.Lane) int {
+			ended, end := context.WithCancel(t.Context())
+			end()
+			leave := lane.Enter(ended, fair.Owner{})
+			if leave == nil {
+				return 1
+			}
+			leave()
+			return 0
+		}
 		want := func(when string, inFirst, inThen int) {
 			t.Helper()
-			if synctest.Wait(); len(first) != inFirst || len(then) != inThen {
-				t.Fatalf("%s, the lanes have %d and %d", when, len(first), len(then))
+			if synctest.Wait(); occupants(first) != inFirst || occupants(then) != inThen {
+				t.Fatalf("%s, the lanes have %d and %d", when, occupants(first), occupants(then))
 			}
 		}
 		near, far := net.Pipe()
-		conn := &pacedConn{Conn: near}
+		conn, second := &pacedConn{Conn: near, ctx: t.Context()}, &pacedConn{Conn: far, ctx: t.Context()}
 		conn.begin(first, then)
-		if err := new(pacedConn).begin(first, then); !errors.Is(err, errBusy) {
+		if err := second.begin(first, then); !errors.Is(err, errBusy) {
 			t.Fatalf("a second in a lane for one: %v", err)
 		}
 		go conn.Read(make([]byte, 1))

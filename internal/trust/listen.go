@@ -17,8 +17,6 @@ import (
 
 const (
 	handshakeTimeout = 5 * time.Second
-	// maxHandshakes bounds the descriptors that strangers hold.
-	maxHandshakes = 4096
 	// serverProtocol is offered by callers that are not clients. Anybody may say
 	// it: it only keeps a replica's links out of the queue of a crowd of clients.
 	serverProtocol = "bastion-server"
@@ -41,7 +39,7 @@ type listener struct {
 	port     Port
 	refusals *Refusals
 
-	newcomers, begun, servers lane
+	newcomers, begun, servers *fair.Lane
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -55,7 +53,8 @@ type listener struct {
 }
 
 // Listener returns l if c is nil. Otherwise what it accepts is a *tls.Conn
-// whose caller has been verified, and which Watch reviews.
+// whose caller has been verified, and which Watch reviews. It is for l to bound
+// how many callers there are and how much they send, as a fair.Listener does.
 func (c *Credentials) Listener(l net.Listener, port Port) net.Listener {
 	if c == nil {
 		return l
@@ -85,7 +84,6 @@ func (l *listener) Close() error {
 func (l *listener) accept() {
 	defer l.stop()
 	outer := &tls.Config{GetConfigForClient: l.awaitTurn}
-	places := fair.NewRoom(maxHandshakes)
 	for {
 		nc, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -95,14 +93,7 @@ func (l *listener) accept() {
 			time.Sleep(20 * time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
-		source := fair.Source(nc.RemoteAddr().String())
-		if !places.Enter(source) {
-			l.refusals.Log("from", nc.RemoteAddr().String(), "error", errBusy)
-			_ = nc.Close()
-			continue
-		}
 		l.running.Go(func() {
-			defer places.Leave(source)
 			if !l.shake(nc, outer) {
 				_ = nc.Close()
 			}
@@ -115,7 +106,9 @@ func (l *listener) shake(nc net.Conn, cfg *tls.Config) bool {
 	// Read before the handshake: if the ticket secret is replaced meanwhile, the
 	// connection must count as resumed under the old one.
 	b, _ := l.creds.current()
-	paced := &pacedConn{Conn: nc}
+	ctx, cancel := context.WithTimeout(lifeOf(nc), handshakeTimeout)
+	defer cancel()
+	paced := &pacedConn{Conn: nc, ctx: ctx}
 	conn := tls.Server(paced, cfg)
 	stop := context.AfterFunc(l.ctx, func() { _ = nc.Close() })
 	defer stop()
@@ -139,6 +132,14 @@ func (l *listener) shake(nc net.Conn, cfg *tls.Config) bool {
 	case <-l.ctx.Done():
 		return false
 	}
+}
+
+// lifeOf returns a context that ends if a stranger's connection loses its place.
+func lifeOf(nc net.Conn) context.Context {
+	if c := fair.ConnOf(nc); c != nil {
+		return c.Context()
+	}
+	return context.Background()
 }
 
 // refuse logs a failed handshake, unless the caller merely went away, as a port's prober does.

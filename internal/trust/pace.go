@@ -4,13 +4,17 @@ package trust
 // millisecond of arithmetic. Go runs goroutines in turn, so if all were let
 // loose a KeepAlive would wait behind them (L5). Instead only a few compute at
 // a time. One that waits for its caller has no place among those few, so a
-// caller who stalls keeps nobody out.
+// caller who stalls keeps nobody out. A stranger can make its own handshake a
+// hundred times dearer than an honest one, so addresses share time, not turns.
 
 import (
+	"context"
 	"errors"
 	"net"
 	"runtime"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/fair"
 )
 
 // maxWait is under the second after which a client tries another address.
@@ -19,17 +23,17 @@ const maxWait = 700 * time.Millisecond
 
 var errBusy = errors.New("too many handshakes are waiting")
 
-// A lane has a token for each handshake that is computing in it.
-type lane chan struct{}
-
 // newLane has room for a quarter of the threads. A crowd takes two lanes.
-func newLane() lane { return make(lane, max(1, runtime.GOMAXPROCS(0)/4)) }
+func newLane() *fair.Lane { return fair.NewLane(max(1, runtime.GOMAXPROCS(0)/4)) }
 
 // A pacedConn holds a place in a lane from the end of one read to the start of
 // the next. Outside begin and end it is a plain connection.
 type pacedConn struct {
 	net.Conn
-	in, then lane
+	ctx   context.Context // ends when the handshake is given up; nil after end
+	from  fair.Owner
+	then  *fair.Lane // for the steps after the first
+	leave func()     // nil unless it is in a lane
 }
 
 // NetConn gives package wire the socket.
@@ -37,34 +41,38 @@ func (c *pacedConn) NetConn() net.Conn { return c.Conn }
 
 // begin waits for a place in first. Later steps take one in then, so that a
 // handshake that has been paid for does not queue behind new ones.
-func (c *pacedConn) begin(first, then lane) error {
-	select {
-	case first <- struct{}{}:
-		c.in, c.then = first, then
-		return nil
-	case <-time.After(maxWait):
+func (c *pacedConn) begin(first, then *fair.Lane) error {
+	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
+	defer cancel()
+	c.from = fair.Address(c.RemoteAddr().String())
+	c.leave = first.Enter(ctx, c.from)
+	if c.leave == nil {
 		return errBusy
 	}
+	c.then = then
+	return nil
 }
 
 func (c *pacedConn) Read(p []byte) (int, error) {
-	c.leave()
+	c.leaveLane()
 	n, err := c.Conn.Read(p)
 	if c.then != nil && n > 0 {
-		c.then <- struct{}{}
-		c.in = c.then
+		c.leave = c.then.Enter(c.ctx, c.from)
+		if c.leave == nil {
+			return 0, errBusy
+		}
 	}
 	return n, err
 }
 
-func (c *pacedConn) leave() {
-	if c.in != nil {
-		<-c.in
-		c.in = nil
+func (c *pacedConn) leaveLane() {
+	if c.leave != nil {
+		c.leave()
+		c.leave = nil
 	}
 }
 
 func (c *pacedConn) end() {
-	c.leave()
-	c.then = nil
+	c.leaveLane()
+	c.ctx, c.from, c.then = nil, fair.Owner{}, nil
 }

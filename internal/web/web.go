@@ -15,8 +15,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/gateway"
+	"github.com/tallowmere/bastion/internal/meter"
 	"github.com/tallowmere/bastion/internal/metrics"
 	"github.com/tallowmere/bastion/internal/sessionpool"
 	"github.com/tallowmere/bastion/internal/trust"
@@ -40,8 +40,6 @@ type Config struct {
 const (
 	// drainTime is how long requests in flight may delay a stop.
 	drainTime = time.Second
-	// maxConns leaves descriptors for the process's real work.
-	maxConns = 4096
 )
 
 // Serve answers on ln until ctx ends, and then returns nil.
@@ -58,7 +56,8 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		ErrorLog:          log.New(complaints{trust.NewRefusals(cfg.Logger)}, "", 0),
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(secure(fair.Listener(wire.Frugal(ln), maxConns), cfg)) }()
+	gate := cfg.Server.Gate()
+	go func() { failed <- meter.Serve(srv, secure(gate.Listener(ln), cfg), gate) }()
 	var err error
 	select {
 	case err = <-failed:

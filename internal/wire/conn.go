@@ -20,6 +20,7 @@ import (
 const (
 	headerLen  = 4
 	writeBytes = 256 << 10 // gathered into one write, at most one frame over
+	idleQueue  = 128       // frames that an empty queue may keep room for
 )
 
 // ErrBacklog is why a connection is closed when the other end does not read.
@@ -55,6 +56,7 @@ type Conn struct {
 	mu           sync.Mutex
 	urgent, bulk []frame
 	queued       int // bytes in both
+	meter        meter
 	writing      bool
 	err          error // why it was closed
 	writer       sync.WaitGroup
@@ -114,6 +116,7 @@ func (c *Conn) enqueue(m pb.Message, urgent bool) (first bool) {
 	}
 	*queue = append(*queue, f)
 	c.queued += f.cost()
+	c.meter.update(c.queued)
 	if first = !c.writing; first {
 		c.writing = true
 		c.writer.Add(1)
@@ -126,15 +129,13 @@ func (f frame) cost() int { return f.size + 512 }
 
 // write sends the queue, for as long as that takes.
 func (c *Conn) write() {
-	buf := buffers.Get().(*[]byte)
-	defer buffers.Put(buf)
-	for {
+	for more := true; more; {
 		if c.socket != nil {
 			c.check(c.socket.drain())
 		}
-		if !c.writeSome(buf) {
-			return
-		}
+		buf := buffers.Get().(*[]byte) // not held while we wait for a caller that does not read
+		more = c.writeSome(buf)
+		buffers.Put(buf)
 	}
 }
 
@@ -170,7 +171,12 @@ func (c *Conn) take(buf *[]byte) bool {
 		}
 		frames = append(frames, (*queue)[:n]...)
 		*queue = slices.Delete(*queue, 0, n)
+		if len(*queue) == 0 && cap(*queue) > idleQueue {
+			*queue = nil
+		}
 	}
+	c.meter.outgoing = writeBytes - room
+	c.meter.update(c.queued)
 	if len(frames) == 0 {
 		c.writing = false
 		c.writer.Done()
@@ -196,7 +202,7 @@ func (c *Conn) Receive(m Decoder) error {
 	if c.in == nil {
 		c.in = bufio.NewReaderSize(c.reader(), c.limits.Buffer)
 	}
-	if err := readFrame(c.in, m, c.limits.Frame); err != nil {
+	if err := c.readFrame(m); err != nil {
 		return c.cause(err)
 	}
 	c.progress.frameEnded()
@@ -228,22 +234,36 @@ func (c *Conn) ReceiveWithin(silence time.Duration, m Decoder) error {
 // ErrMalformed is what Receive's error wraps if the other end sent garbage.
 var ErrMalformed = errors.New("malformed frame")
 
-func readFrame(r io.Reader, m Decoder, limit int) error {
-	var header [headerLen]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return err
-	}
-	size, err := frameSize(header[:], limit)
+func (c *Conn) readFrame(m Decoder) error {
+	size, err := readHeader(c.in, c.limits.Frame)
 	if err != nil {
 		return err
+	}
+	if size >= meterUnit {
+		c.expect(size)
+		defer c.expect(0)
 	}
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	*buf = slices.Grow((*buf)[:0], size)[:size]
-	if _, err := io.ReadFull(r, *buf); err != nil {
+	return readBody(c.in, m, *buf)
+}
+
+// readHeader returns the size of the next frame.
+func readHeader(r io.Reader, limit int) (int, error) {
+	var header [headerLen]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, err
+	}
+	return frameSize(header[:], limit)
+}
+
+// readBody fills buf, and decodes it.
+func readBody(r io.Reader, m Decoder, buf []byte) error {
+	if _, err := io.ReadFull(r, buf); err != nil {
 		return err
 	}
-	if err := m.UnmarshalVT(*buf); err != nil {
+	if err := m.UnmarshalVT(buf); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil
@@ -273,6 +293,7 @@ func (c *Conn) CloseAfter(m pb.Message) {
 	c.mu.Unlock()
 	c.writer.Wait()
 	_ = c.nc.Close()
+	c.meter.claim.Release()
 }
 
 func (c *Conn) fail(err error) {
@@ -281,4 +302,5 @@ func (c *Conn) fail(err error) {
 		_ = c.nc.Close() // we have the first error, which matters more
 	}
 	c.urgent, c.bulk, c.queued = nil, nil, 0
+	c.meter.claim.Release()
 }

@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
+	"io"
 	"net"
 	"testing"
 
@@ -54,6 +56,10 @@ func TestOversizedFrameIsRefusedUnread(t *testing.T) {
 	if err := readFrame(bytes.NewReader([]byte{0xff, 0xff, 0xff, 0xff}), &pb.Answer{}, 1<<20); !errors.Is(err, ErrMalformed) {
 		t.Fatalf("got %v, want %v", err, ErrMalformed)
 	}
+}
+
+func readFrame(r io.Reader, m Decoder, limit int) error {
+	return (&Conn{in: bufio.NewReader(r), limits: Limits{Frame: limit}}).readFrame(m)
 }
 
 // Whatever is accepted can be passed on, and reads back the same.

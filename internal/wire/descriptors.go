@@ -1,27 +1,18 @@
 package wire
 
-// All of a process's ports draw on one supply of descriptors, and a replica
-// that cannot open a file stops. So the last of them are kept from callers.
-// Nothing need be counted for that: the kernel gives out the lowest number that
-// is free, so a connection's own descriptor says how many are in use.
+// All of a process's ports draw on one supply of descriptors, and a replica that
+// cannot open a file stops. So a reserve is kept from clients. A Gate gives a
+// quarter of it to servers and an eighth to strangers, and the rest is for files
+// and the calls that we make.
 //
-//	| clients | or HTTP | any caller | files, and calls that we make |
-//	          └──────────────────── the reserve ─────────────────────┘
+// Those we do not count. In case they are many, no caller is given a descriptor in
+// the last quarter of the reserve: the kernel gives out the lowest number that is
+// free, so a connection's own descriptor says how many are in use.
 
 import (
 	"net"
 	"syscall"
-
-	"github.com/tallowmere/bastion/internal/pb"
 )
-
-// How much of the reserve, in quarters, each kind of caller must leave.
-const (
-	leftByUsers  = 3 // clients, and callers of the HTTP port
-	leftByAnyone = 2 // servers, operators, and those who have yet to say
-)
-
-var errNoDescriptors = pb.Errorf(pb.Code_OVERLOADED, "this server is short of descriptors; use another")
 
 func descriptors() (limit, reserve int) {
 	var rlimit syscall.Rlimit
@@ -32,39 +23,33 @@ func descriptors() (limit, reserve int) {
 	return limit, min(limit/4, 1000)
 }
 
-// MaxClients returns how many clients this process can hold, if it has no other callers.
+// MaxClients returns how many connections of clients this process can hold.
 func MaxClients() int {
 	limit, reserve := descriptors()
 	return limit - reserve
 }
 
-// leaves reports whether a connection's descriptor, if it has one, is below so many quarters of the reserve.
-func leaves(nc net.Conn, quarters int) bool {
-	socket, ok := innermost(nc).(syscall.Conn)
+// leavesEnough reports whether a connection's descriptor, if it has one, is below the last quarter of the reserve.
+func leavesEnough(nc net.Conn) bool {
+	socket, ok := nc.(syscall.Conn)
 	if !ok {
 		return true
 	}
 	limit, reserve := descriptors()
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		err = raw.Control(func(fd uintptr) { ok = int(fd) < limit-reserve*quarters/4 })
+		err = raw.Control(func(fd uintptr) { ok = int(fd) < limit-reserve/4 })
 	}
 	return ok && err == nil
 }
 
-// Frugal keeps the HTTP port to the descriptors that clients may have.
-func Frugal(l net.Listener) net.Listener { return frugalListener{l, leftByUsers} }
-
-// A frugalListener closes a connection that does not leave its quarters.
-type frugalListener struct {
-	net.Listener
-	quarters int
-}
+// A frugalListener closes a connection that does not leave enough descriptors.
+type frugalListener struct{ net.Listener }
 
 func (l frugalListener) Accept() (net.Conn, error) {
 	for {
 		nc, err := l.Listener.Accept()
-		if err != nil || leaves(nc, l.quarters) {
+		if err != nil || leavesEnough(nc) {
 			return nc, err
 		}
 		_ = nc.Close()

@@ -65,8 +65,8 @@ func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.C
 	return nc, welcome, nil
 }
 
-// greet hears a caller's hello, and answers with what decide makes of it.
-func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
+// greet hears a caller's hello, and answers with what the service makes of it.
+func greet(nc net.Conn, s Service) (*pb.Hello, error) {
 	if err := nc.SetDeadline(time.Now().Add(helloTimeout)); err != nil {
 		return nil, err
 	}
@@ -79,18 +79,24 @@ func greet(nc net.Conn, decide func(*pb.Hello) *pb.Welcome) (*pb.Hello, error) {
 	default:
 		identify(nc, hello)
 		if welcome.Error = agreeVersion(hello); welcome.Error == nil {
-			welcome = decide(hello)
+			welcome = s.Welcome(hello)
 			welcome.Version = hello.Version
 		}
-		if welcome.Error == nil && hello.Role == pb.Hello_CLIENT && !leaves(nc, leftByUsers) {
-			welcome.Error = errNoDescriptors
+		if welcome.Error == nil {
+			welcome.Error = s.Gate().Admit(nc, hello)
 		}
 	}
 	return hello, errors.Join(WriteMessage(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
 }
 
 // ReadMessage reads one small message, and nothing beyond it.
-func ReadMessage(nc net.Conn, m pb.Message) error { return readFrame(nc, m, maxGreeting) }
+func ReadMessage(nc net.Conn, m pb.Message) error {
+	size, err := readHeader(nc, maxGreeting)
+	if err != nil {
+		return err
+	}
+	return readBody(nc, m, make([]byte, size)) // a caller that stalls must not hold a large pooled buffer
+}
 
 // WriteMessage writes one message, and waits for that.
 func WriteMessage(nc net.Conn, m pb.Message) error {

@@ -12,25 +12,19 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// Listen takes a TCP port.
+// Listen takes a TCP port. Pass it to Gate.Listener.
 func Listen(addr string) (net.Listener, error) {
 	l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("%w; stop what holds that address, or choose another", err)
 	}
-	return bareListener{frugalListener{l, leftByAnyone}}, nil
-}
-
-// A bareListener marks its connections before TLS can wrap them.
-type bareListener struct{ net.Listener }
-
-func (l bareListener) Accept() (net.Conn, error) {
-	nc, err := l.Listener.Accept()
-	return Bare(nc), err
+	return l, nil
 }
 
 // A Service is what answers on a port.
 type Service interface {
+	// Gate returns what bounds its callers.
+	Gate() *Gate
 	// Welcome answers a hello, and refuses it by setting Error.
 	Welcome(*pb.Hello) *pb.Welcome
 	// Serve uses a connection that was welcomed until it fails, and then calls
@@ -65,7 +59,7 @@ func serve(ctx context.Context, nc net.Conn, s Service, served func()) {
 		_ = nc.Close()
 		served()
 	}
-	if hello, err := greet(nc, s.Welcome); err == nil {
+	if hello, err := greet(nc, s); err == nil {
 		s.Serve(nc, hello, done)
 	} else {
 		done()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/fair"
 )
 
 const (
@@ -33,6 +34,9 @@ type loop struct {
 	gate    *os.File
 	settle  func()
 	stopped chan struct{}
+	// Clients that have much to say are read in this lane. That bounds the memory of
+	// the frames being decoded, and shares the time for it among principals.
+	lane *fair.Lane
 
 	mu    sync.Mutex
 	byFD  map[int32]*polled
@@ -52,6 +56,7 @@ func newLoop(settle func()) (*loop, error) {
 		return nil, errors.Join(err, unix.Close(set))
 	}
 	l := &loop{set: set, gate: os.NewFile(uintptr(gate), "epoll"), settle: settle, stopped: make(chan struct{}), byFD: map[int32]*polled{}}
+	l.lane = fair.NewLane(max(2, runtime.GOMAXPROCS(0)/2))
 	go l.run()
 	return l, nil
 }

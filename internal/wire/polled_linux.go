@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -36,9 +37,10 @@ type polled struct {
 	watch   *time.Timer  // for that
 	quiet   atomic.Int32 // times that it has fired since the last bytes came
 
-	aside   sync.WaitGroup // the goroutine that reads while the loop does not
-	room    chan struct{}  // the kernel may take more
-	ended   chan struct{}
+	aside   sync.WaitGroup  // the goroutine that reads while the loop does not
+	room    chan struct{}   // the kernel may take more
+	ctx     context.Context // done once it has ended
+	cancel  context.CancelFunc
 	onEnded func(error)
 	once    sync.Once
 	err     error // why, once it has ended
@@ -47,14 +49,17 @@ type polled struct {
 	frames    splitter // its take is nil once it has ended
 	allowance int      // bytes that this visit may still read
 	more      bool     // the last read may have left some
+	charged   int      // for frames.partial
+	swallowed int      // bytes read from the socket since any came out of what wraps it
 }
 
 // adopt is Poller.Adopt.
 func (l *loop) adopt(c *Conn, silence time.Duration, take func([]byte) error, ended func(error)) {
 	p := &polled{
 		loop: l, conn: c, frames: splitter{limit: c.limits.Frame, take: take}, silence: silence,
-		room: make(chan struct{}, 1), ended: make(chan struct{}), onEnded: ended,
+		room: make(chan struct{}, 1), onEnded: ended,
 	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.watch = time.AfterFunc(time.Hour, p.countSilence)
 	if err := p.takeOver(); err != nil {
 		p.end(err)
@@ -84,7 +89,7 @@ func (p *polled) takeOver() (err error) {
 func (p *polled) countSilence() {
 	const steps = 4
 	select {
-	case <-p.ended:
+	case <-p.ctx.Done():
 	default:
 		if p.quiet.Add(1) > steps {
 			p.end(os.ErrDeadlineExceeded)
@@ -99,7 +104,7 @@ func (p *polled) end(err error) {
 		p.err = err
 		p.loop.remove(p)
 		p.watch.Stop()
-		close(p.ended)
+		p.cancel()
 		go p.finish() // our caller may hold any lock
 	})
 }
@@ -107,7 +112,7 @@ func (p *polled) end(err error) {
 // finish tells the connection's owner, once no frame is being taken or will be.
 func (p *polled) finish() {
 	p.reading.Lock()
-	p.frames.take = nil
+	p.frames.take, p.frames.partial = nil, nil
 	p.reading.Unlock()
 	p.aside.Wait()
 	p.onEnded(p.conn.cause(p.err))
@@ -144,19 +149,33 @@ func (p *polled) glance(scratch []byte) {
 
 // catchUp reads a socket that was set aside until it is dry, and gives it back.
 func (p *polled) catchUp() {
-	scratch := scratches.Get().(*[scratchBytes]byte)
-	defer scratches.Put(scratch)
 	for more := true; more; p.loop.settle() {
+		leave := p.loop.lane.Enter(p.ctx, p.conn.meter.owner)
+		if leave == nil {
+			return
+		}
+		scratch := scratches.Get().(*[scratchBytes]byte)
 		p.reading.Lock()
 		more = p.pump(scratch[:], visitBytes, math.MaxInt)
 		p.reading.Unlock()
+		scratches.Put(scratch)
+		leave()
 	}
 	p.loop.rewatch(p, unix.EPOLLIN, 0)
+}
+
+// charge accounts for the frames that have yet to be taken. It is used under p.reading.
+func (p *polled) charge() {
+	if held := cap(p.frames.partial) / meterUnit * meterUnit; held != p.charged {
+		p.charged = held
+		p.conn.expect(held)
+	}
 }
 
 // pump takes the frames that have arrived, through whatever wraps the socket,
 // and reports whether it stopped at either limit. It is used under p.reading.
 func (p *polled) pump(scratch []byte, bytes, frames int) (more bool) {
+	defer p.charge()
 	for p.allowance, p.frames.quota = bytes, frames; p.frames.take != nil; {
 		if p.frames.quota == 0 {
 			return true
@@ -164,6 +183,7 @@ func (p *polled) pump(scratch []byte, bytes, frames int) (more bool) {
 		n, err := p.conn.nc.Read(scratch)
 		if n > 0 {
 			p.quiet.Store(0)
+			p.swallowed = 0
 		}
 		err = cmp.Or(p.frames.feed(scratch[:n]), err) // even with nothing new, for what a glance left
 		if n > 0 && len(p.frames.partial) == 0 {
@@ -184,15 +204,21 @@ func (p *polled) pump(scratch []byte, bytes, frames int) (more bool) {
 // itself temporary, a tls.Conn that meets it can be read again later.
 var errDry error = unix.EAGAIN
 
+var errSwallowed = errors.New("the other end sends TLS records that hold no data")
+
 func (p *polled) read(buf []byte) (int, error) {
 	if p.allowance <= 0 {
 		return 0, errDry
+	}
+	if p.swallowed > MaxSwallowed {
+		return 0, errSwallowed
 	}
 	buf = buf[:min(len(buf), p.allowance)]
 	s := p.conn.socket
 	s.mu.Lock()
 	n, err := quickly(unix.SYS_READ, p.fd, buf)
 	s.mu.Unlock()
+	p.swallowed += n
 	if p.allowance, p.more = p.allowance-n, n == len(buf); !p.more {
 		p.allowance = 0 // that was all: spare the call that would say so
 	}
@@ -216,7 +242,7 @@ func (p *polled) awaitRoom() error {
 	select {
 	case <-p.room:
 		return nil
-	case <-p.ended:
+	case <-p.ctx.Done():
 		return p.err
 	}
 }

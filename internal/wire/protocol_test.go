@@ -9,6 +9,19 @@ import (
 	"github.com/tallowmere/bastion/internal/version"
 )
 
+// A welcomer welcomes anybody, and notes that it did.
+type welcomer struct {
+	Service
+	seen *bool
+}
+
+func (welcomer) Gate() *Gate { return NewGate() }
+
+func (w welcomer) Welcome(*pb.Hello) *pb.Welcome {
+	*w.seen = true
+	return &pb.Welcome{}
+}
+
 // greeting returns the answer to a hello, and whether the service got to see it.
 func greeting(t *testing.T, hello *pb.Hello) (welcome *pb.Welcome, seen bool) {
 	near, far := net.Pipe()
@@ -16,10 +29,7 @@ func greeting(t *testing.T, hello *pb.Hello) (welcome *pb.Welcome, seen bool) {
 	greeted := make(chan struct{})
 	go func() {
 		defer close(greeted)
-		_, _ = greet(far, func(*pb.Hello) *pb.Welcome {
-			seen = true
-			return &pb.Welcome{}
-		})
+		_, _ = greet(far, welcomer{seen: &seen})
 	}()
 	welcome = &pb.Welcome{}
 	if err := WriteMessage(near, hello); err != nil {

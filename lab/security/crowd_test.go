@@ -115,10 +115,15 @@ func init() {
 }
 
 // memory returns a server's live heap and its stacks, in KiB, after a collection.
-func memory(b *testing.B, server devcell.Process) (heap, stacks float64) {
-	_, profile := holder("admin").request(b, server, "GET", "/debug/pprof/heap?gc=1&debug=1", "")
-	figure := func(name string) float64 {
+func memory(t testing.TB, server devcell.Process) (heap, stacks float64) {
+	figure := memStats(t, server)
+	return figure("HeapAlloc"), figure("Stack")
+}
+
+// memStats collects a server's garbage, and returns a function that gives the figures of its runtime.MemStats, in KiB.
+func memStats(t testing.TB, server devcell.Process) func(name string) float64 {
+	_, profile := holder("admin").request(t, server, "GET", "/debug/pprof/heap?gc=1&debug=1", "")
+	return func(name string) float64 {
 		return must(strconv.ParseFloat(regexp.MustCompile("# " + name + ` = (\d+)`).FindStringSubmatch(profile)[1], 64)) / 1024
 	}
-	return figure("HeapAlloc"), figure("Stack")
 }

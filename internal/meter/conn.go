@@ -1,0 +1,124 @@
+// Package meter charges the callers of an HTTP port for the memory that is held for them (P11).
+//
+// Each connection has one claim on its kind of caller's pool of memory (wire.Gate), and is
+// closed if that is evicted. The claim covers the connection's own buffers, each request,
+// the bytes of a request's body from when they are read, and those of a response while
+// they are being written.
+//
+// Package http keeps some HTTP/2 streams that it never shows to a handler: those that it
+// answers by itself, and those that wait for their turn. So a stream is charged when its
+// first frame is read. To see the frames this package stands between TLS and package http.
+package meter
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log"
+	"net"
+	"net/http"
+
+	"github.com/tallowmere/bastion/internal/fair"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+const (
+	maxHeaderBytes = 16 << 10  // of one request, once decompressed
+	maxFrameBytes  = 16 << 10  // of HTTP/2; the least that it allows
+	receiveWindow  = 128 << 10 // bytes of bodies that a connection may send ahead of its handlers
+
+	// What is charged for a connection, and for a request with its headers and goroutines.
+	connBytes    = receiveWindow + 64<<10
+	requestBytes = maxHeaderBytes + 32<<10
+)
+
+// Serve is srv.Serve, for a listener that wraps one from gate.Listener, in TLS or not.
+// The server must speak HTTP/2 in the clear, and have an HTTP2 configuration.
+func Serve(srv *http.Server, l net.Listener, gate *wire.Gate) error {
+	srv.MaxHeaderBytes = maxHeaderBytes
+	srv.HTTP2.MaxReadFrameSize = maxFrameBytes
+	srv.HTTP2.MaxReceiveBufferPerConnection = receiveWindow
+	srv.HTTP2.MaxReceiveBufferPerStream = receiveWindow
+	srv.ConnContext = func(ctx context.Context, nc net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, nc)
+	}
+	srv.Handler = handler{srv.Handler}
+	return srv.Serve(listener{l, gate, cmp.Or(srv.ErrorLog, log.Default())})
+}
+
+type connKey struct{}
+
+var errNoPreface = errors.New("the caller chose HTTP/2 in its TLS handshake, and then sent something else")
+
+type listener struct {
+	net.Listener
+	gate *wire.Gate
+	log  *log.Logger
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	for {
+		nc, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &conn{Conn: nc, raw: fair.ConnOf(nc), log: l.log}
+		if c.admit(l.gate) {
+			return c, nil
+		}
+		c.drop()
+	}
+}
+
+// A conn is a caller's connection, outside TLS.
+type conn struct {
+	net.Conn
+	raw      *fair.Conn
+	log      *log.Logger
+	tls      *tls.ConnectionState // nil in the clear
+	stranger bool                 // it has shown no certificate
+	memory   *fair.Claim
+	streams  streamCounter
+}
+
+// admit reports whether there is room for the connection.
+func (c *conn) admit(gate *wire.Gate) bool {
+	hello := &pb.Hello{Principal: wire.Anonymous}
+	if secured, ok := c.Conn.(*tls.Conn); ok {
+		c.tls = new(secured.ConnectionState())
+		c.stranger = len(c.tls.VerifiedChains) == 0
+	}
+	if c.stranger {
+		c.memory = gate.Strangers.Memory.Take(fair.Address(c.RemoteAddr().String()), connBytes, c.drop)
+	} else {
+		if c.tls != nil {
+			hello.Principal = trust.PeerOf(c.Conn)
+		}
+		if gate.Admit(c.Conn, hello) != nil {
+			return false
+		}
+		c.memory = gate.Clients.Memory.Take(wire.OwnerOf(c.Conn, hello), connBytes, c.drop)
+	}
+	context.AfterFunc(c.raw.Context(), c.memory.Release)
+	return c.memory != nil
+}
+
+// drop closes the connection without the farewell of TLS, which could block.
+func (c *conn) drop() { _ = c.raw.Close() }
+
+func (c *conn) Read(p []byte) (int, error) {
+	if !c.stranger {
+		c.raw.Allow(wire.MaxSwallowed)
+	}
+	n, err := c.Conn.Read(p)
+	c.memory.Add(requestBytes * c.streams.feed(p[:n]))
+	if c.streams.http1 && c.tls != nil && c.tls.NegotiatedProtocol == "h2" {
+		c.log.Printf("%v: %v", c.RemoteAddr(), errNoPreface)
+		c.drop()
+		return 0, errNoPreface
+	}
+	return n, err
+}
