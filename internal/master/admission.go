@@ -89,7 +89,7 @@ func (m *Master) admit(sess *state.Session, ch *change) (touches []string, again
 		return nil, errOverloaded // when it asks again it will have expired
 	}
 	ch.principal, ch.size = sess.Principal(), weigh(c)
-	if m.space.holdsBack(sess, c.Change) {
+	if m.space.holdsBack(m.now, sess, c.Change) {
 		m.logbook.HeldWrites++
 		return nil, errDisksBehind
 	}

@@ -5,14 +5,25 @@ package master
 // that is compacted. If the replicas fell behind with either, their logs would reach their
 // bound and take no more entries, and the master would lose its lease. So the master accepts
 // only as many writes as a majority have said that they have room for (B2).
+//
+// Deletions, locks and the small changes of elections go on when there is no room. They take
+// the last part of the log, so they are then held to a rate that it can bear for a while.
 
 import (
+	"maps"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
 
-// largeWrite is the size above which a write may use only the first half of an allowance.
-const largeWrite = 8 << 10
+const (
+	// largeWrite is the size above which a write may use only the first half of an allowance.
+	largeWrite = 8 << 10
+	// trickleBytes is the rate of a trickle, a second. A quarter of it takes the largest change.
+	trickleBytes = 8 << 20
+)
 
 var (
 	errDisksBehind = pb.Errorf(pb.Code_OVERLOADED, "the replicas' disks are catching up with earlier writes; try again")
@@ -34,23 +45,65 @@ type space struct {
 
 	allowance int // bytes of changes that may be accepted until the next Space
 	spent     int // of that; it starts with the changes that are still on their way
+
+	// With no room, the changes that free something or set a quota have a trickle to themselves.
+	repairs, others trickle
 }
 
 // SetSpace tells the master how much room there is. Call it after each audit.
 func (m *Master) SetSpace(s Space) {
 	// The followers' figures are one audit old, so the last allowance may have been spent since.
-	m.space = space{Space: s, allowance: s.Writable / 2, spent: m.pools.changes.Used()}
+	m.space.Space, m.space.allowance, m.space.spent = s, s.Writable/2, m.pools.changes.Used()
+	m.space.repairs.forget(m.now)
+	m.space.others.forget(m.now)
+	m.space.cap = nil
 	if s.Cap != (state.Footprint{}) {
 		m.space.cap = &pb.Footprint{Disk: uint64(s.Cap.Disk), Memory: uint64(s.Cap.Memory)}
 	}
 }
 
 // holdsBack reports whether a change must be sent again, when the disks may have caught up.
-func (s *space) holdsBack(sess *state.Session, c *pb.Change) bool {
-	if s.Full || !s.Limited || s.spent < s.allowance/2 {
+func (s *space) holdsBack(now clock.Instant, sess *state.Session, c *pb.Change) bool {
+	if !s.Full && (!s.Limited || s.spent < s.allowance/2) {
 		return false
 	}
-	return state.NeedsRoom(c, sess.Admin()) && (s.spent >= s.allowance || c.SizeVT() > largeWrite)
+	size, needsRoom := c.SizeVT(), state.NeedsRoom(c, sess.Admin())
+	switch {
+	case s.Full && needsRoom:
+		size = 0 // only its refusal is logged
+	case !s.Full && s.spent < s.allowance:
+		return needsRoom && size > largeWrite
+	case needsRoom:
+		return true
+	}
+	if c.Frees() || c.Quota != nil && sess.Admin() {
+		return !s.repairs.admit(now, sess.Principal(), size)
+	}
+	return !s.others.admit(now, sess.Principal(), size)
+}
+
+// A trickle lets changes through at a low rate, of which no principal can take more than a quarter.
+type trickle struct {
+	all         pace
+	byPrincipal map[string]pace // only those that owe something, as of the last forget
+}
+
+func (t *trickle) admit(now clock.Instant, principal string, size int) bool {
+	const least = 128
+	cost := time.Duration(max(size, least)) * time.Second / trickleBytes
+	own := t.byPrincipal[principal]
+	if !own.spend(now, 4*cost, burst) || !t.all.spend(now, cost, burst) {
+		return false
+	}
+	if t.byPrincipal == nil {
+		t.byPrincipal = map[string]pace{}
+	}
+	t.byPrincipal[principal] = own
+	return true
+}
+
+func (t *trickle) forget(now clock.Instant) {
+	maps.DeleteFunc(t.byPrincipal, func(_ string, p pace) bool { return p.paidAt <= now })
 }
 
 // refusal returns what to log in place of a change that it would not help to hold back (Q2), or nil.

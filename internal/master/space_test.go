@@ -60,3 +60,23 @@ func TestWriteRefusedForFullDisksNeverTakesEffect(t *testing.T) {
 		t.Errorf("it was answered %v, and then %v", first, again)
 	}
 }
+
+func TestChangesThatNeedNoRoomCannotFloodTheLog(t *testing.T) {
+	c := newCell(t)
+	c.script("open root\nas mallory m\nas alice a\nroot acl / write=*\nm write /old one")
+	c.master.SetSpace(master.Space{Limited: true})
+	const size = 7 << 10
+	ephemeral := func(path string) *pb.Op {
+		return &pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: make([]byte, size), Ephemeral: true}
+	}
+	accepted := 0
+	for accepted < 1000 && *c.begin("m", ephemeral("/flood")) == nil {
+		accepted++
+	}
+	if bytes := accepted * size; bytes < 1<<20 || bytes > 2<<20 {
+		t.Errorf("%d bytes were accepted at once", bytes)
+	}
+	if err := errors.Join(*c.begin("a", ephemeral("/leader")), *c.begin("m", &pb.Op{Kind: pb.Op_DELETE, Path: "/old"})); err != nil {
+		t.Errorf("beside the flood: %v", err)
+	}
+}

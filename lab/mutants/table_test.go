@@ -317,7 +317,9 @@ var table = []mutant{
 		in("node/space.go", "figures[max(len(figures)-n, 0)]", "figures[0]")},
 
 	{"B2", "writes do not wait for the disks", catcher{"master", "TestWritesWaitWhileTheDisksAreBehind"},
-		in("master/space.go", "s.Full || !s.Limited ||", "true ||")},
+		in("master/space.go", "!s.Limited || s.spent < s.allowance/2", "true")},
+	{"B2", "changes that need no room have no rate", catcher{"master", "TestChangesThatNeedNoRoomCannotFloodTheLog"},
+		in("master/space.go", "return !s.others.admit(now, sess.Principal(), size)", "return false")},
 	{"B2", "the log takes no account of its disk", catcher{"consensus", "TestLogKeepsWithinWhatItsDiskCanSpare"},
 		in("consensus/logsize.go", "min(bytes, c.diskBytes/divisor)", "bytes")},
 	{"B2", "the store never rewrites its values", catcher{"storage", "TestOverwritesStayWithinTheStoresShare"},
