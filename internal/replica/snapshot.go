@@ -118,8 +118,9 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 
 func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) error {
 	st := state.NewWith(r.disk.room)
+	before := r.watch.latest.Load()
 	staged, err := r.disk.store.Stage(bufio.NewReader(conn), st.Restore)
-	r.watch.noteSnapshot(err)
+	r.watch.noteSnapshot(before, err)
 	if err != nil {
 		return err
 	}

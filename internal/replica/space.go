@@ -17,7 +17,7 @@ const (
 	// memoryDivisor leaves most of the memory for sessions, the log, cached contents and
 	// garbage, and for a second copy of the state while a snapshot is received.
 	memoryDivisor = 8
-	// snapshotRetry is how long after a snapshot did not fit another is tried, unless the disk grows first.
+	// snapshotRetry is how long after a snapshot did not fit another is tried, unless more room is free before then.
 	snapshotRetry = time.Minute
 
 	seeRunbook = `see "The disks are filling" in docs/runbook.md`
@@ -35,16 +35,16 @@ type diskWatch struct {
 	misfit atomic.Pointer[snapshotMisfit] // nil unless the last snapshot did not fit
 }
 
-// A snapshotMisfit says when a snapshot did not fit, and in what capacity.
+// A snapshotMisfit says when a snapshot did not fit, and how the disk stood before it.
 type snapshotMisfit struct {
-	at       clock.Instant
-	capacity int64
+	at     clock.Instant
+	before storage.Space
 }
 
-// noteSnapshot takes the result of receiving one.
-func (w *diskWatch) noteSnapshot(err error) {
-	if v := w.latest.Load(); v != nil && storage.IsFull(err) {
-		w.misfit.Store(&snapshotMisfit{clock.Now(), v.Capacity})
+// noteSnapshot takes the result of receiving one, and the measurement from before it, if there is any.
+func (w *diskWatch) noteSnapshot(before *DiskVitals, err error) {
+	if before != nil && storage.IsFull(err) {
+		w.misfit.Store(&snapshotMisfit{clock.Now(), before.Space})
 	} else if err == nil {
 		w.misfit.Store(nil)
 	}
@@ -53,7 +53,7 @@ func (w *diskWatch) noteSnapshot(err error) {
 // refusesSnapshot spares the master from sending, again and again, what will not fit.
 func (w *diskWatch) refusesSnapshot() bool {
 	m := w.misfit.Load()
-	return m != nil && clock.Now().Sub(m.at) < snapshotRetry && w.latest.Load().Capacity < m.capacity+m.capacity/8
+	return m != nil && clock.Now().Sub(m.at) < snapshotRetry && w.latest.Load().Free < m.before.Free+m.before.Capacity/16
 }
 
 // measure returns the first error that it meets, and then leaves the last measurement in place.

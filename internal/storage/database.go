@@ -26,6 +26,7 @@ type database struct {
 	fuse      *fuse
 	flushSize int64
 	reclaimer reclaimer
+	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
 	users     atomic.Int32 // the owner and open views; the last to leave closes Pebble
@@ -49,7 +50,7 @@ type progress struct {
 // openDatabase opens the database in dir, or with create makes an empty one.
 func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	db := &database{
-		dir: dir, fuse: newFuse(), flushSize: opts.FlushSize,
+		dir: dir, fuse: newFuse(), flushSize: opts.FlushSize, fullDisk: opts.fullDisk,
 		flushWish: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
 	opts.FS = retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.fuse.err() == nil }}
@@ -108,7 +109,7 @@ func (db *database) progress() (saved, durable progress) {
 
 // save must not run beside another save or close.
 func (db *database) save(at Position, records []Record) error {
-	db.reclaimer.awaitRoom()
+	db.awaitRoom()
 	saved, _ := db.progress()
 	// One flush's worth may be on its way to disk while another gathers.
 	if err := db.awaitDurable(saved.bytes - 2*db.flushSize); err != nil {

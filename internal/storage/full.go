@@ -56,6 +56,20 @@ type fullDisk struct {
 	waiting atomic.Int32
 }
 
+// stopped reports whether writes are to wait no longer.
+func (d *fullDisk) stopped() bool {
+	stop := d.stop.Load()
+	if stop == nil {
+		return false
+	}
+	select {
+	case <-*stop:
+		return true
+	default:
+		return false
+	}
+}
+
 // retryingFS tries again each change that fails for lack of room, for as long as it is wanted.
 type retryingFS struct {
 	vfs.FS

@@ -40,7 +40,7 @@ type Room struct {
 // A reclaimer is the part of a database that keeps it within its share of the disk.
 type reclaimer struct {
 	// These are set by Room.
-	over        atomic.Bool // the Store is over its share
+	holding     atomic.Bool // the Store is over its share, and waiting will help
 	cramped     atomic.Bool // a copy of the live records may not fit
 	pinnedSince time.Time   // since when Views have kept it over; zero if they do not
 	evictions   atomic.Int64
@@ -64,9 +64,9 @@ func (r *reclaimer) blobPolicy() pebble.ValueSeparationPolicy {
 	return policy
 }
 
-// awaitRoom holds back a save while the Store is over its share and that is being put right.
-func (r *reclaimer) awaitRoom() {
-	for r.over.Load() && r.running.Load() {
+// awaitRoom holds back a save while the Store is over its share, or there would soon be no room for a rewrite.
+func (db *database) awaitRoom() {
+	for db.reclaimer.holding.Load() && db.fuse.err() == nil && !db.fullDisk.stopped() {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -101,10 +101,10 @@ func (s *Store) Room(space Space, now time.Time) (Room, error) {
 	r, used := &db.reclaimer, db.usage()
 	onDisk, err := db.dir.size(anyName) // Pebble does not count the blob files that only Views use
 	if err != nil {
+		r.holding.Store(false)
 		return Room{}, err
 	}
 	room := space.storeBytes() - (onDisk - used.unfinished)
-	r.over.Store(room < 0)
 	r.cramped.Store(used.live+space.LogBytes()/2 > space.Free)
 	switch {
 	case room >= 0 || db.users.Load() == 1 || used.current > space.storeBytes():
@@ -115,7 +115,9 @@ func (s *Store) Room(space Space, now time.Time) (Room, error) {
 		r.evictions.Add(1)
 		r.pinnedSince = now
 	}
-	return Room{Bytes: room, Full: room < 0 && r.exhausted.Load() && r.pinnedSince.IsZero()}, nil
+	full := room < 0 && r.exhausted.Load() && r.pinnedSince.IsZero()
+	r.holding.Store(room < 0 && !full)
+	return Room{Bytes: room, Full: full}, nil
 }
 
 // Reclaim removes old values if the Store has grown large for its disk, and otherwise returns at

@@ -237,13 +237,19 @@ func TestSlowReaderCannotKeepTheStoreOverItsShare(t *testing.T) {
 		if room := s.tend(); room.Bytes >= 0 || room.Full || view.Scan(ignore) != nil {
 			t.Fatalf("at first it has %+v, and the reader is told %v", room, view.Scan(ignore))
 		}
+		saved := make(chan error, 1)
+		go func() { saved <- s.Save(nil, s.index+1, nil) }()
 		time.Sleep(maxPinned)
-		s.tend()
+		must(s.Room(s.space(), time.Now()))
+		if len(saved) > 0 {
+			t.Error("a Save went on, and could have left no room to make room")
+		}
 		if err := view.Scan(ignore); !errors.Is(err, ErrViewTooOld) {
 			t.Errorf("a minute later the reader is told %v", err)
 		}
 		check(view.Close())
-		if room := s.tend(); room.Bytes <= 0 {
+		time.Sleep(time.Second)
+		if room := must(s.Room(s.space(), time.Now())); room.Bytes <= 0 || <-saved != nil {
 			t.Errorf("without the reader it has %+v", room)
 		}
 	})

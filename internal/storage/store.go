@@ -126,7 +126,7 @@ func (s *Store) current() *database {
 // Save applies records, in order, and moves the position to (index, position),
 // all atomically. Views see the change at once; it is durable when Durable
 // reaches index. Save keeps none of its arguments. It waits while the disk is two
-// flushes behind, or while Reclaim makes room, so call it from a goroutine that can afford to.
+// flushes behind, or the Store is over its share of it, so call it from a goroutine that can afford to.
 //
 // The index must not fall, so no Save of older state may follow an Install.
 func (s *Store) Save(position []byte, index uint64, records []Record) error {
