@@ -22,6 +22,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [audits](audits.md) | comparing replicas' states |
 | [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |
 | [storage](storage.md) | our own log, and Pebble |
+| [disk-space](disk-space.md) | a cap that suits the disks, and waiting for room instead of dying |
 | [frame-secret](frame-secret.md) | telling the log's frames from a client's imitation, and keeping what is set aside |
 | [restore](restore.md) | what a restored cell waits for, and a backup from a stopped replica |
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |

@@ -591,3 +591,9 @@ Three of 60,000 seeds at `8100487` did not recover. Neither cause was in the pro
   Real clients need no such help (`TestClientGoesOnFromAReplicaThatIsInNoCell`).
 - In seed 57564 a replica that was vouched for was then proven by the admission that it already had. The simulator missed that, went on counting its disk as bad, and so its operator
   never started a missing learner. It now notices, which also resumes the check of P7 for that replica.
+
+## Overwrites filled the disks, and every replica died at each start
+
+- Symptom: an independent review overwrote files, within its quota, on disks four times their size. All replicas exited for lack of space, and again whenever they were started.
+- Cause: nothing bounded the files, the old values in the store or the log by the size of the disk, and any failed write was fatal.
+- Fix: [disk-space](disk-space.md). `TestFullCellRefusesGrowthAndDoesAllElse` and `TestCellWhoseDisksWereFilledRecoversByItself` run on small file systems.

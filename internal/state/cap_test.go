@@ -159,3 +159,19 @@ func TestFootprintsFollowFromTheRecords(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkOverwrite(b *testing.B) {
+	s := New()
+	root := s.Apply(0, &pb.Batch{Version: 2, Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened
+	op := &pb.Op{Kind: pb.Op_WRITE, Path: "/file", Contents: make([]byte, 1<<10)}
+	c := &pb.Command{Session: root.Token, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}}}
+	c.Invalidated = s.Touches(c)
+	batch := &pb.Batch{Version: 2, Commands: []*pb.Command{c}}
+	batch.Cap = &pb.Footprint{Disk: 1 << 30, Memory: 1 << 30}
+	for b.Loop() {
+		c.Request++
+		if out := s.Apply(0, batch)[0]; out.Reply == nil || out.Reply.Error != nil {
+			b.Fatal(out)
+		}
+	}
+}
