@@ -54,13 +54,23 @@ func succeed(t *testing.T, err error) {
 
 // A smallCell has three replicas, each a process with a small file system of its own.
 type smallCell struct {
-	t        *testing.T
-	ctx      context.Context
-	addrs    string
-	disks    []string
-	flags    [][]string
-	replicas []*process
-	client   *bastion.Client
+	t         *testing.T
+	ctx       context.Context
+	addrs     string
+	disks     []string
+	witnesses string // a directory in another file system
+	flags     [][]string
+	replicas  []*process
+	client    *bastion.Client
+}
+
+func mountSmall(t *testing.T, mebibytes int) string {
+	dir := t.TempDir()
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", mebibytes)); err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { syscall.Unmount(dir, syscall.MNT_DETACH) })
+	return dir
 }
 
 func startSmallCell(t *testing.T, mebibytes ...int) *smallCell {
@@ -70,13 +80,10 @@ func startSmallCell(t *testing.T, mebibytes ...int) *smallCell {
 	ctx, cancel := context.WithTimeout(context.Background(), 4*patience)
 	t.Cleanup(cancel)
 	c := &smallCell{t: t, ctx: ctx, addrs: ports.Addr(0) + "," + ports.Addr(1) + "," + ports.Addr(2)}
+	c.witnesses = mountSmall(t, 1)
 	members := fmt.Sprintf("r0=%s,r1=%s,r2=%s", ports.Addr(0), ports.Addr(1), ports.Addr(2))
 	for i, size := range mebibytes {
-		disk := t.TempDir()
-		if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, fmt.Sprintf("size=%dm", size)); err != nil {
-			t.Skip(err)
-		}
-		t.Cleanup(func() { syscall.Unmount(disk, syscall.MNT_DETACH) })
+		disk := mountSmall(t, size)
 		c.disks = append(c.disks, disk)
 		c.flags = append(c.flags, []string{"--cell-name=small", fmt.Sprint("--name=r", i), "--members=" + members, "--data=" + disk + "/data"})
 		start(t, append([]string{"bastion", "init"}, c.flags[i]...)...).wantExit(0)
@@ -90,7 +97,7 @@ func startSmallCell(t *testing.T, mebibytes ...int) *smallCell {
 }
 
 func (c *smallCell) serve(i int) *process {
-	return start(c.t, append([]string{"bastion", "serve"}, c.flags[i]...)...)
+	return start(c.t, append([]string{"bastion", "serve", "--witness-dir=" + c.witnesses}, c.flags[i]...)...)
 }
 
 func (c *smallCell) run(args ...string) string {
@@ -272,5 +279,28 @@ func TestOneSmallDiskDoesNotStopTheCell(t *testing.T) {
 	if got := c.run("get", fmt.Sprint("/f", files-1)); len(got) < largeFile {
 		t.Errorf("the last file has %d bytes", len(got))
 	}
+	c.wantNoDeathsOrDamage()
+}
+
+func TestMajorityThatStartedOnFullDisksServesOnceItHasRoom(t *testing.T) {
+	t.Parallel()
+	if !inMountNamespace(t) {
+		return
+	}
+	c := startSmallCell(t, 16, 16, 16)
+	c.run("put", "/kept", "value")
+	succeed(t, c.client.Close()) // or it would wait for replicas that the test has stopped
+	for _, p := range c.replicas {
+		p.signal(syscall.SIGTERM)
+		p.wantExit(0)
+	}
+	for i := range c.replicas {
+		c.fill(i)
+		c.replicas[i] = c.serve(i)
+	}
+	c.awaitStates("full")
+	succeed(t, errors.Join(os.Remove(c.fill(0)), os.Remove(c.fill(1))))
+	c.run("put", "/new", "value")
+	c.run("get", "/kept")
 	c.wantNoDeathsOrDamage()
 }
