@@ -597,3 +597,14 @@ Three of 60,000 seeds at `8100487` did not recover. Neither cause was in the pro
 - Symptom: an independent review overwrote files, within its quota, on disks four times their size. All replicas exited for lack of space, and again whenever they were started.
 - Cause: nothing bounded the files, the old values in the store or the log by the size of the disk, and any failed write was fatal.
 - Fix: [disk-space](disk-space.md). `TestFullCellRefusesGrowthAndDoesAllElse` and `TestCellWhoseDisksWereFilledRecoversByItself` run on small file systems.
+
+## A start that zeroed 16 GiB
+
+A test in which a driver must start on time failed in 3 runs of 10. `hugepage.Reserve` allocates the whole heap at once and counts on Go not to touch it.
+But Go zeroes all of an allocation that begins in pages which have been used, and whether it does so begin depends on where the heap happens to end.
+A replica could therefore spend many seconds, and 16 GiB, on starting. A smaller allocation now takes those pages first, with the collector off. In a small program that does the same, 16 starts of 300 zeroed the allocation before, and none of 1,000 afterwards.
+
+## An audit's doubt came back
+
+A replica that has halted repeats its digests. Each repeat made another replica doubt its state again, though later audits had ended that doubt, so that it
+served only between repeats. `TestDoubtEndsByLaterAudits` looked at one moment, and passed until the timing of elections changed. A repeated digest is now ignored.

@@ -5,6 +5,7 @@ package hugepage
 import (
 	"bytes"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -23,12 +24,22 @@ func reserve(size uint64) {
 	// The advice is lost on memory that Go maps later. So have it map all of it
 	// now, untouched, and then let go of it for the heap to grow into.
 	size = min(size, uint64(machine.Totalram)*uint64(machine.Unit)/2, uint64(^uint(0)/4)) //nolint:unconvert // the types vary by platform
-	room := make([]byte, size)
+	room := allocateUntouched(size)
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(room)))
 	advised := unix.Madvise(room, unix.MADV_HUGEPAGE) == nil
 	if debug.FreeOSMemory(); advised {
 		go pave(start, size)
 	}
+}
+
+// allocateUntouched allocates addresses that the heap has never used. If an allocation begins
+// in used pages at the heap's end, Go zeroes the whole of it, which for gigabytes takes many
+// seconds. So a smaller one, too large for any gap in a young heap, takes those pages first.
+func allocateUntouched(size uint64) []byte {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a collection would use pages just after the plug
+	plug := make([]byte, 16<<20)
+	defer runtime.KeepAlive(plug)
+	return make([]byte, size)
 }
 
 // pave has the pages just ahead of the heap made ready, for as long as the
