@@ -23,6 +23,8 @@ type Status struct {
 	// Refusals tells of replicas that are not who they claim to be, such as one
 	// that was removed, and what to do about each.
 	Refusals []string
+	// Succession says when and why the master took over from another. It is empty for a cell's first.
+	Succession string
 }
 
 // ProxyStatus is one proxy's part of a Status. It may be a second old, and a
@@ -90,6 +92,7 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 	}
 	s := f.Replies[0].Status
 	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
+	status.Succession = s.Succession
 	if id := l.welcome.CellId; id != 0 {
 		status.CellID = pb.CellID(id)
 	}

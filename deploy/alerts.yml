@@ -76,6 +76,21 @@ groups:
         annotations:
           summary: "{{ $labels.job }} changes master more often than a rolling restart explains."
 
+      - alert: BastionMasterWasSick
+        expr: max by (job, predecessor, reason) (bastion_replica_in_office_seconds{sick="true"} < 900)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.job }} has a new master: {{ $labels.reason }}."
+
+      - alert: BastionReplicaSlow
+        expr: |
+          min by (job, peer) (bastion_replica_round_trip_seconds)
+            > on (job) group_left 3 * quantile by (job) (0.2, bastion_replica_round_trip_seconds) + 0.006
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.peer }} of {{ $labels.job }} answers all the others slowly."
+
       - alert: BastionWritesWaitForCachers
         expr: histogram_quantile(0.99, sum by (job, le) (rate(bastion_master_change_cachers_seconds_bucket[5m]))) > 0.5
         for: 10m

@@ -268,3 +268,31 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, replica: r1, severity: page}
             exp_annotations: {summary: "Replica r1 is waiting for room on its disk."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_replica_in_office_seconds{job="c", predecessor="r1", reason="r1 resigned because its disk is slow", sick="true"}', values: 0+60x30}
+      - {series: 'bastion_replica_in_office_seconds{job="d", predecessor="r1", reason="r1 resigned because it was asked to", sick="false"}', values: 0+60x30}
+    alert_rule_test:
+      - alertname: BastionMasterWasSick
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: c, predecessor: r1, reason: r1 resigned because its disk is slow, severity: ticket}
+            exp_annotations: {summary: "c has a new master: r1 resigned because its disk is slow."}
+      - {alertname: BastionMasterWasSick, eval_time: 20m}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_replica_round_trip_seconds{job="c", instance="r1", peer="r2"}', values: 0.001x20}
+      - {series: 'bastion_replica_round_trip_seconds{job="c", instance="r2", peer="r1"}', values: 0.001x20}
+      - {series: 'bastion_replica_round_trip_seconds{job="c", instance="r1", peer="r3"}', values: 0.001x10 0.04x10}
+      - {series: 'bastion_replica_round_trip_seconds{job="c", instance="r2", peer="r3"}', values: 0.001x10 0.04x10}
+      - {series: 'bastion_replica_round_trip_seconds{job="c", instance="r3", peer="r1"}', values: 0.001x10 0.04x10}
+      - {series: 'bastion_replica_round_trip_seconds{job="c", instance="r3", peer="r2"}', values: 0.001x10 0.04x10}
+    alert_rule_test:
+      - {alertname: BastionReplicaSlow, eval_time: 9m}
+      - alertname: BastionReplicaSlow
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {job: c, peer: r3, severity: ticket}
+            exp_annotations: {summary: "Replica r3 of c answers all the others slowly."}

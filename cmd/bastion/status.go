@@ -25,6 +25,8 @@ type cellStatus struct {
 	Spare    int             `json:"spare"`
 	Version  int             `json:"version"`
 	Refusals []string        `json:"refusals,omitempty"`
+
+	Succession string `json:"succession,omitempty"`
 }
 
 type proxyStatus struct {
@@ -47,7 +49,7 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals}
+	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Release, r.OldestVersion, r.NewestVersion})
 	}
@@ -61,6 +63,9 @@ func (s cellStatus) String() string {
 	summary := fmt.Sprintf("cell %s: master %s, epoch %d, sessions %d; %s", s.Cell, s.Master, s.Epoch, s.Sessions, margin(s.Spare))
 	if s.Master == "" {
 		summary = fmt.Sprintf("cell %s: no master", s.Cell)
+	}
+	if s.Succession != "" {
+		summary += "\n" + s.Succession
 	}
 	rows := []string{"REPLICA\tADDRESS\tSTATE\tAPPLIED\tSUPPORTS\t"}
 	for _, r := range s.Replicas {

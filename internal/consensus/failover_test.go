@@ -123,6 +123,11 @@ func TestSlowMasterResigns(t *testing.T) {
 			if next := c.wantSuccessor(master, 3*time.Second, "more slowly"); !next.node.master.predecessor.released {
 				c.fail("the mastership moved by an election, which starts a grace period")
 			}
+			c.wantNoElection(2 * time.Second)
+			next := c.inOffice()
+			if s := next.node.Succession(); !s.Sick || s.Predecessor != master.name || !strings.HasPrefix(next.status().Detail, master.name+" is slow") {
+				c.fail("status does not say who is sick: %+v", s)
+			}
 			c.wantNoElection(10 * time.Second)
 		})
 	}

@@ -27,6 +27,7 @@ var (
 // A departure is why a term's master is gone.
 type departure struct {
 	reason   string // for operators
+	sick     bool   // it resigned for a fault of its own
 	released bool   // it had outwaited all earlier leases, and has given up its own
 	note     []byte // only if released
 }
@@ -62,7 +63,7 @@ func (n *Node) Resign(now clock.Instant, reason string, note []byte) error {
 	if err != nil {
 		return err
 	}
-	n.leaveOffice(now, successor, departure{reason: reason, released: true, note: note})
+	n.leaveOffice(now, successor, departure{reason: reason, sick: true, released: true, note: note})
 	return nil
 }
 
@@ -131,7 +132,7 @@ func (n *Node) leaveOffice(now clock.Instant, successor *follower, d departure) 
 		if f == successor {
 			msg.Kind = pb.PeerMessage_SUCCEED
 		}
-		msg.Reason, msg.Released, msg.Note = d.reason, d.released, d.note
+		msg.Reason, msg.Sick, msg.Released, msg.Note = d.reason, d.sick, d.released, d.note
 		n.send(msg)
 	}
 	// Raft has no call for this, so we give it a second voter who never answers.
@@ -152,7 +153,7 @@ func (n *Node) hearResignation(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	n.hearMaster(now, msg)
 	n.following.resigned = true
-	n.following.departure = departure{reason: msg.Reason, released: msg.Released, note: msg.Note}
+	n.following.departure = departure{reason: msg.Reason, sick: msg.Sick, released: msg.Released, note: msg.Note}
 	switch {
 	case n.election != nil:
 	case msg.Kind == pb.PeerMessage_SUCCEED:

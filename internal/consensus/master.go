@@ -21,6 +21,8 @@ type master struct {
 	handover  *handover // non-nil once the lease is given up
 	beatAt    clock.Instant
 
+	began               clock.Instant
+	succeeded           string    // the last master that this replica knew of; empty if none
 	predecessor         departure // how the last master went; released only if its term came just before ours
 	slowLog, stuckStore strain
 }
@@ -48,6 +50,7 @@ func (n *Node) takeOffice(now clock.Instant) {
 	// the entry with which raft has opened the term.
 	first := n.tail.last() + 1
 	n.master = &master{term: n.term, last: first, changed: first, round: 1, followers: map[string]*follower{}}
+	n.master.began, n.master.succeeded = now, n.following.name
 	n.master.predecessor = n.following.departureBefore(n.term)
 	n.master.lease.from = clock.Never
 	n.master.lease.propose(now)
@@ -104,7 +107,7 @@ func (n *Node) lead(now clock.Instant, elapsed time.Duration) {
 	n.promoteLearner(now)
 	n.watchDisk(now, elapsed)
 	if n.overdue(now, n.supportedUntil(now)) {
-		n.leaveOffice(now, nil, departure{reason: "too few proven replicas answered it"})
+		n.leaveOffice(now, nil, departure{reason: "too few proven replicas answered it", sick: true})
 		return
 	}
 	n.finishHandover(now)

@@ -89,7 +89,7 @@ func (f following) departureBefore(term uint64) departure {
 	case f.name == "":
 		return departure{reason: "the cell had no master"}
 	case f.resigned:
-		d := departure{reason: f.name + " resigned because " + cmp.Or(f.departure.reason, "it was asked to")}
+		d := departure{reason: f.name + " resigned because " + cmp.Or(f.departure.reason, "it was asked to"), sick: f.departure.sick}
 		if f.departure.released && term == f.term+1 {
 			d.released, d.note = true, f.departure.note
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ func Pong(ping *pb.PeerMessage, cell uint64) *pb.PeerMessage {
 // A path is what pings have shown of the way to another replica and back.
 type path struct {
 	roundTrip  time.Duration   // of the last ping to be answered; zero if none has been
+	average    time.Duration   // of the last few round trips, for operators
 	unanswered []clock.Instant // when the pings since that one were sent, oldest first
 }
 
@@ -57,6 +59,7 @@ func (p *path) answered(now, sentAt clock.Instant) {
 		return
 	}
 	p.roundTrip = max(now.Sub(sentAt), 1)
+	p.average += (min(p.roundTrip, absentAfter) - p.average) / 8
 	p.unanswered = slices.DeleteFunc(p.unanswered, func(at clock.Instant) bool { return at <= sentAt })
 }
 
@@ -79,6 +82,27 @@ func (ps paths) toMajority(now clock.Instant, members membership, except string,
 	}
 	slices.Sort(times)
 	return times[needed-1], true
+}
+
+// RoundTrips returns the average round trip to each replica that answers pings.
+func (n *Node) RoundTrips(now clock.Instant) map[string]time.Duration {
+	trips := map[string]time.Duration{}
+	for name, p := range n.paths {
+		if p.roundTrip != 0 && p.delay(now) < absentAfter {
+			trips[name] = p.average
+		}
+	}
+	return trips
+}
+
+// describeIfSlow says so if a replica answers pings much more slowly than a majority without it does.
+func (ps paths) describeIfSlow(now clock.Instant, members membership, name string) string {
+	others, ok := ps.toMajority(now, members, name, func(p *path) time.Duration { return p.average })
+	p := ps[name]
+	if !ok || p == nil || p.average <= slowFactor*others+2*slowMargin {
+		return ""
+	}
+	return fmt.Sprintf("%s is slow: it answers in %v, and the others in %v", name, p.average.Round(time.Millisecond), others.Round(time.Millisecond/10))
 }
 
 // ping judges the master by the pings so far, and sends the next, if it is time.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
@@ -67,6 +68,23 @@ func (n *Node) Status(now clock.Instant) Status {
 	return s
 }
 
+// A Succession is how a master came to office.
+type Succession struct {
+	At          clock.Instant
+	Predecessor string // empty if it knew of no earlier master
+	Reason      string // a clause, such as "r2 fell silent"
+	Sick        bool   // the predecessor resigned for a fault of its own
+}
+
+// Succession returns how this replica came to be master, or the zero Succession if it is not.
+func (n *Node) Succession() Succession {
+	m := n.master
+	if m == nil {
+		return Succession{}
+	}
+	return Succession{At: m.began, Predecessor: m.succeeded, Reason: m.predecessor.reason, Sick: m.predecessor.sick}
+}
+
 // knownMaster returns the name of this term's master, if it has been heard from lately.
 func (n *Node) knownMaster(now clock.Instant) string {
 	f := n.following
@@ -113,6 +131,10 @@ func (n *Node) detail(now clock.Instant) string {
 		return n.suspicionDetail()
 	case master == "" && n.waiting == "":
 		return "waiting to hear from a master"
+	case n.storeIsBehind():
+		return "its store is stuck, and its log is full"
+	case master != "" && n.writes.took > n.cfg.hiccup():
+		return fmt.Sprintf("its disk is slow: the last sync took %v", n.writes.took.Round(time.Millisecond))
 	}
 	return n.waiting
 }
@@ -145,6 +167,8 @@ func (n *Node) masterDetail(now clock.Instant) string {
 			parts = append(parts, f.name+" does not answer")
 		} else if !n.keepsUp(now, f) {
 			parts = append(parts, f.name+" is catching up")
+		} else if slow := n.paths.describeIfSlow(now, n.position.members, f.name); slow != "" {
+			parts = append(parts, slow)
 		}
 	}
 	return strings.Join(parts, "; ")

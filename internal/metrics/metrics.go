@@ -6,6 +6,7 @@ package metrics
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -134,6 +135,13 @@ func (out scrape) replica(v *replica.Vitals) {
 	out.counter("replica_elections_won_total", "Times that this replica has become master.", v.Offices)
 	out.counter("replica_audit_disagreements_total", "Audits in which another replica's hash was not this one's.", v.Disagreements)
 	out.histogram("replica_log_write_seconds", "Time to write a group of entries to the log and sync it.", &v.LogWrites)
+	for peer, trip := range v.RoundTrips {
+		gauge(out, "replica_round_trip_seconds", "How long another replica has lately taken to answer this one's pings.", trip.Seconds(), "peer", peer)
+	}
+	if s := v.Succession; s.At != 0 {
+		gauge(out, "replica_in_office_seconds", "Since this replica became master, with the reason.", v.Taken.Sub(s.At).Seconds(),
+			"predecessor", s.Predecessor, "reason", s.Reason, "sick", strconv.FormatBool(s.Sick))
+	}
 	gauge(out, "stored_nodes", "Files and directories.", v.Size.Nodes)
 	gauge(out, "stored_bytes", "Bytes in files.", v.Size.Bytes)
 	gauge(out, "stored_interests", "Names that sessions cache or watch, counted for each session.", v.Size.Interests)

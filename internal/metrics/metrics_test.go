@@ -61,6 +61,23 @@ func scrapeAfterWork(t *testing.T, want ...string) string {
 	}
 }
 
+// scrapeWithPeers returns the metrics of one replica of three, once it has heard from another.
+func scrapeWithPeers(t *testing.T) string {
+	cell, err := testcell.Start(3, replica.Config{})
+	must(t, err)
+	defer cell.Close()
+	handler := metrics.Handler(metrics.Source{Server: cell.Replicas[0], Status: func() (bastion.Status, error) { return bastion.Status{}, nil }})
+	for deadline := time.Now().Add(testcell.Patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+		if strings.Contains(w.Body.String(), `{peer="r1"}`) {
+			return w.Body.String()
+		}
+	}
+	t.Fatal("no metric names another replica")
+	return ""
+}
+
 func TestMetricsCountWhatWasDone(t *testing.T) {
 	scrapeAfterWork(t,
 		"master_change_seconds_count 4", `master_change_cachers_seconds_bucket{le="+Inf"} 4`, "master_reads_total 3",
@@ -71,7 +88,7 @@ func TestMetricsCountWhatWasDone(t *testing.T) {
 }
 
 func TestAlertsAndDocumentsNameOnlyRealMetrics(t *testing.T) {
-	exported := scrapeAfterWork(t, "has_master 1")
+	exported := scrapeAfterWork(t, "has_master 1") + scrapeWithPeers(t)
 	names := regexp.MustCompile(`bastion_\w+`)
 	for _, file := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
 		text, err := os.ReadFile(file)

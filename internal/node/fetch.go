@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -89,5 +88,5 @@ func (n *Node) storeSickness(now clock.Instant) string {
 	if len(reading) == 0 || now.Sub(reading[0].began) < patience {
 		return ""
 	}
-	return fmt.Sprintf("a read of its store has taken %v", now.Sub(reading[0].began).Round(time.Millisecond))
+	return "a read of its store is stuck"
 }

@@ -2,6 +2,8 @@ package node
 
 import (
 	"cmp"
+	"fmt"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -22,6 +24,9 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 	}
 	if n.master != nil {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(n.consensus.Spare(now))
+	}
+	if s := n.consensus.Succession(); s.Predecessor != "" {
+		status.Succession = fmt.Sprintf("%s took over %v ago: %s", status.Name, now.Sub(s.At).Round(time.Second), s.Reason)
 	}
 	if n.master != nil {
 		status.Detail = addDetail(addDetail(status.Detail, n.master.RestoreStatus(now)), n.master.GraceStatus(now))

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/state"
 )
@@ -18,6 +21,9 @@ type Vitals struct {
 
 	Disagreements uint64 // audits in which it received a hash other than its own
 	AwaitsVouch   bool   // see consensus.Status
+
+	Succession consensus.Succession
+	RoundTrips map[string]time.Duration // to the other replicas, by name
 }
 
 // Vitals takes constant time.
@@ -25,6 +31,7 @@ func (n *Node) Vitals(now clock.Instant) Vitals {
 	status := n.consensus.Status(now)
 	v := Vitals{Term: status.Term, Offices: n.offices, Size: n.state.Size(), Tally: n.tally, Disagreements: n.audits.disagreements}
 	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil
+	v.Succession, v.RoundTrips = n.consensus.Succession(), n.consensus.RoundTrips(now)
 	v.Cap = n.cellSpace().Cap
 	if n.master != nil {
 		v.Master, v.Backlog = true, n.master.Backlog()

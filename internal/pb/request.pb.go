@@ -2163,9 +2163,10 @@ type CellStatus struct {
 	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Proxies       []*ProxyStatus         `protobuf:"bytes,5,rep,name=proxies,proto3" json:"proxies,omitempty"`
-	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`       // the master's; 0 if there is none
-	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"` // those of all the replicas
-	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`  // the highest cell version that a replica reports
+	Spare         uint32                 `protobuf:"varint,6,opt,name=spare,proto3" json:"spare,omitempty"`           // the master's; 0 if there is none
+	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`     // those of all the replicas
+	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`      // the highest cell version that a replica reports
+	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"` // the master's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2256,6 +2257,13 @@ func (x *CellStatus) GetVersion() uint32 {
 	return 0
 }
 
+func (x *CellStatus) GetSuccession() string {
+	if x != nil {
+		return x.Succession
+	}
+	return ""
+}
+
 // ProxyStatus is what a proxy that stands alone says of itself.
 type ProxyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2339,6 +2347,7 @@ type ReplicaStatus struct {
 	Refusals      []string               `protobuf:"bytes,20,rep,name=refusals,proto3" json:"refusals,omitempty"`                 // why it has lately refused other replicas, or been refused by them
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`                  // the cell version as of the last entry that it applied
 	Program       *Program               `protobuf:"bytes,31,opt,name=program,proto3" json:"program,omitempty"`
+	Succession    string                 `protobuf:"bytes,50,opt,name=succession,proto3" json:"succession,omitempty"` // while it is master: when and why it took over from another
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2455,6 +2464,13 @@ func (x *ReplicaStatus) GetProgram() *Program {
 		return x.Program
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetSuccession() string {
+	if x != nil {
+		return x.Succession
+	}
+	return ""
 }
 
 // A Program is what a replica runs: a release, and the cell versions that it supports.
@@ -2835,7 +2851,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
-	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\x8c\x02\n" +
+	"\tinterests\x18\x06 \x01(\x04R\tinterests\"\xac\x02\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -2845,12 +2861,15 @@ const file_request_proto_rawDesc = "" +
 	"\aproxies\x18\x05 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\x12\x14\n" +
 	"\x05spare\x18\x06 \x01(\rR\x05spare\x12\x1a\n" +
 	"\brefusals\x18\x14 \x03(\tR\brefusals\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\"c\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12\x1e\n" +
+	"\n" +
+	"succession\x182 \x01(\tR\n" +
+	"succession\"c\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12\x10\n" +
-	"\x03via\x18( \x01(\tR\x03via\"\xc9\x02\n" +
+	"\x03via\x18( \x01(\tR\x03via\"\xe9\x02\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -2863,7 +2882,10 @@ const file_request_proto_rawDesc = "" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12\x1a\n" +
 	"\brefusals\x18\x14 \x03(\tR\brefusals\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12-\n" +
-	"\aprogram\x18\x1f \x01(\v2\x13.bastion.v1.ProgramR\aprogram\"q\n" +
+	"\aprogram\x18\x1f \x01(\v2\x13.bastion.v1.ProgramR\aprogram\x12\x1e\n" +
+	"\n" +
+	"succession\x182 \x01(\tR\n" +
+	"succession\"q\n" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
 	"\x0eoldest_version\x18\x02 \x01(\rR\roldestVersion\x12%\n" +

@@ -65,7 +65,7 @@ func (r *Relay) status(probe uint64) *pb.CellStatus {
 			status.Refusals = append(status.Refusals, report.Status.Refusals...)
 			if a.Name == master {
 				status.Master, status.Epoch, status.Sessions = a.Name, epoch, report.Status.Sessions
-				status.Spare = report.Status.Spare
+				status.Spare, status.Succession = report.Status.Spare, report.Status.Succession
 			}
 		}
 		status.Replicas = append(status.Replicas, rs)

@@ -29,11 +29,11 @@ export function overview({viewer, status, pulse, holdups, busiest}) {
   ];
 }
 
-function verdict({Master, Spare, Replicas, Refusals}, pulse, slow) {
+function verdict({Master, Spare, Replicas, Refusals, Succession}, pulse, slow) {
   const say = (tone, headline, ...text) => el(`div.verdict.${tone}`, el("strong", headline), el("span", text),
     pulse && quiet(`${plural(pulse.nodes, "node")} · ${bytes(pulse.bytes)} · ${count(pulse.interests)} cached or watched`));
   if (!Master) return say("bad", "No master", "Requests wait, and clients keep their locks through the grace period.");
-  const margin = `${Master} is master. The cell ${Spare ? `can take ${plural(Spare, "more failure")}` : "cannot take another failure"}.`;
+  const margin = `${Master} is master. The cell ${Spare ? `can take ${plural(Spare, "more failure")}` : "cannot take another failure"}.${Succession ? ` ${Succession}.` : ""}`;
   if (Refusals?.length) return say("warn", "A replica is refused", Refusals[0], ". ", margin);
   if (Replicas.some(r => r.State !== "master" && r.State !== "follower")) return say(Spare ? "warn" : "bad", "Degraded", margin);
   if (slow.length > 0) return say("warn", "Writes are waiting", "for clients that cache ", fileLink(slow[0].name), ". ", margin);
