@@ -35,6 +35,7 @@ type crowds struct {
 
 	telling []*round // with cachers who have yet to be told
 	waking  []read   // watchers whose contest is over
+	woken   int      // watchers who were answered at once, since the last Flush
 
 	unacknowledged int     // about; those who stay silent are soon forgotten
 	spent          float64 // of the savings, in frames
@@ -54,9 +55,10 @@ func (m *Master) tell(r *round) {
 
 // wake looks again at watchers, sooner or later.
 func (m *Master) wake(watchers []read) {
-	if len(watchers) > crowd {
+	if len(watchers) > crowd || m.crowds.woken >= crowdAtOnce { // one change can wake the watchers of many names
 		m.crowds.waking = append(m.crowds.waking, watchers...)
 	} else {
+		m.crowds.woken += len(watchers)
 		m.resume(watchers)
 	}
 }
@@ -84,6 +86,7 @@ func (m *Master) clientLinks() (n int) {
 // Watchers come first, or a name that is written without pause would starve them.
 func (m *Master) serveCrowds() (more bool) {
 	c := &m.crowds
+	c.woken = 0
 	if len(c.waking) > 0 {
 		room, _ := m.crowdRoom()
 		some := c.waking[:min(len(c.waking), room)]

@@ -10,18 +10,19 @@ package master
 import "github.com/tallowmere/bastion/internal/pb"
 
 const (
-	// maxEffort lets one principal have some ten milliseconds' worth, at most one
-	// request over. The unit is one entry of a listing, or one claim on a lock.
+	// maxEffort lets one principal have five to ten milliseconds' worth, at most one request over.
 	maxEffort = 3 << 15
-	// directoryEffort is that of a unit of state.TouchWork, such as a directory that a change makes without naming it.
-	directoryEffort = 16
+	// listedEffort is that of an entry in a listing, a claim in an Inspect, or an invalidation in a renewal.
+	listedEffort = 3
+	// touchEffort is that of a unit of state.TouchWork, such as a directory that a change makes without naming it.
+	touchEffort = 16
 )
 
 func (m *Master) spent(principal string) bool { return !m.effort.Fits(principal, 1) }
 
 // afford counts the effort of a change, unless it is dear and must wait.
 func (m *Master) afford(principal string, c *pb.Command) bool {
-	effort := directoryEffort * m.state.TouchWork(c)
+	effort := touchEffort * m.state.TouchWork(c)
 	if effort == 0 {
 		return true
 	}

@@ -148,7 +148,7 @@ func (m *Master) keepAlive(from *link, via *contact, token uint64, stamp int64) 
 		st.route, st.stamp = from, stamp
 	}
 	m.enlistOutOfTurn(sess)
-	owed, ok := m.owed(st)
+	owed, ok := m.owed(sess, st)
 	if st.expiring || sess.Ending() || sess.Evicted || !ok {
 		return
 	}

@@ -35,7 +35,7 @@ func (m *Master) inspect(from caller, sess *state.Session, path string) {
 		return
 	}
 	info, err := m.state.Inspect(path)
-	m.effort.Force(sess.Principal(), len(info.GetHolders())+len(info.GetWaiters()))
+	m.effort.Force(sess.Principal(), listedEffort*(len(info.GetHolders())+len(info.GetWaiters())))
 	from.reply(&pb.Reply{Lock: info, Error: err})
 }
 

@@ -75,7 +75,10 @@ func (m *Master) enlist(r *round, sess *state.Session) {
 		return
 	}
 	st := m.standing(sess)
-	i, _ := slices.BinarySearchFunc(st.debts, r.invalidation.Round, debt.compare) // later rounds may have got there first
+	i := len(st.debts)
+	if i > 0 && st.debts[i-1].compare(r.invalidation.Round) > 0 { // later rounds have got there first
+		i, _ = slices.BinarySearchFunc(st.debts, r.invalidation.Round, debt.compare)
+	}
 	st.debts = slices.Insert(st.debts, i, debt{r, len(r.cachers)})
 	r.cachers = append(r.cachers, c)
 	m.logbook.Invalidations++

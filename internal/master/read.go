@@ -124,7 +124,7 @@ func (m *Master) answer(sess *state.Session, r read, found state.Lookup, cacheab
 			return
 		}
 		a = m.state.Read(r.Read)
-		m.effort.Force(sess.Principal(), len(a.Entries))
+		m.effort.Force(sess.Principal(), listedEffort*len(a.Entries))
 		if a.Cacheable = key.cacheable; len(a.Entries) > 0 {
 			m.listings[key] = a
 		}

@@ -38,6 +38,7 @@ type peaks struct {
 	entryBytes, recordBytes int
 	claims                  int // granted, delayed or withdrawn
 	interests               int // removed
+	replies                 int // in one Flush
 	step                    time.Duration
 	slowest                 string // the kind of that step
 }
@@ -122,9 +123,11 @@ func (r *rig) turn() {
 		}
 		var sent []*pb.Downlink
 		r.timed("flush", func() { r.master.Flush(func(_ master.LinkID, d *pb.Downlink) { sent = append(sent, d) }) })
+		open := r.open
 		for _, d := range sent {
 			r.hear(d)
 		}
+		r.most.replies = max(r.most.replies, open-r.open)
 		busy = len(log) > 0
 	}
 }

@@ -12,6 +12,9 @@ import (
 // maxOwedBytes keeps a renewal within a frame.
 const maxOwedBytes = pb.MaxClientFrame / 4
 
+// manyOwed is the number of invalidations past which a renewal counts as effort (effort.go).
+const manyOwed = 1024
+
 // maxBroadcast bounds the tokens that one round sends on the off chance, to all proxies together.
 const maxBroadcast = 1 << 18
 
@@ -226,9 +229,18 @@ func (m *Master) outwaitCachers() {
 
 // owed returns the invalidations that a renewal must carry (C5). If they are
 // too many, it reports false: the session must let its cache lease lapse.
-func (m *Master) owed(st *standing) (owed []*pb.Invalidation, ok bool) {
+//
+// It also does so if they are many and the principal has used this turn's effort.
+// The session is then renewed at a later KeepAlive.
+func (m *Master) owed(sess *state.Session, st *standing) (owed []*pb.Invalidation, ok bool) {
 	if len(st.debts) == 0 {
 		return nil, true
+	}
+	if len(st.debts) > manyOwed {
+		if m.spent(sess.Principal()) {
+			return nil, false
+		}
+		m.effort.Force(sess.Principal(), listedEffort*len(st.debts))
 	}
 	st.debts = slices.DeleteFunc(st.debts, func(d debt) bool { return !d.due(m.now) })
 	size := 0

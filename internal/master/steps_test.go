@@ -2,6 +2,7 @@ package master_test
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -234,6 +235,7 @@ func TestChangeThatIsTooMuchWorkIsRefusedInEveryVersion(t *testing.T) {
 			"may not be ephemeral": txn(&pb.Op{Kind: pb.Op_WRITE, Path: longList(0), Contents: members(1024), Parents: true, Ephemeral: true}),
 			"16 files":             many(17, pb.Op_WRITE, nil, longList),
 			"16384 lines":          many(2, pb.Op_WRITE, members(8193), longList),
+			"write 16384 lines":    many(4, pb.Op_WRITE, []byte(strings.Repeat("\n", 250_000)), longList),
 			"1024 files":           many(33, pb.Op_MKDIR, nil, deepPath),
 		} {
 			if err := r.do(session, change).Error; err.GetCode() != pb.Code_LIMIT || !strings.Contains(err.Message, limit) || r.state.Size().Nodes > 1 {
@@ -291,18 +293,10 @@ func TestQuestionsAreSpreadOverTurns(t *testing.T) {
 func writePopularFiles(r *rig, sessions, files int) (atOnce uint64) {
 	tally := &master.Tally{}
 	r.master.CountIn(tally)
-	path := func(i int) string { return fmt.Sprint("/", i) }
 	cachers := r.sessions("a", sessions)
-	gains := &pb.Batch{}
-	for _, session := range cachers {
-		for i := range files {
-			gains.Gained = append(gains.Gained[:i], &pb.Interest{Session: session, Name: path(i), Number: 1})
-		}
-		r.state.Apply(r.term, gains)
-	}
-	r.save()
+	r.interested(cachers, files)
 	r.most = peaks{}
-	r.send(cachers[0], &pb.Request{Change: many(files, pb.Op_WRITE, nil, path)})
+	r.send(cachers[0], &pb.Request{Change: many(files, pb.Op_WRITE, nil, numbered)})
 	r.turn()
 	atOnce = tally.Invalidations
 	r.finish()
@@ -318,6 +312,69 @@ func TestChangeToManyPopularFilesFindsTheirCachersInParts(t *testing.T) {
 	}
 }
 
+// interested gives each session an interest in the files /0, /1 and so on.
+func (r *rig) interested(sessions []uint64, files int) {
+	gains := &pb.Batch{}
+	for _, session := range sessions {
+		for i := range files {
+			gains.Gained = append(gains.Gained[:i], &pb.Interest{Session: session, Name: numbered(i), Number: 1})
+		}
+		r.state.Apply(r.term, gains)
+	}
+	r.save()
+}
+
+func numbered(i int) string { return fmt.Sprint("/", i) }
+
+func TestWatchersOfManyFilesAreWokenInParts(t *testing.T) {
+	const sessions = 200
+	r := newRig(t, version.Cell.Newest)
+	watchers := r.sessions("a", sessions)
+	r.interested(watchers, pb.MaxOps)
+	write := r.send(watchers[0], &pb.Request{Change: many(pb.MaxOps, pb.Op_WRITE, nil, numbered)})
+	for i := range sessions * pb.MaxOps {
+		r.send(watchers[i%sessions], &pb.Request{Read: &pb.Read{Name: numbered(i / sessions), Interest: 1, Wait: true}})
+	}
+	r.until("the watches to be sent", func() bool { return len(r.unsent) == 0 })
+	if r.replies[write] != nil || r.open <= sessions*pb.MaxOps {
+		t.Fatalf("only %d calls wait", r.open)
+	}
+	r.most = peaks{}
+	r.finish()
+	if r.most.replies > sessions*pb.MaxOps/2 {
+		t.Errorf("one turn answered %d calls", r.most.replies)
+	}
+}
+
+func TestRenewalsThatCarryThousandsOfInvalidationsAreSpreadOverTurns(t *testing.T) {
+	const sessions, changes = 20, 40
+	r, tally := newRig(t, version.Cell.Newest), &master.Tally{}
+	r.master.CountIn(tally)
+	silent, writer := r.sessions("a", sessions), r.sessions("b", 1)
+	r.interested(silent, changes*pb.MaxOps)
+	for i := range changes {
+		r.send(writer[0], &pb.Request{Change: many(pb.MaxOps, pb.Op_WRITE, nil, func(j int) string { return numbered(i*pb.MaxOps + j) })})
+	}
+	r.until("the invalidations", func() bool { return tally.Invalidations == sessions*changes*pb.MaxOps })
+	r.living = append(silent, writer...)
+	r.tick(tick)
+	if tally.Renewals < 2 || tally.Renewals > sessions/2 {
+		t.Errorf("one turn renewed %d sessions", tally.Renewals)
+	}
+}
+
+func listHugeDirectory(r *rig) {
+	session := r.sessions("a", 1)[0]
+	for i := range 1000 {
+		r.send(session, &pb.Request{Change: many(100, pb.Op_WRITE, nil, func(j int) string { return "/d/" + strconv.FormatInt(int64(i*100+j), 36) })})
+	}
+	r.finish()
+	for i := range 100 {
+		r.send(session, &pb.Request{Read: &pb.Read{Name: "/d/", After: fmt.Sprint(i)}})
+	}
+	r.finish()
+}
+
 // BenchmarkLongestStep reports the longest that the master's loop was held, while clients
 // built the largest of each thing and then left it. The garbage collector's pauses are included.
 func BenchmarkLongestStep(b *testing.B) {
@@ -330,6 +387,7 @@ func BenchmarkLongestStep(b *testing.B) {
 		{"65536-interests", func(r *rig) { hoard(r, r.sessions("a", 1), 0, 0, state.MaxInterests); r.expire() }},
 		{"1024-ephemerals", func(r *rig) { hoard(r, r.sessions("a", 4), 0, 1024, 0); r.expire() }},
 		{"128-popular-files", func(r *rig) { writePopularFiles(r, 30_000, pb.MaxOps) }},
+		{"huge-directory", listHugeDirectory},
 		{"deep-directories", func(r *rig) { r.must(r.sessions("a", 1)[0], many(32, pb.Op_MKDIR, nil, deepPath)) }},
 		{"long-lists", func(r *rig) {
 			session := r.sessions("a", 1)[0]

@@ -69,7 +69,7 @@ func (s *State) Work(c *pb.Command) int {
 			return len(sess.ephemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.step(stepClaims)) + min(len(sess.interests), s.step(stepInterests))
 		}
 	}
-	return s.TouchWork(c) + len(c.Change.GetTxn().GetOps())/2
+	return s.TouchWork(c)
 }
 
 // TouchWork estimates what Touches would take, in the unit of Work. It is 0 for most changes.
@@ -77,6 +77,7 @@ func (s *State) TouchWork(c *pb.Command) int {
 	const (
 		listWork     = 64 // to find the principals that a list drops
 		linesPerUnit = 32
+		fewOps       = 4 // count as a small write
 	)
 	if ends(c) {
 		if sess := s.Session(c.Session); sess != nil {
@@ -84,7 +85,7 @@ func (s *State) TouchWork(c *pb.Command) int {
 		}
 	}
 	ops := s.operations(c.Change)
-	work := len(ops) / 4
+	work := max(len(ops)-fewOps, 0)
 	for _, op := range ops {
 		for dir, _ := name.Split(op.Path); op.Parents && s.tree.nodes[dir] == nil; dir, _ = name.Split(dir) {
 			work++
@@ -93,7 +94,7 @@ func (s *State) TouchWork(c *pb.Command) int {
 			work += listWork + countLines(op.Contents)/linesPerUnit
 		}
 	}
-	return work
+	return min(work, maxCreated+pb.MaxOps) // that fills an entry; a change that is much more is refused, which takes little
 }
 
 func writesList(op *pb.Op) bool {
