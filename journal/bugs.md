@@ -608,3 +608,16 @@ A replica could therefore spend many seconds, and 16 GiB, on starting. A smaller
 
 A replica that has halted repeats its digests. Each repeat made another replica doubt its state again, though later audits had ended that doubt, so that it
 served only between repeats. `TestDoubtEndsByLaterAudits` looked at one moment, and passed until the timing of elections changed. A repeated digest is now ignored.
+## A lock's record, a session's end and ephemeral lists each stopped the cell
+
+- Symptom: 512,000 shared claims made a record of over 16 MiB, at which every replica panicked, and again at each start. The end of a session with
+  thousands of claims took seconds. The expiry of a session with 80 large ephemeral lists deposed one master after another.
+- Cause: each thing had a limit, but nothing bounded their product in one entry or one record.
+- Found by: an independent review.
+- Fix: see [work](work.md). Tests: `internal/master/steps_test.go`.
+
+## A page of lanes was saved differently at different replicas
+
+- Symptom: the simulator found that replicas' records differed, in a few seeds of 1,500. It never reached the main branch.
+- Cause: a page was saved with its unused lanes, and so grew when a later page was first used, without being marked as changed.
+- Fix: a page is saved up to its last used lane. The 300 seeds of `make test` do not stand in for a longer run after a change to records.
