@@ -35,6 +35,7 @@ type pending struct {
 	// within a principal the clients send one call each in turn.
 	turns   [kinds]share.Queue[*client]
 	backoff backoff
+	company company
 	forgets []*pb.Interest // they go with reads
 
 	promptOut, readsOut int // batches that the master has yet to take
@@ -112,6 +113,7 @@ func (r *Relay) queueCall(c *client, k *call) {
 	if r.master == "" {
 		return // the next is given it
 	}
+	r.pending.company.note(r.now, c.who.GetName())
 	kind := kindOf(k.Request)
 	if c.lines[kind] = append(c.lines[kind], k); len(c.lines[kind]) == 1 {
 		r.pending.turns[kind].Push(c.who.GetName(), c)
@@ -152,7 +154,8 @@ func (r *Relay) takeReads() []*pb.Call {
 // takeCalls adds calls of one kind to a batch, until it has so many.
 func (r *Relay) takeCalls(calls []*pb.Call, kind, most int) []*pb.Call {
 	turns := &r.pending.turns[kind]
-	for size := 0; turns.Len() > 0 && len(calls) < most && size < batchBytes; {
+	limit := r.pending.company.batchLimit(r.now, turns.Principals())
+	for size := 0; turns.Len() > 0 && len(calls) < most && size < limit; {
 		turns.Pop(func(c *client) (cost int) {
 			k := r.takeCall(c, kind)
 			if k == nil {

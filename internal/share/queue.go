@@ -23,6 +23,9 @@ type flow[T any] struct {
 // Len returns how many items are queued.
 func (q *Queue[T]) Len() int { return q.len }
 
+// Principals returns how many have items queued.
+func (q *Queue[T]) Principals() int { return len(q.turns) }
+
 // Push adds an item behind the principal's others.
 func (q *Queue[T]) Push(principal string, item T) {
 	f := q.byPrincipal[principal]

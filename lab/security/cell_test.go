@@ -32,6 +32,10 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	if name := os.Getenv(floodVariable); name != "" {
+		beHostile(name, os.Args[1], os.Args[2], os.Args[3])
+		return
+	}
 	dir = must(os.MkdirTemp("", "bastion-security-"))
 	defer os.RemoveAll(dir)
 	build := exec.Command("go", "build", "-o", dir, "./cmd/bastion")
