@@ -40,11 +40,42 @@ func TestAPrincipalGetsNoMoreTurnsForHavingMoreSessions(t *testing.T) {
 		for id := range uint64(sessions) {
 			w.ask(bystander, request(id))
 		}
-		sent := w.callers()
+		var sent []uint64
+		for range 100 {
+			sent = append(sent, w.callers()...)
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Bulk: kind == "reads"})
+		}
 		all := len(sent)
 		if own := len(slices.DeleteFunc(sent, func(id uint64) bool { return ClientID(id) != bystander })); own < all*45/100 {
 			t.Errorf("of %d %s sent, %d were the bystander's", all, kind, own)
 		}
+	}
+}
+
+func TestLittleOfAFloodIsSentAheadOfAnotherPrincipal(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	credit := func() { w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: window}) }
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, nil))
+	}
+	w.ask(bystander, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+	if sent := len(w.callers()); sent > 10 {
+		t.Errorf("beside another principal, %d calls were sent at once", sent)
+	}
+	w.Tick(clock.Instant(40 * time.Millisecond))
+	if sent := len(w.callers()); sent < 150 || sent > 250 {
+		t.Errorf("after 40 ms with no credit, %d calls were sent; want 2 MiB a second", sent)
+	}
+	credit()
+	w.ask(0, writeOf(2, nil)) // with a time before the Tick's, which once made Flush loop for ever
+	if sent := len(w.callers()); sent == 0 {
+		t.Error("nothing was sent for a credit")
+	}
+	credit()
+	w.Tick(clock.Instant(time.Second))
+	if sent := len(w.callers()); sent != window*batchCalls {
+		t.Errorf("once the principal was alone, %d calls were sent", sent)
 	}
 }
 

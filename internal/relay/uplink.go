@@ -7,12 +7,6 @@ import (
 )
 
 const (
-	// window is how many batches of one kind the master may have from us at once.
-	// It keeps the master's queue short, so that it always reads on and finds
-	// the urgent batches (L5). The rest waits here, in each client's own queue.
-	window     = 4
-	batchCalls = 256
-	batchBytes = 512 << 10
 	maxForgets = 4096 // of those that came in frames, not in requests; past it they are dropped
 
 	// Many proxies send smaller batches of reads, so that the master's queue has
@@ -35,10 +29,10 @@ type pending struct {
 	// within a principal the clients send one call each in turn.
 	turns   [kinds]share.Queue[*client]
 	backoff backoff
-	company company
+	callers callers
 	forgets []*pb.Interest // they go with reads
 
-	promptOut, readsOut int // batches that the master has yet to take
+	prompt, reads batchWindow
 }
 
 // Reads wait apart from other calls. A fleet with cold caches has a million
@@ -68,9 +62,9 @@ func (p *pending) credit(now clock.Instant, reads bool, taken int) {
 	if taken > 0 {
 		p.takenAt = now
 	}
-	out := &p.promptOut
+	out := &p.prompt.out
 	if reads {
-		out = &p.readsOut
+		out = &p.reads.out
 	}
 	*out = max(*out-taken, 0)
 }
@@ -113,7 +107,7 @@ func (r *Relay) queueCall(c *client, k *call) {
 	if r.master == "" {
 		return // the next is given it
 	}
-	r.pending.company.note(r.now, c.who.GetName())
+	r.pending.callers.note(r.now, c.who.GetName())
 	kind := kindOf(k.Request)
 	if c.lines[kind] = append(c.lines[kind], k); len(c.lines[kind]) == 1 {
 		r.pending.turns[kind].Push(c.who.GetName(), c)
@@ -127,18 +121,20 @@ func (r *Relay) Flush() {
 		r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, Acks: p.acks})
 		p.acks, p.ackOf = nil, nil
 	}
-	for p.promptOut < window && p.turns[kindPrompt].Len() > 0 {
-		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.promptOut)
+	shared := p.callers.several(r.now)
+	for p.prompt.open(r.now, shared) && p.turns[kindPrompt].Len() > 0 {
+		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.prompt)
 	}
-	for !r.jammed && p.readsOut < window && p.turns[kindFetch].Len()+p.turns[kindFill].Len()+len(p.forgets) > 0 {
-		r.sendCalls(&pb.Uplink{Reads: true, Calls: r.takeReads(), Forgets: p.forgets}, &p.readsOut)
+	for !r.jammed && p.reads.open(r.now, shared) && p.turns[kindFetch].Len()+p.turns[kindFill].Len()+len(p.forgets) > 0 {
+		r.sendCalls(&pb.Uplink{Reads: true, Calls: r.takeReads(), Forgets: p.forgets}, &p.reads)
 		p.forgets = nil
 	}
 }
 
-func (r *Relay) sendCalls(batch *pb.Uplink, out *int) {
+func (r *Relay) sendCalls(batch *pb.Uplink, w *batchWindow) {
 	if batch.Epoch = r.epoch; batch.IsBulk() {
-		*out++
+		w.out++
+		w.sentAt = r.now
 		r.out.ToReplica(r.master, batch)
 	}
 }
@@ -153,8 +149,12 @@ func (r *Relay) takeReads() []*pb.Call {
 
 // takeCalls adds calls of one kind to a batch, until it has so many.
 func (r *Relay) takeCalls(calls []*pb.Call, kind, most int) []*pb.Call {
-	turns := &r.pending.turns[kind]
-	limit := r.pending.company.batchLimit(r.now, turns.Principals())
+	p := &r.pending
+	turns, w := &p.turns[kind], &p.reads
+	if kind == kindPrompt {
+		w = &p.prompt
+	}
+	limit := w.limit(r.now, p.callers.several(r.now), turns.Principals())
 	for size := 0; turns.Len() > 0 && len(calls) < most && size < limit; {
 		turns.Pop(func(c *client) (cost int) {
 			k := r.takeCall(c, kind)

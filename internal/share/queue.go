@@ -1,8 +1,8 @@
 package share
 
 // quantum is what a principal may spend in one turn, in the units of Pop's
-// costs. Those are bytes, so it is about a dozen small requests.
-const quantum = 4 << 10
+// costs. Those are bytes, so it is a few small requests.
+const quantum = 1 << 10
 
 // A Queue holds items for principals, and serves the principals in turn so that
 // each gets an equal part of the cost, however many items it has (deficit round

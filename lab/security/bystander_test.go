@@ -38,6 +38,7 @@ func writing(size int) func(*bastion.Client, string, int64) {
 }
 
 var floods = []flood{
+	{"one-writer", 1, writing(100)}, // no flood: what any sharing of the log costs
 	{"small-writes", 2000, writing(100)},
 	{"large-writes", 200, writing(bastion.MaxFileSize)},
 	{"over-its-share", 600, writing(bastion.MaxFileSize)},

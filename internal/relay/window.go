@@ -1,0 +1,69 @@
+package relay
+
+// The master gives credit for each batch that it has taken, and a proxy has only so
+// many batches out at once. That keeps the master's queue short, so that it always reads
+// on and finds the urgent batches (L5). The rest waits here, where principals take turns.
+//
+// Turns are not enough for a principal that makes one call at a time. It also waits behind
+// all that another has already sent: in the master's loop, in the log, and on the way back.
+// So while several principals are calling, batches are small and go one at a time.
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+const (
+	// window is how many batches of one kind may be out.
+	window     = 4
+	batchCalls = 256
+	batchBytes = 512 << 10
+
+	// While several principals are calling, a batch has this much for each that is waiting.
+	sharedBatchBytes = 2 << 10
+	// So that a distant or busy master slows nobody to a crawl, each also gets this many bytes for
+	// every second since the last batch, and after sharedGap the next need not wait for credit.
+	assuredPerSecond = 2 << 20
+	sharedGap        = 4 * time.Millisecond
+
+	// callingFor is how long after its last call a principal counts as calling.
+	callingFor = 100 * time.Millisecond
+)
+
+// A batchWindow paces the batches of reads, or those of other calls.
+type batchWindow struct {
+	out    int // batches that the master has yet to take
+	sentAt clock.Instant
+}
+
+// open reports whether another batch may be sent. Shared says that several principals are calling.
+func (w *batchWindow) open(now clock.Instant, shared bool) bool {
+	return w.out == 0 || w.out < window && (!shared || now.Sub(w.sentAt) >= sharedGap)
+}
+
+// limit returns the size at which the next batch is full, if so many principals have calls for it.
+func (w *batchWindow) limit(now clock.Instant, shared bool, principals int) int {
+	if !shared {
+		return batchBytes
+	}
+	elapsed := min(max(now.Sub(w.sentAt), 0), time.Second) // a frame may bear an earlier time than the last Tick
+	assured := int(elapsed * assuredPerSecond / time.Second)
+	return min(principals*(sharedBatchBytes+assured), batchBytes)
+}
+
+// callers knows whether more than one principal has called of late.
+type callers struct {
+	last       string // who made the last call
+	lastUntil  clock.Instant
+	otherUntil clock.Instant // the same for the last call of any other principal
+}
+
+func (c *callers) note(now clock.Instant, principal string) {
+	if principal != c.last {
+		c.last, c.otherUntil = principal, c.lastUntil
+	}
+	c.lastUntil = now.Add(callingFor)
+}
+
+func (c *callers) several(now clock.Instant) bool { return now < c.otherUntil }
