@@ -16,7 +16,7 @@ const module = "github.com/tallowmere/bastion"
 
 // cores lists the pure packages, with the others of this module that each may import.
 var cores = map[string][]string{
-	"share":     {},
+	"share":     {"clock"},
 	"state":     {"name", "pb", "share", "version"},
 	"tally":     {},
 	"master":    {"clock", "pb", "share", "state", "tally"},

@@ -19,7 +19,8 @@ type change struct {
 	principal string
 	size      int           // as weighed when it was accepted
 	charge    share.Charge  // for that size, and for its invalidations
-	burst     *tenant       // whose burst it is part of in the log, if any
+	tenant    *tenant       // once it is ready for the log
+	modest    bool          // it is in the log, and counted in the tenant's modest
 	share     *sessionShare // nil unless it is a session's
 
 	blocked            int // open rounds that it waits for

@@ -29,7 +29,7 @@ type pending struct {
 	// within a principal the clients send one call each in turn.
 	turns   [kinds]share.Queue[*client]
 	backoff backoff
-	callers callers
+	callers share.Recent
 	forgets []*pb.Interest // they go with reads
 
 	prompt, reads batchWindow
@@ -107,7 +107,7 @@ func (r *Relay) queueCall(c *client, k *call) {
 	if r.master == "" {
 		return // the next is given it
 	}
-	r.pending.callers.note(r.now, c.who.GetName())
+	r.pending.callers.Note(c.who.GetName(), r.now.Add(callingFor))
 	kind := kindOf(k.Request)
 	if c.lines[kind] = append(c.lines[kind], k); len(c.lines[kind]) == 1 {
 		r.pending.turns[kind].Push(c.who.GetName(), c)
@@ -121,7 +121,7 @@ func (r *Relay) Flush() {
 		r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, Acks: p.acks})
 		p.acks, p.ackOf = nil, nil
 	}
-	shared := p.callers.several(r.now)
+	shared := p.callers.Several(r.now)
 	for p.prompt.open(r.now, shared) && p.turns[kindPrompt].Len() > 0 {
 		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.prompt)
 	}
@@ -154,7 +154,7 @@ func (r *Relay) takeCalls(calls []*pb.Call, kind, most int) []*pb.Call {
 	if kind == kindPrompt {
 		w = &p.prompt
 	}
-	limit := w.limit(r.now, p.callers.several(r.now), turns.Principals())
+	limit := w.limit(r.now, p.callers.Several(r.now), turns.Principals())
 	for size := 0; turns.Len() > 0 && len(calls) < most && size < limit; {
 		turns.Pop(func(c *client) (cost int) {
 			k := r.takeCall(c, kind)

@@ -51,19 +51,3 @@ func (w *batchWindow) limit(now clock.Instant, shared bool, principals int) int 
 	assured := int(elapsed * assuredPerSecond / time.Second)
 	return min(principals*(sharedBatchBytes+assured), batchBytes)
 }
-
-// callers knows whether more than one principal has called of late.
-type callers struct {
-	last       string // who made the last call
-	lastUntil  clock.Instant
-	otherUntil clock.Instant // the same for the last call of any other principal
-}
-
-func (c *callers) note(now clock.Instant, principal string) {
-	if principal != c.last {
-		c.last, c.otherUntil = principal, c.lastUntil
-	}
-	c.lastUntil = now.Add(callingFor)
-}
-
-func (c *callers) several(now clock.Instant) bool { return now < c.otherUntil }

@@ -26,6 +26,7 @@ const floodVariable = "BASTION_TEST_FLOOD"
 type flood struct {
 	name     string
 	sessions int
+	writers  int // how many writes the bystander keeps in flight
 	call     func(c *bastion.Client, path string, n int64)
 }
 
@@ -38,19 +39,21 @@ func writing(size int) func(*bastion.Client, string, int64) {
 }
 
 var floods = []flood{
-	{"one-writer", 1, writing(100)}, // no flood: what any sharing of the log costs
-	{"small-writes", 2000, writing(100)},
-	{"large-writes", 200, writing(bastion.MaxFileSize)},
-	{"over-its-share", 600, writing(bastion.MaxFileSize)},
-	{"long-names", 2000, func(c *bastion.Client, path string, n int64) {
+	{"one-writer", 1, 1, writing(100)}, // no flood: what any sharing of the log costs
+	{"one-writer-beside-64", 1, 64, writing(100)},
+	{"small-writes-beside-64", 2000, 64, writing(100)},
+	{"small-writes", 2000, 1, writing(100)},
+	{"large-writes", 200, 1, writing(bastion.MaxFileSize)},
+	{"over-its-share", 600, 1, writing(bastion.MaxFileSize)},
+	{"long-names", 2000, 1, func(c *bastion.Client, path string, n int64) {
 		c.Read(context.Background(), fmt.Sprint(path, strings.Repeat("/"+strings.Repeat("x", 230), 4), n))
 	}},
-	{"fetches", 2000, func(c *bastion.Client, path string, _ int64) { c.Fetch(context.Background(), path) }},
+	{"fetches", 2000, 1, func(c *bastion.Client, path string, _ int64) { c.Fetch(context.Background(), path) }},
 }
 
 // BenchmarkBystander reports how much of its throughput one principal keeps beside
-// another's flood through the same proxy (P11). The bystander has one write in flight
-// at a time, so every delay counts against it. Calm and flood alternate.
+// another's flood through the same proxy (P11). The bystander sends a write only when
+// another is done, so every delay counts against it. Calm and flood alternate.
 func BenchmarkBystander(b *testing.B) {
 	for _, f := range floods {
 		b.Run(f.name, func(b *testing.B) {
@@ -62,10 +65,10 @@ func BenchmarkBystander(b *testing.B) {
 			toggle := f.spawn(b, proxy.Addr, ca.Dir(newHolder("client", "hostile").name), path)
 			var calm, beside, calls int
 			for b.Loop() {
-				calm += writesInASecond(bystander, path+"/bystander")
+				calm += f.writesInASecond(bystander, path+"/bystander")
 				toggle()
-				writesInASecond(bystander, path+"/bystander") // while the flood builds up
-				beside += writesInASecond(bystander, path+"/bystander")
+				f.writesInASecond(bystander, path+"/bystander") // while the flood builds up
+				beside += f.writesInASecond(bystander, path+"/bystander")
 				calls += toggle()
 			}
 			b.ReportMetric(float64(calm)/float64(b.N), "calm-writes/s")
@@ -75,11 +78,18 @@ func BenchmarkBystander(b *testing.B) {
 	}
 }
 
-func writesInASecond(c *bastion.Client, path string) (n int) {
-	for began := time.Now(); time.Since(began) < time.Second; n++ {
-		must(c.Write(context.Background(), path, []byte("x")))
+func (f flood) writesInASecond(c *bastion.Client, path string) int {
+	var done atomic.Int64
+	var wg sync.WaitGroup
+	for i := range f.writers {
+		wg.Go(func() {
+			for began := time.Now(); time.Since(began) < time.Second; done.Add(1) {
+				must(c.Write(context.Background(), fmt.Sprint(path, i), []byte("x")))
+			}
+		})
 	}
-	return n
+	wg.Wait()
+	return int(done.Load())
 }
 
 // spawn starts the hostile tenant. Toggle starts its flood, or stops it and returns how many calls it completed.
