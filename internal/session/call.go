@@ -41,7 +41,8 @@ type Call struct {
 	place   *list.Element // while waiting
 	size    int
 	lane    uint32
-	sent    int // times
+	sent    int  // times
+	out     bool // it was sent on this connection, and that has not been answered
 	backoff time.Duration
 }
 
@@ -75,6 +76,9 @@ type calls struct {
 	// The master may hold back those in longPolls, which must not delay the others.
 	polls, longPolls window
 	unsent           []*Call
+	// abandoned has, by id, the reads that were cancelled while they were out. The cell
+	// still holds each and will send its answer, so it keeps its place in its window until then.
+	abandoned map[uint64]*Call
 
 	refused []*Call // by an overloaded cell; all go again at retryAt
 	retryAt clock.Instant
@@ -84,6 +88,7 @@ type calls struct {
 func newCalls() calls {
 	return calls{
 		launched:  map[uint64]*Call{},
+		abandoned: map[uint64]*Call{},
 		reads:     window{limit: maxReads},
 		polls:     window{limit: maxReads / 2},
 		longPolls: window{limit: maxReads / 2},
@@ -200,18 +205,34 @@ func (s *Session) finish(c *Call, r *pb.Reply, err error) {
 		w.waiting.Remove(c.place)
 		c.phase = finished
 	case launched:
-		if s.retire(c); w != nil {
-			w.free = append(w.free, c.lane)
-			s.admit(w)
+		s.retire(c)
+		if c.out && c.request.Read != nil {
+			s.calls.abandoned[c.request.Id] = c
+		} else {
+			s.freeLane(c)
 		}
 	}
 	c.done(r, err)
 }
 
+func (s *Session) freeLane(c *Call) {
+	delete(s.calls.abandoned, c.request.Id)
+	if w := c.window; w != nil {
+		w.free = append(w.free, c.lane)
+		s.admit(w)
+	}
+}
+
 func (s *Session) answered(r *pb.Reply) {
 	c := s.calls.launched[r.Id]
+	if c == nil { // cancelled, or answered already
+		if read := s.calls.abandoned[r.Id]; read != nil {
+			s.freeLane(read)
+		}
+		return
+	}
+	c.out = false
 	switch code := r.Error.GetCode(); {
-	case c == nil: // cancelled, or answered already
 	case code == pb.Code_EXPIRED:
 		s.endedByCell()
 	case r.Error.GetShed() && c.request.Patience > 0 && c.sent == 1: // or an earlier sending may yet take effect (P8)
@@ -260,7 +281,13 @@ func (s *Session) inFlight() []*Call {
 }
 
 func (s *Session) resend() {
+	for _, id := range slices.Sorted(maps.Keys(s.calls.abandoned)) {
+		s.freeLane(s.calls.abandoned[id]) // its answer went with the old connection
+	}
 	s.calls.unsent = s.inFlight()
+	for _, c := range s.calls.unsent {
+		c.out = false
+	}
 	s.calls.refused, s.calls.retryAt = nil, clock.Never
 }
 

@@ -129,6 +129,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		f.Requests = append(f.Requests, c.request)
 		size += c.size
 		c.sent++
+		c.out = true
 		if !c.patient {
 			s.contact.expect(s.now, true)
 		}
