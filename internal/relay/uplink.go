@@ -57,6 +57,11 @@ func kindOf(request *pb.Request) int {
 	return kindFill
 }
 
+// readers returns about how many principals have reads to send.
+func (p *pending) readers() int {
+	return max(p.turns[kindFetch].Principals(), p.turns[kindFill].Principals())
+}
+
 // credit notes that the master has taken batches.
 func (p *pending) credit(now clock.Instant, reads bool, taken int) {
 	if taken > 0 {
@@ -122,10 +127,10 @@ func (r *Relay) Flush() {
 		p.acks, p.ackOf = nil, nil
 	}
 	shared := p.callers.Several(r.now)
-	for p.prompt.open(r.now, shared) && p.turns[kindPrompt].Len() > 0 {
+	for p.prompt.open(r.now, shared, p.turns[kindPrompt].Principals()) && p.turns[kindPrompt].Len() > 0 {
 		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.prompt)
 	}
-	for !r.jammed && p.reads.open(r.now, shared) && p.turns[kindFetch].Len()+p.turns[kindFill].Len()+len(p.forgets) > 0 {
+	for !r.jammed && p.reads.open(r.now, shared, p.readers()) && p.turns[kindFetch].Len()+p.turns[kindFill].Len()+len(p.forgets) > 0 {
 		r.sendCalls(&pb.Uplink{Reads: true, Calls: r.takeReads(), Forgets: p.forgets}, &p.reads)
 		p.forgets = nil
 	}

@@ -6,7 +6,7 @@ package relay
 //
 // Turns are not enough for a principal that makes one call at a time. It also waits behind
 // all that another has already sent: in the master's loop, in the log, and on the way back.
-// So while several principals are calling, batches are small and go one at a time.
+// So while several principals are calling, batches are small, and only one is out for each that waits.
 
 import (
 	"time"
@@ -37,9 +37,9 @@ type batchWindow struct {
 	sentAt clock.Instant
 }
 
-// open reports whether another batch may be sent. Shared says that several principals are calling.
-func (w *batchWindow) open(now clock.Instant, shared bool) bool {
-	return w.out == 0 || w.out < window && (!shared || now.Sub(w.sentAt) >= sharedGap)
+// open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
+func (w *batchWindow) open(now clock.Instant, shared bool, principals int) bool {
+	return w.out < window && (!shared || w.out < max(principals, 1) || now.Sub(w.sentAt) >= sharedGap)
 }
 
 // limit returns the size at which the next batch is full, if so many principals have calls for it.
