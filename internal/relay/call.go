@@ -15,6 +15,7 @@ type call struct {
 	size   int
 	charge share.Charge // for that size
 	came   clock.Instant
+	paced  bool       // it has waited for its principal's pace of large changes
 	sent   bool       // to any master
 	kept   *pb.Answer // what the master has been told that we have
 }

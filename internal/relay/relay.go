@@ -133,7 +133,7 @@ func (r *Relay) deal(replies *pb.Replies) {
 			r.shelf.put(c.read(id), a)
 		}
 		if c != nil && replies.Reply.GetError().GetCode() == pb.Code_OVERLOADED {
-			r.pending.backoff.refused(r.now, c.who.GetName(), c.calls[id])
+			r.pending.large.charge(r.now, c.who.GetName(), c.calls[id], refusalFactor)
 		}
 		r.reply(c, id, replies.Reply)
 	}
@@ -144,7 +144,7 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.now = now
 	r.flushKeepAlives()
 	r.flushArrivals()
-	r.pending.backoff.expire(now)
+	r.pending.large.release(now, r.pending.callers.Several(now), r.queueCall)
 	r.answerStatus()
 	r.probe()
 	r.announce()

@@ -111,23 +111,42 @@ func TestAFullProxyTakesOtherPrincipalsCallsAndReleases(t *testing.T) {
 	}
 }
 
-func TestProxyBacksOffForAPrincipalWhoseLargeChangesAreRefused(t *testing.T) {
-	w := newTenants(1)
-	contents, sent := make([]byte, pb.MaxFile), 0
-	refusal := &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED}}
-	for id := range uint64(100) {
-		w.ask(0, writeOf(id, contents))
-		sent += len(w.callers())
-		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Replies: []*pb.Replies{{Reply: refusal, Clients: []uint64{0}, Ids: []uint64{id}}}})
-	}
-	if sent > 5 || w.refused[0] != 100 || w.last.Replies[0].Error.Shed {
-		t.Errorf("of 100 changes %d were sent and %d refused, the last with %v", sent, w.refused[0], w.last)
-	}
-	w.ask(0, writeOf(100, nil))
-	w.ask(bystander, writeOf(1, contents))
-	w.ask(0, writeOf(101, contents))
-	w.Tick(clock.Instant(time.Second))
-	if sent := w.callers(); len(sent) != 3 {
-		t.Errorf("a second later, sent the changes of %v", sent)
+func TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal(t *testing.T) {
+	const sessions = 100
+	contents := make([]byte, pb.MaxFile)
+	for _, when := range []string{"alone", "refused", "beside another"} {
+		w, sent, reply := newTenants(sessions), 0, &pb.Reply{}
+		if when == "refused" {
+			reply.Error = &pb.Error{Code: pb.Code_OVERLOADED}
+		}
+		answerAll := func() {
+			for ids := w.callers(); len(ids) > 0; ids = w.callers() {
+				sent += len(ids)
+				replies := &pb.Replies{Reply: reply, Clients: ids, Ids: slices.Repeat([]uint64{1}, len(ids))}
+				w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: window, Replies: []*pb.Replies{replies}})
+			}
+		}
+		for id := range ClientID(sessions) {
+			w.ask(id, writeOf(1, contents))
+		}
+		if when == "beside another" {
+			w.ask(bystander, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+			sent--
+		}
+		answerAll()
+		if when == "alone" && sent != sessions || when != "alone" && sent > 20 {
+			t.Errorf("%s, %d of %d were sent at once", when, sent, sessions)
+		}
+		w.ask(sessions-1, &pb.Request{Id: 2, Change: &pb.Change{Release: 1}})
+		if len(w.callers()) != 1 {
+			t.Errorf("%s, a release waits behind its client's large change", when)
+		}
+		for second := range clock.Instant(sessions) {
+			w.Tick(second * clock.Instant(time.Second))
+			answerAll()
+		}
+		if sent != sessions {
+			t.Errorf("%s, %d of %d were ever sent", when, sent, sessions)
+		}
 	}
 }

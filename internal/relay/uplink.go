@@ -28,7 +28,7 @@ type pending struct {
 	// turns has the clients with unsent calls. Principals get equal bytes, and
 	// within a principal the clients send one call each in turn.
 	turns   [kinds]share.Queue[*client]
-	backoff backoff
+	large   largeChanges
 	callers share.Recent
 	forgets []*pb.Interest // they go with reads
 
@@ -176,7 +176,7 @@ func (r *Relay) takeCalls(calls []*pb.Call, kind, most int) []*pb.Call {
 }
 
 // takeCall takes the first call from a client's line, and queues the client again
-// if it has more. It returns nil if the client has left, or the call is refused.
+// if it has more. It returns nil if the client has left, or the call is held or shed.
 func (r *Relay) takeCall(c *client, kind int) *call {
 	line, principal := c.lines[kind], c.who.GetName()
 	if len(line) == 0 {
@@ -187,15 +187,14 @@ func (r *Relay) takeCall(c *client, kind int) *call {
 	if len(line) > 1 {
 		r.pending.turns[kind].Push(principal, c)
 	}
-	switch {
-	case k.tooLate(r.now):
+	if k.tooLate(r.now) {
 		r.reply(c, k.Id, errOverloaded)
-	case r.pending.backoff.blocks(r.now, principal, k):
-		r.reply(c, k.Id, errBackoff)
-	default:
-		return k
+		return nil
 	}
-	return nil
+	if !r.pending.large.admit(r.now, r.pending.callers.Several(r.now), c, k) {
+		return nil
+	}
+	return k
 }
 
 func (r *Relay) flushKeepAlives() {
