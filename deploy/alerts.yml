@@ -180,3 +180,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks."
+
+      - alert: BastionSessionMemoryHigh
+        expr: max by (job) (bastion_session_memory_bytes) > 2^30 # one principal alone stops caching at 1.1 GiB
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The sessions of {{ $labels.job }} hold half of the memory that they may."

@@ -296,3 +296,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, peer: r3, severity: ticket}
             exp_annotations: {summary: "Replica r3 of c answers all the others slowly."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'bastion_session_memory_bytes{job="c", instance="a"}', values: 9e8x20 1.2e9x39}
+    alert_rule_test:
+      - {alertname: BastionSessionMemoryHigh, eval_time: 20m}
+      - alertname: BastionSessionMemoryHigh
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: ticket}
+            exp_annotations: {summary: "The sessions of c hold half of the memory that they may."}
