@@ -5,6 +5,10 @@ package consensus
 // minDiskBytes leaves room for the largest entry, however small the disk is.
 const minDiskBytes = 4 << 20
 
+// keptEntries is the count above which the log is compacted, however small they are. A
+// start reads them all, and an idle cell would have two million within the usual keptBytes.
+const keptEntries = 1 << 18
+
 // keptBytes is the size above which the log is compacted.
 func (c Config) keptBytes() int { return c.fitDisk(c.LogBytes, 4) }
 

@@ -126,3 +126,16 @@ func TestSnapshotOvertakenWhileItIsInstalled(t *testing.T) {
 	r.syncTime, c.streamTime = master.syncTime, time.Millisecond
 	c.settle()
 }
+
+// An idle cell's entries are tiny, and a start must read all that are kept.
+func TestLogOfSmallEntriesIsBoundedByTheirNumber(t *testing.T) {
+	c, r, _ := servingCell(t, 1)
+	for r.node.tail.last() < keptEntries+keptEntries/4 {
+		for r.propose() {
+		}
+		c.run(time.Millisecond)
+	}
+	if kept := len(r.disk.log.Entries); kept > keptEntries || kept < keptEntries/2 {
+		c.fail("the log has %d entries", kept)
+	}
+}

@@ -133,22 +133,23 @@ func (n *Node) Durable(index uint64) {
 	n.durable = max(n.durable, min(index, n.position.Index))
 }
 
-// compact trims the log once it is over its bound, sparing if it can the entries
-// after keepAfter. It waits until it can take a quarter of the bound, so that
-// the cost of copying the rest is spread thin.
+// compact trims the log once it is over its bound in bytes or in entries, sparing if it
+// can the entries after keepAfter. It waits until it can take a quarter of a bound, so
+// that the cost of copying the rest is spread thin.
 func (n *Node) compact(keepAfter uint64) {
-	if n.installing != nil || n.tail.bytes() <= n.cfg.keptBytes() {
+	if n.installing != nil || n.tail.bytes() <= n.cfg.keptBytes() && len(n.tail.entries) <= keptEntries {
 		return
 	}
 	if n.tail.bytes() > n.cfg.catchUpBytes() {
 		keepAfter = n.position.Index // that follower is not gaining on us
 	}
-	cut := min(n.tail.cutFor(n.cfg.keptBytes()/2), keepAfter)
+	byCount := n.tail.last() - uint64(min(len(n.tail.entries), keptEntries/2))
+	cut := min(max(n.tail.cutFor(n.cfg.keptBytes()/2), byCount), keepAfter)
 	if cut > n.durable {
 		cut = n.durable
 		n.askForFlush()
 	}
-	if n.tail.bytes()-n.tail.bytesAfter(cut) > n.cfg.keptBytes()/4 {
+	if n.tail.bytes()-n.tail.bytesAfter(cut) > n.cfg.keptBytes()/4 || cut > n.tail.base+keptEntries/4 {
 		n.tail.compact(cut)
 		n.write(Write{Compact: cut})
 	}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -25,6 +27,7 @@ func (n *Node) save(now clock.Instant) {
 	if n.saving || n.incoming != nil || now < n.saveAt {
 		return
 	}
+	n.flush = n.flushes.due(now, n.savedIndex) || n.flush
 	if n.state.Rewriting() && !n.flush && now < n.saveAt.Add(maxSaveDelay) {
 		return
 	}
@@ -44,7 +47,33 @@ func (n *Node) Saved() {
 }
 
 // Durable reports how far the store would reach after a power cut.
-func (n *Node) Durable(index uint64) { n.consensus.Durable(index) }
+func (n *Node) Durable(index uint64) {
+	n.flushes.durable = index
+	n.consensus.Durable(index)
+}
+
+// flushWithin bounds the time of log that a start must replay. The store flushes itself only
+// after so many bytes, which an idle cell's audits never save, though each takes work to apply.
+const flushWithin = 30 * time.Second
+
+// A flushTimer asks for a flush of a store that has not had one for flushWithin.
+type flushTimer struct {
+	durable uint64        // how far the store is flushed
+	seen    uint64        // what that was at since
+	since   clock.Instant // when it last advanced, was up to date, or was asked to advance
+}
+
+// due reports whether to flush a store that has been saved up to an index.
+func (t *flushTimer) due(now clock.Instant, saved uint64) bool {
+	if t.durable != t.seen || t.durable >= saved {
+		t.seen, t.since = t.durable, now
+	}
+	if now.Sub(t.since) < flushWithin {
+		return false
+	}
+	t.since = now
+	return true
+}
 
 // OfferSnapshot offers a snapshot that is staged on disk, with the state that
 // it holds. If it is accepted, a Write will install it; that must come after

@@ -96,6 +96,7 @@ type Node struct {
 	rosterAt clock.Instant
 
 	saving, flush bool
+	flushes       flushTimer
 	savedIndex    uint64
 	saveAt        clock.Instant
 	incoming      *state.State // a snapshot that is being installed

@@ -38,6 +38,7 @@ type replica struct {
 	state     *state.State // with no room for contents
 	store     map[string][]byte
 	saved     uint64 // the index that the store has reached
+	flushes   int    // that it has been asked for
 	readsHang bool
 	served    []string // the contents in its answers
 	damage    error    // which fails a test that leaves it here
@@ -162,6 +163,9 @@ func (r *replica) Write(w consensus.Write) {
 }
 
 func (r *replica) Save(s node.Save) {
+	if s.Flush {
+		r.flushes++
+	}
 	r.saved = s.Position.Index
 	for record := range s.Changes.Records() {
 		r.store[string(record.Key)] = record.Value
