@@ -178,13 +178,14 @@ func (d *Dir) Empty() bool { return d.empty }
 
 // Format gives an empty directory its identity, an empty Log and an empty Store.
 // After a crash the directory has all three or is still empty. What an interrupted
-// Format or Quarantine has left in it is set aside, not deleted.
+// Quarantine has left in it is set aside, not deleted.
 func (d *Dir) Format() error {
 	if !d.empty {
 		return fmt.Errorf("%s already holds a replica's data; choose an empty directory", d.root.path)
 	}
 	err := inOrder(
 		d.draftIdentity,
+		d.discardUnfinishedFormat,
 		d.setContentsAside,
 		func() error { return createLog(d.root.sub(logName)) },
 		func() error { return createStore(d.root, d.opts) },

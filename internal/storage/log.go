@@ -53,9 +53,8 @@ type Log struct {
 
 // createLog makes an empty Log.
 func createLog(dir folder) error {
-	const first segmentID = 1
-	frame := newLogSecret().tag(first).appendFrame(nil, 0, 0, &change{flags: setsStart, start: logStart{segment: first}})
-	return inOrder(dir.create, func() error { return dir.write(first.name(), frame) }, dir.sync)
+	frame := newLogSecret().tag(firstSegment).appendFrame(nil, 0, 0, &change{flags: setsStart, start: logStart{segment: firstSegment}})
+	return inOrder(dir.create, func() error { return dir.write(firstSegment.name(), frame) }, dir.sync)
 }
 
 // Append adds entries, and replaces the hard state and meta unless they are nil,

@@ -46,6 +46,8 @@ var le = binary.LittleEndian
 // A segmentID numbers a segment. Each follows the last, starting from 1.
 type segmentID uint64
 
+const firstSegment segmentID = 1
+
 func (id segmentID) name() string { return fmt.Sprintf("%012d.log", uint64(id)) }
 
 func parseSegmentName(name string) (id segmentID, ok bool) {

@@ -55,6 +55,8 @@ type liveStoreLabel struct {
 	ID uint64 `json:"id"`
 }
 
+const firstStore = 1
+
 func storeName(id uint64) string { return fmt.Sprintf("%s%d", storePrefix, id) }
 
 func parseStoreName(name string) (id uint64, ok bool) {
@@ -72,12 +74,11 @@ func makeLive(root folder, id uint64) error {
 
 // createStore makes an empty Store.
 func createStore(root folder, opts Options) error {
-	const first = 1
-	db, err := openDatabase(root.sub(storeName(first)), opts, true)
+	db, err := openDatabase(root.sub(storeName(firstStore)), opts, true)
 	if err != nil {
 		return err
 	}
-	return inOrder(db.close, func() error { return makeLive(root, first) })
+	return inOrder(db.close, func() error { return makeLive(root, firstStore) })
 }
 
 // OpenStore opens the Store. logBase is the recovered Log's BaseIndex: a Store
