@@ -57,3 +57,28 @@ that it is `behind` until it has what the master had committed when they met, an
 It is mapped from a tmpfs, in a directory that only the replica's user can write. It is labelled with the kernel's boot id and its own inode, and is locked for the life of the process.
 It must outlive its process, so nobody is there to remove it: each start removes those whose data directories are gone. A failed write of the log erases the proof,
 because the kernel may go on showing what it could not write.
+
+## How soon a restarted replica serves
+
+All on a 32-core machine that was shared with other work, at a load average of 70 to 140. So these are upper bounds.
+
+| | |
+|---|---|
+| Five real processes, two dead. The other three are killed and started: from their start until `bastion put` returns, ten times | 0.31 to 0.43 s |
+| The same in a cell at version 1, whose two dead replicas and first masters ran `f1bc38a`, six times | 0.29 to 0.33 s |
+| Opening a disk of the main job (2.09 GB, 606,000 nodes, 90,415 sessions, 360,000 interests) from the page cache, three times | 2.9 to 3.8 s, with 6 s of CPU |
+| All five opening at once, beside the main job's clients and proxies, with the machine more than four times oversubscribed | 7 to 18 s |
+
+Most of the opening is one goroutine building the tree and the sessions. The disk came from `bastion-lab run lab/workloads/tallowmere.yaml` with a `kill_cell` event.
+
+**An idle replica had two more things to do.**
+
+- Its store was flushed only after 32 MiB had been saved, and audits save next to nothing. So a start applied every audit since the last write of any size. At full size one takes 0.29 ms,
+  and there are five a second: 5 s for each idle hour. The store is now flushed if it has not been for 30 s, which a busy one always has.
+- Its log kept 256 MiB of tiny entries, which is two million, and a start reads them all. It now keeps at most 262,144. A sole replica with two million lease entries took 1.0 to 1.3 s to open
+  and 1.4 to 2.2 s to serve. With the new bound it took 0.23 to 0.35 s, and 0.66 to 0.77 s. The price is that a follower of an idle cell needs a snapshot after some hours away, and not after a day.
+
+## Runs
+
+- `go test ./internal/consensus -run WithWitnesses -seeds 3000`, and `bastion-lab sim --seeds 1-5000`: no violation.
+- `bastion-lab torture --seed 1 --duration 150s`: 192 faults, 115,807 operations checked, no violation.
