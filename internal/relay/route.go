@@ -74,6 +74,10 @@ func (rt *route) isRacing() bool {
 	if rt.used == nil {
 		return rt.missing >= raceAfter
 	}
+	if rt.probation > minProbation {
+		// On a network that loses packets any link may wait for TCP's retry, and to change again would not help.
+		return rt.used.unanswered >= 2*raceAfter
+	}
 	return rt.used.overdue()
 }
 
@@ -92,7 +96,7 @@ func (rt *route) better() *link {
 	for _, l := range rt.links {
 		switch {
 		case l == rt.used || l.report == nil || l.unanswered > 0:
-		case rt.used == nil || rt.used.overdue():
+		case rt.used == nil || rt.isRacing():
 			return l
 		case l == rt.direct() && (rt.used.via == "" || l.sound >= rt.probation):
 			return l

@@ -303,3 +303,16 @@ func TestOnlyAReplicasOwnProxyIsCutOffWithAMinority(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterThatHasOftenChangedLinksOutwaitsALostPacket(t *testing.T) {
+	w := newWorld()
+	for range 20 {
+		w.deaf = true
+		w.run(200 * time.Millisecond)
+		w.deaf = false
+		w.run(5 * time.Second)
+	}
+	if w.tunnels < 2 || w.tunnels > 4 { // two, and two more once it has been forgiven
+		t.Errorf("it dialled %d tunnels", w.tunnels)
+	}
+}
