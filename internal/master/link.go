@@ -63,16 +63,18 @@ func (m *Master) LinkDown(id LinkID) {
 	}
 }
 
-// ReplaceLink ends a link whose proxy has turned to another. Its sessions are found there from
-// now on, and are told again what they have yet to acknowledge. The proxy repeats their calls itself.
+// ReplaceLink ends a link, if it is still open, whose proxy has turned to another. Its sessions are found there
+// from now on, and are told again what they have yet to acknowledge. The proxy repeats their calls itself.
 func (m *Master) ReplaceLink(old, next LinkID) {
 	from, to := m.link(old), m.link(next)
-	if from == nil || to == nil {
+	if to == nil {
 		return
 	}
-	to.renews = to.renews || from.renews
-	m.LinkDown(old)
-	from.successor = to
+	if from != nil {
+		to.renews = to.renews || from.renews
+		m.LinkDown(old)
+		from.successor = to
+	}
 	for _, r := range m.rounds {
 		for _, c := range r.cachers[:min(r.told, len(r.cachers))] {
 			if st := m.standing(c.session); m.now < c.until && st.reachable() && st.route == to {

@@ -35,3 +35,16 @@ func TestInvalidationsFollowAProxyToItsNewLink(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidationsAreRepeatedThoughTheOldLinkClosedFirst(t *testing.T) {
+	c := newCell(t)
+	c.master.LinkUp(c.now, link+1)
+	c.script("open a w\nw write /f 1\na read /f\na freeze\nw write /f 2")
+	c.master.LinkDown(link)
+	c.master.ReplaceLink(link, link+1)
+	told := false
+	c.master.Flush(func(_ master.LinkID, d *pb.Downlink) { told = told || len(d.Fanouts) > 0 })
+	if !told {
+		t.Error("the invalidation was not sent again")
+	}
+}

@@ -61,22 +61,26 @@ func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 	}
 }
 
+// noLink is the id of no link.
+const noLink = ^master.LinkID(0)
+
 // takeClaim drops the older of a proxy's two links. That one may be cut, so that its end would
 // not be noticed for minutes. A claim that it held up can arrive after the newer link's.
 func (n *Node) takeClaim(p *proxy, claim *pb.LinkClaim) {
 	i := slices.IndexFunc(n.proxies, func(other *proxy) bool { return other != p && other.claim != nil && other.claim.Proxy == claim.Proxy })
 	p.claim = claim
-	if i < 0 {
-		return
-	}
-	older, newer := n.proxies[i], p
-	if older.claim.Number > claim.Number {
-		older, newer = newer, older
+	older, newer := noLink, p.link // the older may have closed a moment ago
+	switch {
+	case i < 0:
+	case n.proxies[i].claim.Number > claim.Number:
+		older, newer = p.link, n.proxies[i].link
+	default:
+		older = n.proxies[i].link
 	}
 	if n.master != nil {
-		n.master.ReplaceLink(older.link, newer.link)
+		n.master.ReplaceLink(older, newer)
 	}
-	n.LinkDown(older.link)
+	n.LinkDown(older)
 }
 
 // TunnelTo returns the address of the replica named, if that is the master which this one follows.
