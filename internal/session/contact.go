@@ -45,6 +45,7 @@ const (
 type contact struct {
 	up        bool
 	vigilant  bool
+	calledAt  clock.Instant // when it last sent a call that is due a prompt answer
 	heardAt   clock.Instant
 	moves     int           // since a renewal last came promptly
 	lag       time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
@@ -131,6 +132,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		c.sent++
 		c.out = true
 		if !c.patient {
+			s.contact.calledAt = s.now
 			s.contact.expect(s.now, true)
 		}
 	}

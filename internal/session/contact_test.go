@@ -284,3 +284,18 @@ func TestAClientStaysWhileAFrameIsSlowlyOnItsWay(t *testing.T) {
 	}
 	t.Error("it outwaited its lease")
 }
+
+// The search is due at once, and that must not pass for a timer that is late.
+func TestACallMadeWhileAPongIsOverdueStartsASearch(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	for s.contact.pingedAt == 0 {
+		now = s.Deadline()
+		s.Tick(now)
+	}
+	now = now.Add(pongWithin - time.Millisecond)
+	s.Read(now, "/f", false, func(*Answer, error) {})
+	s.Flush(func(*pb.ClientFrame, bool) {})
+	if s.Tick(now) || s.TakeSearch() != SearchAnyServer {
+		t.Error("it did not search")
+	}
+}

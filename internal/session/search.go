@@ -48,7 +48,8 @@ func (s *Session) searchAt() clock.Instant {
 	if c.searching || s.secret == 0 || !s.hurried() {
 		return clock.Never
 	}
-	return after(c.pingedAt, searchAfter<<c.moves+c.slack())
+	// A deadline in the past would be taken for a late timer.
+	return max(after(c.pingedAt, searchAfter<<c.moves+c.slack()), c.calledAt)
 }
 
 func (s *Session) searchIfDue() {
