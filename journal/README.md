@@ -6,6 +6,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 |---|---|
 | [cores](cores.md) | what is pure, one lease check, one counter |
 | [master-lease](master-lease.md) | the log as the lease |
+| [lapsed-lease](lapsed-lease.md) | answers that wait for a commit, a lease of 20 ms, and a handover outside the log |
+| [slow-master](slow-master.md) | telling a slow master from a busy one, and from a slow cell |
 | [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |

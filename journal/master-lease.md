@@ -2,6 +2,8 @@
 
 Code: `internal/consensus/lease.go`, `handover.go`, `election.go`.
 
+The log is still the lease. But its length, what a lapse costs, the handover and the timers have since been replaced: see [lapsed-lease.md](lapsed-lease.md).
+
 ## The problem
 
 A master answers reads and renews sessions without asking the others, so two replicas must never both believe they may.
