@@ -182,3 +182,15 @@ func TestMasterOfAnOlderReleaseIsNotTakenForSlow(t *testing.T) {
 	c.settle()
 	c.wantNoElection(10 * time.Second)
 }
+
+// Among disks that are all slow, some other is often a good deal quicker than the master's.
+func TestMasterWhoseDiskIsLittleSlowerThanTheOthersStays(t *testing.T) {
+	c, master, rest := shippedCell(t)
+	for _, r := range rest {
+		r.syncTime = 250 * time.Millisecond
+	}
+	master.syncTime = 400 * time.Millisecond
+	c.wantNoElection(20 * time.Second)
+	master.syncTime = 2 * time.Second
+	c.wantSuccessor(master, 5*time.Second, "disk is far slower")
+}

@@ -184,8 +184,8 @@ func (n *Node) Written(now clock.Instant, w Write) {
 	}
 }
 
-// lag returns how long the oldest unfinished entry has been committed without
-// this disk's help. Disks that all stall together do not lag.
+// lag returns by how much this disk has taken more than twice as long over an entry as the others
+// took to commit it without its help. Disks that all stall, or are all slow and uneven, do not lag.
 func (q *writeQueue) lag(now clock.Instant, commit uint64) time.Duration {
 	var lag time.Duration
 	for i := range q.pending {
@@ -197,7 +197,7 @@ func (q *writeQueue) lag(now clock.Instant, commit uint64) time.Duration {
 			if p.overtaken == 0 {
 				p.overtaken = now
 			}
-			lag = max(lag, now.Sub(p.overtaken))
+			lag = max(lag, now.Sub(p.overtaken)-p.overtaken.Sub(p.queued))
 		}
 	}
 	return lag
