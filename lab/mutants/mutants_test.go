@@ -98,7 +98,7 @@ func TestSimulatorCatchesEachRuleBroken(t *testing.T) {
 	caught := map[string]bool{} // by the rules that were tried
 	for _, m := range table {
 		t.Run(m.name(), func(t *testing.T) {
-			v := hunt(t, m.patch)
+			v := hunt(t, m.patch.Flag(t, repository))
 			if caught[m.rule] = caught[m.rule] || v != nil; v == nil {
 				t.Skipf("it survived %d seeds", *seeds)
 			}
@@ -115,10 +115,10 @@ func TestSimulatorCatchesEachRuleBroken(t *testing.T) {
 	}
 }
 
-// hunt returns the first violation that the simulator finds under a patch, or nil.
-func hunt(t *testing.T, p overlay.Patch) (v *sim.Violation) {
+// hunt returns the first violation that the simulator finds under the patches of an overlay flag, or nil.
+func hunt(t *testing.T, patched string, flags ...string) (v *sim.Violation) {
 	var said strings.Builder
-	cmd := exec.CommandContext(t.Context(), "go", "run", p.Flag(t, repository), "./hunt", fmt.Sprint("-seeds=", *seeds))
+	cmd := exec.CommandContext(t.Context(), "go", append([]string{"run", patched, "./hunt", fmt.Sprint("-seeds=", *seeds)}, flags...)...)
 	cmd.Stderr = &said
 	out, err := cmd.Output()
 	if err == nil {

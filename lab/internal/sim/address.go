@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -20,6 +19,7 @@ type peering struct {
 	peers   []*pb.Address       // those that it calls
 	lines   map[string]*replica // who answered, by member
 	callers map[uint64]dialler  // those that call it, by their runs
+	beats   []beat              // those that it repeats
 }
 
 // A dialler is a run that has a connection to a replica.
@@ -108,18 +108,11 @@ func (r *replica) ToPeer(m *pb.PeerMessage) {
 	if dialled && r.phase == calm && r.site.canJudge(to, r, m) {
 		r.spokeAt = r.now
 	}
-	from := dialler{r, r.boot}
 	r.emit(func() {
-		r.net.datagram(r.machine, to.machine, func() {
-			to.post(func(now clock.Instant) {
-				if dialled && m.FromRun != 0 {
-					to.callers[m.FromRun] = from
-				}
-				if to.hears(r) || m.Kind == pb.PeerMessage_REFUSAL {
-					to.node.FromPeer(now, m)
-				}
-			})
-		})
+		r.transmit(m, to, dialled)
+		if m.Kind == pb.PeerMessage_HEARTBEAT && r.settings.repeats {
+			r.keepBeat(m, to)
+		}
 	})
 }
 

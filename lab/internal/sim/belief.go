@@ -139,6 +139,9 @@ func (c *client) checkHolder(cl *claim) {
 
 // checkTransition holds a client to its grace period (L3).
 func (c *client) checkTransition(to session.State) {
+	if to == session.Expired {
+		c.checkSessionKept()
+	}
 	switch {
 	case to == session.Jeopardy:
 		c.reach(Jeopardy)

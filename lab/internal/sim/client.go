@@ -33,7 +33,7 @@ type client struct {
 
 func newClient(w *world, m *machine, place int) *client {
 	c := &client{process: process{world: w, machine: m}, place: place, who: w.drawPrincipal(place), timerAt: clock.Never}
-	c.mute = !w.settings.sheltered && w.chance(0.1)
+	c.mute = !w.settings.sheltered && !w.settings.liveness && w.chance(0.1)
 	c.nextProxy = w.rand.IntN(w.settings.proxies)
 	c.launch()
 	c.belief.openedAt = c.clockAt(c.now)

@@ -23,6 +23,7 @@ type disk struct {
 
 	failing       bool          // its next sync fails, which stops the replica
 	slowness      time.Duration // added to each operation
+	logSlowness   time.Duration // added to each of the log's
 	logHungTill   time.Duration
 	storeHungTill time.Duration
 
@@ -201,7 +202,8 @@ func (r *replica) writeLog() {
 	}
 	d.writing = true
 	d.begin(len(d.unsynced))
-	r.operate(&d.logHungTill, func() {
+	doneFrom := max(d.logHungTill, r.now+r.about(d.logSlowness))
+	r.operate(&doneFrom, func() {
 		if r.syncFails(group) {
 			d.witness.Void()
 			r.restart(r, false)

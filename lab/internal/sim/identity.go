@@ -45,6 +45,7 @@ func (r *replica) checkMessage(m *pb.PeerMessage) {
 		r.countVote(candidacy{m.ToRun, m.Term}, m)
 	case pb.PeerMessage_SUCCEED, pb.PeerMessage_RESIGN:
 		r.ledger.released[m.Term] = m.Released
+		r.noteRelease(m)
 	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:
 		r.checkLeader(m)
 	default:

@@ -32,6 +32,30 @@ type weather struct {
 	late   time.Duration // by how much at most
 }
 
+// An uplink is a machine's way out to the others. The zero value is healthy.
+type uplink struct {
+	lag       time.Duration // added to every packet
+	perPacket time.Duration // for how long each occupies it
+	queue     time.Duration // a packet that would wait longer for its turn is dropped, and sent again
+	freeAt    time.Duration // when the last packet in the queue will have left
+}
+
+// transit returns how long a packet takes in fair weather. An uplink loses nothing
+// for good, since all that real servers send to each other goes by TCP.
+func (n *network) transit(from, to *machine) time.Duration {
+	u := &from.uplink
+	switch {
+	case from == to:
+		return n.delay()
+	case u.perPacket == 0:
+		return u.lag + n.delay()
+	case u.freeAt-n.now > u.queue:
+		return n.about(retransmit) + u.queue + u.lag + n.delay()
+	}
+	u.freeAt = max(u.freeAt, n.now) + u.perPacket
+	return u.freeAt - n.now + u.lag + n.delay()
+}
+
 func (n *network) blocked(from, to *machine) bool { return n.cuts[from.id][to.id] > 0 }
 
 func (n *network) reachable(a, b *machine) bool { return !n.blocked(a, b) && !n.blocked(b, a) }
@@ -51,7 +75,7 @@ func (n *network) datagram(from, to *machine, arrive func()) {
 		return
 	}
 	inOrder := &n.peerAt[from.id][to.id]
-	*inOrder = max(*inOrder, n.now+n.delay())
+	*inOrder = max(*inOrder, n.now+n.transit(from, to))
 	n.after(*inOrder-n.now+n.lateness(), arrive)
 	if n.chance(n.weather.mishap / 2) {
 		n.after(n.upTo(4*n.weather.late), arrive)
@@ -74,7 +98,8 @@ type end struct {
 // dial calls on another process. It tells done, in neither process, of both
 // ends, or of none if the call is refused or times out.
 func (p *process) dial(to *process, done func(near, far *end)) {
-	p.later(2*p.net.delay()+p.net.lateness(), func() { p.awaitWelcome(to, p.now+dialTimeout, done) })
+	roundTrip := p.net.transit(p.machine, to.machine) + p.net.transit(to.machine, p.machine)
+	p.later(roundTrip+p.net.lateness(), func() { p.awaitWelcome(to, p.now+dialTimeout, done) })
 }
 
 // awaitWelcome ends a dial. The kernel accepts a connection for a process that is
@@ -114,7 +139,7 @@ func (e *end) send(m pb.Message, urgent bool) {
 
 func (e *end) transmit(frame []byte, urgent bool) {
 	n := &e.owner.net
-	at := max(e.urgentAt, n.now+n.delay())
+	at := max(e.urgentAt, n.now+n.transit(e.owner.machine, e.peer.owner.machine))
 	if urgent {
 		at += n.lateness() / 4
 		if e.urgentAt = at; at < e.bulkAt {

@@ -42,6 +42,14 @@ func (o *office) allow(l *pb.Leases) {
 	o.longest = &pb.Leases{Session: max(o.longest.Session, l.Session), Cache: max(o.longest.Cache, l.Cache), Grace: max(o.longest.Grace, l.Grace)}
 }
 
+// noteRelease takes a message that r sends or receives. A successor that was not told
+// of a handover owes the sessions that it finds a whole grace period.
+func (r *replica) noteRelease(m *pb.PeerMessage) {
+	if m.Released {
+		r.released = max(r.released, m.Term)
+	}
+}
+
 // inOffice takes a step of a master's. It may not serve once a later one has begun (L1).
 func (l *ledger) inOffice(r *replica, term uint64) {
 	i := len(l.offices) - 1
@@ -50,6 +58,7 @@ func (l *ledger) inOffice(r *replica, term uint64) {
 	}
 	o := l.offices[i]
 	if !o.taken {
+		o.handedOver = o.handedOver && r.released == term-1
 		l.take(i, r.reading.at)
 		l.provoke(r)
 		if l.restored && l.neighbour.master() != nil {
@@ -60,6 +69,9 @@ func (l *ledger) inOffice(r *replica, term uint64) {
 		l.fail("L1", "%s grants %v, but only %v is committed", r.name, g, o.longest)
 	}
 	o.lastServed = max(o.lastServed, r.served)
+	if r.answered && r.served == 0 { // no probe shows that it was made earlier
+		o.lastServed = r.reading.at
+	}
 	for j, other := range l.offices {
 		if j < i && other.lastServed > o.from || j > i && other.taken && o.lastServed > other.from {
 			l.fail("L1", "the masters of terms %d and %d have served at once", other.term, o.term)
@@ -115,7 +127,7 @@ func (l *ledger) open(token uint64, lease time.Duration) {
 		return
 	}
 	l.reach(OwnLease)
-	if lease < leaseBounds.Min || lease > leaseBounds.Max {
+	if lease < l.settings.bounds.Min || lease > l.settings.bounds.Max {
 		l.fail("own lease", "a session is granted a lease of %v, which is out of bounds", lease)
 	}
 	l.ownLeases[token] = lease
@@ -135,6 +147,9 @@ func (l *ledger) expire(r *replica, token uint64) {
 		l.fail("L5", "session %d of %s has expired, though only replicas and their links have failed", id, c.name)
 	}
 	l.checkProxyGrace(token)
+	if c != nil {
+		c.checkSessionKept()
+	}
 	l.model.end(token, true)
 	for _, claim := range l.model.claims(func(c *modelClaim) bool { return c.session == token }) {
 		claim.delayFrom = r.reading.at

@@ -24,6 +24,12 @@ const (
 	WitnessMetBadDisk       Path = "bad disk refused by a witness"
 	RestartedMajorityServed Path = "bare majority of restarted processes served"
 
+	HeartbeatRepeated     Path = "heartbeat repeated"
+	PeerHungUp            Path = "replica told that a peer's connections had closed"
+	AlarmRang             Path = "replica woken at its deadline"
+	ServedThroughSickness Path = "every client served while a sickness lasted"
+	SickMasterReplaced    Path = "sick master replaced in time"
+
 	NameReused         Path = "name used again while the removed replica ran"
 	RemovedStarted     Path = "removed replica started"
 	CopyProven         Path = "copy proven while another run of its member lived"

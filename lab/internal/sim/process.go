@@ -25,6 +25,7 @@ type machine struct {
 	gain   time.Duration
 
 	hasReplica bool
+	uplink     uplink
 }
 
 func (w *world) newMachine(name string) *machine {
@@ -81,6 +82,8 @@ type process struct {
 	pauseFor time.Duration // and for how long
 	wakeAt   time.Duration // while it is paused
 	frozen   []func()      // what it was in the middle of
+
+	stalledTill time.Duration // until then, only its loop is paused
 }
 
 // post gives the process an input.

@@ -38,7 +38,8 @@ type proxy struct {
 
 func newProxy(w *world, i int) *proxy {
 	p := &proxy{process: process{world: w}}
-	if i < w.settings.founders && !w.settings.sheltered && w.chance(0.4) {
+	spare := w.settings.liveness && i == w.settings.proxies-1 // no sickness of a replica may take every proxy with it
+	if i < w.settings.founders && !w.settings.sheltered && !spare && w.chance(0.4) {
 		p.host = w.replicas[i]
 		p.machine = p.host.machine
 	} else {

@@ -41,6 +41,7 @@ type run struct {
 	seeds    []*pb.Address // the members that it was started with
 	peering
 	refreshAt clock.Instant
+	alarmAt   clock.Instant
 	ticking   bool // a tick is in the inbox
 
 	// The rest is for the oracles.
@@ -55,6 +56,8 @@ type run struct {
 	served          time.Duration // when it made the newest answer that it has let out in this step
 	granted         *pb.Leases    // in this step, if any; with no session lease if that was the session's own
 	heard           []uint64      // the sessions whose KeepAlives it has taken in this step
+	answered        bool          // it has let out an answer to a proxy in this step
+	released        uint64        // the last term whose master it knows to have given up its lease
 }
 
 func (w *world) foundCell(first store) {
@@ -117,7 +120,7 @@ func (r *replica) start() {
 		Consensus:   consensus.Config{Name: r.member, Seed: r.rand.Uint64(), ElectionTimeout: t.election, Lease: t.lease, LogBytes: t.logBytes},
 		Leases:      t.leases(),
 		Seeds:       r.seeds,
-		LeaseBounds: leaseBounds,
+		LeaseBounds: r.settings.bounds,
 
 		MusterPart: r.settings.musterPart,
 	}, found, r.state, r)
@@ -144,6 +147,9 @@ func (r *replica) crash(powerCut bool) {
 
 func (r *replica) endRun(powerCut bool) {
 	r.loseCache()
+	if !powerCut {
+		r.closePeerConnections()
+	}
 	r.memory.left, r.memory.lastRun.owed, r.memory.lastRun.vouched = r.disk.log.end(), r.owed, r.vouched
 	r.halt(powerCut)
 	r.run = run{}
@@ -156,6 +162,7 @@ func (r *replica) endRun(powerCut bool) {
 
 func (r *replica) tick() {
 	r.later(r.settings.tick, r.tick)
+	r.repeatBeats()
 	if r.ticking {
 		return
 	}
@@ -182,18 +189,19 @@ func (r *replica) refresh(now clock.Instant) {
 }
 
 func (r *replica) settleNode(now clock.Instant) {
-	r.served, r.granted = 0, nil
+	r.served, r.answered, r.granted = 0, false, nil
 	r.probe(now)
 	if r.node.Settle(now) {
 		r.later(0, func() { r.post(func(clock.Instant) {}) })
 	}
+	r.setAlarm(now)
 	r.observe(r.node.Status(now))
 }
 
 // probe asks a master something in every step, so that whatever else it says in that step
 // leaves with an answer that shows when it was made. It may leave long afterwards (L1).
 func (r *replica) probe(now clock.Instant) {
-	if epoch := r.node.Status(now).Epoch; epoch != 0 {
+	if epoch := r.status.Epoch; epoch != 0 {
 		call := &pb.Call{Client: uint64(r.reading.at), Request: &pb.Request{Id: 1}}
 		r.node.FromProxy(now, probeLink, &pb.Uplink{Epoch: epoch, Calls: []*pb.Call{call}})
 	}
@@ -268,6 +276,7 @@ func (r *replica) ToProxy(link master.LinkID, d *pb.Downlink) {
 	if d.Epoch != 0 {
 		r.note("%s says %v", r.name, d)
 		r.ledger.overhear(r, d)
+		r.answered = true
 	}
 	for _, f := range d.Fanouts {
 		r.intercept(f)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/state"
 )
@@ -23,6 +24,7 @@ type settings struct {
 	founders                   int // if fewer than replicas, the cell grows in the storm
 
 	timing timing
+	bounds master.LeaseBounds
 	varied bool // each start of a replica draws a timing of its own
 
 	latency, sync time.Duration // of a healthy network and disk
@@ -35,6 +37,7 @@ type settings struct {
 
 	paths int           // how many of allPaths are used
 	think time.Duration // between a client's operations
+	idle  float64       // the chance that it skips one, until the calm
 
 	storm, gap, outage time.Duration // how long faults go on, lie apart, and last at most
 	provocable         float64       // the chance that a replica is struck at a delicate moment
@@ -42,6 +45,8 @@ type settings struct {
 	// the grace period is long enough to outlast one. Then no session may be lost.
 	sheltered bool
 	guarded   bool // see access.go
+	liveness  bool // see liveness.go
+	repeats   bool // masters repeat their heartbeats, as real ones do; it is slow to simulate
 
 	careless  bool // the operator makes mistakes
 	neighbour neighbourKind
@@ -62,6 +67,7 @@ func drawSettings(d dice, seed uint64) settings {
 		replicas:   pick(d, 1, 3, 3, 3, 5, 5, 5),
 		proxies:    pick(d, 1, 2, 2, 3),
 		clients:    2 + d.rand.IntN(5),
+		bounds:     leaseBounds,
 		varied:     d.chance(0.5),
 		latency:    pick(d, 100*µs, ms, ms, 4*ms, 12*ms),
 		sync:       pick(d, 200*µs, 2*ms, 2*ms, 10*ms),
@@ -74,6 +80,7 @@ func drawSettings(d dice, seed uint64) settings {
 		outage:     pick(d, 200*ms, time.Second, 2*time.Second, 4*time.Second),
 		provocable: pick(d, 0, 0.1, 0.4),
 		sheltered:  d.chance(0.08),
+		repeats:    d.chance(0.25),
 		guarded:    seed%guardedEvery == 0,
 	}
 	if seed%musteredEvery == 0 {
@@ -92,6 +99,9 @@ func drawSettings(d dice, seed uint64) settings {
 	}
 	s.timing = s.drawTiming(d)
 	s.room = state.Room{Inline: pick(d, 0, 0, 0, 1, 2), Recent: pick(d, 0, 0, 0, 3, 8)}
+	if seed%LivenessEvery == 0 {
+		return s.forLiveness(d)
+	}
 	return s
 }
 

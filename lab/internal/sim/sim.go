@@ -3,9 +3,9 @@
 // answer to the promises. All that happens follows from one seed.
 //
 //	the world    schedule.go process.go network.go address.go disk.go settings.go
-//	the drivers  replica.go proxy.go client.go: what internal/replica,
+//	the drivers  replica.go peers.go proxy.go client.go: what internal/replica,
 //	             internal/proxy and the root package do with real I/O
-//	the trials   workload.go claim.go faults.go baddisk.go partition.go recovery.go
+//	the trials   workload.go claim.go faults.go baddisk.go partition.go sickness.go liveness.go recovery.go
 //	the operator operator.go mistakes.go neighbour.go repair.go, within assumption.go
 //	the oracles  ledger.go office.go patience.go belief.go identity.go witness.go, against model.go locks.go view.go roll.go
 //
@@ -87,6 +87,7 @@ type world struct {
 	faults   []fault       // this seed's mix
 	target   *replica      // the victim of the fault being struck, if it was provoked
 	moments  []moment      // to which disks can be rolled back together
+	sickness string        // the last that a liveness seed has struck with
 	servedAt time.Duration // when the operator last saw a master
 
 	recoveredAlone bool // all but strays has been well at some time in the calm
@@ -120,7 +121,11 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		w.runEarlierCell()
 	}
 	w.open(store{})
-	w.storm()
+	if w.settings.liveness {
+		w.checkLiveness()
+	} else {
+		w.storm()
+	}
 	w.awaitRecovery()
 	w.checkRestarts()
 	if w.settings.sheltered && !w.pastRepair {

@@ -13,6 +13,7 @@ var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,
 	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
 	ProofInherited, WitnessMetBadDisk, RestartedMajorityServed,
+	HeartbeatRepeated, PeerHungUp, AlarmRang, ServedThroughSickness, SickMasterReplaced,
 	NameReused, RemovedStarted, CopyProven, OriginalReadmitted, DirectoriesSwapped, PreparedAgain,
 	EarlierCellRefused, OtherCellRefused, RestoredBeside, ProxyMetOtherCell, ProxyRefused, SessionRefused,
 	AddedFirst, RemovedFirst, ChangedWithBadDisk, MostBadDisks, BackToSmallerCell, StrayShown, MissingShown,

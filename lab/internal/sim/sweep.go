@@ -37,6 +37,11 @@ type Reach struct {
 // Sweep runs the seeds from first to last, so many at a time, or until ctx ends.
 // It tells found of each violation, one at a time.
 func Sweep(ctx context.Context, first, last uint64, workers int, found func(*Violation)) Summary {
+	return SweepEvery(ctx, 1, first, last, workers, found)
+}
+
+// SweepEvery is Sweep for seeds that lie step apart.
+func SweepEvery(ctx context.Context, step, first, last uint64, workers int, found func(*Violation)) Summary {
 	var (
 		s       Summary
 		mu      sync.Mutex
@@ -45,8 +50,8 @@ func Sweep(ctx context.Context, first, last uint64, workers int, found func(*Vio
 	)
 	for range workers {
 		running.Go(func() {
-			for n := taken.Add(1) - 1; n <= last-first && ctx.Err() == nil; n = taken.Add(1) - 1 {
-				r := Run(first+n, nil)
+			for n := taken.Add(1) - 1; n <= (last-first)/step && ctx.Err() == nil; n = taken.Add(1) - 1 {
+				r := Run(first+n*step, nil)
 				mu.Lock()
 				if s.Add(r); r.Violation != nil {
 					found(r.Violation)

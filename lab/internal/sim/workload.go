@@ -57,7 +57,7 @@ func (c *client) think() {
 		case c.state == session.Opening || c.state >= session.Expired:
 		case c.phase == calm:
 			c.windUp(now)
-		case c.pending < maxPending:
+		case c.pending < maxPending && !c.chance(c.settings.idle):
 			pick(c.dice, c.habits...)(now)
 		}
 	})

@@ -16,12 +16,18 @@ import (
 
 func main() {
 	seeds := flag.Uint64("seeds", 1000, "how many to try")
+	liveness := flag.Bool("liveness", false, "try only liveness seeds")
 	flag.Parse()
+
+	step := uint64(1)
+	if *liveness {
+		step = sim.LivenessEvery
+	}
 
 	var found *sim.Violation
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	sim.Sweep(ctx, 1, *seeds, runtime.GOMAXPROCS(0), func(v *sim.Violation) {
+	sim.SweepEvery(ctx, step, step, step**seeds, runtime.GOMAXPROCS(0), func(v *sim.Violation) {
 		// A crash shows only that the patch is clumsy, not that an oracle sees the harm.
 		if v.Promise != "panic" && (found == nil || v.Seed < found.Seed) {
 			found = v

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// This file has what a real replica does beside its loop to make failover quick. It
+// repeats heartbeats, answers pings, notices closed connections, and sets an alarm.
+
+// A beat is the last heartbeat that a run has sent to one follower.
+type beat struct {
+	message *pb.PeerMessage
+	to      *replica
+	until   time.Duration // it is repeated until then
+}
+
+// runsBesideLoop reports whether the process's other goroutines are running.
+func (p *process) runsBesideLoop() bool { return p.up && (!p.paused || p.now < p.stalledTill) }
+
+// keepBeat takes a heartbeat that is being sent. It is repeated for an election timeout,
+// even if its sender leaves office meanwhile.
+func (r *replica) keepBeat(m *pb.PeerMessage, to *replica) {
+	again := proto.CloneOf(m)
+	again.Repeated = true
+	r.beats = slices.DeleteFunc(r.beats, func(b beat) bool { return b.message.To == m.To })
+	r.beats = append(r.beats, beat{again, to, r.now + r.timing.election})
+}
+
+func (r *replica) repeatBeats() {
+	if !r.runsBesideLoop() {
+		return
+	}
+	r.beats = slices.DeleteFunc(r.beats, func(b beat) bool { return r.now >= b.until })
+	for _, b := range r.beats {
+		r.reach(HeartbeatRepeated)
+		r.transmit(b.message, b.to, false)
+	}
+}
+
+// transmit carries a message to another replica, on r's own connection if dialled is set.
+func (r *replica) transmit(m *pb.PeerMessage, to *replica, dialled bool) {
+	from := dialler{r, r.boot}
+	r.net.datagram(r.machine, to.machine, func() {
+		if m.Kind == pb.PeerMessage_PING && to.runsBesideLoop() && to.hears(r) {
+			to.noteCaller(from, m, dialled)
+			to.pong(m, r)
+			return
+		}
+		to.post(func(now clock.Instant) {
+			to.noteCaller(from, m, dialled)
+			if to.hears(r) || m.Kind == pb.PeerMessage_REFUSAL {
+				to.noteRelease(m)
+				to.node.FromPeer(now, m)
+			}
+		})
+	})
+}
+
+func (r *replica) noteCaller(from dialler, m *pb.PeerMessage, dialled bool) {
+	if dialled && m.FromRun != 0 {
+		r.callers[m.FromRun] = from
+	}
+}
+
+func (r *replica) pong(ping *pb.PeerMessage, to *replica) {
+	if pong := consensus.Pong(ping, r.node.Cell()); pong != nil {
+		r.checkMessage(pong)
+		r.transmit(pong, to, false)
+	}
+}
+
+// closePeerConnections is what the kernel does when r's process dies.
+func (r *replica) closePeerConnections() {
+	for _, each := range r.worlds {
+		for _, to := range each.replicas {
+			if to.callers[r.id].replica == r {
+				r.hangUpOn(to)
+			}
+		}
+	}
+}
+
+// hangUpOn tells another replica that this run's connections to it have closed.
+func (r *replica) hangUpOn(to *replica) {
+	member, run := r.member, r.id
+	r.net.datagram(r.machine, to.machine, func() {
+		to.post(func(now clock.Instant) {
+			r.reach(PeerHungUp)
+			to.node.Disconnected(now, member, run)
+		})
+	})
+}
+
+// setAlarm has the node settled at its deadline, if that comes before the next tick.
+func (r *replica) setAlarm(now clock.Instant) {
+	at := r.node.Deadline()
+	if at == r.alarmAt || at <= now || at >= now.Add(r.settings.tick) {
+		return
+	}
+	r.alarmAt = at
+	r.later(r.trueTime(at)-r.now, func() {
+		if r.alarmAt == at {
+			r.reach(AlarmRang)
+			r.post(func(clock.Instant) {})
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package mutants
+
+import (
+	"testing"
+
+	"github.com/tallowmere/bastion/lab/internal/overlay"
+	"github.com/tallowmere/bastion/lab/internal/sim"
+)
+
+// weaknesses give no wrong answer, and a cell that has one recovers once its faults
+// have ended. So of the simulator's oracles only the liveness check (P10) can see them.
+var weaknesses = []struct {
+	what    string
+	patches []overlay.Patch
+}{
+	{"a master whose fixed lease has lapsed answers nothing", []overlay.Patch{
+		in("node/office.go", "return n.inOffice(now) && !n.audits.inDoubt()", "return n.inOffice(now) && !n.audits.inDoubt() && n.consensus.Mastership(now).Holds(now)"),
+		in("consensus/lease.go", "l.wanted, l.fitAt = max(inherited, least), now.Add(fitEvery)", "l.wanted, l.fitAt = 190*time.Millisecond, clock.Never"),
+	}},
+	{"a master ignores complaints that it is slow", []overlay.Patch{
+		in("consensus/master.go", "= msg.Complaint, ", "= false, "),
+	}},
+	{"a master does not watch its log", []overlay.Patch{
+		in("consensus/master.go", "\tn.watchDisk(now, elapsed)\n", ""),
+	}},
+	{"a master waits for its store for ever", []overlay.Patch{
+		in("node/fetch.go", "if len(reading) == 0 || ", "if true || "),
+	}},
+	{"a master that hears nobody stays in office", []overlay.Patch{
+		in("consensus/master.go", "if n.overdue(now, n.supportedUntil(now)) {", "if false {"),
+	}},
+	{"a proxy does not go through a follower", []overlay.Patch{
+		in("relay/router.go", "\tif !rt.isRacing() {\n", "\tif true {\n"),
+	}},
+	{"a client stays with a silent proxy", []overlay.Patch{
+		in("session/contact.go", "func (c *contact) leaveAt() clock.Instant {", "func (c *contact) leaveAt() clock.Instant { return clock.Never }\nfunc (c *contact) unused() clock.Instant {"),
+	}},
+	{"followers help any candidate against a live master", []overlay.Patch{
+		in("consensus/voter.go", "case pre && !msg.Urgent && n.loyal(now):", "case false:"),
+	}},
+	{"followers judge the master without regard to the others", []overlay.Patch{
+		in("consensus/fitness.go", "toMaster.delay(now), others)", "toMaster.delay(now), min(others, time.Millisecond))"),
+	}},
+	{"followers ignore repeated heartbeats", []overlay.Patch{
+		in("consensus/node.go", "if msg.Term == n.term && msg.Term == f.term && n.master == nil {", "if false {"),
+	}},
+}
+
+func TestWeaknessesAreCurrent(t *testing.T) {
+	for _, w := range weaknesses {
+		t.Run(w.what, func(t *testing.T) { overlay.Flag(t, repository, w.patches...) })
+	}
+}
+
+func TestLivenessCheckCatchesEachWeakness(t *testing.T) {
+	if *seeds == 0 {
+		t.Skip("this takes minutes: run make mutants MUTANTFLAGS=-seeds=1000")
+	}
+	for _, w := range weaknesses {
+		t.Run(w.what, func(t *testing.T) {
+			v := hunt(t, overlay.Flag(t, repository, w.patches...), "-liveness")
+			if v == nil || v.Promise != "P10" {
+				t.Fatalf("want P10 broken within %d liveness seeds, got %v", *seeds, v)
+			}
+			if unbroken := sim.Run(v.Seed, nil).Violation; unbroken != nil {
+				t.Fatalf("with nothing broken, %v", unbroken)
+			}
+			t.Log(v)
+		})
+	}
+}
