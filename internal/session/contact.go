@@ -220,7 +220,8 @@ func (c *contact) leaveAt() clock.Instant {
 		unrenewed = unrenewed.Add(patience<<c.moves + slack)
 	}
 	lastChance := max(after(c.lastChance, 0), after(c.askedSince, min(renewWithin/2, c.lease/leastPart)))
-	return min(after(c.pingedAt, pongWithin<<c.moves+slack), unrenewed, lastChance)
+	// A frame can shorten our patience, and a deadline before it came would be taken for a late timer.
+	return max(min(after(c.pingedAt, pongWithin<<c.moves+slack), unrenewed, lastChance), c.heardAt)
 }
 
 func (c *contact) ticked(late time.Duration) { c.lag = min(max(c.lag, late), maxLag) }

@@ -299,3 +299,19 @@ func TestACallMadeWhileAPongIsOverdueStartsASearch(t *testing.T) {
 		t.Error("it did not search")
 	}
 }
+
+// The news shortens the client's patience to a time that has passed, which is no sign that its timers are late.
+func TestAClientLeavesAtOnceIfItLearnsLateThatItsProxyHasNoMaster(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	for learnAt := now.Add(renewWithin + time.Second); now < learnAt; {
+		now = max(now, min(s.Deadline(), learnAt))
+		if s.Tick(now) {
+			t.Fatal("it left a proxy that has a master")
+		}
+		s.Receive(now, &pb.ServerFrame{Pong: true})
+	}
+	s.Receive(now, &pb.ServerFrame{Pong: true, Adrift: true})
+	if !s.Tick(now) {
+		t.Errorf("it stays, and takes its timers to be %v late", s.contact.lag)
+	}
+}
