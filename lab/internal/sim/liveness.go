@@ -26,6 +26,9 @@ const (
 
 	// maxMoves is how many masters may take office because one was sick. The first may be the sick one again.
 	maxMoves = 2
+
+	// coldPath is written only once, so that a master must read it from its store.
+	coldPath = "/cold"
 )
 
 // forLiveness returns the settings of a cell that is healthy, and configured as it ships.
@@ -47,6 +50,7 @@ func (s settings) forLiveness(d dice) settings {
 // checkLiveness takes the place of the storm.
 func (w *world) checkLiveness() {
 	w.awaitService()
+	w.clients[0].act(w.clients[0].writeColdFile)
 	for _, c := range w.clients {
 		c.demandService()
 	}
@@ -152,7 +156,7 @@ func (c *client) demandService() {
 				c.fail("P10", "%s has waited for an answer since %v (%s)", c.name, began, c.sickness)
 			}
 		})
-		c.retry(now, pick[call](c.dice, c.tryWrite, c.tryWrite, c.tryRead), func() {
+		c.retry(now, pick[call](c.dice, c.tryWrite, c.tryWrite, c.tryRead, c.tryColdRead), func() {
 			answered = true
 			c.demandService()
 		})
@@ -188,6 +192,14 @@ func (c *client) tryRead(now clock.Instant, done func(answered bool)) {
 		check(a, err)
 		done(err == nil)
 	})
+}
+
+func (c *client) writeColdFile(now clock.Instant) {
+	c.commit(now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: coldPath, Contents: []byte("more than there is room for")}}})
+}
+
+func (c *client) tryColdRead(now clock.Instant, done func(answered bool)) {
+	c.session.Fetch(now, &pb.Read{Name: coldPath}, func(_ *session.Answer, err error) { done(err == nil) })
 }
 
 // checkSessionKept is called when a client's session has ended, at the client or in the log.
