@@ -621,6 +621,7 @@ served only between repeats. `TestDoubtEndsByLaterAudits` looked at one moment, 
 - Symptom: the simulator found that replicas' records differed, in a few seeds of 1,500. It never reached the main branch.
 - Cause: a page was saved with its unused lanes, and so grew when a later page was first used, without being marked as changed.
 - Fix: a page is saved up to its last used lane. The 300 seeds of `make test` do not stand in for a longer run after a change to records.
+
 ## A replica that was killed while it formatted its disk set the pieces aside
 
 - Symptom: `TestLoadThroughCombinedFaults` found a `quarantine/` of 32 bytes on a replica that had been killed 140 ms after it started on an empty disk, on a very busy machine. That raises an alert that only an operator can end.

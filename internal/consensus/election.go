@@ -24,13 +24,13 @@ type election struct {
 	urgent bool
 
 	votes    map[string]*pb.PeerMessage // by voter; a lost replica's is no vote, only a report
-	refusers map[string]bool
+	refusers map[string]*pb.PeerMessage
 	// The confirmations of the latest round, which is numbered len(votes).
 	confirmed map[string]*pb.PeerMessage
 }
 
 func newElection(term uint64, expect pb.PeerMessage_Kind) *election {
-	return &election{term: term, expect: expect, votes: map[string]*pb.PeerMessage{}, refusers: map[string]bool{}}
+	return &election{term: term, expect: expect, votes: map[string]*pb.PeerMessage{}, refusers: map[string]*pb.PeerMessage{}}
 }
 
 // sufficient reports whether votes, by name, elect us.
@@ -124,7 +124,7 @@ func (n *Node) countVote(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	}
 	if msg.Reject {
-		e.refusers[msg.From] = true
+		e.refusers[msg.From] = msg
 		n.learnMembership(now, msg, n.term)
 		return
 	}

@@ -204,9 +204,11 @@ func (n *Node) explain(e *election) string {
 	for _, m := range members {
 		switch vote := e.votes[m.Name]; {
 		case m.Learner:
-		case e.refusers[m.Name]:
+		case e.refusers[m.Name] != nil:
 			usable++
-			unsure = append(unsure, m.Name) // a refusal is not weighed
+			if e.refusers[m.Name].Standing == unproven { // our log is too short to weigh its proof
+				unsure = append(unsure, m.Name)
+			}
 		case vote == nil:
 			silent = append(silent, m.Name)
 		case n.electorate.isSuspect(vote.Listed):
@@ -227,6 +229,7 @@ func (n *Node) explain(e *election) string {
 	switch {
 	case usable+len(silent) < majority:
 		return "too many disks have lost data: stop the replicas, save the best disk with 'bastion backup --data', and restore that"
+	case usable-len(unsure) >= majority:
 	case len(silent) > 0 && usable >= majority:
 		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
 			"start the missing replicas or, if you know that no disk of the rest is an old one, %s", names, vouchAdvice(unsure...))

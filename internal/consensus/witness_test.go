@@ -173,6 +173,17 @@ func TestStatusNamesOnlyUnprovenReplicasToVouchFor(t *testing.T) {
 	c.settle()
 }
 
+func TestRefusalByAProvenReplicaAsksForNoVouch(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	c.split(rest[0])
+	c.write(master, 1)
+	c.crash(master)
+	c.heal()
+	rest[1].tickAt += time.Hour // the one that could win does not campaign
+	c.restartProcess(rest[0])
+	rest[0].awaitDetail("a longer log")
+}
+
 // A directory is moved to another machine and admitted there. Later the original is started beside its old witness.
 func TestWitnessLeftBehindIsSuperseded(t *testing.T) {
 	c, master, rest := servingCell(t, 3)

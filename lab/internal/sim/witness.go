@@ -109,9 +109,9 @@ func (w *world) checkRestarts() {
 	w.reach(RestartedMajorityServed)
 }
 
-// isOrderly reports whether the members are all voters, with sound disks, and would be started with the right list.
+// isOrderly reports whether the members are all voters, with sound disks, and would be started with the right names and addresses.
 func (w *world) isOrderly(voters []*replica) bool {
 	return len(voters) == len(w.roll.members) && len(w.strays()) == 0 && !slices.ContainsFunc(voters, func(r *replica) bool {
-		return r.disk.bad || len(w.listFor(r.member)) > len(voters)+1
+		return r.disk.bad || r.site != w || len(w.listFor(r.member)) > len(voters)+1
 	})
 }
