@@ -626,3 +626,8 @@ served only between repeats. `TestDoubtEndsByLaterAudits` looked at one moment, 
 
 - Symptom: `TestLoadThroughCombinedFaults` found a `quarantine/` of 32 bytes on a replica that had been killed 140 ms after it started on an empty disk, on a very busy machine. That raises an alert that only an operator can end.
 - Fix: `Format` removes a log that was never opened, and the first store beside it. Test: `TestInterruptedFormatSetsNothingAside`.
+## One tenant could starve another
+
+An independent review filled the master's room for changes, and then that for waiting reads, from within a small quota. With no rights at all it filled a
+follower's memory with interests in long names. [shares.md](shares.md) has the mends. Two smaller faults went with them: removals of interests that did not exist were logged, and charged
+to no rate; and the library gave a cancelled read's place in its window to another while the cell still held the first.
