@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -30,8 +31,8 @@ type target struct {
 	deletable bool
 }
 
-func (d *driver) dial(ctx context.Context, dialer system.Dialer) (*client, error) {
-	conn, err := d.System.Dial(ctx, d.Cell, dialer)
+func (d *driver) dial(ctx context.Context, dialer system.Dialer, lease time.Duration) (*client, error) {
+	conn, err := d.System.Dial(ctx, d.Cell, dialer, lease)
 	if err != nil {
 		return nil, err
 	}

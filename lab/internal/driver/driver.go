@@ -72,7 +72,7 @@ func (d *driver) nextNumber() uint64 {
 
 func (d *driver) finish(start history.Time) *figures.Part {
 	p := d.meter.finish()
-	p.Workload, p.Scale, p.Timeouts = d.Workload, d.Scale, d.System.Timeouts()
+	p.Workload, p.Scale, p.Timeouts = d.Workload, d.Scale, d.System.Timeouts(0)
 	p.Allowances = d.System.Traits().Allowances
 	p.Shard, p.Shards, p.Start, p.History = d.Shard, d.Shards, start, d.recorder.History()
 	return p

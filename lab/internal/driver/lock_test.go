@@ -16,7 +16,7 @@ type scriptedCell struct {
 	session scriptedSession
 }
 
-func (c scriptedCell) Dial(context.Context, []string, system.Dialer) (system.Session, error) {
+func (c scriptedCell) Dial(context.Context, []string, system.Dialer, time.Duration) (system.Session, error) {
 	return &c.session, nil
 }
 
@@ -78,5 +78,34 @@ func TestReadsAreGroupedByWhenTheyWereDue(t *testing.T) {
 	seconds := m.finish().ReadSeconds
 	if len(seconds) != 3 || seconds[2].Failed != 1 || m.reads[0].waits.TotalCount() != 0 || m.reads[1].waits.Min() < int64(59*time.Minute) {
 		t.Errorf("the reads of %d seconds were recorded, or in the wrong ones", len(seconds))
+	}
+}
+
+// A silence excuses an expiry only if it is as long as the session's own lease, less one renewal interval.
+func TestWhichSilencesExcuseAnExpiry(t *testing.T) {
+	for _, c := range []struct {
+		lease   string
+		silence time.Duration
+		excused bool
+	}{
+		{"0s", 9 * time.Second, false},
+		{"0s", 10 * time.Second, true},
+		{"3s", 2400 * time.Millisecond, false},
+		{"3s", 2500 * time.Millisecond, true},
+		{"30s", 27 * time.Second, false},
+	} {
+		text := "duration: 1s\ngroups: {g: {sessions: 1, lease: " + c.lease + "}}"
+		sh, err := NewShard(Config{Workload: []byte(text), Scale: 1, System: scriptedCell{}, Root: "/lab", Shards: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, err := sh.open(t.Context(), sh.groups[0], 0, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.silence(c.silence)
+		if got := s.mayExpire.Load(); got != c.excused {
+			t.Errorf("with a lease of %s, a silence of %v excuses an expiry: %v", c.lease, c.silence, got)
+		}
 	}
 }

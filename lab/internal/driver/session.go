@@ -47,7 +47,7 @@ type session struct {
 func (sh *Shard) open(ctx context.Context, g *group, seat, turn int) (*session, error) {
 	s := &session{shard: sh, group: g, seat: seat, turn: turn, gate: newGate(sh.network.dial)}
 	var err error
-	if s.client, err = sh.dial(ctx, s.gate.dial); err != nil {
+	if s.client, err = sh.dial(ctx, s.gate.dial, g.Lease.Duration); err != nil {
 		return nil, err
 	}
 	sh.cache.add(s.conn)
@@ -121,7 +121,7 @@ func (s *session) forget(left history.Time) {
 
 // silence shuts the session's gate for d, which may be for ever.
 func (s *session) silence(d time.Duration) figures.Silence {
-	timeouts := s.System.Timeouts()
+	timeouts := s.System.Timeouts(s.group.Lease.Duration)
 	s.silenced.Store(true)
 	if d >= timeouts.Lease-timeouts.Renewal {
 		s.mayExpire.Store(true)
@@ -130,7 +130,7 @@ func (s *session) silence(d time.Duration) figures.Silence {
 	s.gate.shut()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Cached: slices.Collect(maps.Keys(s.cached))}
+	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Lease: timeouts.Lease, Cached: slices.Collect(maps.Keys(s.cached))}
 }
 
 func (s *session) report(silence figures.Silence) {

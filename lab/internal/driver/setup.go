@@ -21,7 +21,7 @@ const crewSize = 4
 func (d *driver) newCrew(ctx context.Context) (crew, error) {
 	clients := make(crew, crewSize)
 	err := inParallel(ctx, crewSize, func(ctx context.Context, i int) (err error) {
-		clients[i], err = d.dial(ctx, d.network.dial)
+		clients[i], err = d.dial(ctx, d.network.dial, 0)
 		return err
 	})
 	if err != nil {

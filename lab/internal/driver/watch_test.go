@@ -24,13 +24,13 @@ type laggard struct {
 	fetches atomic.Int64
 }
 
-func (*laggard) Timeouts() system.Timeouts { return system.Timeouts{} }
+func (*laggard) Timeouts(time.Duration) system.Timeouts { return system.Timeouts{} }
 
 func (*laggard) Traits() system.Traits {
 	return system.Traits{Peer: true, Allowances: check.Allowances{LaggingReads: true}}
 }
 
-func (l *laggard) Dial(context.Context, []string, system.Dialer) (system.Session, error) {
+func (l *laggard) Dial(context.Context, []string, system.Dialer, time.Duration) (system.Session, error) {
 	life := peer.NewLife()
 	cache := peer.NewCache(life, func(_ context.Context, _ peer.Name, feed peer.Feed) (peer.State, error) {
 		first := peer.State{File: system.File{Version: 1}}

@@ -72,7 +72,7 @@ func (r *run) heldChanges() func(Timing) bool {
 	schedule := r.Schedule()
 	for _, p := range r.shards {
 		for _, s := range p.Silences {
-			w := window{s.From, min(s.Until, r.expiry(s.From, schedule))}
+			w := window{s.From, min(s.Until, r.expiry(s, schedule))}
 			for _, name := range s.Cached {
 				cached[name] = append(cached[name], w)
 			}
@@ -90,14 +90,15 @@ func (r *run) heldChanges() func(Timing) bool {
 
 // expiry returns when a session that went silent ends: after its lease, unless
 // a failover comes first and gives it a new lease and the grace period.
-func (r *run) expiry(silent history.Time, schedule []workload.Occurrence) history.Time {
-	end := silent.Add(r.timeouts.Lease)
+func (r *run) expiry(s Silence, schedule []workload.Occurrence) history.Time {
+	lease := cmp.Or(s.Lease, r.timeouts.Lease)
+	end := s.From.Add(lease)
 	for _, o := range schedule {
 		if at := r.begin.Add(o.Begin); o.Do.StrikesMaster() && at <= end {
 			if o.Do == workload.KillCell {
 				at = r.begin.Add(o.End)
 			}
-			end = max(end, at.Add(r.timeouts.Lease+r.timeouts.Grace))
+			end = max(end, at.Add(lease+r.timeouts.Grace))
 		}
 	}
 	return end

@@ -70,8 +70,9 @@ type Timing struct {
 // A Silence is a freeze or a crash of one session.
 type Silence struct {
 	Session     uint64
-	From, Until history.Time // Until is Never for a crash
-	Cached      []string     // the files and directories it had read
+	From, Until history.Time  // Until is Never for a crash
+	Lease       time.Duration // the session's
+	Cached      []string      // the files and directories it had read
 }
 
 // A Watcher is one session's watch on a file that is published.

@@ -4,6 +4,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -22,8 +23,10 @@ const (
 	// Lease is that of a peer's session. It is Bastion's, so that a dead
 	// client's locks pass on as soon, unless that is too short for the peer.
 	Lease = bastion.DefaultSessionLease
-	// Renewal is the interval that both peers' libraries choose.
-	Renewal = Lease / 3
+	// renewals is how many times in a lease both peers' libraries renew it.
+	renewals = 3
+	// Renewal is the interval that they choose for Lease.
+	Renewal = Lease / renewals
 	// TunedTimeout is how soon a tuned peer suspects a silent server.
 	TunedTimeout = consensus.DefaultElectionTimeout
 )
@@ -32,7 +35,10 @@ const (
 type Base struct{}
 
 // Timeouts implements system.System.
-func (Base) Timeouts() system.Timeouts { return system.Timeouts{Lease: Lease, Renewal: Renewal} }
+func (Base) Timeouts(lease time.Duration) system.Timeouts {
+	lease = cmp.Or(lease, Lease)
+	return system.Timeouts{Lease: lease, Renewal: lease / renewals}
+}
 
 // Proxy implements cell.Commands.
 func (Base) Proxy(cell.Node, []cell.Node) []string { panic("peer: a peer has no proxies") }

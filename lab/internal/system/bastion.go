@@ -1,13 +1,16 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
 
@@ -51,8 +54,10 @@ func (b Bastion) Proxy(self cell.Node, replicas []cell.Node) []string {
 }
 
 // Timeouts implements System.
-func (Bastion) Timeouts() Timeouts {
-	return Timeouts{Lease: bastion.DefaultSessionLease, Renewal: bastion.DefaultCacheLease / 2, Grace: bastion.DefaultGrace}
+func (Bastion) Timeouts(lease time.Duration) Timeouts {
+	lease = cmp.Or(lease, bastion.DefaultSessionLease)
+	granted := &pb.Leases{Session: int64(lease), Cache: int64(bastion.DefaultCacheLease)}
+	return Timeouts{Lease: lease, Renewal: granted.RenewalInterval(), Grace: bastion.DefaultGrace}
 }
 
 // Traits implements System.
@@ -69,14 +74,17 @@ func masterOf(ctx context.Context, addr string, opts ...bastion.Option) (string,
 }
 
 // Dial implements System.
-func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer) (Session, error) {
-	return dialBastion(ctx, addrs, dial)
+func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer, lease time.Duration) (Session, error) {
+	return dialBastion(ctx, addrs, dial, lease)
 }
 
-func dialBastion(ctx context.Context, addrs []string, dial Dialer, opts ...bastion.Option) (Session, error) {
-	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), append(opts, bastion.WithDialer(dial))...)
+func dialBastion(ctx context.Context, addrs []string, dial Dialer, lease time.Duration, opts ...bastion.Option) (Session, error) {
+	c, err := bastion.Dial(ctx, strings.Join(addrs, ","), append(opts, bastion.WithDialer(dial), bastion.WithLease(lease))...)
 	if err != nil {
 		return nil, err
+	}
+	if granted := c.SessionLease(); lease != 0 && granted != lease {
+		return nil, errors.Join(fmt.Errorf("the cell grants a lease of %v, not %v", granted, lease), c.Shutdown(ctx))
 	}
 	return client{c}, nil
 }

@@ -20,12 +20,14 @@ import (
 // A System is a coordination service: its servers and its client library.
 type System interface {
 	cell.Commands
-	// Dial opens a session with some of the addresses, on connections from dial.
-	Dial(ctx context.Context, addrs []string, dial Dialer) (Session, error)
+	// Dial opens a session with some of the addresses, on connections from dial. The lease
+	// is zero for the system's default. If any other cannot be granted, Dial fails.
+	Dial(ctx context.Context, addrs []string, dial Dialer, lease time.Duration) (Session, error)
 	// Master asks one server who is master, by name or by address. That is
 	// empty if the server does not know.
 	Master(ctx context.Context, addr string) (name string, epoch uint64, err error)
-	Timeouts() Timeouts
+	// Timeouts returns those of a session that asks for a lease, which may be zero.
+	Timeouts(lease time.Duration) Timeouts
 	Traits() Traits
 }
 
@@ -44,7 +46,7 @@ var ErrTryAgain = fmt.Errorf("%w, and it may be tried again", bastion.ErrUnknown
 // A Dialer makes a connection.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
-// Timeouts are a system's shipped defaults.
+// Timeouts are a session's, on a system with its shipped defaults.
 type Timeouts struct {
 	Lease   time.Duration // of a session
 	Renewal time.Duration // between renewals of it

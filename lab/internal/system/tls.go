@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/authority"
@@ -89,8 +90,8 @@ func (s *SecureBastion) Master(ctx context.Context, addr string) (string, uint64
 }
 
 // Dial implements System.
-func (s *SecureBastion) Dial(ctx context.Context, addrs []string, dial Dialer) (Session, error) {
-	return dialBastion(ctx, addrs, dial, s.anyClient())
+func (s *SecureBastion) Dial(ctx context.Context, addrs []string, dial Dialer, lease time.Duration) (Session, error) {
+	return dialBastion(ctx, addrs, dial, lease, s.anyClient())
 }
 
 // Guard makes root, with an ACL that admits the lab's clients by a list. All

@@ -48,6 +48,7 @@ type Lockset struct {
 // A Group is a set of sessions that behave alike.
 type Group struct {
 	Sessions  int
+	Lease     Duration // that they ask for; zero for the system's default
 	Ephemeral *Ephemeral
 	Churn     Churn
 	Elect     *Elect

@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
-	"github.com/tallowmere/bastion/lab/internal/peer"
 )
 
 // A follower forwards each renewal in flight on a connection of its own. Those
@@ -31,7 +30,7 @@ type renewer struct {
 
 func (s *session) keepAlive() {
 	r := &renewer{session: s}
-	for wait := rand.N(peer.Renewal); s.Err() == nil; wait = peer.Renewal {
+	for wait := rand.N(s.timeouts.Renewal); s.Err() == nil; wait = s.timeouts.Renewal {
 		select {
 		case <-time.After(wait):
 			_ = s.Retry(s.Context(), r.renewOrMove) // it fails only if the session is over
@@ -71,7 +70,7 @@ func (r *renewer) renew() (err error) {
 	switch {
 	case err != nil:
 	case renewed.TTL > 0:
-		r.Vouch(sent.Add(peer.Lease))
+		r.Vouch(sent.Add(r.timeouts.Lease))
 	default:
 		r.expire()
 	}

@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"sync"
@@ -26,14 +27,15 @@ import (
 type session struct {
 	*peer.Life
 	*peer.Cache
-	line    *peer.Line
-	conn    *grpc.ClientConn
-	kv      clientv3.KV
-	leases  pb.LeaseClient
-	lease   int64
-	silence time.Duration // for which a member may not answer a probe
-	claims  atomic.Uint64
-	expired atomic.Bool
+	line     *peer.Line
+	conn     *grpc.ClientConn
+	kv       clientv3.KV
+	leases   pb.LeaseClient
+	lease    int64
+	timeouts system.Timeouts
+	silence  time.Duration // for which a member may not answer a probe
+	claims   atomic.Uint64
+	expired  atomic.Bool
 
 	mu      sync.Mutex
 	watches *watchStream // nil until needed
@@ -42,8 +44,11 @@ type session struct {
 }
 
 // Dial implements system.System.
-func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) (_ system.Session, err error) {
-	s := &session{Life: peer.NewLife(), silence: sys.electionTimeout()}
+func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, lease time.Duration) (_ system.Session, err error) {
+	if lease%time.Second != 0 {
+		return nil, fmt.Errorf("etcd's leases are whole seconds, and %v is not", lease)
+	}
+	s := &session{Life: peer.NewLife(), timeouts: sys.Timeouts(lease), silence: sys.electionTimeout()}
 	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, max(s.silence/2, peer.TunedTimeout))
 	s.conn, err = connect("etcd",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return s.line.Dial(ctx) }),
@@ -64,10 +69,10 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) 
 
 func (s *session) grant(ctx context.Context) error {
 	sent := history.Now()
-	granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(peer.Lease / time.Second)})
+	granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(s.timeouts.Lease / time.Second)})
 	if err == nil {
 		s.lease = granted.ID
-		s.Vouch(sent.Add(peer.Lease))
+		s.Vouch(sent.Add(s.timeouts.Lease))
 	}
 	return err
 }

@@ -85,7 +85,7 @@ func TestAChangeDuringAnAbsenceIsToldThoughTheNextServerFails(t *testing.T) {
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
-		})
+		}, 0)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -3,6 +3,7 @@
 package zookeeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,11 +54,11 @@ type System struct {
 }
 
 // Timeouts implements system.System.
-func (sys System) Timeouts() system.Timeouts {
+func (sys System) Timeouts(lease time.Duration) system.Timeouts {
 	if sys.Tuned {
-		return sys.Base.Timeouts()
+		return sys.Base.Timeouts(lease)
 	}
-	return system.Timeouts{Lease: defaultLease, Renewal: defaultLease / 3}
+	return sys.Base.Timeouts(cmp.Or(lease, defaultLease))
 }
 
 // Traits implements system.System.
@@ -89,11 +90,15 @@ func logging() []string {
 	return flags
 }
 
-func (sys System) config(self cell.Node, replicas []cell.Node) string {
-	tick := defaultTick
+func (sys System) tick() time.Duration {
 	if sys.Tuned {
-		tick = peer.TunedTimeout / syncLimit
+		return peer.TunedTimeout / syncLimit
 	}
+	return defaultTick
+}
+
+func (sys System) config(self cell.Node, replicas []cell.Node) string {
+	tick := sys.tick()
 	lines := []string{
 		"dataDir=" + self.Data,
 		fmt.Sprint("clientPortAddress=", self.Addr.Addr()),
@@ -101,7 +106,7 @@ func (sys System) config(self cell.Node, replicas []cell.Node) string {
 		fmt.Sprint("tickTime=", tick.Milliseconds()),
 		fmt.Sprint("syncLimit=", syncLimit),
 		fmt.Sprint("initLimit=", int(time.Minute/tick)),
-		fmt.Sprint("maxSessionTimeout=", sys.Timeouts().Lease.Milliseconds()),
+		fmt.Sprint("maxSessionTimeout=", sys.Timeouts(0).Lease.Milliseconds()),
 		"maxClientCnxns=0",
 		"clientPortListenBacklog=4096",
 		"admin.enableServer=false",

@@ -3,6 +3,7 @@ package zookeeper
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -39,8 +40,11 @@ type session struct {
 }
 
 // Dial implements system.System.
-func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer) (_ system.Session, err error) {
-	s := &session{Life: peer.NewLife(), tuned: sys.Tuned, lease: sys.Timeouts().Lease, peeked: map[revision]int32{}}
+func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, lease time.Duration) (_ system.Session, err error) {
+	if shortest, longest := 2*sys.tick(), sys.Timeouts(0).Lease; lease != 0 && (lease < shortest || lease > longest) {
+		return nil, fmt.Errorf("these ZooKeeper servers grant leases from %v to %v, and not %v", shortest, longest, lease)
+	}
+	s := &session{Life: peer.NewLife(), tuned: sys.Tuned, lease: sys.Timeouts(lease).Lease, peeked: map[revision]int32{}}
 	timeout := connectTimeout
 	if s.tuned {
 		timeout = peer.TunedTimeout
