@@ -11,6 +11,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
+| [session-leases](session-leases.md) | when a silent session may be expired: proxies that are cut off, handovers, and leases of different lengths |
 | [lanes](lanes.md) | at most once, without a floor |
 | [watches](watches.md) | a watch is a cache entry that is read again |
 | [watch-bounds](watch-bounds.md) | one read for all the watches of a name, and removals of interest that cannot be lost |

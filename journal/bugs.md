@@ -631,3 +631,9 @@ served only between repeats. `TestDoubtEndsByLaterAudits` looked at one moment, 
 An independent review filled the master's room for changes, and then that for waiting reads, from within a small quota. With no rights at all it filled a
 follower's memory with interests in long names. [shares.md](shares.md) has the mends. Two smaller faults went with them: removals of interests that did not exist were logged, and charged
 to no rate; and the library gave a cancelled read's place in its window to another while the cell still held the first.
+
+## A master that could not reach the proxies expired every session, and handovers kept a dead holder's lock
+
+- Cause: the master took all silence for the client's, and a handover passed on only the failover's grace period.
+- Found by: cutting a master off from the proxies under load, and by handing over every 10 s.
+- Fix: see [session-leases](session-leases.md). The simulator then found that frequent handovers also kept an expiry waiting for the dead client's own cache.
