@@ -315,3 +315,21 @@ func TestAClientLeavesAtOnceIfItLearnsLateThatItsProxyHasNoMaster(t *testing.T) 
 		t.Errorf("it stays, and takes its timers to be %v late", s.contact.lag)
 	}
 }
+
+// A proxy that counted these would call itself busy whenever the master was slow
+// for a moment, and its clients would then be slow to leave it if it hung.
+func TestOnlyALatePongIsASignThatTheProxyIsBusy(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	s.Read(now, "/f", false, func(*Answer, error) {})
+	var routine []bool
+	for left := false; !left; left = s.Tick(s.Deadline()) {
+		s.Flush(func(f *pb.ClientFrame, _ bool) {
+			if f.Ping {
+				routine = append(routine, f.Routine)
+			}
+		})
+	}
+	if len(routine) != 2 || !routine[0] || routine[1] {
+		t.Errorf("whether its pings were routine: %v", routine)
+	}
+}

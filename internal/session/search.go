@@ -60,6 +60,7 @@ func (s *Session) searchIfDue() {
 		c.pinged(s.now) // the pong may be among those bytes
 	default:
 		c.search, c.searching = SearchAnyServer, true
+		s.frame().Ping = true // the first was early, and so routine; this one tells a proxy that it is busy
 	}
 }
 

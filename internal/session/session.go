@@ -160,7 +160,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 	}
 	s.searchIfDue()
 	if s.mustPing() {
-		s.frame().Routine = s.now < after(s.contact.quietUntil, 0)
+		s.frame().Routine = s.now < after(s.contact.quietUntil, 0) || s.contact.pingAfter(s.hurried()) < pingAfter
 		s.contact.pinged(s.now)
 		s.frame().Ping = true // with no KeepAlive: a slow master must not be sent more for being slow
 	}
