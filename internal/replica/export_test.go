@@ -36,3 +36,6 @@ func StartStandby(cfg Config) (*Replica, error) {
 	cfg.standby = true
 	return start(cfg)
 }
+
+// MaxTunnels is how many tunnels a follower carries.
+const MaxTunnels = maxTunnels
