@@ -17,6 +17,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [watch-bounds](watch-bounds.md) | one read for all the watches of a name, and removals of interest that cannot be lost |
 | [locks](locks.md) | a lock belongs to its name |
 | [acls](acls.md) | revocation is invalidation; who pays for a file |
+| [paths](paths.md) | round a cut link or a hung proxy, by a race and not a timeout; a cell that has moved |
 | [proxies](proxies.md) | proxies spread the clients, and a client moves only once it has arrived |
 | [gateway](gateway.md) | gRPC and JSON, without trusting a gateway with time |
 | [tickets](tickets.md) | a ticket serves one change, and a release may arrive first |

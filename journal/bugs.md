@@ -637,3 +637,16 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: the master took all silence for the client's, and a handover passed on only the failover's grace period.
 - Found by: cutting a master off from the proxies under load, and by handing over every 10 s.
 - Fix: see [session-leases](session-leases.md). The simulator then found that frequent handovers also kept an expiry waiting for the dead client's own cache.
+## A large frame on a slow link was sent again for ever
+
+- Symptom: a commit of 1 MB never finished at a round trip of 200 ms.
+- Cause: only whole frames counted as signs of life, and the client's ping waited behind its own frame.
+- Found by: an independent review.
+- Fix: see [paths](paths.md). Test: `TestLargeFramesCrossASlowLink`.
+
+## Adding a member to a cell that had moved stopped it
+
+- Symptom: after a move to new addresses, `member add` left every process up and none serving.
+- Cause: the log kept the old addresses. The new member reported them, and proxies dropped their working links on its word.
+- Found by: an independent review.
+- Fix: see [paths](paths.md#a-cell-that-has-moved). Test: `TestAMovedCellTakesANewMember`.
