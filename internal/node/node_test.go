@@ -205,6 +205,26 @@ func TestMasterThatWakesPastItsLeaseSaysNothing(t *testing.T) {
 	}
 }
 
+// The same goes for a renewal, which would let a client cache what the successor may change.
+func TestMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T) {
+	c, old, _ := withFile(t)
+	renews := func() bool {
+		before, keepAlives := old.answers, &pb.KeepAlives{Sessions: []uint64{old.state.Slots()[0].Token}, Stamps: []int64{1}}
+		old.node.FromProxy(c.now, link, &pb.Uplink{Epoch: old.epoch(), KeepAlives: keepAlives})
+		old.node.Settle(c.now)
+		c.run(10 * time.Millisecond)
+		return old.answers > before
+	}
+	if !renews() {
+		t.Fatal("the master does not renew a session")
+	}
+	old.paused = true
+	c.awaitMaster()
+	if renews() {
+		t.Error("it renews a session, though its successor has taken over")
+	}
+}
+
 // The master's answer is held while it cannot commit, and it is deposed meanwhile. The
 // acknowledgements of its earlier entries then arrive, which must not let the answer out.
 func TestEarlierCommitDoesNotLetAnAnswerOut(t *testing.T) {

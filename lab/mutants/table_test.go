@@ -6,6 +6,8 @@ package mutants
 var table = []mutant{
 	{"L1", "a master answers without looking at its lease", catcher{"node", "TestMasterThatWakesPastItsLeaseSaysNothing"},
 		in("node/outbox.go", " && o.held[covered].madeAt < leaseEnd", "")},
+	{"L1", "renewals are not held for the lease", catcher{"node", "TestMasterThatWakesPastItsLeaseRenewsNothing"},
+		in("node/office.go", "{ n.outbox.put(now, to, batch) }", "{ if len(batch.Renewed.GetSessions()) > 0 { n.out.ToProxy(to, batch) } else { n.outbox.put(now, to, batch) } }")},
 	{"L1", "any commit lets a held answer out", catcher{"node", "TestEarlierCommitDoesNotLetAnAnswerOut"},
 		in("consensus/lease.go", "max(l.until, p.earns)", "max(l.until, p.earns, now+1)")},
 	{"L1", "a master that lowers the length keeps its longer lease", catcher{"consensus", "TestLoweringTheLengthCutsTheLeaseShort"},

@@ -15,7 +15,7 @@ import (
 
 const (
 	snapshotTimeout = 3 * time.Second
-	// On probeLink the simulator asks a master something at every tick, to learn
+	// On probeLink the simulator asks a master something in every step, to learn
 	// whether it would answer. Clients alone would leave long gaps.
 	probeLink = master.LinkID(0)
 )
