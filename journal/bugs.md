@@ -650,3 +650,16 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: the log kept the old addresses. The new member reported them, and proxies dropped their working links on its word.
 - Found by: an independent review.
 - Fix: see [paths](paths.md#a-cell-that-has-moved). Test: `TestAMovedCellTakesANewMember`.
+## A master resigned among disks that were all slow
+
+- Symptom: with every sync slower by a random 150 to 450 ms, the master sometimes resigned because "its disk is far slower than the others'".
+- Cause: it counted its disk as lagging whenever that finished 67 ms after the others had committed an entry, however long they had taken.
+- Found by: the simulator's [liveness seeds](runs/simulator-liveness.md), in 2 of 1,500.
+- Fix: the disk must also take twice as long as the others did. Test: `TestMasterWhoseDiskIsLittleSlowerThanTheOthersStays`.
+
+## A client stayed with a proxy that had told it that it had no master
+
+- Symptom: a client waited over 5 s at a proxy that could not send to the cell, though another proxy was serving.
+- Cause: the news shortened the client's patience, and so moved its deadline into the past. It took that for a late timer, the sign of an overloaded machine, and allowed the proxy up to 4 s more.
+- Found by: the simulator's liveness seeds, in 2 of 1,000 that had only cuts.
+- Fix: the time to leave is never earlier than the last frame. Test: `TestAClientLeavesAtOnceIfItLearnsLateThatItsProxyHasNoMaster`.
