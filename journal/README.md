@@ -24,6 +24,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [tls](tls.md) | what a handshake costs, who may resume, and a first way of pacing that failed |
 | [revocation](revocation.md) | how a forged TLS ticket outlived its proxy's revocation, ticket secrets that expire, and what a proxy's own key can still do |
 | [work](work.md) | bounding what one entry, save or audit does: steps, and a record for each claim |
+| [revocation](revocation.md) | how a forged TLS ticket outlived its proxy's revocation, ticket secrets that expire, and why a proxy carries no administrator |
+| [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
 | [audits](audits.md) | comparing replicas' states |
 | [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |
 | [storage](storage.md) | our own log, and Pebble |

@@ -51,18 +51,25 @@ Seven runs of each, always in the same order, suggested that resumption had beco
 | full | 1,044 | 1,038 |
 | resumed | 598 | 584 |
 
-## What is left: a proxy's own key
+## A proxy's own key
 
-A proxy's `tls.key` can still make an administrator, until the certificate is revoked or expires. The proxy fills in `Open.principal`, computes
-session tokens, and decides who may ask an operator's questions, and the master believes it. Having the administrator sign its `Open` would not help, since the proxy
-that carries a session can send any request in it. The only sound rule is that **an administrator's session never passes through a proxy**. This is designed and not built:
+That left a proxy's `tls.key`, which could make an administrator until the certificate was revoked. The proxy fills in `Open.principal`, computes
+session tokens, and decides who may ask an operator's questions, and the master believed it. Only the last of these options was built.
 
-- A replica tells the master whether a link was made with a proxy's certificate. A replica's built-in proxy, and any link in the clear, is trusted as now.
-- On such a link the master refuses an `Open` with any role but client, and every question but the pulse. It treats an administrator's token as unknown there.
-  Keeping tokens secret would not do, since the master repeats its invalidations to each new link. All this comes before the log, so no entry changes its meaning.
-- A replica does not send an administrator on to a proxy. A proxy answers an administrator's hello with the replicas' addresses, and its HTTP port refuses
-  an administrator all that needs a session or a question.
-- In an upgrade, the proxies and replicas must first move administrators' sessions to the replicas. Only then may the master refuse, or those sessions would lose their locks.
-  So the refusal should begin with a cell version.
+| option | verdict |
+|---|---|
+| The administrator signs its `Open` | The proxy that carries a session can send any request in it. |
+| Keep administrators' tokens secret | The master repeats its invalidations, with their tokens, to each new link. |
+| A proxy treats an administrator as the client of that name | The same certificate would have other rights, and another token, depending on where it had been sent. |
+| **An administrator's session never passes through a proxy** | Chosen. |
 
-The price is that administrators must be able to reach the replicas, and cannot use a proxy's gateway or its full status page. A stolen proxy would still be any client.
+A replica knows whether a link was made with a proxy's certificate, and has the master strip each of its batches of all that is an administrator's
+(`master/admin.go`). It is one function in front of `Receive`, and not a check in each handler, so the master keeps no flag for a link. It comes before
+the log, so no entry changes its meaning. It still waits for cell version 2, since an older proxy may be carrying an administrator's session that holds locks.
+
+A proxy refuses an administrator's hello as `OVERLOADED`, which is not the truth, but is the one code on which clients of every release learn the
+replicas' addresses from the refusal and go on. We had also meant a replica to stop asking administrators to move to a proxy. That was not needed,
+since a client leaves a connection only when it has the next.
+
+The price is that administrators must be able to reach the replicas, and cannot use a proxy's gateway or its status page's data. In TLS the master also looks up
+each call's session twice; we did not measure that. A stolen proxy is still any client.

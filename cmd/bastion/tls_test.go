@@ -23,8 +23,11 @@ func TestACellInTLS(t *testing.T) {
 	put.wantExit(0)
 	admin("handover").wantExit(0)
 	admin("sessions").wantExit(0)
+	authority := filepath.Dir(c.Certs)
+	c.bastion("certs", "issue", "alice", "--dir", authority).wantExit(0)
+	admin("acl", "set", "/big", "--read", "*").wantExit(0)
 	for _, p := range c.Processes {
-		if admin("get", "/big", "--pin", "--cell", p.Addr).wantExit(0) != value {
+		if c.bastion("--certs", filepath.Join(authority, "alice"), "get", "/big", "--pin", "--cell", p.Addr).wantExit(0) != value {
 			t.Errorf("%s gave other bytes", p.Name)
 		}
 	}

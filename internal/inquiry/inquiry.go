@@ -66,8 +66,9 @@ func (l *Line) attempt(ctx context.Context, q *pb.Question) (*pb.Reply, error) {
 	if l.conn == nil {
 		addr := l.Addrs[l.next%len(l.Addrs)]
 		l.next++
-		nc, _, err := wire.Dial(ctx, l.Dial, addr, &pb.Hello{Principal: l.Principal})
+		nc, welcome, err := wire.Dial(ctx, l.Dial, addr, &pb.Hello{Principal: l.Principal})
 		if err != nil {
+			l.learn(welcome)
 			return nil, err
 		}
 		l.conn = wire.NewConn(nc, wire.ClientLimits)
@@ -82,6 +83,18 @@ func (l *Line) attempt(ctx context.Context, q *pb.Question) (*pb.Reply, error) {
 		}
 		if len(f.Replies) > 0 { // the rest is news for those who stay
 			return f.Replies[0], nil
+		}
+	}
+}
+
+// learn adds the replicas that a refusal names, as when a proxy sends an administrator to them.
+func (l *Line) learn(refusal *pb.Welcome) {
+	if refusal.GetError().GetCode() != pb.Code_OVERLOADED {
+		return
+	}
+	for _, r := range refusal.Replicas {
+		if !slices.Contains(l.Addrs, r.Addr) {
+			l.Addrs = append(slices.Clip(l.Addrs), r.Addr)
 		}
 	}
 }

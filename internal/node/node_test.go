@@ -40,9 +40,10 @@ type replica struct {
 	saved     uint64 // the index that the store has reached
 	flushes   int    // that it has been asked for
 	readsHang bool
-	served    []string // the contents in its answers
-	damage    error    // which fails a test that leaves it here
-	halt      error    // likewise
+	served    []string       // the contents in its answers
+	sent      []*pb.Downlink // as master
+	damage    error          // which fails a test that leaves it here
+	halt      error          // likewise
 }
 
 func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
@@ -141,6 +142,7 @@ func (r *replica) administer(request *pb.AdminRequest) *pb.AdminReply {
 func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
 	if d.Epoch != 0 {
 		r.answers++
+		r.sent = append(r.sent, d)
 	}
 	for _, replies := range d.Replies {
 		if a := replies.Reply.Answer; a != nil {

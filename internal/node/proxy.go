@@ -64,6 +64,15 @@ func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 // noLink is the id of no link.
 const noLink = ^master.LinkID(0)
 
+// FromStandaloneProxy is FromProxy for a link that was made with a proxy's certificate, and not
+// with a replica's. Nothing that comes by it is an administrator's (revocation).
+func (n *Node) FromStandaloneProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
+	if n.master != nil {
+		n.master.RefuseAdministrators(link, up)
+	}
+	n.FromProxy(now, link, up)
+}
+
 // takeClaim drops the older of a proxy's two links. That one may be cut, so that its end would
 // not be noticed for minutes. A claim that it held up can arrive after the newer link's.
 func (n *Node) takeClaim(p *proxy, claim *pb.LinkClaim) {

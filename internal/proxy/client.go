@@ -29,6 +29,8 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	case w.Error != nil:
 	case hello.Role != pb.Hello_CLIENT:
 		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
+	case p.refusesRole(hello):
+		w.Error = errAdminAtPort
 	case p.relay.Draining():
 		w.Error = errDraining
 	case p.cell == "", w.CellId == 0 && hello.CellId != 0:

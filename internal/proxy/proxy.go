@@ -119,7 +119,7 @@ func (p *Proxy) Gate() *wire.Gate { return p.gate }
 
 // Dialer reaches the proxy from within this process, for a gateway that has
 // itself found out who its callers are.
-func (p *Proxy) Dialer() wire.Dialer { return wire.Pipe(p.ctx, p) }
+func (p *Proxy) Dialer() wire.Dialer { return wire.Pipe(p.ctx, inProcess{p}) }
 
 // Master returns the name of the master that the proxy is in touch with, or "".
 func (p *Proxy) Master() string {

@@ -36,7 +36,7 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	defer done()
 	switch hello.Role {
 	case pb.Hello_PROXY:
-		s.serveProxy(s.serverConn(nc, hello))
+		s.serveProxy(s.serverConn(nc, hello), hello.Principal.Role == pb.Principal_PROXY)
 	case pb.Hello_TUNNEL:
 		s.serveTunnel(nc, hello.TunnelTo)
 	case pb.Hello_PEER:
@@ -54,7 +54,7 @@ func (s service) serverConn(nc net.Conn, hello *pb.Hello) *wire.Conn {
 	return conn
 }
 
-func (r *Replica) serveProxy(conn *wire.Conn) {
+func (r *Replica) serveProxy(conn *wire.Conn, standalone bool) {
 	defer conn.Close()
 	conn.OnProgress(func() { conn.Send(&pb.Downlink{Pong: true}, true) })
 	link := master.LinkID(r.lastLink.Add(1))
@@ -68,14 +68,20 @@ func (r *Replica) serveProxy(conn *wire.Conn) {
 	})
 	for {
 		up := &pb.Uplink{}
-		if conn.Receive(pb.CheckedUplink{Uplink: up}) != nil || !r.postUplink(link, up) {
+		if conn.Receive(pb.CheckedUplink{Uplink: up}) != nil || !r.postUplink(link, up, standalone) {
 			return
 		}
 	}
 }
 
-func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink) bool {
-	take := func(now clock.Instant) { r.node.FromProxy(now, link, up) }
+func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink, standalone bool) bool {
+	take := func(now clock.Instant) {
+		if standalone {
+			r.node.FromStandaloneProxy(now, link, up)
+		} else {
+			r.node.FromProxy(now, link, up)
+		}
+	}
 	switch {
 	case up.Reads:
 		return r.post(r.reads, take)

@@ -418,6 +418,10 @@ var table = []mutant{
 		in("trust/watch.go", "now.After(c.resumed.ends)", "false")},
 	{"revocation", "a server's ticket secret lasts a day too long", catcher{"trust", "TestAServersTicketKeysAreRetiredTwoDaysBeforeItExpires"},
 		in("trust/secret.go", "dayOf(expires) - 1 - ", "dayOf(expires) - ")},
+	{"revocation", "a proxy's key opens an administrator's session", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
+		in("master/admin.go", "needsAdministrator(call.Request) || ", "")},
+	{"revocation", "a proxy's key uses an administrator's session", catcher{"node", "TestAStandaloneProxyCarriesNoAdministrator"},
+		in("master/admin.go", " || isAdmin(call.Session)", "")},
 	{"revocation", "a revoked name keeps its role", catcher{"trust", "TestARevokedNameLosesItsRole"},
 		in("authority/authority.go", "ok && !revoked[latest.Serial]", "ok || len(revoked) < 0")},
 

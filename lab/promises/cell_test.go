@@ -156,7 +156,8 @@ func (c *cell) configure(r *process) {
 func (c *cell) addProxy(flags ...string) *process {
 	p := c.newProcess("p")
 	if c.tls {
-		c.issue(p.name, "--role", "proxy", "--host", p.host)
+		// Most clients here are administrators, whom a proxy carries only if it has a replica's role.
+		c.issue(p.name, "--role", "replica", "--host", p.host)
 	}
 	p.args = slices.Concat([]string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}, c.certsFlag(p.name), flags)
 	p.start()

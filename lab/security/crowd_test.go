@@ -42,9 +42,11 @@ func BenchmarkCrowd(b *testing.B) {
 			}
 			heapBefore, stacksBefore := memory(b, proxy)
 			pings := keepPinging(proxy.Addr)
+			cpuBefore := cpuSeconds(b, proxy)
 			b.ResetTimer()
 			attempts := arrive(b, crowd, proxy.Addr)
 			b.StopTimer()
+			b.ReportMetric((cpuSeconds(b, proxy)-cpuBefore)*1e6/crowdSize, "cpu-µs/client")
 			waits := pings()
 			b.ReportMetric(float64(attempts)/crowdSize, "attempts/client")
 			b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "ping-p99-ms")
@@ -81,7 +83,7 @@ func arrive(b *testing.B, crowd []wire.Dialer, addr string) int64 {
 // keepPinging does so from another process, which the crowd does not slow. The
 // function that it returns stops it, and gives the waits in order.
 func keepPinging(addr string) func() []time.Duration {
-	cmd := exec.Command(os.Args[0], addr, cell.Certs)
+	cmd := exec.Command(os.Args[0], addr, ca.Dir(newHolder("client", "pinger").name))
 	cmd.Env = []string{"PING=1"}
 	stop, out := must(cmd.StdinPipe()), json.NewDecoder(must(cmd.StdoutPipe()))
 	check(errors.Join(cmd.Start(), out.Decode(new(any))))
@@ -112,6 +114,11 @@ func init() {
 	}
 	check(out.Encode(waits))
 	os.Exit(0)
+}
+
+func cpuSeconds(b *testing.B, server devcell.Process) float64 {
+	_, metrics := holder("admin").request(b, server, "GET", "/metrics", "")
+	return must(strconv.ParseFloat(regexp.MustCompile(`\nprocess_cpu_seconds_total (\S+)`).FindStringSubmatch(metrics)[1], 64))
 }
 
 // memory returns a server's live heap and its stacks, in KiB, after a collection.

@@ -27,7 +27,7 @@ type vault struct {
 func newVault(t *testing.T, server devcell.Process) vault {
 	v, ctx := vault{owner: newHolder("client", "alice"), thief: newHolder("client", "mallory")}, within(t)
 	v.dir, v.list = "/"+v.owner.name, bastion.ListDir+"/"+v.owner.name
-	v.file, v.admin, v.cacher = v.dir+"/key", holder("admin").client(t, server), v.owner.client(t, server)
+	v.file, v.admin, v.cacher = v.dir+"/key", holder("admin").client(t, servers[0]), v.owner.client(t, server)
 	must(v.admin.Write(ctx, v.list, []byte(v.owner.name), bastion.Parents()))
 	must(v.admin.Commit(ctx, bastion.OpMkdir(v.dir), bastion.OpSetACL(v.dir, bastion.ACL{Read: v.owner.name, Write: v.owner.name, Change: v.owner.name})))
 	must(v.cacher.Create(ctx, v.dir+"/"+password, nil))

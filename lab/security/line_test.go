@@ -25,6 +25,9 @@ type door struct {
 	grpc   bool
 }
 
+// atReplica returns the same kind of door where an administrator may use it.
+func (d door) atReplica() door { return door{servers[0], d.grpc} }
+
 // atEveryDoor runs an attack at both ports of both kinds of server.
 func atEveryDoor(t *testing.T, attack func(*testing.T, door)) {
 	atEveryServer(t, func(t *testing.T, server devcell.Process) {

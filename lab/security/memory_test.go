@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -105,4 +106,23 @@ func awaitPong(r io.Reader) {
 			return
 		}
 	}
+}
+
+// BenchmarkHalfSentFrames has one principal send 2 GiB of frames that it never
+// finishes, and then another write the largest file. Run it with -benchtime 1x.
+func BenchmarkHalfSentFrames(b *testing.B) {
+	const connections = 1024
+	proxy, mallory, ctx := servers[1], newHolder("client", "mallory"), within(b)
+	path := "/" + mallory.name
+	must(holder("admin").client(b, servers[0]).Commit(ctx, bastion.OpWrite(path, nil), bastion.OpSetACL(path, bastion.ACL{Read: "*", Write: "*"})))
+	alice := newHolder("client", "alice").client(b, proxy)
+	half := append(binary.BigEndian.AppendUint32(nil, pb.MaxClientFrame), make([]byte, pb.MaxClientFrame-1)...)
+	for range connections {
+		_, _ = must(mallory.greet(b, proxy.Addr, &pb.Hello{})).Write(half) // it may be cut off meanwhile
+	}
+	heap, _ := memory(b, proxy)
+	b.ResetTimer()
+	must(alice.Write(ctx, path, make([]byte, pb.MaxFile)))
+	b.ReportMetric(heap/1024, "heap-MiB")
+	b.ReportMetric(float64(alice.Stats().Reconnects), "reconnects")
 }

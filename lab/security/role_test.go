@@ -30,7 +30,7 @@ func TestEachRolePlaysOnlyItsPart(t *testing.T) {
 			for _, role := range allowed[pb.Hello_CLIENT] {
 				for _, claim := range []*pb.Principal{nil, wire.Anonymous, {Name: "r9", Role: pb.Principal_REPLICA}} {
 					_, err := showing("", sound(role, "r9")).greet(t, server.Addr, &pb.Hello{Role: part, Replica: "r9", Principal: claim})
-					if want := slices.Contains(roles, role) && (server.Role == "replica" || part == pb.Hello_CLIENT); want != (err == nil) {
+					if want := slices.Contains(roles, role) && (server.Role == "replica" || part == pb.Hello_CLIENT && role != "admin"); want != (err == nil) {
 						t.Errorf("a %s, as %v, that claims to be %v: %v", role, part, claim, err)
 					}
 				}
@@ -113,7 +113,7 @@ func TestAdministrationIsForAdministratorsAndIsLogged(t *testing.T) {
 
 func TestAnAdministratorsChangesToRightsAreLogged(t *testing.T) {
 	root, ctx := newHolder("admin", "root"), within(t)
-	c, dir, list := root.client(t, servers[1]), "/"+root.name, bastion.ListDir+"/"+root.name
+	c, dir, list := root.client(t, servers[0]), "/"+root.name, bastion.ListDir+"/"+root.name
 	must(c.Commit(ctx, bastion.OpMkdir(dir), bastion.OpSetACL(dir, bastion.ACL{Read: "readers"})))
 	must(c.Write(ctx, list, []byte("alice"), bastion.Parents()))
 	must(c.Delete(ctx, list))
@@ -126,7 +126,11 @@ func TestAClientCannotCallItselfAnAdministrator(t *testing.T) {
 	atEveryDoor(t, func(t *testing.T, d door) {
 		claim := &pb.Principal{Name: "admin", Role: pb.Principal_ADMIN}
 		for c, allowed := range map[caller]bool{holder("admin"): true, newHolder("client", "mallory"): false} {
-			l := d.enter(t, c, &pb.Hello{Principal: claim})
+			at := d
+			if allowed {
+				at = d.atReplica()
+			}
+			l := at.enter(t, c, &pb.Hello{Principal: claim})
 			l.open(t, claim)
 			for _, r := range []*pb.Request{
 				{Question: &pb.Question{Sessions: &pb.SessionCursor{}}},

@@ -22,7 +22,7 @@ type victim struct {
 }
 
 func newVictim(t *testing.T, d door) victim {
-	v := victim{caller: newHolder("client", "alice"), admin: holder("admin").client(t, d.server)}
+	v := victim{caller: newHolder("client", "alice"), admin: holder("admin").client(t, servers[0])}
 	v.path = "/" + v.name
 	must(v.admin.Commit(within(t), bastion.OpCreate(v.path, nil), bastion.OpSetACL(v.path, bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone})))
 	v.line = d.enter(t, v.caller, &pb.Hello{})
@@ -43,8 +43,8 @@ func TestAStolenSecretTakesOverNoSession(t *testing.T) {
 	atEveryDoor(t, func(t *testing.T, d door) {
 		v := newVictim(t, d)
 		// The second has the victim's very name, in a role that a certificate could be issued for.
-		for _, thief := range []caller{newHolder("client", "mallory"), showing("", sound("admin", v.name))} {
-			l := d.enter(t, thief, &pb.Hello{Session: v.secret, Principal: &pb.Principal{Name: v.name}})
+		for thief, at := range map[caller]door{newHolder("client", "mallory"): d, showing("", sound("admin", v.name)): d.atReplica()} {
+			l := at.enter(t, thief, &pb.Hello{Session: v.secret, Principal: &pb.Principal{Name: v.name}})
 			l.lastID = 100
 			for _, r := range []*pb.Request{{Read: &pb.Read{Name: v.path}}, {Change: &pb.Change{Release: v.claim}}, {Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: v.path}}}}}} {
 				if reply := l.ask(r); reply.Error.GetCode() != pb.Code_EXPIRED {
@@ -122,7 +122,7 @@ func TestNobodyAcknowledgesForAnother(t *testing.T) {
 			t.Fatal("the victim's own acknowledgement did not count")
 		}
 		// A lapse would come only a moment after that timer, so the master is asked too.
-		holdups := d.enter(t, holder("admin"), &pb.Hello{}).ask(&pb.Request{Question: &pb.Question{Holdups: true}}).Findings.GetHoldups()
+		holdups := d.atReplica().enter(t, holder("admin"), &pb.Hello{}).ask(&pb.Request{Question: &pb.Question{Holdups: true}}).Findings.GetHoldups()
 		if !slices.ContainsFunc(holdups.GetRecent(), func(h *pb.Holdup) bool { return h.Name == v.path && !h.Lapsed }) {
 			t.Errorf("the write did not end with the victim's acknowledgement: %v", holdups)
 		}

@@ -72,7 +72,9 @@ func TestStrangersMayOnlyProbe(t *testing.T) {
 			{"GET", "/"}, {"GET", "/console/overview"}, {"GET", "/metrics"}, {"GET", "/debug/pprof/heap"}, {"GET", "/v1/files/"}, {"PUT", "/v1/files/probed", "x"},
 			{"POST", "/bastion.v1.Bastion/List", `{"path": "/"}`}, {"POST", "/bastion.v1.Bastion/Open", "{}"},
 		} {
-			if status, answer := showing("", sound("admin", "root")).request(t, server, call[0], call[1], call[2]); status/100 != 2 {
+			status, answer := showing("", sound("admin", "root")).request(t, server, call[0], call[1], call[2])
+			sentOn := server.Role == "proxy" && strings.Contains(answer, "connect to a replica")
+			if status/100 != 2 && !sentOn {
 				t.Errorf("%v by an administrator: %d %s", call, status, answer)
 			}
 			for _, c := range strangers(t, "admin", "root") {
@@ -95,7 +97,7 @@ func TestStrangersMayOnlyProbe(t *testing.T) {
 }
 
 func TestARevokedHolderIsCutOffEverywhere(t *testing.T) {
-	mallory := newHolder("admin", "mallory")
+	mallory, client := newHolder("admin", "mallory"), newHolder("client", "mallory")
 	var open []net.Conn
 	for _, server := range servers {
 		web := must(mallory.dial(within(t), server.HTTP))
@@ -103,8 +105,10 @@ func TestARevokedHolderIsCutOffEverywhere(t *testing.T) {
 		web.SetDeadline(time.Now().Add(patience))
 		web.Write([]byte("GET /livez HTTP/1.1\r\nHost: x\r\n\r\n"))
 		must(web.Read(make([]byte, 4096)))
-		open = append(open, web, must(mallory.greet(t, server.Addr, &pb.Hello{})))
+		open = append(open, web, must(client.greet(t, server.Addr, &pb.Hello{})))
 	}
+	open = append(open, must(mallory.greet(t, servers[0].Addr, &pb.Hello{})))
+	must(ca.Revoke(client.name))
 	must(ca.Revoke(mallory.name))
 	for _, nc := range open {
 		var err error

@@ -1,0 +1,67 @@
+package security
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/inquiry"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/wire"
+)
+
+// linkToMaster returns a function that makes calls as a proxy does, in any session's name.
+func (c caller) linkToMaster(t *testing.T) func(token uint64, r *pb.Request) *pb.Reply {
+	status := must(bastion.FetchStatus(within(t), servers[1].Addr, bastion.WithCredentials(must(bastion.LoadCredentials(ca.Dir("admin"))))))
+	master := status.Replicas[slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == status.Master })]
+	conn := wire.NewConn(must(c.greet(t, master.Addr, &pb.Hello{Role: pb.Hello_PROXY})), wire.ServerLimits)
+	return func(token uint64, r *pb.Request) *pb.Reply {
+		conn.Send(&pb.Uplink{Epoch: status.Epoch, Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}}, false)
+		for {
+			d := &pb.Downlink{}
+			check(conn.Receive(d))
+			if len(d.Replies) > 0 {
+				return d.Replies[0].Reply
+			}
+		}
+	}
+}
+
+func TestAProxysKeyMakesNoAdministrator(t *testing.T) {
+	root := &pb.Principal{Name: "admin", Role: pb.Principal_ADMIN}
+	token := pb.Token(door{server: servers[0]}.enter(t, holder("admin"), &pb.Hello{}).open(t, nil).Secret, root)
+	for c, allowed := range map[caller]bool{newHolder("proxy", "stolen"): false, holder("r1"): true} {
+		call := c.linkToMaster(t)
+		for what, reply := range map[string]*pb.Reply{
+			"a new session": call(0, &pb.Request{Id: 1, Open: &pb.Open{Nonce: rand.Uint64(), Principal: root}}),
+			"a question":    call(0, &pb.Request{Id: 2, Question: &pb.Question{Sessions: &pb.SessionCursor{}}}),
+			"a quota":       call(token, &pb.Request{Id: 3, Change: &pb.Change{Quota: &pb.Quota{Principal: "nobody", Files: 1}}}),
+		} {
+			if allowed {
+				check(reply.Error.Err())
+			} else {
+				wantForbidden(t, what, reply.Error.Err())
+			}
+		}
+	}
+}
+
+func TestAProxySendsAnAdministratorToTheReplicas(t *testing.T) {
+	proxy, ctx, dir := servers[1], within(t), ca.Dir("admin")
+	c := must(bastion.Dial(ctx, proxy.Addr, bastion.WithCredentials(must(bastion.LoadCredentials(dir)))))
+	defer c.Close()
+	must(c.Write(ctx, bastion.ListDir+"/sent-on", []byte("alice"), bastion.Parents()))
+
+	line := inquiry.Line{Addrs: []string{proxy.Addr}, Dial: must(trust.Load(dir)).ServerDialer(wire.DialerFrom(nil))}
+	defer line.Close()
+	must(line.Ask(ctx, &pb.Question{Holdups: true}))
+
+	for _, call := range [][3]string{{"GET", "/v1/files/"}, {"GET", "/console/sessions"}, {"POST", "/bastion.v1.Bastion/Open", "{}"}} {
+		if status, answer := holder("admin").request(t, proxy, call[0], call[1], call[2]); status != http.StatusForbidden {
+			t.Errorf("%v: %d %s", call, status, answer)
+		}
+	}
+}
