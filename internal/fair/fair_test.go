@@ -136,8 +136,8 @@ func TestALaneSharesTimeAndNotTurns(t *testing.T) {
 		}
 		stop()
 		hostile.Wait()
-		if lane.free != 1 || len(lane.waiting) != 0 {
-			t.Errorf("all have left, yet %d wait and %d places are free", len(lane.waiting), lane.free)
+		if lane.free != 1 || len(lane.groups) != 0 {
+			t.Errorf("all have left, yet %d wait and %d places are free", len(lane.groups), lane.free)
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package fair
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"slices"
 	"sync"
@@ -17,21 +19,28 @@ const lanePeriod = 5 * time.Second
 //
 // It is safe for concurrent use.
 type Lane struct {
-	mu      sync.Mutex
-	free    int       // zero if any is waiting
-	waiting []*waiter // in the order that they came
-	since   time.Time
-	spent   map[Owner]*time.Duration // since then; a group's total has no Member
+	mu       sync.Mutex
+	free     int        // zero if any is waiting
+	groups   []*account // those with waiters, in the order that they came
+	since    time.Time
+	accounts map[Owner]*account // a group's has no Member
+}
+
+// An account is a group's or a member's use of a Lane.
+type account struct {
+	spent   time.Duration // since the Lane last forgot
+	members []*account    // of a group: those with waiters
+	waiters list.List     // of a member: its *waiters
 }
 
 type waiter struct {
-	owner         Owner
-	group, member *time.Duration // its entries in spent
+	group, member *account
+	place         *list.Element // in member.waiters; nil once it has been admitted
 	admitted      chan struct{}
 }
 
 // NewLane returns a lane that so many can be in at once.
-func NewLane(width int) *Lane { return &Lane{free: width, spent: map[Owner]*time.Duration{}} }
+func NewLane(width int) *Lane { return &Lane{free: width, accounts: map[Owner]*account{}} }
 
 // Enter waits for the owner's turn, and returns the function that ends it. It returns nil if ctx ends first.
 func (l *Lane) Enter(ctx context.Context, owner Owner) (leave func()) {
@@ -56,9 +65,15 @@ func (l *Lane) join(owner Owner) *waiter {
 		l.free--
 		return nil
 	}
-	w := &waiter{owner: owner, admitted: make(chan struct{})}
-	w.group, w.member = l.entries(owner)
-	l.waiting = append(l.waiting, w)
+	w := &waiter{admitted: make(chan struct{})}
+	w.group, w.member = l.accountsOf(owner)
+	if len(w.group.members) == 0 {
+		l.groups = append(l.groups, w.group)
+	}
+	if w.member.waiters.Len() == 0 {
+		w.group.members = append(w.group.members, w.member)
+	}
+	w.place = w.member.waiters.PushBack(w)
 	return w
 }
 
@@ -66,11 +81,22 @@ func (l *Lane) join(owner Owner) *waiter {
 func (l *Lane) withdraw(w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := slices.Index(l.waiting, w)
-	if i >= 0 {
-		l.waiting = slices.Delete(l.waiting, i, i+1)
+	if w.place == nil {
+		return false
 	}
-	return i >= 0
+	l.remove(w)
+	return true
+}
+
+func (l *Lane) remove(w *waiter) {
+	w.member.waiters.Remove(w.place)
+	w.place = nil
+	if w.member.waiters.Len() == 0 {
+		w.group.members = slices.DeleteFunc(w.group.members, func(a *account) bool { return a == w.member })
+	}
+	if len(w.group.members) == 0 {
+		l.groups = slices.DeleteFunc(l.groups, func(a *account) bool { return a == w.group })
+	}
 }
 
 func (l *Lane) leave(owner Owner, began time.Time) {
@@ -78,35 +104,41 @@ func (l *Lane) leave(owner Owner, began time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now.Sub(l.since) >= lanePeriod {
-		l.since, l.spent = now, map[Owner]*time.Duration{}
-		for _, w := range l.waiting {
-			w.group, w.member = l.entries(w.owner)
-		}
+		l.since = now
+		l.forget()
 	}
-	group, member := l.entries(owner)
-	*group += now.Sub(began)
-	*member += now.Sub(began)
+	group, member := l.accountsOf(owner)
+	group.spent += now.Sub(began)
+	member.spent += now.Sub(began)
 
-	if len(l.waiting) == 0 {
+	if len(l.groups) == 0 {
 		l.free++
 		return
 	}
-	next := 0
-	for i, w := range l.waiting {
-		if best := l.waiting[next]; *w.group < *best.group || w.group == best.group && *w.member < *best.member {
-			next = i
-		}
-	}
-	close(l.waiting[next].admitted)
-	l.waiting = slices.Delete(l.waiting, next, next+1)
+	next := leastSpent(leastSpent(l.groups).members).waiters.Front().Value.(*waiter)
+	l.remove(next)
+	close(next.admitted)
 }
 
-func (l *Lane) entries(owner Owner) (group, member *time.Duration) {
-	entry := func(key Owner) *time.Duration {
-		if l.spent[key] == nil {
-			l.spent[key] = new(time.Duration)
+func leastSpent(accounts []*account) *account {
+	return slices.MinFunc(accounts, func(a, b *account) int { return cmp.Compare(a.spent, b.spent) })
+}
+
+func (l *Lane) forget() {
+	for owner, a := range l.accounts {
+		a.spent = 0
+		if len(a.members) == 0 && a.waiters.Len() == 0 {
+			delete(l.accounts, owner)
 		}
-		return l.spent[key]
 	}
-	return entry(Owner{Group: owner.Group}), entry(Owner{owner.Group, "/" + owner.Member})
+}
+
+func (l *Lane) accountsOf(owner Owner) (group, member *account) {
+	of := func(key Owner) *account {
+		if l.accounts[key] == nil {
+			l.accounts[key] = &account{}
+		}
+		return l.accounts[key]
+	}
+	return of(Owner{Group: owner.Group}), of(Owner{owner.Group, "/" + owner.Member})
 }
