@@ -182,7 +182,11 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks."
 
       - alert: BastionSessionMemoryHigh
-        expr: max by (job) (bastion_session_memory_bytes) > 2^30 # one principal alone stops caching at 1.1 GiB
+        # The pool is the least of 2 GiB, twice the cap on memory and two thirds of that on disk. One principal alone stops caching at 57%.
+        expr: >
+          max by (job) (bastion_session_memory_bytes) > 2^30
+          or max by (job) (bastion_session_memory_bytes) > max by (job) (bastion_cap_bytes{resource="memory"})
+          or max by (job) (bastion_session_memory_bytes) > max by (job) (bastion_cap_bytes{resource="disk"}) / 3
         for: 5m
         labels: {severity: ticket}
         annotations:

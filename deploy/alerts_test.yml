@@ -300,6 +300,8 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'bastion_session_memory_bytes{job="c", instance="a"}', values: 9e8x20 1.2e9x39}
+      - {series: 'bastion_session_memory_bytes{job="small", instance="a"}', values: 4e8x20 6e8x39}
+      - {series: 'bastion_cap_bytes{job="small", instance="a", resource="memory"}', values: 5e8x59}
     alert_rule_test:
       - {alertname: BastionSessionMemoryHigh, eval_time: 20m}
       - alertname: BastionSessionMemoryHigh
@@ -307,3 +309,5 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, severity: ticket}
             exp_annotations: {summary: "The sessions of c hold half of the memory that they may."}
+          - exp_labels: {job: small, severity: ticket}
+            exp_annotations: {summary: "The sessions of small hold half of the memory that they may."}

@@ -18,6 +18,8 @@ import (
 const (
 	// defaultSessionMemory lets one principal have a million sessions with a dozen interests each.
 	defaultSessionMemory = 2 << 30
+	// leastOnDisk keeps locks and elections going while something else has taken nearly all of the disks.
+	leastOnDisk = 8 << 20
 
 	// maxUnreadable bounds a principal's interests in names that it has no right to. It
 	// may have a few, since to wait for a name to be created needs no right (A1).
@@ -41,14 +43,31 @@ var errUnreadable = pb.Errorf(pb.Code_LIMIT, "a principal may cache or watch %d 
 
 // sessionMemory is the pool's size, and the errors that name it.
 type sessionMemory struct {
+	most    int // its size, if the replicas have room for that
 	size    int
 	errFull *pb.Error // the result of a request
 	errWait *pb.Error // for one that cannot be given a result
 }
 
-func newSessionMemory(size int) sessionMemory {
+func newSessionMemory(most int) sessionMemory {
+	p := sessionMemory{most: most}
+	p.fit(state.Footprint{})
+	return p
+}
+
+// fit sizes the pool to suit the cell's cap, in which zero is no limit. Sessions are stored as well as
+// held in memory, so they may have a quarter of a replica's memory and a sixth of its disk.
+func (p *sessionMemory) fit(limit state.Footprint) {
 	const format = "this principal has used its share of the cell's %d MiB for sessions, locks and caches; %s"
-	return sessionMemory{size, pb.Errorf(pb.Code_LIMIT, format, size>>20, "close some"), pb.Errorf(pb.Code_OVERLOADED, format, size>>20, "try again")}
+	p.size = p.most
+	if limit.Memory != 0 {
+		p.size = min(p.size, 2*limit.Memory)
+	}
+	if limit.Disk != 0 {
+		p.size = min(p.size, max(limit.Disk/3*2, leastOnDisk))
+	}
+	p.errFull = pb.Errorf(pb.Code_LIMIT, format, p.size>>20, "close some")
+	p.errWait = pb.Errorf(pb.Code_OVERLOADED, format, p.size>>20, "try again")
 }
 
 func (p sessionMemory) hasRoom(used state.Memory, n need) bool {

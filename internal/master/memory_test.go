@@ -71,6 +71,17 @@ func TestSessionMemoryIsBoundedWithoutAQuotaAndForAdministrators(t *testing.T) {
 	}
 }
 
+func TestSessionMemorySuitsTheReplicas(t *testing.T) {
+	for limit, pool := range map[state.Footprint]string{
+		{Memory: 2 << 20}:                 "4 MiB", // replicas with 16 MiB of memory
+		{Disk: 12 << 20, Memory: 1 << 30}: "8 MiB", // and with disks of 48 MiB
+	} {
+		c := newTenants(t, 1)
+		c.master.SetSpace(master.Space{Cap: limit})
+		c.expectRefusal(c.untilRefused("m0", sharedClaim), pb.Code_LIMIT, "share of the cell's "+pool)
+	}
+}
+
 func TestAPrincipalWithNoRightsHoldsLittleMemory(t *testing.T) {
 	c := newTenants(t, 0)
 	c.expectRefusal(c.untilRefused("n", watchesIn("/alice")), pb.Code_LIMIT, "1 MiB at most")

@@ -56,6 +56,7 @@ func (m *Master) SetSpace(s Space) {
 	m.space.Space, m.space.allowance, m.space.spent = s, s.Writable/2, m.pools.changes.Used()
 	m.space.repairs.forget(m.now)
 	m.space.others.forget(m.now)
+	m.memory.fit(s.Cap)
 	m.space.cap = nil
 	if s.Cap != (state.Footprint{}) {
 		m.space.cap = &pb.Footprint{Disk: uint64(s.Cap.Disk), Memory: uint64(s.Cap.Memory)}
