@@ -80,6 +80,12 @@ func (a actor) exceedCap(root actor) {
 			c.Invalidated = a.state.Touches(c)
 			a.propose(&pb.Batch{Cap: limit, Commands: []*pb.Command{c}})
 		}
+		a.request++ // and a trade of the ephemeral file for an ordinary one
+		trade := txnOf(&pb.Op{Kind: pb.Op_DELETE, Path: path + "e"})
+		trade.Txn.Ops = append(trade.Txn.Ops, &pb.Op{Kind: pb.Op_WRITE, Path: path + "t", Contents: []byte("address")})
+		c := &pb.Command{Session: a.sess.Token, Request: a.request, Change: trade}
+		c.Invalidated = a.state.Touches(c)
+		a.propose(&pb.Batch{Cap: limit, Commands: []*pb.Command{c}})
 	}
 }
 

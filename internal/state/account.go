@@ -9,7 +9,7 @@ type account struct {
 	sessions  []*Session // in no order
 	interests int        // of all those
 	holdings
-	ephemeral Footprint // of its ephemeral files
+	footprints footprints // of the same nodes
 
 	memory, unreadable int // see Memory
 }

@@ -5,12 +5,15 @@ package state
 // replica refuses the same changes, and a refusal is remembered like any other result.
 //
 // The cap refuses only what would add to the footprint. Beyond it lies a reserve, an eighth
-// as large, for the small changes that locks and elections need:
+// as large, so that whoever fills the cell cannot stop the others:
 //
-//   - Directories, empty files, and an administrator's ACLs and lists may go past the cap by a
-//     quarter of the reserve. For a principal that has most of the cell's nodes it is an eighth.
-//   - Ephemeral files may take all of the reserve, however far over the cap the other files
-//     are. A principal may have no more of it than it leaves free, so none can take it all.
+//   - A principal may make any change that leaves it with no more than is left of the reserve.
+//   - Small changes may make directories and empty files, as locks need, while the principal's
+//     take no more than a third of what is left. So may an administrator's ACLs and lists.
+//   - Small changes may make ephemeral files, as leaders need, however far over the cap the other
+//     files are. They have a whole reserve, of which a principal may have as much as it leaves free.
+//
+// Whatever is borrowed in one of these ways cannot be traded for a kind of node that could not have been.
 
 import (
 	"fmt"
@@ -56,16 +59,60 @@ func (n *node) footprint(path string) Footprint {
 	return Footprint{fixed + size, fixed}
 }
 
-// count adds a node, which may be nil, to the footprints or takes it away.
-func (t *tree) count(path string, n *node, sign int) {
-	if n == nil || path == name.Root {
-		return
+// A kind of node has more right to the reserve than the kinds before it.
+type kind int
+
+const (
+	ordinary kind = iota
+	empty         // a directory too
+	ephemeral
+	kinds
+)
+
+func (n *node) kind() kind {
+	switch {
+	case n.owner != 0:
+		return ephemeral
+	case n.size() == 0:
+		return empty
 	}
-	f := n.footprint(path)
-	t.footprint.add(f, sign)
-	if n.owner != 0 {
-		t.ephemeral.add(f, sign)
-		n.writer.ephemeral.add(f, sign)
+	return ordinary
+}
+
+// footprints are those of some nodes, by kind.
+type footprints [kinds]Footprint
+
+// count adds a node, which may be nil, or with a sign of -1 takes it away.
+func (f *footprints) count(path string, n *node, sign int) {
+	if n != nil && path != name.Root {
+		f[n.kind()].add(n.footprint(path), sign)
+	}
+}
+
+func (f *footprints) total() (sum Footprint) {
+	for _, g := range f {
+		sum.add(g, +1)
+	}
+	return sum
+}
+
+// growth takes f for what a change adds. It is the total, but that nothing
+// which is freed makes up for nodes that have less right to the reserve.
+func (f *footprints) growth() (most Footprint) {
+	var sum Footprint
+	for _, g := range f {
+		sum.add(g, +1)
+		most = Footprint{max(most.Disk, sum.Disk), max(most.Memory, sum.Memory)}
+	}
+	return most
+}
+
+// count adds a node, which may be nil, to the cell's footprints and its writer's, or takes it away.
+func (t *tree) count(path string, n *node, sign int) {
+	if n != nil && path != name.Root {
+		k, f := n.kind(), n.footprint(path)
+		t.footprints[k].add(f, sign)
+		n.writer.footprints[k].add(f, sign)
 	}
 }
 
@@ -76,34 +123,36 @@ func capOf(b *pb.Batch) Footprint {
 	return Footprint{int(b.Cap.GetDisk()), int(b.Cap.GetMemory())}
 }
 
-// A reserveRight is how much of the reserve a change may use.
-type reserveRight int
-
-const (
-	noReserve reserveRight = iota
-	quarterOfReserve
-	wholeReserve
-)
-
 // A demand is what a change asks of one resource, disk or memory.
 type demand struct {
-	cap, used, added        int
-	ephemeral, ownEphemeral int  // the cell's and the principal's, before the change
-	hasMostNodes            bool // the principal does
+	cap       int
+	added     int // by the change: see growth
+	changed   amounts
+	cell, own amounts // before it; own is its principal's
 }
 
-func (d demand) fits(right reserveRight) bool {
-	over, reserve := d.used+d.added-d.cap, d.cap/reserveDivisor
+// amounts are footprints in one resource.
+type amounts struct{ total, empty, ephemeral int }
+
+func (f *footprints) disk() amounts {
+	return amounts{f.total().Disk, f[empty].Disk, f[ephemeral].Disk}
+}
+
+func (f *footprints) memory() amounts {
+	return amounts{f.total().Memory, f[empty].Memory, f[ephemeral].Memory}
+}
+
+// fits takes the kind of node whose right to the reserve the change has.
+func (d demand) fits(right kind) bool {
+	over, reserve := d.cell.total+d.added-d.cap, d.cap/reserveDivisor
 	switch {
-	case d.cap == 0 || d.added <= 0 || over <= 0:
+	case d.cap == 0 || d.added <= 0 || over <= 0, d.own.total+d.added <= reserve-over:
 		return true
-	case right == noReserve:
+	case right == ordinary, right == empty && 3*min(over, d.own.empty+d.added) > reserve-over:
 		return false
-	case over <= reserve/8, over <= reserve/4 && !d.hasMostNodes:
-		return true
 	}
-	taken := min(over, d.ephemeral+d.added)
-	return right == wholeReserve && min(taken, d.ownEphemeral+d.added) <= reserve-taken
+	taken := min(over, d.cell.ephemeral+d.added)
+	return d.changed.ephemeral <= 0 || min(taken, d.own.ephemeral+d.added) <= reserve-taken
 }
 
 // checkCap refuses a draft, which may be nil, that the cell has no room for.
@@ -111,21 +160,19 @@ func (d *draft) checkCap() *pb.Error {
 	if d == nil || d.state.cap == (Footprint{}) {
 		return nil
 	}
-	var added Footprint
+	var changed footprints
 	for e := range d.edits.made {
-		if e.path != name.Root {
-			added.add(e.next.footprint(e.path), +1)
-			added.add(e.old.footprint(e.path), -1)
-		}
+		changed.count(e.path, e.next, +1)
+		changed.count(e.path, e.old, -1)
 	}
-	limit, t, own := d.state.cap, &d.state.tree, d.session.account.ephemeral
-	most := d.session.account.files > len(t.nodes)/2
-	disk := demand{limit.Disk, t.footprint.Disk, added.Disk, t.ephemeral.Disk, own.Disk, most}
-	memory := demand{limit.Memory, t.footprint.Memory, added.Memory, t.ephemeral.Memory, own.Memory, most}
-	if disk.fits(noReserve) && memory.fits(noReserve) {
+	limit, cell, own := d.state.cap, &d.state.tree.footprints, &d.session.account.footprints
+	added := changed.growth()
+	disk := demand{limit.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
+	memory := demand{limit.Memory, added.Memory, changed.memory(), cell.memory(), own.memory()}
+	if disk.fits(ordinary) && memory.fits(ordinary) {
 		return nil
 	}
-	right := noReserve
+	right := ordinary
 	if added.Disk <= maxReserveUse {
 		right = d.reserveRight()
 	}
@@ -138,19 +185,19 @@ func (d *draft) checkCap() *pb.Error {
 	return nil
 }
 
-// reserveRight returns the least right of any node that the draft makes larger.
-func (d *draft) reserveRight() reserveRight {
-	right := wholeReserve
+// reserveRight returns the least right of any node that the draft makes larger, or gives a lesser kind.
+func (d *draft) reserveRight() kind {
+	right := ephemeral
 	for e := range d.edits.made {
 		_, isList := listName(e.path)
 		before, after := e.old.footprint(e.path), e.next.footprint(e.path)
 		switch n := e.next; {
-		case after.Disk <= before.Disk && after.Memory <= before.Memory:
-		case n.owner != 0:
-		case n.size() == 0, d.session.Admin() && (isList || n.generation != d.revision): // the last is a new ACL
-			right = quarterOfReserve
+		case n == nil:
+		case after.Disk <= before.Disk && after.Memory <= before.Memory && n.kind() >= e.old.kind():
+		case n.kind() == ordinary && d.session.Admin() && (isList || n.generation != d.revision): // the last is a new ACL
+			right = min(right, empty)
 		default:
-			return noReserve
+			right = min(right, n.kind())
 		}
 	}
 	return right

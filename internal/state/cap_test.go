@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -123,7 +124,56 @@ func TestReserveIsBoundedAndNoPrincipalTakesItAll(t *testing.T) {
 	for i := range 20 {
 		c.flood(c.open(&pb.Principal{Name: fmt.Sprint("p", i)}), ephemeralOf("/e", 100))
 	}
-	if used := c.Size().Footprint.Disk; used > limit+limit/8+limit/32 {
+	if used := c.Size().Footprint.Disk; used > limit+limit/8+limit/32+maxReserveUse { // the last for alice and root
+		t.Errorf("the files take %d bytes", used)
+	}
+}
+
+// Each round takes a little of the reserve, and then trades it for an ordinary file, which adds nothing.
+func TestReserveCannotBeTradedForOrdinaryFiles(t *testing.T) {
+	const limit = 1 << 20
+	long := "/" + strings.Repeat("n", 240)
+	for _, borrowed := range []*pb.Op{ephemeralOf(long, 4000), writeOf(long, 0)} {
+		c, _ := newCappedCell(t, &pb.Footprint{Disk: limit})
+		mallory := c.open(&pb.Principal{Name: "mallory"})
+		c.flood(mallory, writeOf("/f", 1000))
+		for i := range 1000 {
+			c.apply(c.command(mallory, borrowed))
+			c.apply(c.command(mallory, &pb.Op{Kind: pb.Op_DELETE, Path: long}, writeOf(fmt.Sprint("/kept", i), len(borrowed.Contents)+400)))
+		}
+		if used := c.Size().Footprint.Disk; used > limit+8<<10 {
+			t.Errorf("by way of a file that is ephemeral (%v), the files take %d bytes", borrowed.Ephemeral, used)
+		}
+	}
+}
+
+func TestPrincipalThatFillsTheCellLeavesOthersAShare(t *testing.T) {
+	const limit = 1 << 20
+	ordinary, empty, ephemeral := writeOf("/f", 1000), writeOf("/empty", 0), ephemeralOf("/e", 1000)
+	for _, order := range [][]*pb.Op{{ordinary, empty, ephemeral}, {ephemeral, empty, ordinary}, {empty, ephemeral, ordinary}} {
+		c, _ := newCappedCell(t, &pb.Footprint{Disk: limit})
+		mallory, fleet := c.open(&pb.Principal{Name: "mallory"}), c.open(&pb.Principal{Name: "fleet"})
+		for i := range 2000 { // over half of the cap, and most of the nodes
+			c.accepts(fleet, writeOf(fmt.Sprint("/fleet", i), 1))
+		}
+		for _, model := range slices.Concat(order, order) {
+			c.flood(mallory, model)
+		}
+		c.accepts(fleet, writeOf("/lock", 0))
+		c.accepts(fleet, ephemeralOf("/leader", 100))
+		c.accepts(c.open(&pb.Principal{Name: "alice"}), writeOf("/config", limit/64-2000))
+	}
+}
+
+func TestSharesBeyondTheCapAreBounded(t *testing.T) {
+	const limit = 1 << 20
+	c, _ := newCappedCell(t, &pb.Footprint{Disk: limit})
+	for _, model := range []*pb.Op{writeOf("/f", 1000), writeOf("/empty", 0), ephemeralOf("/e", 1000)} {
+		for i := range 20 {
+			c.flood(c.open(&pb.Principal{Name: fmt.Sprint(model.Path[1:], i)}), model)
+		}
+	}
+	if used := c.Size().Footprint.Disk; used > limit+limit/4 {
 		t.Errorf("the files take %d bytes", used)
 	}
 }
@@ -149,12 +199,12 @@ func TestFootprintsFollowFromTheRecords(t *testing.T) {
 	for range 50 {
 		p.play(100)
 		s := p.reload(t)
-		if s.tree.footprint != p.tree.footprint || s.tree.ephemeral != p.tree.ephemeral {
-			t.Fatalf("%+v and %+v became %+v and %+v", p.tree.footprint, p.tree.ephemeral, s.tree.footprint, s.tree.ephemeral)
+		if s.tree.footprints != p.tree.footprints {
+			t.Fatalf("%+v became %+v", p.tree.footprints, s.tree.footprints)
 		}
 		for name, a := range p.accounts {
-			if got := s.account(name).ephemeral; got != a.ephemeral {
-				t.Fatalf("%s: %+v became %+v", name, a.ephemeral, got)
+			if got := s.account(name).footprints; got != a.footprints {
+				t.Fatalf("%s: %+v became %+v", name, a.footprints, got)
 			}
 		}
 	}

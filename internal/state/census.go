@@ -15,7 +15,7 @@ type Size struct {
 
 // Size takes constant time.
 func (s *State) Size() Size {
-	return Size{s.sessions.interests, len(s.tree.nodes), s.tree.bytes, s.memoryOf(nil).Cell, s.tree.footprint}
+	return Size{s.sessions.interests, len(s.tree.nodes), s.tree.bytes, s.memoryOf(nil).Cell, s.tree.footprints.total()}
 }
 
 // Summary describes a session, but for what only the master knows.

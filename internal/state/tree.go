@@ -81,8 +81,7 @@ type tree struct {
 	index *btree.BTreeG[child] // every node but the root, siblings side by side
 	bytes int                  // in all files
 
-	footprint Footprint // of every node but the root
-	ephemeral Footprint // the part of that in ephemeral files
+	footprints footprints // of every node but the root
 }
 
 func newTree(root *node) tree {
