@@ -41,6 +41,24 @@ func TestFollowerRestartsWithAFullLog(t *testing.T) {
 	c.settle()
 }
 
+// An audit, or a step of large work, is a few bytes of log and a millisecond to apply.
+func TestFollowerThatCatchesUpAppliesFewEntriesAtATime(t *testing.T) {
+	c, master, rest := cellThatFillsQuickly(t, 3)
+	rest[0].crash()
+	last := master.node.Position().Index + 2000
+	c.await("a backlog is committed", func() bool {
+		for range 10 {
+			master.input(func() { master.propose() })
+		}
+		return master.node.Position().Index >= last
+	})
+	rest[0].start()
+	c.await("the follower has caught up", func() bool { return rest[0].node.Position().Index >= last })
+	if most := rest[0].mostApplied; most > 100 {
+		t.Errorf("it applied %d entries without a break", most)
+	}
+}
+
 func TestCellRestartsWithFullLogs(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {

@@ -22,6 +22,7 @@ const (
 	maxInflightBytes    = 8 << 20 // unacknowledged by one follower: what a heartbeat may queue behind
 	maxInflightMessages = 512
 	maxApplyBytes       = 4 << 20  // committed entries in one Ready, unless a single entry is larger
+	maxApplyEntries     = 32       // likewise: an entry of a few bytes can be a millisecond of work
 	maxUncommittedBytes = 32 << 20 // proposed and not yet applied
 	maxProposals        = 1024     // likewise, in entries
 	maxBacklogBytes     = 128 << 20

@@ -34,13 +34,13 @@ type Node struct {
 	term, commit uint64 // raft's, as of the last call to observe
 
 	tail       tail
-	position   Position          // of the last entry handed out
-	electorate electorate        // follows from position and tail; see survey
-	unapplied  []*raftpb.Message // committed entries that raft wants handed out
-	durable    uint64            // how far the store is flushed; at most position.Index
-	flushAsked uint64            // position.Index when we last asked for a flush
-	installing *Position         // the snapshot that is on its way to the disk
-	streaming  map[string]bool   // to whom the caller is sending snapshots
+	position   Position        // of the last entry handed out
+	electorate electorate      // follows from position and tail; see survey
+	unapplied  []*raftpb.Entry // committed entries that raft wants handed out
+	durable    uint64          // how far the store is flushed; at most position.Index
+	flushAsked uint64          // position.Index when we last asked for a flush
+	installing *Position       // the snapshot that is on its way to the disk
+	streaming  map[string]bool // to whom the caller is sending snapshots
 	writes     writeQueue
 	saved      ballot // as of the last Write
 

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -72,7 +73,7 @@ func (n *Node) drain(now clock.Instant) {
 			case raftpb.MsgStorageAppend:
 				n.persist(now, m)
 			case raftpb.MsgStorageApply:
-				n.unapplied = append(n.unapplied, m)
+				n.unapplied = append(n.unapplied, m.Entries...)
 			case raftpb.MsgSnap:
 				// requestSnapshots sends one when the follower is ready for it.
 			default:
@@ -84,20 +85,18 @@ func (n *Node) drain(now clock.Instant) {
 	}
 }
 
-// apply hands out the committed entries, except those that a snapshot has
-// overtaken.
+// apply hands out the next committed entries, except those that a snapshot has
+// overtaken. There must be some.
 func (n *Node) apply(now clock.Instant) {
-	for _, m := range n.unapplied {
-		for _, e := range m.Entries {
-			if n.installing == nil && e.GetIndex() > n.position.Index {
-				n.applyEntry(now, e)
-			}
-		}
-		for _, response := range m.Responses {
-			n.step(now, response)
+	entries := n.unapplied[:min(len(n.unapplied), maxApplyEntries)]
+	n.unapplied = n.unapplied[len(entries):]
+	for _, e := range entries {
+		if n.installing == nil && e.GetIndex() > n.position.Index {
+			n.applyEntry(now, e)
 		}
 	}
-	n.unapplied = nil
+	n.step(now, &raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), To: new(n.id), From: new(raft.LocalApplyThread), Entries: entries})
+	clear(entries) // or the rest of the slice would keep them in memory
 	if n.master != nil {
 		n.proveIfAdmitted(n.commit)
 		n.renewLease(now)

@@ -28,6 +28,8 @@ type replica struct {
 	repeats  bool   // it sends its last heartbeats again at every tick
 	noFlush  bool   // the store is never flushed
 
+	mostApplied int // entries in one Ready
+
 	memory *PrivateMemory // the witness's; it outlives the process, but not a power cut
 
 	// These are lost in a crash.
@@ -211,6 +213,7 @@ func (r *replica) repeatHeartbeats() {
 
 func (r *replica) carryOut(rd Ready) {
 	r.more = rd.More
+	r.mostApplied = max(r.mostApplied, len(rd.Committed))
 	r.queue = append(r.queue, rd.Writes...)
 	for _, notice := range slices.Concat(rd.Notices, rd.Warnings) {
 		r.note("%s: %s", r.name, notice)
