@@ -180,6 +180,25 @@ func TestNewMasterFinishesAnEndThatHasBegun(t *testing.T) {
 	}
 }
 
+// P3: whoever has seen that a session has ended must find all its sequencers stale, though its claims go in steps.
+func TestSequencersAreStaleFromTheFirstStepOfAnEnd(t *testing.T) {
+	r := newRig(t, version.Cell.Newest)
+	holder, other := r.sessions("a", 1), r.sessions("b", 1)
+	r.living = other
+	oldest := r.must(holder[0], &pb.Change{Acquire: &pb.Acquire{Path: "/leader", Create: true}}).Grant
+	hoard(r, holder, 5000, 1, 0)
+	r.until("its ephemeral file to go", func() bool { return r.state.Lookup(longPath("/e0", 0)).Version() == 0 })
+
+	check := r.send(other[0], &pb.Request{Check: oldest})
+	guarded := r.do(other[0], txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/data", IfHeld: oldest}))
+	if holders, _ := r.claimsOn("/leader"); holders == 0 {
+		t.Fatal("the end has already reached that claim")
+	}
+	if r.replies[check].Error.GetCode() != pb.Code_STALE || guarded.Error.GetCode() != pb.Code_STALE {
+		t.Errorf("a check of its sequencer got %v, and a write under it %v", r.replies[check].Error, guarded.Error)
+	}
+}
+
 func TestEvictedSessionWithManyWaitsIsGrantedNone(t *testing.T) {
 	r := newRig(t, version.Cell.Newest)
 	holder, waiter := r.sessions("a", 1), r.sessions("b", 1)

@@ -11,7 +11,7 @@ package state
 //  4. The command that finds few enough left removes them, and the session.
 //
 // An ending session is granted nothing, changes nothing and is never renewed (L4).
-// To others it looks as if its locks were released one after another.
+// Its sequencers are all stale from the first command on (P3), but its locks come free one after another.
 
 import (
 	"slices"

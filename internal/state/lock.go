@@ -255,9 +255,9 @@ func (s *State) holder(seq *pb.Sequencer) *Claim {
 	return c
 }
 
-// Check rejects a sequencer whose grant no longer stands (P3).
+// Check rejects a sequencer whose grant no longer stands (P3). None stands once its session has begun to end.
 func (s *State) Check(seq *pb.Sequencer) *pb.Error {
-	if c := s.holder(seq); c == nil || c.Delayed {
+	if c := s.holder(seq); c == nil || c.Delayed || s.Session(c.Token).Ending() {
 		return pb.Errorf(pb.Code_STALE, "sequencer %d for %s is stale", seq.Number, seq.Path)
 	}
 	return nil

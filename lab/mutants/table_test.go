@@ -77,6 +77,8 @@ var table = []mutant{
 		in("state/lock.go", "(sess.Evicted || sess.Ending())", "sess.Ending()")},
 	{"L4", "an ending session is granted a lock", catcher{"master", "TestNewMasterFinishesAnEndThatHasBegun"},
 		in("state/lock.go", "(sess.Evicted || sess.Ending())", "sess.Evicted")},
+	{"L4", "an ending session's sequencers are still good", catcher{"master", "TestSequencersAreStaleFromTheFirstStepOfAnEnd"},
+		in("state/lock.go", " || s.Session(c.Token).Ending()", "")},
 	{"L4", "an ending session makes a change", catcher{"master", "TestNewMasterFinishesAnEndThatHasBegun"},
 		in("state/session.go", " || sess.Ending() && !ends(c)", "")},
 	{"L4", "a failover undoes the start of a session's end", catcher{"master", "TestNewMasterFinishesAnEndThatHasBegun"},
