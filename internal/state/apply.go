@@ -27,7 +27,7 @@ type Outcome struct {
 func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.applying = true
 	s.raiseVersion(b.Version)
-	s.promotionsLeft = s.step(maxPromotions)
+	s.promotionsLeft = s.step(s.steps.Promotions)
 	s.cap = capOf(b)
 	s.changeInterests(b.Lost, s.loseInterest)
 	s.changeInterests(b.Gained, s.gainInterest)

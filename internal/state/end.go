@@ -35,7 +35,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 	s.markSession(sess)
 
 	// Newest first, so that no claim of its own is granted as an older one goes.
-	for left := s.step(stepClaims); left > 0 && sess.claims.len() > 0; left-- {
+	for left := s.step(s.steps.Claims); left > 0 && sess.claims.len() > 0; left-- {
 		c := sess.claims.newest()
 		sess.removeClaim(c)
 		if ending == pb.SessionRecord_EXPIRED && c.Granted() && c.Delay > 0 {
@@ -44,7 +44,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 			s.withdraw(c, out)
 		}
 	}
-	if sess.claims.len() > 0 || len(sess.interests) > s.step(stepInterests) {
+	if sess.claims.len() > 0 || len(sess.interests) > s.step(s.steps.Interests) {
 		sess.ending = ending
 		s.sessions.reweigh(sess)
 		out.Ending, out.Reply = sess, nil
@@ -65,7 +65,7 @@ func (s *State) end(sess *Session, expired bool, out *Outcome) {
 func (s *State) InterestsToLose(token uint64) []*pb.Interest {
 	const maxBytes = 256 << 10 // of names
 	sess := s.Session(token)
-	if sess == nil || !sess.Ending() || len(sess.interests) <= stepInterests {
+	if sess == nil || !sess.Ending() || len(sess.interests) <= s.steps.Interests {
 		return nil
 	}
 	var lost []*pb.Interest
@@ -74,7 +74,7 @@ func (s *State) InterestsToLose(token uint64) []*pb.Interest {
 		name := s.topic(in).name
 		lost = append(lost, &pb.Interest{Session: token, Name: name, Number: in.number})
 		size += len(name)
-		if len(lost) == stepInterests || size >= maxBytes {
+		if len(lost) == s.steps.Interests || size >= maxBytes {
 			break
 		}
 	}
@@ -93,7 +93,7 @@ func (s *State) evict(id uint64, out *Outcome) {
 	s.markSession(sess)
 	var waiting []uint64
 	for c := range sess.claims.from(0) {
-		if !c.Granted() && len(waiting) < s.step(stepClaims) {
+		if !c.Granted() && len(waiting) < s.step(s.steps.Claims) {
 			waiting = append(waiting, c.ID)
 		}
 	}

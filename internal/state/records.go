@@ -75,14 +75,13 @@ func (s *State) Rewriting() bool {
 // the rest is little enough. Entries may be applied between calls, but no Save may be under way.
 // Each call also makes up for those entries, so that it gets to the end however many they are.
 func (s *State) PrepareChanges() (ready bool) {
-	const part = 4096 // records, which take a millisecond or two
 	if len(s.prepared) == 0 {
 		s.unprepared = len(s.dirty)
 	}
-	if s.unprepared <= part {
+	if s.unprepared <= s.steps.Records {
 		return true
 	}
-	s.unprepared -= part
+	s.unprepared -= s.steps.Records
 	s.prepare(len(s.dirty) - s.unprepared)
 	return false
 }

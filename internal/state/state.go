@@ -42,7 +42,8 @@ type State struct {
 	unprepared int                 // how many keys PrepareChanges last left in dirty
 	register   register            // interests, as they are saved
 
-	promotionsLeft int // to the entry that is being applied; see maxPromotions
+	steps          Steps
+	promotionsLeft int // of steps.Promotions, in the entry that is being applied
 
 	warmer      Warmer
 	writeWarmer WriteWarmer
@@ -57,6 +58,7 @@ func NewWith(room Room) *State {
 	s := &State{
 		revision: rootRevision,
 		contents: contents{room: room},
+		steps:    defaultSteps,
 		leases:   &pb.Leases{},
 		lists:    map[string]*list{},
 		quotas:   map[string]*pb.Quota{},

@@ -20,14 +20,24 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	// maxPromotions is how many waiters one entry may grant or turn away, beyond
+// Steps are the sizes of the steps in which large work is done.
+type Steps struct {
+	// Promotions is how many waiters one entry may grant or turn away, beyond
 	// the first each time that a lock is released.
-	maxPromotions = 1024
-	// stepClaims and stepInterests are how many of each a session loses in one step of its end.
-	stepClaims    = 512
-	stepInterests = 1024
+	Promotions int
+	// Claims and Interests are how many of each a session loses in one step of its end.
+	Claims, Interests int
+	// Records is how many one call of PrepareChanges takes.
+	Records int
+}
 
+// defaultSteps take a millisecond or two each. All but Records decide what an entry does, so they are fixed for each cell version.
+var defaultSteps = Steps{Promotions: 1024, Claims: 512, Interests: 1024, Records: 4096}
+
+// UseSteps is for a simulation whose sessions are too small to need steps. All of a cell's states must use the same.
+func (s *State) UseSteps(steps Steps) { s.steps = steps }
+
+const (
 	// maxCreated is how many nodes one change may create, the directories that it does not name included.
 	maxCreated = 1024
 	// maxListWrites and maxListLines bound the lists that one change writes or deletes, and the lines that it writes to them.
@@ -58,15 +68,15 @@ func (s *State) Work(c *pb.Command) int {
 	switch {
 	case c.Promote != "":
 		if l := s.locks[c.Promote]; l != nil {
-			return min(l.waiters.len, maxPromotions)
+			return min(l.waiters.len, s.steps.Promotions)
 		}
 	case c.Evict != 0:
 		if sess := s.SessionByID(c.Evict); sess != nil {
-			return min(sess.claims.len(), s.step(stepClaims))
+			return min(sess.claims.len(), s.step(s.steps.Claims))
 		}
 	case ends(c):
 		if sess := s.Session(c.Session); sess != nil {
-			return len(sess.ephemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.step(stepClaims)) + min(len(sess.interests), s.step(stepInterests))
+			return len(sess.ephemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.step(s.steps.Claims)) + min(len(sess.interests), s.step(s.steps.Interests))
 		}
 	}
 	return s.TouchWork(c)

@@ -147,3 +147,43 @@ func TestChangesThatArePreparedInPartsAreThoseOfTheLastMoment(t *testing.T) {
 		}
 	}
 }
+
+// One replica never restarts. The other does between any two steps, and in the middle of the version's rise.
+func TestRestartsBetweenStepsChangeNothing(t *testing.T) {
+	small := Steps{Promotions: 0, Claims: 1, Interests: 1, Records: 1}
+	endSteps, promotions, overCap := 0, 0, 0
+	for seed := range uint64(10) {
+		steady, restarted := newPlayer(seed), newPlayer(seed)
+		steady.UseSteps(small)
+		for i := range 2000 {
+			b := steady.batch()
+			b.Version, b.Cap = 1+uint32(min(i/500, 1)), &pb.Footprint{Disk: 1500}
+			if path := steady.NextGrantable(""); path != "" && steady.coin() {
+				b.Commands = append(b.Commands, &pb.Command{Promote: path})
+				promotions++
+			}
+			for _, token := range steady.tokens() {
+				if steady.Session(token).Ending() && steady.coin() {
+					b.Commands, b.Lost = append(b.Commands, &pb.Command{Session: token, Expire: true}), append(b.Lost, steady.InterestsToLose(token)...)
+					endSteps++
+				}
+			}
+			for _, out := range steady.Apply(0, b) {
+				if strings.Contains(out.Reply.GetError().GetMessage(), "the cell is full") {
+					overCap++
+				}
+			}
+			restarted.UseSteps(small)
+			restarted.Apply(0, b)
+			if restarted.PrepareChanges() && steady.coin() {
+				restarted.State = restarted.reload(t)
+			}
+			if auditAll(steady.State) != auditAll(restarted.State) || steady.Size().Footprint != restarted.Size().Footprint {
+				t.Fatalf("seed %d: the replicas differ after %v", seed, b)
+			}
+		}
+	}
+	if endSteps == 0 || promotions == 0 || overCap == 0 {
+		t.Errorf("there were %d later steps of ends, %d of grants, and %d refusals for the cap", endSteps, promotions, overCap)
+	}
+}

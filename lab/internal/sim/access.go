@@ -82,6 +82,9 @@ func (m *model) guardedView(of string) view {
 
 func (m *model) guardedLockView(p string) view {
 	v := lockView(m.inspect(p))
+	for _, c := range m.claims(func(c *modelClaim) bool { return c.asked.Path == p && c.number != 0 && m.isOpen(c.session) }) {
+		v.standing = append(v.standing, c.number)
+	}
 	if v.version != 0 {
 		v.barred = m.files.barredFrom(m.files.nearest(p))
 	}

@@ -10,8 +10,6 @@ import (
 	"github.com/tallowmere/bastion/internal/session"
 )
 
-const maxClaims = 2 // of one client
-
 // lockPaths are the first of allPaths.
 var lockPaths = allPaths[:2]
 
@@ -37,7 +35,7 @@ func (c *client) someSequencer() *pb.Sequencer {
 }
 
 func (c *client) acquire(now clock.Instant) {
-	if len(c.claims) == maxClaims {
+	if len(c.claims) == c.settings.maxClaims() {
 		return
 	}
 	cl := &claim{acquire: &pb.Acquire{

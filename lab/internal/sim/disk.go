@@ -80,8 +80,8 @@ func (s *store) update(changes []state.Record) {
 	}
 }
 
-func (s store) load(room state.Room) *state.State {
-	st := state.NewWith(room)
+func (s store) load(with settings) *state.State {
+	st := with.newState()
 	for _, key := range slices.Sorted(maps.Keys(s.records)) {
 		must(st.Restore([]byte(key), s.records[key]))
 	}

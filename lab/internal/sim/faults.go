@@ -80,6 +80,9 @@ func (w *world) storm() {
 	if w.settings.sheltered {
 		w.faults = append(w.faults, fault{"cell wakes before its proxies", (*world).pauseCellAndProxies})
 	}
+	if w.settings.stepped && !w.settings.sheltered {
+		w.faults = append(w.faults, fault{"client ends", (*world).endClient})
+	}
 	w.grow()
 	w.pass(w.upTo(1500 * ms))
 	for w.now < w.settings.storm {

@@ -21,21 +21,23 @@ import (
 // time. An answer is right if the history has it somewhere between what was
 // revealed as the call began and what was revealed as it ended.
 //
-// The promises leave the cell two choices: a session's token, and whether a
-// command is put off or dropped. The ledger learns those from a state of its
-// own, which never crashes. All else the model decides.
+// The promises leave the cell some choices: a session's token, how many steps its end
+// takes, and whether a command is put off, dropped or over the cap. The ledger learns
+// those from a state of its own, which never crashes. All else the model decides.
 type ledger struct {
 	*world
 	entries  []*raftpb.Entry // from firstIndex on
 	digests  []uint64        // of the records after each
 	revealed uint64
 
-	model   *model
-	names   []string // that clients read
-	history map[string][]period
-	results map[request]result
-	changed uint64            // the last index that had a command
-	waiting map[string]uint64 // by name, the term that declared a wait that no change has ended
+	model    *model
+	names    []string // that clients read
+	history  map[string][]period
+	results  map[request]result
+	large    map[request]*largeChange // that have been sent, and have no result yet
+	endBegan map[uint64]uint64        // by token, the term of the first step in the end of a session
+	changed  uint64                   // the last index that had a command
+	waiting  map[string]uint64        // by name, the term that declared a wait that no change has ended
 
 	state   *state.State
 	records store
@@ -65,11 +67,11 @@ const (
 
 func newLedger(w *world) *ledger {
 	l := &ledger{
-		world: w, model: newModel(), names: namesOf(allPaths[:w.settings.paths]),
+		world: w, model: newModel(w.settings.stepSizes()), names: namesOf(allPaths[:w.settings.paths]),
 		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
-		state: state.NewWith(w.settings.room), records: store{records: map[string][]byte{}},
+		state: w.settings.newState(), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
-		ownLeases: map[uint64]time.Duration{}, hearings: map[uint64]*hearing{},
+		large: map[request]*largeChange{}, endBegan: map[uint64]uint64{}, ownLeases: map[uint64]time.Duration{}, hearings: map[uint64]*hearing{},
 	}
 	l.publish(0)
 	return l
@@ -120,8 +122,10 @@ func (l *ledger) checkCopies(r *replica, e *raftpb.Entry, members membership) {
 
 func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	l.followWaits(e.GetTerm(), batch)
+	l.model.promotionsLeft = l.model.steps.Promotions
 	for i, outcome := range l.state.Apply(e.GetTerm(), batch) {
 		l.command(r, batch.Commands[i], outcome)
+		l.noteFailures()
 	}
 	if batch.Audit != nil {
 		l.state.Audit(batch.Audit) // the records say where the next begins
@@ -167,13 +171,19 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 		l.commitGrace(time.Duration(c.Leases.Grace))
 	case c.EndDelay != nil:
 		l.endDelay(l.model.holder(c.EndDelay))
+	case c.Promote != "":
+		l.reach(GrantedInSteps)
+		l.model.promote(l.model.locks[c.Promote])
+	case l.model.sessions[c.Session] == 0:
+	case c.Expire || c.Change.Close:
+		l.endStep(r, c, outcome)
 	case !l.model.isOpen(c.Session):
-	case c.Expire:
-		l.expire(r, c.Session)
 	case done || outcome.Reply.Error.GetCode() == pb.Code_UNKNOWN_OUTCOME:
 		l.reach(DuplicateInLog)
 	case c.Refusal != nil:
-		l.results[by] = l.refuseForRate(by)
+		l.results[by] = l.refuse(by, c.Refusal)
+	case isOverCap(outcome.Reply.Error):
+		l.results[by] = l.refuseForCap(by, c.Change)
 	default:
 		l.results[by] = l.model.change(by, c.Change)
 	}
@@ -182,7 +192,7 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 // publish adds to the histories what an entry has changed.
 func (l *ledger) publish(index uint64) {
 	record := func(name string, v view) {
-		if h := l.history[name]; len(h) == 0 || !v.matches(h[len(h)-1].view) || !slices.Equal(v.barred, h[len(h)-1].barred) {
+		if h := l.history[name]; len(h) == 0 || !v.matches(h[len(h)-1].view) || !v.hasSameRights(h[len(h)-1].view) {
 			l.history[name] = append(h, period{index, v})
 		}
 	}

@@ -35,32 +35,55 @@ func (m *model) acquire(by request, a *pb.Acquire) pb.Code {
 	m.locks[a.Path] = l
 	c := &modelClaim{request: by, sessionID: m.sessions[by.session], asked: a}
 	l.queue = append(l.queue, c)
-	if m.grant(l); c.number == 0 && !a.Wait {
-		m.withdraw(c)
+	switch {
+	case l.next() == c:
+		m.grant(l, c)
+	case !a.Wait:
+		l.remove(c)
 		return pb.Code_BUSY
 	}
 	return succeeded
 }
 
-// grant grants the first claim, and if that is shared, all shared ones that follow it (P2).
-func (m *model) grant(l *modelLock) {
-	for i, c := range l.queue {
-		if i > 0 && !(c.asked.Shared && l.queue[0].asked.Shared) {
-			return
+// next returns the first waiter if it conflicts with no holder (P2), or else nil.
+func (l *modelLock) next() *modelClaim {
+	i := slices.IndexFunc(l.queue, func(c *modelClaim) bool { return c.number == 0 })
+	if i == 0 || i > 0 && l.queue[i].asked.Shared && l.queue[0].asked.Shared {
+		return l.queue[i]
+	}
+	return nil
+}
+
+func (l *modelLock) remove(c *modelClaim) {
+	l.queue = slices.DeleteFunc(l.queue, func(other *modelClaim) bool { return other == c })
+}
+
+func (m *model) grant(l *modelLock, c *modelClaim) {
+	c.number = m.next() // P3
+	m.granted[c.request] = c.number
+	if c == l.queue[0] {
+		l.generation = c.number
+	}
+}
+
+// promote deals with the next waiter of a lock, which may be nil, and with as many more as the entry has room for.
+func (m *model) promote(l *modelLock) {
+	for first := true; l != nil && l.next() != nil && (first || m.promotionsLeft > 0); first = false {
+		if !first {
+			m.promotionsLeft--
 		}
-		if c.number != 0 {
-			continue
-		}
-		if !m.caller(c.session).admits(m.files.nearest(c.asked.Path).acl.write) { // A3
+		c := l.next()
+		switch {
+		case !m.isOpen(c.session): // L4
+			l.remove(c)
+		case !m.caller(c.session).admits(m.files.nearest(c.asked.Path).acl.write): // A3
 			m.turnedAway[c.request] = true
-			m.withdraw(c)
-			return
-		}
-		c.number = m.next() // P3
-		if m.granted[c.request] = c.number; i == 0 {
-			l.generation = c.number
+			l.remove(c)
+		default:
+			m.grant(l, c)
 		}
 	}
+	m.forgetIdleLocks()
 }
 
 // withdraw removes a claim, which may be nil or have gone.
@@ -69,9 +92,8 @@ func (m *model) withdraw(c *modelClaim) {
 		return
 	}
 	l := m.locks[c.asked.Path]
-	l.queue = slices.DeleteFunc(l.queue, func(other *modelClaim) bool { return other == c })
-	m.grant(l)
-	m.forgetIdleLocks()
+	l.remove(c)
+	m.promote(l)
 }
 
 func (m *model) forgetIdleLocks() {
@@ -79,17 +101,6 @@ func (m *model) forgetIdleLocks() {
 		_, exists := m.files[path]
 		return !exists && len(l.queue) == 0
 	})
-}
-
-// dropClaims takes away the claims of a session that is ending, newest first.
-func (m *model) dropClaims(session uint64, expired bool) {
-	claims := m.claims(func(c *modelClaim) bool { return c.session == session })
-	slices.SortFunc(claims, func(a, b *modelClaim) int { return cmp.Compare(b.id, a.id) })
-	for _, c := range claims {
-		if c.delayed = expired && c.number != 0 && c.asked.LockDelay > 0; !c.delayed {
-			m.withdraw(c)
-		}
-	}
 }
 
 func (m *model) claims(match func(*modelClaim) bool) []*modelClaim {
@@ -118,7 +129,7 @@ func (m *model) holder(seq *pb.Sequencer) *modelClaim {
 
 func (m *model) stands(seq *pb.Sequencer) bool {
 	c := m.holder(seq)
-	return c != nil && !c.delayed
+	return c != nil && m.isOpen(c.session)
 }
 
 // inspect returns nil if there is neither a node nor a lock.

@@ -5,6 +5,7 @@ import (
 	"path"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
 )
 
 // A model is the cell as its documents describe it: one copy, no time, and no
@@ -19,6 +20,10 @@ type model struct {
 	principals map[uint64]*pb.Principal // of every session there has been, by token
 	quotas     map[string]quota         // by principal
 	turnedAway map[request]bool         // the claims that lost their right as they waited
+
+	steps          state.Steps
+	promotionsLeft int               // in this entry
+	ending         map[uint64]ending // by token, for the sessions whose ends have begun and not finished
 }
 
 // A request names one request of one session.
@@ -44,7 +49,7 @@ type file struct {
 	writer                        string
 }
 
-func newModel() *model {
+func newModel(steps state.Steps) *model {
 	return &model{
 		revision: 1,
 		files:    files{"/": {dir: true, instance: 1, generation: 1, listing: 1, aclGeneration: 1}},
@@ -55,6 +60,9 @@ func newModel() *model {
 		principals: map[uint64]*pb.Principal{},
 		quotas:     map[string]quota{},
 		turnedAway: map[request]bool{},
+
+		steps:  steps,
+		ending: map[uint64]ending{},
 	}
 }
 
@@ -63,7 +71,9 @@ func (m *model) next() uint64 {
 	return m.revision
 }
 
-func (m *model) isOpen(token uint64) bool { return m.sessions[token] != 0 }
+func (m *model) isOpen(token uint64) bool {
+	return m.sessions[token] != 0 && m.ending[token] == notEnding
+}
 
 func (m *model) change(by request, c *pb.Change) result {
 	switch {
@@ -73,8 +83,6 @@ func (m *model) change(by request, c *pb.Change) result {
 		return result{code: m.acquire(by, c.Acquire)}
 	case c.Quota != nil:
 		return result{code: m.setQuota(by.session, c.Quota)}
-	case c.Close:
-		m.end(by.session, false)
 	default:
 		m.withdraw(m.claim(request{by.session, c.Release}))
 	}
@@ -82,28 +90,37 @@ func (m *model) change(by request, c *pb.Change) result {
 }
 
 func (m *model) transact(session uint64, txn *pb.Txn) result {
-	after, by := maps.Clone(m.files), m.caller(session)
-	for _, op := range txn.Ops {
-		if f, exists := after[op.Path]; exists && !by.mayDo(op, f) {
-			return result{code: pb.Code_PERMISSION}
-		}
-		if op.IfHeld != nil && !m.stands(op.IfHeld) {
-			return result{code: pb.Code_STALE}
-		}
-		if code := after.do(op, by, m.revision+1); code != succeeded {
-			return result{code: code}
-		}
-	}
-	if m.overQuota(by.name, after) {
-		return result{code: pb.Code_LIMIT}
+	after, code := m.try(session, txn)
+	if code != succeeded {
+		return result{code: code}
 	}
 	m.files = after
 	m.forgetIdleLocks()
 	return result{revision: m.next()}
 }
 
-// end removes a session with its ephemeral files and its claims.
-func (m *model) end(session uint64, expired bool) {
+// try returns the files as a transaction would leave them, or why it would fail.
+func (m *model) try(session uint64, txn *pb.Txn) (files, pb.Code) {
+	after, by := maps.Clone(m.files), m.caller(session)
+	for _, op := range txn.Ops {
+		if f, exists := after[op.Path]; exists && !by.mayDo(op, f) {
+			return nil, pb.Code_PERMISSION
+		}
+		if op.IfHeld != nil && !m.stands(op.IfHeld) {
+			return nil, pb.Code_STALE
+		}
+		if code := after.do(op, by, m.revision+1); code != succeeded {
+			return nil, code
+		}
+	}
+	if m.overQuota(by.name, after) {
+		return nil, pb.Code_LIMIT
+	}
+	return after, succeeded
+}
+
+// dropFiles removes a session's ephemeral files.
+func (m *model) dropFiles(session uint64) {
 	revision := m.next()
 	for p, f := range m.files {
 		if f.owner == session {
@@ -111,9 +128,7 @@ func (m *model) end(session uint64, expired bool) {
 			m.files.relist(path.Dir(p), revision)
 		}
 	}
-	m.dropClaims(session, expired)
 	m.forgetIdleLocks()
-	delete(m.sessions, session)
 }
 
 func (fs files) do(op *pb.Op, by caller, revision uint64) pb.Code {

@@ -50,7 +50,7 @@ func (w *world) runEarlierCell() {
 func (w *world) restoreBeside() {
 	w.count("restore beside the cell")
 	backup := store{records: maps.Clone(w.ledger.records.records)}
-	st := backup.load(state.Room{})
+	st := backup.load(w.settings)
 	must(st.Reincarnate(1))
 	first := store{records: map[string][]byte{}}
 	first.update(slices.Collect(st.TakeChanges().Records()))
@@ -62,7 +62,7 @@ func (w *world) restoreBeside() {
 
 	restored := w.newNeighbour("new-")
 	l := restored.ledger
-	l.model, l.state = w.ledger.model.restored(st.Epoch(0)), first.load(w.settings.room)
+	l.model, l.state = w.ledger.model.restored(st.Epoch(0)), first.load(w.settings)
 	l.records = store{records: maps.Clone(first.records), digest: first.digest}
 	l.history = map[string][]period{}
 	l.publish(0)
@@ -72,10 +72,10 @@ func (w *world) restoreBeside() {
 
 // restored returns the model of a cell that is restored from m, with no session or lock.
 func (m *model) restored(revision uint64) *model {
-	fresh := newModel()
+	fresh := newModel(m.steps)
 	fresh.revision, fresh.files, fresh.quotas = revision, maps.Clone(m.files), maps.Clone(m.quotas)
 	for _, token := range slices.Sorted(maps.Keys(m.sessions)) {
-		fresh.end(token, false)
+		fresh.dropFiles(token)
 	}
 	return fresh
 }

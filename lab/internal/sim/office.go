@@ -133,8 +133,8 @@ func (l *ledger) open(token uint64, lease time.Duration) {
 	l.ownLeases[token] = lease
 }
 
-// expire holds the end of a session to P6.
-func (l *ledger) expire(r *replica, token uint64) {
+// checkExpiry holds the first step in the end of a session to P6.
+func (l *ledger) checkExpiry(token uint64) {
 	l.reach(Expired)
 	id, o, c := l.model.sessions[token], l.offices[len(l.offices)-1], l.owners[token]
 	graceUntil := o.graceUntil + onFastestClock(cmp.Or(l.ownLeases[token], time.Duration(o.leases.Session)))
@@ -149,11 +149,6 @@ func (l *ledger) expire(r *replica, token uint64) {
 	l.checkProxyGrace(token)
 	if c != nil {
 		c.checkSessionKept()
-	}
-	l.model.end(token, true)
-	for _, claim := range l.model.claims(func(c *modelClaim) bool { return c.session == token }) {
-		claim.delayFrom = r.reading.at
-		l.interruptLockDelay()
 	}
 }
 

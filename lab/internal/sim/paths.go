@@ -98,6 +98,14 @@ const (
 	SecretStolen     Path = "secret presented by another principal"
 	OverRate         Path = "change refused for its rate"
 
+	ExpiredInSteps Path = "session expired over several entries"
+	ClosedInSteps  Path = "session closed over several entries"
+	EndInherited   Path = "end of a session outlived its master"
+	GrantedInSteps Path = "waiters granted by a later entry"
+	OverCap        Path = "change refused for the cap"
+	DisksFull      Path = "change refused for full disks"
+	FailureLogged  Path = "large change logged as its failure"
+
 	WaitCancelled      Path = "claim withdrawn before its grant was known"
 	StaleSequencer     Path = "stale sequencer rejected"
 	LockDelayEnded     Path = "lock-delay ran out"

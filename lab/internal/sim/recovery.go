@@ -101,7 +101,7 @@ func (w *world) hasFormerID(r *replica) bool {
 func (w *world) checkOutcome() {
 	for _, r := range w.members() {
 		w.compare(r.name+" in memory", r.state, r.disk.saved)
-		w.compare(r.name+" on disk", r.disk.saved.load(w.settings.room), r.disk.saved)
+		w.compare(r.name+" on disk", r.disk.saved.load(w.settings), r.disk.saved)
 	}
 	if len(w.strays()) > 0 {
 		w.reach(SilentStray)

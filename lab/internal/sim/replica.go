@@ -112,7 +112,7 @@ func (r *replica) start() {
 	}
 	found := r.disk.open()
 	found.Witness = r.openWitness()
-	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings.room), log: r.disk.log, owed: r.ledger.revealed}
+	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings), log: r.disk.log, owed: r.ledger.revealed}
 	r.seeds, r.callers, r.lines = r.listFor(r.member), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
@@ -179,6 +179,9 @@ func (r *replica) tick() {
 func (r *replica) refresh(now clock.Instant) {
 	r.refreshAt = now.Add(pb.Heartbeat)
 	r.node.Durable(r.disk.store.at.Index)
+	if r.settings.cramped {
+		r.measureSpace()
+	}
 	r.connect(r.node.Replicas())
 	for _, p := range r.proxies {
 		if cell := r.node.Cell(); p.host == r && p.up && p.relay.Cell() != cell {
@@ -327,7 +330,7 @@ func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 			return
 		}
 		to.post(func(now clock.Instant) {
-			if st := view.load(r.settings.room); to.hears(r) && to.node.OfferSnapshot(now, req.Header, view.at, st) {
+			if st := view.load(r.settings); to.hears(r) && to.node.OfferSnapshot(now, req.Header, view.at, st) {
 				to.disk.staged, to.incoming = view, st
 			}
 			to.later(r.net.delay(), func() { end(true) })

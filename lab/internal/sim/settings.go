@@ -33,7 +33,10 @@ type settings struct {
 
 	room state.Room // so little that most reads of contents must fetch
 
-	musterPart int // see musteredEvery
+	musterPart int         // see musteredEvery
+	stepped    bool        // see steps.go
+	steps      state.Steps // if it is stepped
+	cramped    bool        // see space.go
 
 	paths int           // how many of allPaths are used
 	think time.Duration // between a client's operations
@@ -102,6 +105,10 @@ func drawSettings(d dice, seed uint64) settings {
 	if seed%LivenessEvery == 0 {
 		return s.forLiveness(d)
 	}
+	if seed%steppedEvery == 0 {
+		s.stepped, s.steps = true, s.drawSteps(d)
+	}
+	s.cramped = seed%crampedEvery == 0
 	return s
 }
 

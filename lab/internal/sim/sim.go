@@ -6,6 +6,7 @@
 //	the drivers  replica.go peers.go proxy.go client.go: what internal/replica,
 //	             internal/proxy and the root package do with real I/O
 //	the trials   workload.go claim.go faults.go baddisk.go partition.go sickness.go liveness.go recovery.go
+//	             steps.go space.go
 //	the operator operator.go mistakes.go neighbour.go repair.go, within assumption.go
 //	the oracles  ledger.go office.go patience.go belief.go identity.go witness.go, against model.go locks.go view.go roll.go
 //

@@ -24,6 +24,7 @@ var everyPath = []Path{
 	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
 	OwnLease, ProxyGraceRanOut, ExpiredThroughHandovers,
 	ReadRefused, CacheRevoked, WatchRevoked, WaiterTurnedAway, SecretStolen, OverRate,
+	ExpiredInSteps, ClosedInSteps, EndInherited, GrantedInSteps, OverCap, DisksFull, FailureLogged,
 	WaitCancelled, StaleSequencer, LockDelayEnded, LockDelayInherited,
 }
 

@@ -17,7 +17,7 @@ type view struct {
 	version  uint64
 	stat     stat
 	body     string
-	standing []uint64 // of a lock: the numbers of the grants in force
+	standing []uint64 // in the history of a lock: the numbers of the grants in force
 	barred   []string // in the history: the principals that may not read it
 	partial  bool     // the body was not asked for
 }
@@ -32,6 +32,11 @@ type stat struct {
 
 func (v view) matches(truth view) bool {
 	return v.version == truth.version && v.stat == truth.stat && (v.partial || v.body == truth.body)
+}
+
+// hasSameRights reports whether two views in a history agree on who may read, and on which grants stand.
+func (v view) hasSameRights(other view) bool {
+	return slices.Equal(v.barred, other.barred) && slices.Equal(v.standing, other.standing)
 }
 
 // viewOf returns what an answer says.
@@ -68,13 +73,7 @@ func lockView(info *pb.LockInfo) view {
 	if info == nil {
 		return view{}
 	}
-	v := view{version: 1, body: string(pb.Encode(info))}
-	for _, c := range info.Holders {
-		if !c.Delayed {
-			v.standing = append(v.standing, c.Number)
-		}
-	}
-	return v
+	return view{version: 1, body: string(pb.Encode(info))}
 }
 
 // view returns what a read of a node or a listing should say.

@@ -42,6 +42,9 @@ func (c *client) drawHabits() {
 		habits = append(habits, c.acquire, c.acquire)
 	}
 	c.habits = mix(c.dice, 2+c.rand.IntN(6), habits)
+	if c.settings.stepped && !c.restored {
+		c.habits = append(c.habits, c.acquire, c.check)
+	}
 	if c.settings.guarded {
 		c.habits = append(c.habits, c.govern)
 	}
@@ -176,6 +179,9 @@ func (c *client) someOp(kind pb.Op_Kind) *pb.Op {
 	if kind == pb.Op_WRITE || kind == pb.Op_CREATE {
 		c.lastValue++
 		op.Contents, op.Ephemeral = fmt.Append(nil, c.lastValue), c.chance(c.transient)
+		if c.settings.cramped && c.chance(0.2) {
+			op.Contents = fmt.Appendf(nil, "%*d", largeBytes, c.lastValue)
+		}
 	}
 	switch seen := c.lastSeen[op.Path]; c.rand.IntN(12) {
 	case 0:
@@ -223,6 +229,7 @@ func (c *client) sending(r *pb.Request) {
 		c.reach(ResentAfterEffect)
 	}
 	c.sent[change] = r.Id
+	c.ledger.followIfLarge(request{c.token(), r.Id}, r.Change.Txn)
 }
 
 // namesOf returns all that can be read of the paths, and of the directories above them.

@@ -1,0 +1,86 @@
+package sim
+
+// In some seeds the cell has room for only a few files, its disks keep filling, and some
+// changes are so large that the master logs only their failure. Whatever is refused must
+// never take effect, though copies of it are still on their way (P8, Q2, B1, B2).
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+const (
+	crampedEvery = 7 // seeds
+	largeBytes   = 2500
+)
+
+// measureSpace tells the node of a disk whose room comes and goes until the calm.
+func (r *replica) measureSpace() {
+	s := node.Space{Cap: state.Footprint{Disk: pick(r.dice, 600, 1500, 4000, 8000)}, Log: math.MaxInt, Store: math.MaxInt}
+	if r.phase != calm && r.chance(0.3) {
+		s.Store, s.Full = 0, r.chance(0.7)
+	}
+	r.node.SetSpace(s)
+}
+
+// A largeChange is one that the master may replace with its failure.
+type largeChange struct {
+	txn   *pb.Txn
+	codes map[pb.Code]bool // each result that it would have had at some moment since it was first sent
+}
+
+// followIfLarge takes a transaction, which may be nil, as a client sends it.
+func (l *ledger) followIfLarge(by request, txn *pb.Txn) {
+	isLarge := func(op *pb.Op) bool { return len(op.Contents) >= largeBytes }
+	if l.large[by] == nil && slices.ContainsFunc(txn.GetOps(), isLarge) {
+		l.large[by] = &largeChange{txn, map[pb.Code]bool{}}
+		l.noteFailures()
+	}
+}
+
+// noteFailures tries each large change on the model as it is now.
+func (l *ledger) noteFailures() {
+	for by, c := range l.large {
+		if _, done := l.results[by]; done || !l.model.isOpen(by.session) {
+			delete(l.large, by)
+			continue
+		}
+		_, code := l.model.try(by.session, c.txn)
+		c.codes[code] = true
+	}
+}
+
+// refuse returns the result of a change in whose place the master has logged an error.
+func (l *ledger) refuse(by request, refusal *pb.Error) result {
+	switch c := l.large[by]; {
+	case l.settings.cramped && strings.Contains(refusal.Message, "disks have no room"):
+		l.reach(DisksFull)
+	case c != nil && c.codes[refusal.Code]:
+		l.reach(FailureLogged)
+	case refusal.Code == pb.Code_LIMIT:
+		return l.refuseForRate(by)
+	default:
+		l.fail("P4", "request %d is logged as %v, which was not true of it at any moment since it was sent", by.id, refusal)
+	}
+	return result{code: refusal.Code}
+}
+
+func isOverCap(err *pb.Error) bool { return strings.Contains(err.GetMessage(), "over its disk cap") }
+
+// refuseForCap returns the result of a change that the state has found over the cap.
+func (l *ledger) refuseForCap(by request, c *pb.Change) result {
+	l.reach(OverCap)
+	mayGrow := func(op *pb.Op) bool { return op.Kind != pb.Op_DELETE && op.Kind != pb.Op_CHECK }
+	if !l.settings.cramped || !slices.ContainsFunc(c.Txn.GetOps(), mayGrow) {
+		l.fail("B1", "request %d is refused for the cap, though there is none or it adds nothing", by.id)
+	}
+	if _, code := l.model.try(by.session, c.Txn); code != succeeded {
+		return result{code: code}
+	}
+	return result{code: pb.Code_LIMIT}
+}

@@ -1,0 +1,110 @@
+package sim
+
+// A real cell ends a session, grants a lock or prepares a save in steps only if there are
+// hundreds of things to do. In some seeds the steps are so small that two things are enough.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/state"
+)
+
+const steppedEvery = 5 // seeds
+
+func (s settings) drawSteps(d dice) state.Steps {
+	steps := state.Steps{Promotions: pick(d, 0, 0, 1), Claims: pick(d, 1, 1, 2), Interests: pick(d, 1, 2, 100), Records: math.MaxInt}
+	if s.room.Recent == 0 { // otherwise the order of a map would decide which contents stay in memory, and the seed would not replay
+		steps.Records = pick(d, 1, 3)
+	}
+	return steps
+}
+
+// stepSizes returns those for the model, to which the real ones are as good as endless.
+func (s settings) stepSizes() state.Steps {
+	return cmp.Or(s.steps, state.Steps{Promotions: math.MaxInt, Claims: math.MaxInt})
+}
+
+func (s settings) newState() *state.State {
+	st := state.NewWith(s.room)
+	if s.stepped {
+		st.UseSteps(s.steps)
+	}
+	return st
+}
+
+// maxClaims is how many locks one client holds or waits for.
+func (s settings) maxClaims() int {
+	if s.stepped {
+		return 5
+	}
+	return 2
+}
+
+// endClient closes or crashes one, so that its session has to end.
+func (w *world) endClient() { pick(w.dice, w.closeClient, w.crashClient)() }
+
+// An ending is how the end of a session began.
+type ending int
+
+const (
+	notEnding ending = iota
+	closing
+	expiring
+)
+
+// endStep takes a command that ends a session, or is a step in that.
+func (l *ledger) endStep(r *replica, c *pb.Command, outcome state.Outcome) {
+	m, token, term := l.model, c.Session, l.offices[len(l.offices)-1].term
+	how := m.ending[token]
+	switch {
+	case how != notEnding && l.endBegan[token] < term:
+		l.reach(EndInherited)
+	case how != notEnding:
+	case c.Expire:
+		l.checkExpiry(token)
+		how, l.endBegan[token] = expiring, term
+	default:
+		how, l.endBegan[token] = closing, term
+	}
+	m.dropFiles(token)
+	for _, claim := range m.dropClaims(token, how) {
+		claim.delayFrom = r.reading.at
+		l.interruptLockDelay()
+	}
+	if outcome.Ending != nil {
+		m.ending[token] = how
+		l.reach(map[ending]Path{closing: ClosedInSteps, expiring: ExpiredInSteps}[how])
+		l.provoke(r)
+		return
+	}
+	if left := m.newestClaim(token); left != nil {
+		l.fail("L4", "session %d has ended, and left its claim %d", m.sessions[token], left.id)
+	}
+	delete(m.sessions, token)
+	delete(m.ending, token)
+}
+
+// dropClaims takes one step's claims from a session, newest first. It returns those whose lock-delays begin.
+func (m *model) dropClaims(session uint64, how ending) (delayed []*modelClaim) {
+	for range m.steps.Claims {
+		switch c := m.newestClaim(session); {
+		case c == nil:
+			return delayed
+		case how == expiring && c.number != 0 && c.asked.LockDelay > 0:
+			c.delayed, delayed = true, append(delayed, c)
+		default:
+			m.withdraw(c)
+		}
+	}
+	return delayed
+}
+
+// newestClaim returns nil if the session has no claim that is not in its lock-delay.
+func (m *model) newestClaim(session uint64) *modelClaim {
+	claims := m.claims(func(c *modelClaim) bool { return c.session == session && !c.delayed })
+	slices.SortFunc(claims, func(a, b *modelClaim) int { return cmp.Compare(b.id, a.id) })
+	return cmp.Or(claims...)
+}
