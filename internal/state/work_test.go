@@ -148,6 +148,18 @@ func TestChangesThatArePreparedInPartsAreThoseOfTheLastMoment(t *testing.T) {
 	}
 }
 
+// contend has a session release a claim, or else queue for the root's lock, so that crowds of shared waiters form.
+func (p *player) contend() *pb.Batch {
+	p.request++
+	tokens := p.tokens()
+	sess := p.Session(tokens[p.rand.IntN(len(tokens))])
+	change := &pb.Change{Acquire: &pb.Acquire{Path: "/", Shared: p.rand.IntN(4) > 0, Wait: true}}
+	if sess.HasClaims() && p.coin() {
+		change = &pb.Change{Release: slices.Collect(sess.claims.from(0))[0].ID}
+	}
+	return &pb.Batch{Commands: []*pb.Command{{Session: sess.Token, Request: p.request, Change: change}}}
+}
+
 // One replica never restarts. The other does between any two steps, and in the middle of the version's rise.
 func TestRestartsBetweenStepsChangeNothing(t *testing.T) {
 	small := Steps{Promotions: 0, Claims: 1, Interests: 1, Records: 1}
@@ -157,6 +169,9 @@ func TestRestartsBetweenStepsChangeNothing(t *testing.T) {
 		steady.UseSteps(small)
 		for i := range 2000 {
 			b := steady.batch()
+			if steady.SessionCount() > 0 && steady.rand.IntN(4) == 0 {
+				b = steady.contend()
+			}
 			b.Version, b.Cap = 1+uint32(min(i/500, 1)), &pb.Footprint{Disk: 1500}
 			if path := steady.NextGrantable(""); path != "" && steady.coin() {
 				b.Commands = append(b.Commands, &pb.Command{Promote: path})
@@ -175,7 +190,7 @@ func TestRestartsBetweenStepsChangeNothing(t *testing.T) {
 			}
 			restarted.UseSteps(small)
 			restarted.Apply(0, b)
-			if restarted.PrepareChanges() && steady.coin() {
+			if restarted.PrepareChanges() && restarted.coin() {
 				restarted.State = restarted.reload(t)
 			}
 			if auditAll(steady.State) != auditAll(restarted.State) || steady.Size().Footprint != restarted.Size().Footprint {
@@ -183,7 +198,7 @@ func TestRestartsBetweenStepsChangeNothing(t *testing.T) {
 			}
 		}
 	}
-	if endSteps == 0 || promotions == 0 || overCap == 0 {
+	if min(endSteps, promotions, overCap) < 10 {
 		t.Errorf("there were %d later steps of ends, %d of grants, and %d refusals for the cap", endSteps, promotions, overCap)
 	}
 }
