@@ -26,6 +26,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -107,6 +108,7 @@ func (s *State) takeContents(path string) []byte {
 // Saved says that the changes last taken can be read from the store.
 func (s *State) Saved() {
 	c := &s.contents
+	c.recent = slices.Grow(c.recent, len(c.saving))
 	for _, r := range c.saving {
 		c.keep(r)
 	}
@@ -118,15 +120,22 @@ func (c *contents) keep(r resident) {
 	c.recent, c.recentBytes = append(c.recent, r), c.recentBytes+r.size
 }
 
-// spill goes by age, not by use: proxies and clients keep what is read often.
-func (s *State) spill() {
-	for c := &s.contents; c.recentBytes > c.room.Recent; c.recent = c.recent[1:] {
+// maxSpilled is how many files one call of spill visits.
+const maxSpilled = 4096
+
+// spill drops some of the contents that there is no room for, and reports whether that was all of them.
+// It goes by age, not by use: proxies and clients keep what is read often.
+func (s *State) spill() (done bool) {
+	c := &s.contents
+	for left := maxSpilled; left > 0 && c.recentBytes > c.room.Recent; left-- {
 		oldest := c.recent[0]
+		c.recent = c.recent[1:]
 		c.recentBytes -= oldest.size
 		if n := s.tree.nodes[oldest.path]; n != nil && n.generation == oldest.generation {
 			n.contents = nil
 		}
 	}
+	return c.recentBytes <= c.room.Recent
 }
 
 // mark stands for one file's contents in a sum, which is the same in any order.

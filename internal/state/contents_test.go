@@ -171,3 +171,29 @@ func TestOnlyManyWritesToFewFilesAreRewriting(t *testing.T) {
 		}
 	}
 }
+
+// A store that was stuck for a while is then given one very large save.
+func TestContentsOfALargeSaveSpillInParts(t *testing.T) {
+	const files = 3 * maxSpilled
+	s := newShelf()
+	for i := range files {
+		s.write(fmt.Sprint("/", i), large)
+	}
+	spilled := func() (n int) {
+		for _, file := range s.tree.nodes {
+			if file.spilled() {
+				n++
+			}
+		}
+		return n
+	}
+	s.save()
+	if n := spilled(); n > maxSpilled {
+		t.Errorf("%d files were spilled in one step", n)
+	}
+	for !s.PrepareChanges() {
+	}
+	if n := spilled(); n != files {
+		t.Errorf("the next save may begin with %d of %d files spilled", n, files)
+	}
+}

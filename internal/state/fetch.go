@@ -55,7 +55,7 @@ func (s *State) Verify(f *Fetch) error {
 }
 
 // Fetched takes verified contents back into memory, unless the file has changed.
-// However little room there is, they stay until the next Fetched or Saved.
+// However little room there is, they stay until the next Fetched, Saved or PrepareChanges.
 func (s *State) Fetched(f *Fetch) {
 	s.spill()
 	if n := s.fetchedNode(f); n.spilled() {

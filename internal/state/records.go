@@ -74,7 +74,11 @@ func (s *State) Rewriting() bool {
 // PrepareChanges does a part of TakeChanges' work if that is too much for one step, and reports whether
 // the rest is little enough. Entries may be applied between calls, but no Save may be under way.
 // Each call also makes up for those entries, so that it gets to the end however many they are.
+// It first finishes the spilling that the last Save began, so that this cannot fall behind.
 func (s *State) PrepareChanges() (ready bool) {
+	if !s.spill() {
+		return false
+	}
 	if len(s.prepared) == 0 {
 		s.unprepared = len(s.dirty)
 	}
