@@ -154,7 +154,7 @@ func (c *Client) stayConnected(ctx context.Context, k *connector, shunned func(e
 		l, err := k.connect(ctx, c.secret())
 		if err == nil && l.welcome.CellId == 0 {
 			l.conn.Close()
-			l.conn, err = nil, fmt.Errorf("%s: this replica has yet to join a cell", l.addr)
+			l.conn, err = nil, fmt.Errorf("%s: this server has yet to join a cell, which takes a master", l.addr)
 		}
 		if ctx.Err() == nil {
 			c.dialErr = err
