@@ -167,6 +167,24 @@ func (c *smallCell) fill(i int) string {
 	return file.Name()
 }
 
+// fillUntilWritesWait fills every disk, until a majority of the replicas are waiting for room.
+func (c *smallCell) fillUntilWritesWait() {
+	eventually(c.t, "the disks are full", func() bool {
+		status, _ := bastion.FetchStatus(c.ctx, c.addrs)
+		full := 0
+		for i, r := range status.Replicas {
+			c.fill(i)
+			if r.State == "full" && strings.Contains(r.Detail, "its disk is full") {
+				full++
+			}
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
+		defer cancel()
+		c.client.Write(ctx, "/needs-room", make([]byte, largeFile))
+		return full >= 2
+	})
+}
+
 func (c *smallCell) wantNoDeathsOrDamage() {
 	c.t.Helper()
 	for i, p := range c.replicas {
@@ -227,20 +245,7 @@ func TestCellWhoseDisksWereFilledRecoversByItself(t *testing.T) {
 	}
 	c := startSmallCell(t, 16, 16, 16)
 	c.run("put", "/kept", "value")
-	eventually(t, "the disks are full", func() bool {
-		status, _ := bastion.FetchStatus(c.ctx, c.addrs)
-		full := 0
-		for i, r := range status.Replicas {
-			c.fill(i)
-			if r.State == "full" && strings.Contains(r.Detail, "its disk is full") {
-				full++
-			}
-		}
-		ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
-		defer cancel()
-		c.client.Write(ctx, "/needs-room", make([]byte, largeFile))
-		return full >= 2
-	})
+	c.fillUntilWritesWait()
 	c.wantNoDeathsOrDamage()
 
 	c.replicas[0].signal(syscall.SIGKILL)
@@ -303,4 +308,23 @@ func TestMajorityThatStartedOnFullDisksServesOnceItHasRoom(t *testing.T) {
 	c.run("put", "/new", "value")
 	c.run("get", "/kept")
 	c.wantNoDeathsOrDamage()
+}
+
+// To stop a replica that is waiting for room must cost no more than to kill it.
+func TestMajorityThatWasStoppedOnFullDisksServesOnceItHasRoom(t *testing.T) {
+	t.Parallel()
+	if !inMountNamespace(t) {
+		return
+	}
+	c := startSmallCell(t, 16, 16, 16)
+	c.run("put", "/kept", "value")
+	c.fillUntilWritesWait()
+	for i, p := range c.replicas {
+		p.signal(syscall.SIGTERM)
+		eventually(t, "it has stopped", p.exited)
+		succeed(t, os.Remove(c.fill(i)))
+	}
+	c.replicas[0], c.replicas[1] = c.serve(0), c.serve(1)
+	c.run("put", "/new", "value")
+	c.run("get", "/kept")
 }

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/storage"
 )
 
 // writeLog commits in groups: one sync serves every Write that arrived during
@@ -25,7 +27,9 @@ func (r *Replica) writeLog() {
 		}
 		began := clock.Now()
 		if err := r.writeGroup(group); err != nil {
-			r.disk.witness.Void()
+			if !errors.Is(err, storage.ErrStoppedWaiting) {
+				r.disk.witness.Void()
+			}
 			r.stop(fmt.Errorf("cannot write the log in %s: %w", r.cfg.Dir, err))
 			return
 		}

@@ -10,6 +10,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,6 +23,10 @@ const (
 	probeName     = "PROBE"
 	probeBytes    = 1 << 20
 )
+
+// ErrStoppedWaiting is in the error of a write that was told to wait for room no longer.
+// No sync has failed, so the files are as a crash of the process would have left them.
+var ErrStoppedWaiting = errors.New("stopped waiting for room")
 
 // IsFull reports whether an error means that the disk, or the user's quota on it, has no room.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
@@ -89,7 +94,7 @@ func (fs retryingFS) retry(change func() error) error {
 	for IsFull(err) && fs.wanted() {
 		select {
 		case <-*fs.disk.stop.Load():
-			return err
+			return fmt.Errorf("%w: %w", ErrStoppedWaiting, err)
 		case <-time.After(retryFullDisk):
 			err = change()
 		}
