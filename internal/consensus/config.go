@@ -96,5 +96,8 @@ func (c Config) solitude() time.Duration { return 5 * c.ElectionTimeout }
 // is no hurry, since commits go on without it.
 func (c Config) logPatience() time.Duration { return 3 * c.ElectionTimeout }
 
+// commitPatience is how long it bears with an entry that does not commit, though followers answer.
+func (c Config) commitPatience() time.Duration { return max(c.solitude(), 2*time.Second) }
+
 // storePatience is how long it bears with a full log, which a burst of writes can cause for a while.
 func (c Config) storePatience() time.Duration { return min(10*c.ElectionTimeout, 2*time.Second) }

@@ -95,6 +95,8 @@ func (n *Node) Sickness(now clock.Instant) string {
 		return "its disk is far slower than the others'"
 	case time.Duration(n.master.stuckStore) > n.cfg.storePatience():
 		return "its store is stuck, and its log is full"
+	case n.commitsStalled(n.cfg.commitPatience()):
+		return stallReason
 	}
 	complaints := 0
 	for _, f := range n.master.followers {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,10 @@ var (
 	// ErrBusy is returned when the same request may succeed in a moment.
 	ErrBusy = errors.New("the master is busy with an earlier change: try again shortly")
 )
+
+// sickFor is how long a replica that has resigned as sick is the last choice of successor.
+// It is long enough for the mastership to pass through a whole minority of sick ones.
+const sickFor = 10 * time.Second
 
 // A departure is why a term's master is gone.
 type departure struct {
@@ -96,9 +101,13 @@ func (n *Node) successor(now clock.Instant, name string) *follower {
 	return best
 }
 
-// isBetterPlacedThan prefers a follower that finds the master slow, since it has
-// a quicker way to a majority, and then the one with the longer log.
+// isBetterPlacedThan prefers a follower that has not lately resigned as sick, or two such
+// could pass the mastership back and forth. Then it prefers one that finds the master slow,
+// since that has a quicker way to a majority, and then the one with the longer log.
 func (f *follower) isBetterPlacedThan(other *follower) bool {
+	if f.wasSick != other.wasSick {
+		return other.wasSick
+	}
 	if f.complains != other.complains {
 		return f.complains
 	}
@@ -107,8 +116,11 @@ func (f *follower) isBetterPlacedThan(other *follower) bool {
 
 // keepsUp reports whether f is proven, and within one window of what we have applied.
 func (n *Node) keepsUp(now clock.Instant, f *follower) bool {
-	return n.counts(f) && n.answers(now, f) && f.match >= n.tail.base &&
-		n.tail.bytesAfter(f.match)-n.tail.bytesAfter(n.position.Index) <= maxInflightBytes
+	return n.counts(f) && n.answers(now, f) && !n.isFarBehind(f)
+}
+
+func (n *Node) isFarBehind(f *follower) bool {
+	return f.match < n.tail.base || n.tail.bytesAfter(f.match)-n.tail.bytesAfter(n.position.Index) > maxInflightBytes
 }
 
 func (n *Node) finishHandover(now clock.Instant) {
@@ -143,6 +155,9 @@ func (n *Node) leaveOffice(now clock.Instant, successor *follower, d departure) 
 		n.step(now, &raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	n.following.resigned, n.following.departure = true, d
+	if d.sick {
+		n.sickUntil = now.Add(sickFor)
+	}
 }
 
 // hearResignation takes a master's word that it has left office. However late

@@ -25,6 +25,7 @@ type master struct {
 	succeeded           string    // the last master that this replica knew of; empty if none
 	predecessor         departure // how the last master went; released only if its term came just before ours
 	slowLog, stuckStore strain
+	commits             commitWatch
 }
 
 // A follower is what the master knows of another member.
@@ -39,7 +40,7 @@ type follower struct {
 	match uint64        // the last entry that this run has acknowledged
 	catchUp
 
-	complains, backlogged bool // as of its last reply to a heartbeat
+	complains, backlogged, wasSick bool // as of its last reply to a heartbeat
 }
 
 func (f *follower) peer() peer { return peer{f.name, f.id, f.run} }
@@ -106,11 +107,15 @@ func (n *Node) lead(now clock.Instant, elapsed time.Duration) {
 	n.requestSnapshots(now)
 	n.promoteLearner(now)
 	n.watchDisk(now, elapsed)
-	if n.overdue(now, n.supportedUntil(now)) {
+	n.watchCommits(elapsed)
+	switch {
+	case n.overdue(now, n.supportedUntil(now)):
 		n.leaveOffice(now, nil, departure{reason: "too few proven replicas answered it", sick: true})
-		return
+	case n.commitsStalled(n.cfg.commitPatience() + n.cfg.ElectionTimeout): // it would have resigned by now, if it could
+		n.leaveOffice(now, nil, departure{reason: stallReason, sick: true})
+	default:
+		n.finishHandover(now)
 	}
-	n.finishHandover(now)
 }
 
 // needless reports whether a message is an empty append to a follower that was
@@ -148,7 +153,7 @@ func (n *Node) hearFollower(now clock.Instant, msg *pb.PeerMessage) {
 		f.claim, f.echo = claimOf(msg), msg.Round
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
-		f.complains, f.backlogged = msg.Complaint, msg.Backlogged
+		f.complains, f.backlogged, f.wasSick = msg.Complaint, msg.Backlogged, msg.Sick
 	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)

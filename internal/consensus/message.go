@@ -88,7 +88,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 		msg.Round = n.following.round
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
-		msg.Complaint, msg.Backlogged = n.complains(), n.backlogged()
+		msg.Complaint, msg.Backlogged, msg.Sick = n.complains(), n.backlogged(), n.ticked < n.sickUntil
 	}
 	return msg
 }

@@ -57,6 +57,7 @@ type Node struct {
 	pinged    clock.Instant
 	roundTrip time.Duration // to a majority, when pings were last sent; zero if not known
 	judge     judge
+	sickUntil clock.Instant // having resigned for a fault of its own, it asks until then to be passed over
 
 	deferred   *pb.PeerMessage // the last pre-vote that we ignored out of loyalty, since we last heard the master
 	campaignAt clock.Instant

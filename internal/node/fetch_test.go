@@ -12,21 +12,28 @@ import (
 // withFile returns a cell that has one file, in its stores alone, and a way to have its master read that.
 func withFile(t *testing.T) (c *cell, first *replica, read func()) {
 	c = newCell(t)
+	readAt := c.writeFile()
 	first = c.awaitMaster()
+	return c, first, func() { readAt(first) }
+}
+
+// writeFile puts one file in the stores, and returns a way to have a master read it.
+func (c *cell) writeFile() (read func(master *replica)) {
+	first := c.awaitMaster()
 	who, id := &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}, uint64(0)
-	call := func(token uint64, r *pb.Request) {
+	call := func(to *replica, token uint64, r *pb.Request) {
 		id++
 		r.Id = id
-		first.node.FromProxy(c.now, link, &pb.Uplink{Epoch: first.epoch(), Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}})
+		to.node.FromProxy(c.now, link, &pb.Uplink{Epoch: to.epoch(), Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}})
 	}
-	call(0, &pb.Request{Open: &pb.Open{Principal: who}})
+	call(first, 0, &pb.Request{Open: &pb.Open{Principal: who}})
 	c.run(time.Second)
 	token := first.state.Slots()[0].Token
-	call(token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: []byte("true")}}}}})
+	call(first, token, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: []byte("true")}}}}})
 	if c.run(time.Second); !first.state.Lookup("/f").Spilled() {
-		t.Fatal("the contents have not left memory")
+		c.t.Fatal("the contents have not left memory")
 	}
-	return c, first, func() { call(token, &pb.Request{Read: &pb.Read{Name: "/f"}}) }
+	return func(master *replica) { call(master, token, &pb.Request{Read: &pb.Read{Name: "/f"}}) }
 }
 
 func (r *replica) rot() { r.store[state.FirstContentsKey+"/f"] = []byte("fake") }
@@ -68,4 +75,23 @@ func TestMasterWhoseReadsHangHandsOver(t *testing.T) {
 	if c.run(2 * time.Second); c.awaitMaster() == first {
 		t.Error("it is still master")
 	}
+}
+
+// Two sick replicas must not pass the mastership back and forth, while three sound ones stand by.
+func TestMastershipReachesAReplicaWhoseReadsWork(t *testing.T) {
+	c := newCellOf(t, 5)
+	read := c.writeFile()
+	c.replicas[0].readsHang, c.replicas[1].readsHang = true, true
+	if err := c.awaitMaster().node.HandOver(c.now, "a"); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		c.run(100 * time.Millisecond)
+		m := c.awaitMaster()
+		read(m)
+		if c.run(2200 * time.Millisecond); len(m.served) > 0 {
+			return
+		}
+	}
+	t.Errorf("the read was never answered, and the term is now %d", c.replicas[0].node.Vitals(c.now).Term)
 }

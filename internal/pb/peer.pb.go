@@ -232,6 +232,7 @@ type PeerMessage struct {
 	Released bool   `protobuf:"varint,43,opt,name=released,proto3" json:"released,omitempty"`
 	Note     []byte `protobuf:"bytes,44,opt,name=note,proto3" json:"note,omitempty"`
 	// On SUCCEED and RESIGN: the reason is a fault of the sender's, and not an operator's wish.
+	// On HEARTBEAT_REPLY: the sender has lately resigned for such a fault.
 	Sick bool `protobuf:"varint,45,opt,name=sick,proto3" json:"sick,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`

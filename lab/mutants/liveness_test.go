@@ -27,7 +27,11 @@ var weaknesses = []struct {
 		in("node/fetch.go", "if len(reading) == 0 || ", "if true || "),
 	}},
 	{"a master that hears nobody stays in office", []overlay.Patch{
-		in("consensus/master.go", "if n.overdue(now, n.supportedUntil(now)) {", "if false {"),
+		in("consensus/master.go", "case n.overdue(now, n.supportedUntil(now)):", "case false:"),
+		in("consensus/master.go", "\tn.watchCommits(elapsed)\n", ""), // or it would leave for want of commits
+	}},
+	{"a master that cannot commit stays in office", []overlay.Patch{
+		in("consensus/master.go", "\tn.watchCommits(elapsed)\n", ""),
 	}},
 	{"a proxy does not go through a follower", []overlay.Patch{
 		in("relay/router.go", "\tif !rt.isRacing() {\n", "\tif true {\n"),

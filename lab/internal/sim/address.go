@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -20,6 +21,8 @@ type peering struct {
 	lines   map[string]*replica // who answered, by member
 	callers map[uint64]dialler  // those that call it, by their runs
 	beats   []beat              // those that it repeats
+
+	entriesLostTill time.Duration // until then, its appends go nowhere
 }
 
 // A dialler is a run that has a connection to a replica.

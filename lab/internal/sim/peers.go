@@ -46,6 +46,9 @@ func (r *replica) repeatBeats() {
 
 // transmit carries a message to another replica, on r's own connection if dialled is set.
 func (r *replica) transmit(m *pb.PeerMessage, to *replica, dialled bool) {
+	if m.Kind == pb.PeerMessage_APPEND && r.now < r.entriesLostTill {
+		return
+	}
 	from := dialler{r, r.boot}
 	r.net.datagram(r.machine, to.machine, func() {
 		if m.Kind == pb.PeerMessage_PING && to.runsBesideLoop() && to.hears(r) {

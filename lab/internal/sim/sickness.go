@@ -26,6 +26,7 @@ const (
 var sicknesses = []sickness{
 	{"late packets", (*world).delayPackets, moves},
 	{"narrow link", (*world).narrowLink, moves},
+	{"lost entries", (*world).loseEntries, moves},
 	{"starved process", (*world).starve, moves},
 	{"frozen process", (*world).freezeReplica, moves},
 	{"dead process", (*world).kill, moves},
@@ -76,6 +77,9 @@ func (w *world) narrowLink(r *replica, d time.Duration) {
 	r.uplink.queue = pick(w.dice, 50*ms, 200*ms, 500*ms)
 	w.lengthen(&r.uplink.perPacket, pick(w.dice, 4*ms, 10*ms), d)
 }
+
+// loseEntries stops the connections that carry r's entries, and leaves those for its heartbeats alone.
+func (w *world) loseEntries(r *replica, d time.Duration) { r.entriesLostTill = w.now + d }
 
 // processes returns r's own and, since they are really one, that of the proxy that is embedded in it.
 func (r *replica) processes() []*process {
