@@ -663,3 +663,18 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: the news shortened the client's patience, and so moved its deadline into the past. It took that for a late timer, the sign of an overloaded machine, and allowed the proxy up to 4 s more.
 - Found by: the simulator's liveness seeds, in 2 of 1,000 that had only cuts.
 - Fix: the time to leave is never earlier than the last frame. Test: `TestAClientLeavesAtOnceIfItLearnsLateThatItsProxyHasNoMaster`.
+
+## A master that could not commit stayed in office for ever
+
+- Symptom: with the master's connections for entries stuck, nothing was served, there was no election, and status said that the cell could take two more failures.
+  The same happened if the only majority that the master reached included a stuck disk.
+- Cause: replies to heartbeats kept the master in office and its followers loyal. They need no disk, and have a connection of their own.
+- Found by: an [independent review](runs/review-master-lease.md).
+- Fix: a master resigns when an entry that some voter has synced does not commit within 2 s. Tests: `internal/consensus/stall_test.go`.
+
+## Two sick replicas passed the mastership back and forth
+
+- Symptom: with reads of the store hanging on two replicas of five, the term rose by over 300 in 7 s, and no read was answered.
+- Cause: each resigned to the follower with the longest log, and a tie went to the first by name, which was the other.
+- Found by: the same review.
+- Fix: a replica that has resigned as sick is the last choice for 10 s. Test: `TestMastershipReachesAReplicaWhoseReadsWork`.
