@@ -1,6 +1,9 @@
 package main
 
 import (
+	"bytes"
+	"context"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -9,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/devcell"
 	"github.com/tallowmere/bastion/internal/testcell"
 )
 
@@ -129,4 +133,27 @@ func TestDevRedoesAnInterruptedFounding(t *testing.T) {
 	start(t, "bastion", "init", "--cell-name=half", "--name=r1", "--members=r1="+loopback(c.port), "--data", filepath.Join(c.dir, ".founding", "r1")).wantExit(0)
 	c.start("--replicas=3")
 	c.bastion("put", "/a", "b").wantExit(0)
+}
+
+// A proxy warns if it finds no cell for a few seconds, which is no news while the cell is being started.
+func TestDevStartsItsProxiesOnceTheCellIsUp(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	slow := filepath.Join(dir, "slow")
+	script := "#!/bin/sh\ncase \"$*\" in *'--name r3'*) sleep 3;; esac\nexec bastion \"$@\"\n"
+	succeed(t, os.WriteFile(slow, []byte(script), 0o700))
+	cfg := devcell.Config{
+		Program: slow, Dir: dir, Port: testcell.PortsFor(t).First, Replicas: 3, Proxies: 1,
+		StartTimeout: patience, Logger: slog.New(slog.DiscardHandler),
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	succeed(t, devcell.Run(ctx, cfg, func(devcell.Manifest) error {
+		defer stop()
+		log, err := os.ReadFile(filepath.Join(dir, "logs", "p1.log"))
+		if bytes.Contains(log, []byte("cannot reach the cell")) {
+			t.Errorf("the proxy says: %s", log)
+		}
+		return err
+	}))
 }

@@ -62,12 +62,7 @@ func Run(ctx context.Context, cfg Config, ready func(Manifest) error) (err error
 	defer runtime.UnlockOSThread()
 	family := newFamily(filepath.Join(cfg.Dir, "logs"), len(manifest.Processes))
 	defer family.stop()
-	for i := range manifest.Processes {
-		if err := family.start(&manifest.Processes[i]); err != nil {
-			return err
-		}
-	}
-	if err := awaitCell(ctx, cfg.StartTimeout, manifest, family); err != nil || ctx.Err() != nil {
+	if err := startAll(ctx, cfg.StartTimeout, manifest, family); err != nil || ctx.Err() != nil {
 		return err
 	}
 	defer os.Remove(manifestPath)
@@ -97,16 +92,35 @@ func prepare(cfg Config) (Manifest, error) {
 	return manifest, err
 }
 
-// awaitCell returns nil once every process is ready and a session can be opened, or if ctx ends.
-func awaitCell(ctx context.Context, timeout time.Duration, m Manifest, f *family) error {
+// startAll starts the replicas and, once they serve, the proxies, which would otherwise warn
+// of a cell that is slow to form. It returns nil when all are up, or if ctx ends.
+func startAll(ctx context.Context, timeout time.Duration, m Manifest, f *family) error {
 	deadline := time.Now().Add(timeout)
+	for _, role := range []string{"replica", "proxy"} {
+		for i := range m.Processes {
+			if m.Processes[i].Role != role {
+				continue
+			}
+			if err := f.start(&m.Processes[i]); err != nil {
+				return err
+			}
+		}
+		if err := awaitCell(ctx, deadline, m.started(), f); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitCell returns nil once every process is ready and a session can be opened, or if ctx ends.
+func awaitCell(ctx context.Context, deadline time.Time, m Manifest, f *family) error {
 	for {
 		err := answers(ctx, m)
 		if err == nil || ctx.Err() != nil {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%w: not up after %v (%w); see the logs in %s", bastion.ErrUnavailable, timeout, err, f.logDir)
+			return fmt.Errorf("%w: not up in time (%w); see the logs in %s", bastion.ErrUnavailable, err, f.logDir)
 		}
 		select {
 		case c := <-f.deaths:

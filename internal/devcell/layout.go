@@ -87,6 +87,17 @@ func layOut(cfg Config, id identity) Manifest {
 	return m
 }
 
+// started returns the manifest of the processes that have been started.
+func (m Manifest) started() Manifest {
+	m.Processes = slices.DeleteFunc(slices.Clone(m.Processes), func(p Process) bool { return p.PID == 0 })
+	var addrs []string
+	for _, p := range m.Processes {
+		addrs = append(addrs, p.Addr)
+	}
+	m.Cell = strings.Join(addrs, ",")
+	return m
+}
+
 // checkPorts finds a taken port before anything is started. It also keeps us
 // from mistaking another cell's answers for our own.
 func (m Manifest) checkPorts() error {
