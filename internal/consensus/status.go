@@ -12,8 +12,9 @@ import (
 // A Role is what a replica is doing, in the operator's words.
 type Role string
 
-// The roles. A follower or candidate that is not proven is Unproven. A follower that has
-// inherited its proof is Behind until it has caught up with a master. One that a working cell will not take for the member that it claims to be is Refused.
+// The roles. A follower or candidate that is not proven is Unproven. One that has inherited
+// its proof is Behind until it has caught up with a master. One that a working cell will not
+// take for the member that it claims to be is Refused.
 const (
 	Master    Role = "master"
 	Follower  Role = "follower"
@@ -59,10 +60,10 @@ func (n *Node) Status(now clock.Instant) Status {
 		s.Role, s.Detail = Refused, refusal
 	case !n.isProven():
 		s.Role = Unproven
-	case n.election != nil:
-		s.Role = Candidate
 	case n.backfill.pending:
 		s.Role = Behind
+	case n.election != nil:
+		s.Role = Candidate
 	}
 	s.AwaitsVouch = strings.Contains(s.Detail, vouchCommand)
 	return s

@@ -292,3 +292,14 @@ func TestVoidedWitnessProvesNothing(t *testing.T) {
 		c.fail("it inherited a proof after a failed write")
 	}
 }
+
+// It campaigns if the master's messages are slow to reach it, and that must not pass for having caught up.
+func TestRestartedProcessThatCampaignsIsStillBehind(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	r := rest[0]
+	r.kill()
+	c.write(master, 5)
+	c.split(r)
+	r.start()
+	c.never("it was ready", func() bool { return r.status().Role.IsReady() })
+}
