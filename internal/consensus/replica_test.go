@@ -31,6 +31,8 @@ type replica struct {
 	mostApplied int // entries in one Ready
 
 	memory *PrivateMemory // the witness's; it outlives the process, but not a power cut
+	// The log as it was last synced, and as the last process left it.
+	synced, left logState
 
 	// These are lost in a crash.
 	node    *Node
@@ -122,6 +124,19 @@ func (r *replica) start() {
 	if r.node.standing != proven {
 		r.owed = r.revealed
 	}
+	r.checkHeir()
+}
+
+// checkHeir is P7 for a run that has just started. If it has inherited a proof, it must
+// have forgotten nothing that was synced. Only that excuses it from owing what was revealed since.
+func (r *replica) checkHeir() {
+	found, log := logStateOf(r.disk.log), r.disk.tail()
+	hasVote := found.term > r.synced.term || found.term == r.synced.term && (found.vote == r.synced.vote || r.synced.vote == 0)
+	hasEntries := log.base >= r.synced.lastIndex || log.holds(r.synced.lastIndex, r.synced.lastTerm)
+	if r.witness.HasProof() && found != r.left && !(hasVote && hasEntries) {
+		r.fail("%s inherits a proof with a log at %+v, though %+v was synced", r.name, found, r.synced)
+	}
+	r.synced = found
 }
 
 // crash cuts the power.
@@ -143,6 +158,7 @@ func (r *replica) kill() {
 	if done < len(r.queue) && r.queue[done].Install && r.chance(0.5) {
 		r.disk.store = r.staged
 	}
+	r.left = logStateOf(r.disk.log)
 	r.node, r.inbox, r.queue, r.syncing, r.wakeAt = nil, nil, nil, 0, 0
 }
 
@@ -245,6 +261,7 @@ func (r *replica) workDisk() {
 		r.queue, r.syncing = r.queue[r.syncing:], 0
 		r.save(done)
 		r.witness.Synced()
+		r.synced = logStateOf(r.disk.log)
 		r.input(func() { r.node.Written(r.clock(), done[len(done)-1]) })
 	}
 	if r.syncing == 0 {

@@ -52,7 +52,7 @@ func TestLoadThroughLossOfTwoForGood(t *testing.T) {
 	l.finish()
 }
 
-// The second outage lasts until every session's lease has run out.
+// The first outage is of the processes. The second is of the machines, and lasts until every session's lease has run out.
 func TestLoadThroughDeathOfWholeCell(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)
@@ -60,7 +60,7 @@ func TestLoadThroughDeathOfWholeCell(t *testing.T) {
 	kill(c.replicas...)
 	start(c.replicas...)
 	l.advance()
-	kill(c.replicas...)
+	reboot(c.replicas...)
 	eventually(t, "every session is in jeopardy", func() bool {
 		return !slices.ContainsFunc(l.sessions, func(s *bastion.Client) bool { return s.State() != bastion.Jeopardy })
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
 	"github.com/tallowmere/bastion/internal/state"
@@ -150,7 +151,7 @@ func (w *world) amiss() string {
 		return fmt.Sprintf("a claim is left that nobody wants: %+v", *left[0])
 	}
 	for _, r := range w.members() {
-		if !r.up || !takesPart(r.status) || r.disk.saved.digest != w.ledger.records.digest ||
+		if !r.up || !consensus.Role(r.status.State).IsReady() || r.disk.saved.digest != w.ledger.records.digest ||
 			r.status.Applied < w.ledger.changed {
 			return r.name + " has not caught up"
 		}

@@ -237,8 +237,9 @@ func (r *replica) checkCaughtUp() {
 	}
 }
 
+// takesPart reports whether a replica says that it counts in its cell, as one that is behind does.
 func takesPart(status *pb.ReplicaStatus) bool {
-	return consensus.Role(status.State).IsReady()
+	return status.State != string(consensus.Unproven) && status.State != string(consensus.Refused)
 }
 
 func (r *replica) written(now clock.Instant, w consensus.Write) {

@@ -29,7 +29,7 @@ func onDisk(h harm, spoil func(*striker, *cell.Server) error) func(*striker) err
 		victim := victims[0]
 		victim.Kill()
 		err := spoil(s, victim)
-		if s.rng.IntN(8) == 0 {
+		if s.rng.IntN(4) == 0 { // half of these spare the witnesses
 			s.note.Victims += " (and the cell killed)"
 			err = errors.Join(err, s.killCell())
 		}
