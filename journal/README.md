@@ -65,6 +65,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [simulator-liveness](runs/simulator-liveness.md) | the simulator's check of P10 while a fault lasts: how the old behaviour fails it, and the longest waits now |
 | [outside-check-safety](runs/outside-check-safety.md) | an outside check of the promises, with upgrades, bad disks and stray replicas combined under load |
 | [review-master-lease](runs/review-master-lease.md) | an independent attack on the short lease, failure detection and resignation |
+| [review-witness](runs/review-witness.md) | an independent attack on the restart witness, and a check of the fault tests that it changed |
 | [review-revocation-and-watches](runs/review-revocation-and-watches.md) | an independent attack on shared watches, removals of interest, and revocation |
 | [power-loss](power-loss.md) | on real machines |
 

@@ -678,3 +678,18 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: each resigned to the follower with the longest log, and a tie went to the first by name, which was the other.
 - Found by: the same review.
 - Fix: a replica that has resigned as sick is the last choice for 10 s. Test: `TestMastershipReachesAReplicaWhoseReadsWork`.
+## A replica that was stopped while its disk was full lost its proof
+
+- Symptom: with one replica of three down, the other two ran out of room and were stopped with SIGTERM. Given room and started again, they waited for a vouch. SIGKILL would have cost nothing.
+- Cause: a write that stops waiting for room returns an error, and every error of the log erased the proof.
+- Fix: that error is `storage.ErrStoppedWaiting`, and erases nothing. Found by [review](runs/review-witness.md). Test: `TestMajorityThatWasStoppedOnFullDisksServesOnceItHasRoom`.
+
+## A restarted replica that campaigned called itself ready
+
+- Symptom: if no master reached it within an election timeout of its start, its state went from `behind` to `candidate`, which counts as caught up.
+- Fix: it stays `behind`. Found by [review](runs/review-witness.md). Test: `TestRestartedProcessThatCampaignsIsStillBehind`.
+
+## `bastion dev` started its proxies before there was a cell
+
+- Symptom: `TestACellInTLS` failed once on a proxy's warning. A proxy warns after 2.5 s without a master, and a cell cannot form until its slowest founder listens.
+- Fix: the proxies start once the replicas serve. `TestACellInTLS` is as it was. Test: `TestDevStartsItsProxiesOnceTheCellIsUp`, which delays one founder.
