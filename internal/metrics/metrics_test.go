@@ -88,7 +88,7 @@ func TestMetricsCountWhatWasDone(t *testing.T) {
 }
 
 func TestAlertsAndDocumentsNameOnlyRealMetrics(t *testing.T) {
-	exported := scrapeAfterWork(t, "has_master 1") + scrapeWithPeers(t)
+	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1") + scrapeWithPeers(t)
 	names := regexp.MustCompile(`bastion_\w+`)
 	for _, file := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
 		text, err := os.ReadFile(file)
