@@ -47,6 +47,12 @@ every proposal to commit within 5 s, with at most five new terms.
 In all 14 the master had two faults at once: trouble on its connections for entries, and a slow disk, a stuck disk or starvation. Eleven took 5 to 10.5 s.
 The three with a stuck disk never recovered, and [failover.md](../../docs/failover.md#what-is-not-noticed) says so.
 
+## The simulator
+
+Of seeds 1 to 5,000 with the mend, one failed: 4530, on P6, which fails in the same way without it. A replayed KeepAlive, two seconds old, arrived through
+the session's former proxy and never reached the master's handling of KeepAlives, presumably because its link had been replaced. The oracle still took that proxy to be
+the session's, and so expected a grace period when it crashed. The client had died behind a proxy that went on answering, so the expiry was right. The oracle was left as it is.
+
 ## What held
 
 - **Mixed releases.** Two new replicas ran with three of `f1bc38a`, through eight handovers within and across releases and the kill of a master of each.
