@@ -18,7 +18,7 @@ func shippedCell(t *testing.T) (*cell, *replica, []*replica) {
 	}
 	c.start(c.replicas...)
 	master := c.settle()
-	c.run(3 * gapHalfLife)
+	c.run(6 * gapHalfLife)
 	return c, master, c.except(master)
 }
 
@@ -92,6 +92,16 @@ func TestTimeoutGrowsWithTheGapsThatAreSeen(t *testing.T) {
 		master.pause(stall * time.Millisecond)
 		c.wantNoElection(3 * time.Second)
 	}
+}
+
+func TestManySmallDelaysLengthenTheTimeoutToo(t *testing.T) {
+	c, master, _ := shippedCell(t)
+	for range 30 {
+		master.pause(20 * time.Millisecond)
+		c.wantNoElection(200 * time.Millisecond)
+	}
+	master.pause(150 * time.Millisecond)
+	c.wantNoElection(time.Second)
 }
 
 func TestLongElectionTimeoutOfOneReplicaStallsNobody(t *testing.T) {
