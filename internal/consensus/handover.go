@@ -62,13 +62,14 @@ func (n *Node) HandOver(now clock.Instant, to string, note []byte) error {
 }
 
 // Resign is HandOver for a master that is unfit to go on. It waits for nothing, so
-// its last proposals may be lost. It fails if no other replica is fit to take over.
-func (n *Node) Resign(now clock.Instant, reason string, note []byte) error {
+// its last proposals may be lost. It fails if no other replica is fit to take over,
+// and then does not call makeNote, so it is cheap to try again.
+func (n *Node) Resign(now clock.Instant, reason string, makeNote func() []byte) error {
 	successor, err := n.chooseSuccessor(now, "")
 	if err != nil {
 		return err
 	}
-	n.leaveOffice(now, successor, departure{reason: reason, sick: true, released: true, note: note})
+	n.leaveOffice(now, successor, departure{reason: reason, sick: true, released: true, note: makeNote()})
 	return nil
 }
 

@@ -232,3 +232,14 @@ func TestResignationHoldsOnlyForTheNextTerm(t *testing.T) {
 		c.fail("the third has the note %q", note)
 	}
 }
+
+func TestResignationMakesNoNoteWithoutASuccessor(t *testing.T) {
+	_, master, _ := servingCell(t, 1)
+	makeNote := func() []byte {
+		t.Error("it made a note")
+		return nil
+	}
+	if err := master.node.Resign(master.clock(), "it is slow", makeNote); err == nil {
+		t.Error("the only replica has resigned")
+	}
+}

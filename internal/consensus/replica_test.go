@@ -194,7 +194,7 @@ func (r *replica) work() {
 		r.tickAt = r.now + 5*time.Millisecond + r.upTo(5*time.Millisecond)
 		r.node.Tick(r.clock())
 		if reason := r.node.Sickness(r.clock()); reason != "" {
-			_ = r.node.Resign(r.clock(), reason, nil) // if nobody can take over, it goes on
+			_ = r.node.Resign(r.clock(), reason, func() []byte { return nil }) // if nobody can take over, it goes on
 		}
 		r.more = true
 	}

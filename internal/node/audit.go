@@ -150,6 +150,7 @@ func (n *Node) yieldIfInDoubt(now clock.Instant) {
 	if n.master == nil || !n.audits.inDoubt() {
 		n.audits.yieldAt = now.Add(cmp.Or(n.cfg.Consensus.ElectionTimeout, consensus.DefaultElectionTimeout))
 	} else if now >= n.audits.yieldAt {
-		_ = n.consensus.Resign(now, "its state was in doubt after an audit", nil) // if nobody can take over, the audits go on
+		noNote := func() []byte { return nil }                                       // it would come from the state that is in doubt
+		_ = n.consensus.Resign(now, "its state was in doubt after an audit", noNote) // if nobody can take over, the audits go on
 	}
 }

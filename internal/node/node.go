@@ -76,7 +76,6 @@ type Node struct {
 	state     *state.State
 	master    *master.Master // nil unless in office
 	outbox    outbox         // empty unless in office
-	resignAt  clock.Instant  // it does not try to resign before then
 	waits     master.Waits
 	ticked    bool // since the last Settle
 

@@ -73,11 +73,11 @@ func (n *Node) leaveOffice(now clock.Instant) { n.master, n.outbox, n.reportAt =
 // resignIfSick passes the mastership on if another replica would serve better (P10).
 // If none can take over, this one goes on serving what it can.
 func (n *Node) resignIfSick(now clock.Instant) {
-	if !n.serving(now) || now < n.resignAt {
+	if !n.serving(now) {
 		return
 	}
 	reason := cmp.Or(n.consensus.Sickness(now), n.storeSickness(now))
-	if reason != "" && n.consensus.Resign(now, reason, n.noteForSuccessor(now)) != nil {
-		n.resignAt = now.Add(pb.Heartbeat) // the note is not free to make
+	if reason != "" {
+		_ = n.consensus.Resign(now, reason, func() []byte { return n.noteForSuccessor(now) })
 	}
 }
