@@ -96,8 +96,10 @@ var table = []mutant{
 	{"L4", "a client removes its interest and keeps its copy", catcher{"session", "TestClientLetsGoBeforeItSaysSo/eviction"},
 		in("session/cache.go", "delete(c.byName, e.name)", "")},
 
-	{"L5", "a master that stalled expires sessions at once", script("handover_stall"),
+	{"L5", "a master that stalled expires sessions at once", script("stall_short"),
 		in("master/session.go", "gap > stall {", "gap > stall && false {")},
+	{"L5", "a master does not notice that it has stalled", script("stall_short"),
+		in("master/session.go", "m.Lagged(m.now, m.now.Sub(ls.lastTick))", "")},
 
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
 		in("master/read.go", "interest != 0 && found.HasInterest(sess, interest) &&", "interest != 0 &&")},
