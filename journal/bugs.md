@@ -693,3 +693,9 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 
 - Symptom: `TestACellInTLS` failed once on a proxy's warning. A proxy warns after 2.5 s without a master, and a cell cannot form until its slowest founder listens.
 - Fix: the proxies start once the replicas serve. `TestACellInTLS` is as it was. Test: `TestDevStartsItsProxiesOnceTheCellIsUp`, which delays one founder.
+## Regular handovers kept a restored cell from granting locks
+
+- Symptom: with a change of master every 50 s, a restored cell never granted a lock.
+- Cause: each master counted the 3 minutes from when it took office.
+- Found by: an [independent review](runs/review-session-leases.md).
+- Fix: each replica counts from the first entry of the restored cell that it applies. Test: the script `restore_handovers`.

@@ -171,6 +171,7 @@ func (c *cell) restore() {
 	for _, cl := range c.clients {
 		cl.cut = true
 	}
+	c.waits = master.Waits{}
 	c.save()
 	if err := c.state.Reincarnate(state.Incarnation(c.state.Revision()) + 1); err != nil {
 		c.t.Fatal(err)

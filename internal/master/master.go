@@ -111,7 +111,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *
 	m.inheritLeases(cfg, bequest)
 	m.delays = newLockDelays(now, st, bequest.GetDelays())
 	m.delays.inherit(now, st)
-	m.startRestoreWait()
+	m.startRestoreWait(cmp.Or(waits.restoredBy, now))
 	m.inheritWaits(waits)
 	return m
 }

@@ -7,8 +7,9 @@ package master
 // longest that any cell may grant (R1): it makes no write for pb.MaxCacheLease, and
 // grants no lock for pb.MaxSessionLease and pb.MaxLockDelay. Reads do not wait.
 //
-// The waits count from when a master takes office, by when the operator has stopped
-// the old cell. The end of each is written in the log, so that it is not repeated.
+// Each replica counts the waits from the first entry of the new cell that it applies, by
+// when the operator has stopped the old cell. So a change of master does not start them
+// again, but a restart of the successor does. The end of each is written in the log.
 
 import (
 	"fmt"
@@ -25,16 +26,16 @@ type restoreWait struct {
 	held              []*change // accepted, and waiting for writesAt
 }
 
-func (m *Master) startRestoreWait() {
+func (m *Master) startRestoreWait(since clock.Instant) {
 	// A backup from before leases had an upper bound may name longer ones.
 	known := m.state.Leases()
 	cache := max(pb.MaxCacheLease, time.Duration(known.GetCache()))
 	session := max(pb.MaxSessionLease, time.Duration(known.GetSession()))
 	if m.state.WritesBarred() {
-		m.restore.writesAt = m.delays.add(m.now, cache, stepOwner{}, &pb.Command{UnbarWrites: true})
+		m.restore.writesAt = m.delays.add(since, cache, stepOwner{}, &pb.Command{UnbarWrites: true})
 	}
 	if m.state.Barred() {
-		m.restore.locksAt = m.delays.add(m.now, session+pb.MaxLockDelay, stepOwner{}, &pb.Command{Unbar: true})
+		m.restore.locksAt = m.delays.add(since, session+pb.MaxLockDelay, stepOwner{}, &pb.Command{Unbar: true})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tallowmere/bastion/internal/master"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
@@ -71,6 +72,10 @@ func (c *cell) run(words []string) {
 	case "restore": // the cell is replaced by one restored from a backup of it, and its clients are cut off
 		c.depose()
 		c.restore()
+		c.elect(nil)
+	case "restart": // a failover to a replica that has just started
+		c.depose()
+		c.waits = master.Waits{}
 		c.elect(nil)
 	case "restore-status":
 		fmt.Fprintf(&c.out, "status: %q\n", c.master.RestoreStatus(c.now))

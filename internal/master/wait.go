@@ -31,13 +31,16 @@ const (
 )
 
 // Waits is what a replica has learned from the log of changes that wait for
-// cachers. It has times in it, and so is no part of the replicated state. The
-// zero Waits knows of none, which is always safe.
+// cachers, and of a restore's waits. It has times in it, and so is no part of
+// the replicated state. The zero Waits knows of none, which is always safe.
 type Waits struct {
 	index, epoch uint64 // of the last entry
 
 	// By name, when all copies will have gone: as declared in that epoch, and in the one before it in the log.
 	present, past map[string]clock.Instant
+
+	// restoredBy is when it first applied an entry of a restored cell that was still waiting (R1), or zero.
+	restoredBy clock.Instant
 }
 
 // Note takes each entry, once it is applied to the state. The batch is nil if it has none.
@@ -46,7 +49,10 @@ func (w *Waits) Note(now clock.Instant, index, term uint64, b *pb.Batch, st *sta
 		*w = Waits{} // a snapshot may have had the changes
 	}
 	if epoch := st.Epoch(term); epoch != w.epoch {
-		*w = Waits{epoch: epoch, past: w.present, present: map[string]clock.Instant{}}
+		w.epoch, w.past, w.present = epoch, w.present, map[string]clock.Instant{}
+	}
+	if w.restoredBy == 0 && st.Barred() {
+		w.restoredBy = now
 	}
 	w.index = index
 	for _, name := range b.GetWaiting() {
