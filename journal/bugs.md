@@ -699,3 +699,17 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: each master counted the 3 minutes from when it took office.
 - Found by: an [independent review](runs/review-session-leases.md).
 - Fix: each replica counts from the first entry of the restored cell that it applies. Test: the script `restore_handovers`.
+
+## A handover started again a lock-delay that had just ended
+
+- Symptom: a master whose log had stalled handed over just after a lock-delay of 30 s had run out, and the next holder waited 30 s more.
+- Cause: a delay left the list of those running when its end was queued, so the note lacked it though the log did too.
+- Found by: an [independent review](runs/review-session-leases.md).
+- Fix: it is passed on, with nothing left, until its end is applied. Test: the script `handover_dead_holder`.
+
+## A connection that a client had left renewed its session at every handover
+
+- Symptom: with a handover every 5 s, a dead holder kept its lock for as long as its proxy kept that connection.
+- Cause: renewals go to a session's newest connection. So the last KeepAlive of an older one stayed unanswered, and the proxy sent it to each new master.
+- Found by: the same review.
+- Fix: a proxy repeats only the KeepAlive of the connection that would get the answer. Test: the script `handover_dead_holder`.

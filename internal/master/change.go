@@ -161,6 +161,8 @@ func (m *Master) finish(ch *change, out state.Outcome) {
 		m.adoptLeases()
 	case c.UnbarWrites:
 		m.releaseHeldWrites()
+	case c.EndDelay != nil:
+		delete(m.delays.over, c.EndDelay.Number)
 	case out.Ending != nil:
 		m.continueEnd(out.Ending, ch)
 	case out.Opened != nil:

@@ -1,6 +1,8 @@
 package master
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -32,11 +34,16 @@ type lockDelays struct {
 	inheritFrom, inheritTo uint64
 	// handedOver is when some of those end, by the number of the grant.
 	handedOver map[uint64]clock.Instant
+	// over has the grants whose delays have left running, until the log has their ends.
+	over map[uint64]bool
 }
 
 func newLockDelays(now clock.Instant, st *state.State, note []*pb.Bequest_Delay) lockDelays {
 	sooner := func(a, b lockDelay) bool { return a.until < b.until || a.until == b.until && a.order < b.order }
-	d := lockDelays{running: btree.NewG(32, sooner), inheritTo: st.Revision(), handedOver: map[uint64]clock.Instant{}}
+	d := lockDelays{
+		running: btree.NewG(32, sooner), inheritTo: st.Revision(),
+		handedOver: map[uint64]clock.Instant{}, over: map[uint64]bool{},
+	}
 	for _, delay := range note {
 		d.handedOver[delay.Grant] = now.Add(time.Duration(delay.Left))
 	}
@@ -45,6 +52,12 @@ func newLockDelays(now clock.Instant, st *state.State, note []*pb.Bequest_Delay)
 
 // handOver lists for a successor the delays that end soonest. It counts the others again.
 func (d *lockDelays) handOver(now clock.Instant) (note []*pb.Bequest_Delay) {
+	for _, grant := range slices.Sorted(maps.Keys(d.over)) {
+		note = append(note, &pb.Bequest_Delay{Grant: grant})
+	}
+	if len(note) >= maxInNote {
+		return note[:maxInNote]
+	}
 	d.running.Ascend(func(delay lockDelay) bool {
 		if grant := delay.end.EndDelay; grant != nil {
 			note = append(note, &pb.Bequest_Delay{Grant: grant.Number, Left: int64(delay.until.Sub(now))})
@@ -101,6 +114,9 @@ func (d *lockDelays) queueEnded(now clock.Instant, queue *stepQueue) {
 			return
 		}
 		d.running.DeleteMin()
+		if grant := first.end.EndDelay; grant != nil {
+			d.over[grant.Number] = true
+		}
 		queue.push(first.owner, &change{command: first.end})
 	}
 }

@@ -100,7 +100,9 @@ func (r *Relay) resend() {
 	for _, id := range slices.Sorted(maps.Keys(r.clients)) {
 		c := r.clients[id]
 		c.keepAliveQueued = false
-		r.queueKeepAlive(c)
+		if r.bySession[c.token] == c { // no renewal ever reaches a connection that its session has left
+			r.queueKeepAlive(c)
+		}
 		r.queueArrival(c)
 		r.requeue(c)
 	}
