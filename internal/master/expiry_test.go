@@ -67,10 +67,6 @@ func (c *cell) runLeases(verb string, args []string) bool {
 		c.settle()
 		c.relay.Identify(0)
 		c.runLeases("new-link", nil)
-	case "old-handover": // the master is of a release whose note has only its first field
-		bequest := &pb.Bequest{Grace: c.master.Bequest(c.now).Grace}
-		c.depose()
-		c.elect(bequest)
 	case "lag":
 		c.master.Lagged(c.now, c.duration(args[0]))
 	case "lease": // that the clients which are opened next ask for

@@ -51,7 +51,7 @@ func (m *Master) Bequest(now clock.Instant) *pb.Bequest {
 		}
 	}
 	// The start varies, so that the same sessions cannot always take up the room.
-	start := int(now) % max(len(slots), 1)
+	start := int(now % clock.Instant(max(len(slots), 1)))
 	scan(start, len(slots))
 	scan(0, start)
 	note := n.finish()
@@ -126,7 +126,6 @@ func (n *noteWriter) finish() *pb.Bequest {
 	}
 	note.Failover = &pb.Bequest_Failover{LastSession: e.failoverID, Grace: n.left(e.failoverGrace)}
 	note.UnlistedGrace, note.Amnesty = max(n.left(n.unlistedGrace), 0), max(n.left(e.amnesty), 0)
-	note.Grace = max(n.left(e.failoverGrace.Add(clock.PlusDrift(e.inheritedLease))), note.UnlistedGrace, 1)
 	return note
 }
 
@@ -136,11 +135,7 @@ func (n *noteWriter) left(until clock.Instant) int64 { return int64(until.Sub(n.
 func (ls *leases) inherit(now clock.Instant, note *pb.Bequest, st *state.State) {
 	e := &ls.expiry
 	at := func(left int64) clock.Instant { return now.Add(time.Duration(left)) }
-	if f := note.Failover; f != nil {
-		e.failoverID, e.failoverGrace = f.LastSession, at(f.Grace)
-	} else { // the note is from an earlier release
-		e.failoverGrace = at(note.Grace).Add(-clock.PlusDrift(e.inheritedLease))
-	}
+	e.failoverID, e.failoverGrace = note.Failover.LastSession, at(note.Failover.Grace)
 	e.unlistedGrace, e.amnesty = at(note.UnlistedGrace), at(note.Amnesty)
 	for _, p := range note.Proxies {
 		c := &contact{proxy: proxyKey{id: p.Id}, heardAt: at(p.Heard), leasesUntil: at(p.Leases)}

@@ -48,7 +48,7 @@ func (r *rhythm) isSteady(now clock.Instant) bool {
 // bequest returns what the last master left us, or nil if it did not hand over in good order.
 func (n *Node) bequest(now clock.Instant, note []byte) *pb.Bequest {
 	b := &pb.Bequest{}
-	if len(note) == 0 || b.UnmarshalVT(note) != nil || !n.rhythm.isSteady(now) {
+	if b.UnmarshalVT(note) != nil || b.Failover == nil || !n.rhythm.isSteady(now) {
 		return nil
 	}
 	return b

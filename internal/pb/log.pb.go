@@ -279,7 +279,7 @@ func (x *Audit) GetSessions() []uint64 {
 // are negative if they had passed. A successor may ignore any field but the first.
 type Bequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grace         int64                  `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // for a successor of an earlier release, which expires no session until then
+	Grace         int64                  `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // only in the notes that earlier releases put in the log, which this one does not read
 	Failover      *Bequest_Failover      `protobuf:"bytes,2,opt,name=failover,proto3" json:"failover,omitempty"`
 	Proxies       []*Bequest_Proxy       `protobuf:"bytes,3,rep,name=proxies,proto3" json:"proxies,omitempty"`
 	Sessions      []*Bequest_Session     `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
