@@ -61,6 +61,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [torture-operator](runs/torture-operator.md) | the same operator on real processes: its runs, what it found, and the mutants that it misses |
 | [review-identity-2](runs/review-identity-2.md) | a second attack on identity, the master lease, full logs and audits |
 | [review-fault-tests](runs/review-fault-tests.md) | an independent check that the changed fault tests are as strict as before, and why 160 violations disappeared |
+| [review-session-leases](runs/review-session-leases.md) | an independent attack on grace periods, handovers and chosen leases, and five seeds of the simulator explained |
 | [review-failover-tests](runs/review-failover-tests.md) | the same check for the tests that the short lease changed, and two oracles that had become weaker |
 | [simulator-liveness](runs/simulator-liveness.md) | the simulator's check of P10 while a fault lasts: how the old behaviour fails it, and the longest waits now |
 | [outside-check-safety](runs/outside-check-safety.md) | an outside check of the promises, with upgrades, bad disks and stray replicas combined under load |
