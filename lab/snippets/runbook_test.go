@@ -23,7 +23,7 @@ var scenes = map[string]struct{ before, after string }{
 		bastion --certs certs/scheduler lock /scheduler/leader -- sh -c 'echo $BASTION_SEQUENCER >new; mv new sequencer; exec sleep 600' >&- 2>&- &
 		holder=$!
 		until [[ -e sequencer ]]; do kill -0 $holder; sleep 0.1; done`},
-	"Add a proxy":       {after: `bastion get /scheduler/greeting --pin --cell ${IP[p1]}:7400`},
+	"Add a proxy":       {after: `bastion get /scheduler/greeting --certs certs/scheduler --pin --cell ${IP[p1]}:7400`},
 	"Upgrade":           {`cat machines/*/*.pid >pids`, `[[ -z $(cat machines/*/*.pid | grep -xFf pids) ]];` + holderIsWell},
 	"Finish an upgrade": {after: `bastion status | grep "^cell version";` + holderIsWell},
 	"Replace a disk":    {after: `bastion handover r2;` + holderIsWell},
@@ -40,6 +40,9 @@ var scenes = map[string]struct{ before, after string }{
 	"Lost quorum": {`
 		bastion put /after-the-backup x; kill $holder; wait $holder || true
 		for r in $REPLICAS; do on $r 'kill -9 $(<bastion-replica.pid); systemctl stop bastion-replica'; done
+		for r in r1 r2 r3 r4; do on $r 'systemctl start bastion-replica'; done
+		bastion get /after-the-backup --timeout 1m # only processes were restarted, which needs no help
+		for r in r1 r2 r3 r4; do on $r lose_power; done
 		for r in r1 r2 r3 r4; do on $r 'systemctl start bastion-replica'; done
 		if bastion get /after-the-backup --timeout 3s; then false; fi`,
 		`bastion get /after-the-backup`},

@@ -6,6 +6,7 @@ moved() { sed -E "s#(^|[ =>])/(etc|var|usr/local)/#\1$ROOT/\2/#g"; }
 ssh() (
 	export ROOT=$MACHINES/${1#root@}
 	unset "${!BASTION_@}"
+	export BASTION_WITNESS_DIR=$MEMORY/${1#root@}
 	mkdir -p "$ROOT"/{etc/systemd/system,usr/local/bin}
 	cd "$ROOT"
 	bash -c "$(moved <<<"$2")" || return
@@ -32,10 +33,18 @@ systemctl() {
 	esac
 }
 
+# lose_power ends a machine's replica, and empties its memory. Only its disk is left.
+lose_power() {
+	kill -9 "$(<bastion-replica.pid)"
+	systemctl stop bastion-replica
+	rm -rf "$BASTION_WITNESS_DIR"
+}
+
 runuser() { "${@:4}"; }
 useradd() { :; }
 chown() { :; }
 
 export MACHINES=$PWD/machines
-export -f moved running systemctl runuser useradd chown
-trap 'set +ex; tail -n 30 $MACHINES/*/log; kill -9 $(jobs -p) $(cat $MACHINES/*/*.pid)' EXIT
+MEMORY=$(mktemp -d /dev/shm/bastion-runbook.XXXXXX) # in place of each machine's /run
+export -f moved running systemctl lose_power runuser useradd chown
+trap 'set +ex; tail -n 30 $MACHINES/*/log; kill -9 $(jobs -p) $(cat $MACHINES/*/*.pid); rm -rf $MEMORY' EXIT
