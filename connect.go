@@ -82,7 +82,7 @@ func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
 	defer cancel()
 	l, err := k.callerFor(addr).call(ctx, addr, secret)
 	if ctx.Err() != nil { // it may be we who are slow, and hurrying on would not help
-		k.timeout = min(k.timeout*3/2, maxDialTimeout)
+		k.timedOut(addr)
 	}
 	if err == nil || l.welcome.GetError().GetCode() == pb.Code_OVERLOADED {
 		k.learn(l)
@@ -93,6 +93,17 @@ func (k *connector) connect(ctx context.Context, secret uint64) (line, error) {
 	}
 	k.book.tried(addr)
 	return l, err
+}
+
+// timedOut gives the next attempt longer. A firewall may drop all that is sent to learned
+// addresses, and a round of those would outlast the session. So once attempts
+// have grown long, the given addresses are tried again after each learned one.
+func (k *connector) timedOut(addr string) {
+	if k.timeout > 2*dialTimeout && !slices.Contains(k.book.given, addr) {
+		learned := slices.DeleteFunc(k.untried, func(a string) bool { return slices.Contains(k.book.given, a) })
+		k.untried = slices.Concat(k.book.given, learned)
+	}
+	k.timeout = min(k.timeout*3/2, maxDialTimeout)
 }
 
 // callerFor returns how to call addr. Until there is a session, a given address may lead to any

@@ -3,7 +3,10 @@
 package promises
 
 import (
+	"context"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +47,35 @@ func TestHolderBehindAProxyThatIsCutOffKeepsItsLock(t *testing.T) {
 			got(rival.TryAcquire(ctx, "/l")).fails(t, bastion.ErrBusy)
 		})
 	}
+}
+
+// The holder goes from proxy to proxy, and tries the replicas, but a firewall drops what it sends to those (P6).
+func TestHolderThatCanReachOnlyProxiesKeepsItsLockWhileAllAreCutOff(t *testing.T) {
+	s := cuttable
+	s.size = 3
+	ctx, c := parallel(t), startCell(t, s)
+	first, second := c.addProxy(), c.addProxy()
+	var triedAReplica atomic.Bool
+	firewall := bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != first.addr && addr != second.addr {
+			triedAReplica.Store(true)
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	})
+	holder := c.dialAt(addrs(first, second), roaming, firewall, bastion.WithLease(3*time.Second))
+	rival := c.dialAt(c.master().addr, pinned)
+	lock := got(holder.Acquire(ctx, "/l", bastion.CreateIfAbsent())).ok(t)
+
+	c.net.isolate(first)
+	c.net.isolate(second)
+	eventually(t, "a grace period is keeping the lock", func() bool { return keepsALock(status(c.master())) })
+	eventually(t, "the holder is in jeopardy, and has tried a replica", func() bool { return lock.Err() != nil && triedAReplica.Load() })
+	got(rival.TryAcquire(ctx, "/l")).fails(t, bastion.ErrBusy)
+
+	c.net.heal()
+	eventually(t, "the holder is safe again", func() bool { return lock.Err() == nil })
+	got(rival.TryAcquire(ctx, "/l")).fails(t, bastion.ErrBusy)
 }
 
 func keepsALock(s bastion.Status) bool {

@@ -1,0 +1,48 @@
+package bastion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A firewall drops what the client sends to any address but its proxy's. That proxy
+// is down, and when it comes back the client has only a grace period in which to find out.
+func TestAddressesThatLeadNowhereDoNotKeepAClientFromItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const given = "proxy:1"
+		began := time.Now()
+		last, longest, tried := began, time.Duration(0), map[string]bool{}
+		k, err := newConnector(given, options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			tried[addr] = true
+			if addr == given {
+				last = time.Now()
+				return nil, errors.New("refused")
+			}
+			<-ctx.Done()
+			longest = max(longest, time.Since(last))
+			return nil, ctx.Err()
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		welcome := &pb.Welcome{Proxies: []string{"hidden:1", "hidden:2"}}
+		for i := range 5 {
+			welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: fmt.Sprint("replica:", i)})
+		}
+		k.learn(line{welcome: welcome, addr: given})
+
+		for time.Since(began) < 2*time.Minute {
+			_, _ = k.connect(t.Context(), 1) // every attempt fails
+		}
+		if longest > maxDialTimeout+maxPause || len(tried) != 8 {
+			t.Errorf("it neglected its own address for %v, and tried %v", longest, tried)
+		}
+	})
+}
