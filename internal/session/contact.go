@@ -54,8 +54,9 @@ type contact struct {
 	roundTrip time.Duration // of the latest renewal, up to maxLag
 	lease     time.Duration // that it granted; zero until the session is open
 
-	search    Search // for TakeSearch
-	searching bool   // one was asked for, and has not been stopped
+	search     Search        // for TakeSearch
+	searching  Search        // the one that was last asked for, unless it has been stopped
+	searchedAt clock.Instant // when that was
 
 	// Each is zero when nothing of the kind is awaited.
 	quietUntil  clock.Instant // we ping unless we hear something by then
@@ -71,6 +72,9 @@ type contact struct {
 // hello with its Secret.
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
+	if s.contact.searching != NoSearch {
+		s.contact.leave() // a move that a search has made counts like any other
+	}
 	old := s.contact
 	s.contact = contact{up: true, vigilant: s.cfg.Vigilant, moves: old.moves, lag: old.lag, lease: old.lease, patience: s.jitter(renewWithin)}
 	if s.now < old.lastChance {
@@ -226,7 +230,10 @@ func (c *contact) leaveAt() clock.Instant {
 
 func (c *contact) ticked(late time.Duration) { c.lag = min(max(c.lag, late), maxLag) }
 
-func (c *contact) leave() { c.up, c.moves = false, min(c.moves+1, maxDoublings) }
+func (c *contact) leave() {
+	c.up, c.searching = false, NoSearch
+	c.moves = min(c.moves+1, maxDoublings)
+}
 
 // after returns t plus d, or Never if t is not set.
 func after(t clock.Instant, d time.Duration) clock.Instant {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -331,5 +332,44 @@ func TestOnlyALatePongIsASignThatTheProxyIsBusy(t *testing.T) {
 	}
 	if len(routine) != 2 || !routine[0] || routine[1] {
 		t.Errorf("whether its pings were routine: %v", routine)
+	}
+}
+
+// Each new call brings on a ping. If each pong began the search again, none would
+// finish that took 100 ms, and in an outage a fleet would dial as often as it calls.
+func TestPongsDoNotKeepRestartingASearch(t *testing.T) {
+	const long = 5 * time.Second
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	searches := 0
+	for end := now.Add(long); now < end; now = now.Add(hurriedPing) {
+		s.Receive(now, &pb.ServerFrame{Pong: true, CutOff: true})
+		if s.TakeSearch() == SearchMaster {
+			searches++
+		}
+	}
+	if searches != int(long/searchAgain) {
+		t.Errorf("it began %d searches in %v", searches, long)
+	}
+}
+
+// Proxies that are behind with their clients' frames may still greet newcomers at once.
+func TestAClientSearchesLessSoonWhileMovingDoesNotHelp(t *testing.T) {
+	const ms = time.Millisecond
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	s.Read(now, "/f", false, func(*Answer, error) {})
+	var stays []time.Duration
+	for range 4 {
+		came := now
+		for s.TakeSearch() != SearchAnyServer {
+			s.Flush(func(*pb.ClientFrame, bool) {})
+			now = s.Deadline()
+			s.Tick(now)
+		}
+		stays = append(stays, now.Sub(came))
+		s.Disconnected()
+		s.Connected(now)
+	}
+	if want := []time.Duration{300 * ms, 500 * ms, 900 * ms, 900 * ms}; !slices.Equal(stays, want) {
+		t.Errorf("it stayed for %v, want %v", stays, want)
 	}
 }

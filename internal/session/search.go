@@ -14,6 +14,7 @@ import (
 const (
 	hurriedPing = 100 * time.Millisecond
 	searchAfter = 200 * time.Millisecond // from the ping
+	searchAgain = time.Second            // while the proxy goes on saying that it is cut off
 	shortLease  = 6 * time.Second        // a shorter one has no room for the usual waits
 )
 
@@ -45,7 +46,7 @@ func (c *contact) hasShortLease() bool { return c.lease != 0 && c.lease < shortL
 // searchAt returns when a search is due, or Never.
 func (s *Session) searchAt() clock.Instant {
 	c := &s.contact
-	if c.searching || s.secret == 0 || !s.hurried() {
+	if c.searching != NoSearch || s.secret == 0 || !s.hurried() {
 		return clock.Never
 	}
 	// A deadline in the past would be taken for a late timer.
@@ -59,7 +60,7 @@ func (s *Session) searchIfDue() {
 	case s.unread():
 		c.pinged(s.now) // the pong may be among those bytes
 	default:
-		c.search, c.searching = SearchAnyServer, true
+		c.beginSearch(s.now, SearchAnyServer)
 		s.frame().Ping = true // the first was early, and so routine; this one tells a proxy that it is busy
 	}
 }
@@ -68,12 +69,18 @@ func (s *Session) searchIfDue() {
 func (s *Session) reviseSearch(f *pb.ServerFrame) {
 	c := &s.contact
 	switch {
+	case f.CutOff && f.Outage && s.secret != 0:
+		c.beginSearch(s.now, SearchReplicas)
 	case f.CutOff && s.secret != 0:
-		c.search, c.searching = SearchMaster, true
-		if f.Outage {
-			c.search = SearchReplicas
-		}
-	case c.searching:
-		c.search, c.searching = StopSearch, false
+		c.beginSearch(s.now, SearchMaster)
+	case c.searching != NoSearch:
+		c.search, c.searching = StopSearch, NoSearch
+	}
+}
+
+// beginSearch does nothing if such a search began lately, and so may still be dialling.
+func (c *contact) beginSearch(now clock.Instant, search Search) {
+	if search != c.searching || now.Sub(c.searchedAt) >= searchAgain {
+		c.search, c.searching, c.searchedAt = search, search, now
 	}
 }
