@@ -18,21 +18,34 @@ const (
 	busyPart    = 100
 	busyAtLeast = 16
 	busyFor     = 2 * time.Second
+
+	// A relay that takes no step for this long was frozen. It then takes as long again to read what has piled up.
+	frozenAfter = 200 * time.Millisecond
 )
 
 type pings struct {
 	until     clock.Instant // the period ends
 	clients   int           // that have pinged in it
 	busyUntil clock.Instant
+	countFrom clock.Instant // earlier ones may have piled up while the process was frozen
 }
 
-// countPing ignores those that the lack of a master explains.
+// advance begins a step at now.
+func (r *Relay) advance(now clock.Instant) {
+	if now.Sub(r.now) >= frozenAfter {
+		r.pings.countFrom = now.Add(frozenAfter)
+	}
+	r.now = now
+}
+
+// countPing ignores those that the lack of a master explains, or a freeze.
+// A process that has frozen may soon hang, and its clients must not then be patient.
 func (r *Relay) countPing(c *client) {
 	p := &r.pings
 	if r.now >= p.until {
 		p.until, p.clients = r.now.Add(pingPeriod), 0
 	}
-	if r.master == "" || c.pingedIn == p.until {
+	if r.master == "" || r.now < p.countFrom || c.pingedIn == p.until {
 		return
 	}
 	c.pingedIn = p.until

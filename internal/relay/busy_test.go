@@ -2,7 +2,9 @@ package relay
 
 import (
 	"testing"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -29,5 +31,27 @@ func TestProxyIsBusyWhileManyClientsPingIt(t *testing.T) {
 		if w.FromClient(w.now.Add(busyFor), 0, &pb.ClientFrame{Ping: true}); w.last.Busy {
 			t.Errorf("%s: it stays busy", name)
 		}
+	}
+}
+
+// A process that has frozen once is apt to freeze again, and its clients must then be quick to leave.
+func TestPingsThatPiledUpWhileTheProxyWasFrozenDoNotMakeItBusy(t *testing.T) {
+	w := newWires(100)
+	w.announce("r1", 1)
+	pingAll := func(now clock.Instant) {
+		for i := range busyAtLeast {
+			w.FromClient(now, ClientID(i), &pb.ClientFrame{Ping: true})
+		}
+	}
+	pingAll(w.now.Add(500 * time.Millisecond))
+	if w.last.Busy {
+		t.Error("it is busy as soon as it wakes")
+	}
+	for range 50 {
+		w.Tick(w.now.Add(10 * time.Millisecond))
+	}
+	pingAll(w.now)
+	if !w.last.Busy {
+		t.Error("later pings do not count")
 	}
 }

@@ -50,7 +50,7 @@ func (r *Relay) Disconnect(id ClientID) {
 
 // FromClient takes a frame from a client.
 func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
-	r.now = now
+	r.advance(now)
 	c := r.clients[id]
 	if f.Ping && !f.Routine {
 		r.countPing(c)

@@ -141,7 +141,7 @@ func (r *Relay) deal(replies *pb.Replies) {
 
 // Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
 func (r *Relay) Tick(now clock.Instant) {
-	r.now = now
+	r.advance(now)
 	r.flushKeepAlives()
 	r.flushArrivals()
 	r.pending.large.release(now, r.pending.callers.Several(now), r.queueCall)
