@@ -4,8 +4,12 @@ package node
 // reach the log, from which later members and all proxies learn them. But one replica's list proves
 // nothing: it may be out of date, or belong to a copy of a member that runs elsewhere (P13). So the
 // master logs a member's new address once the lists of a majority of the voters have it, and the member's own does.
+//
+// A replica goes by its own list only while the log has its address wrong (see Replicas). So a
+// move is logged whole or not at all: those that it moves must find every other member in the log.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,7 +50,7 @@ func (l *addressLists) says(now clock.Instant, who, of string) string {
 	return ""
 }
 
-// agreed returns the members' new addresses, by name.
+// agreed returns the members' new addresses, by name, or none if the move is not yet whole.
 func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map[string]string {
 	moved := map[string]string{}
 	for _, m := range members {
@@ -62,6 +66,14 @@ func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map
 		}
 		if addr != "" && addr != m.Addr && margin > 0 {
 			moved[m.Name] = addr
+		}
+	}
+	for mover := range moved {
+		for _, m := range members {
+			listed := l.says(now, mover, m.Name)
+			if listed != "" && listed != cmp.Or(moved[m.Name], m.Addr) {
+				return nil
+			}
 		}
 	}
 	return moved

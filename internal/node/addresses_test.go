@@ -36,3 +36,22 @@ func TestANewAddressTakesAMajorityAndTheMemberItself(t *testing.T) {
 		}
 	}
 }
+
+// A member whose own address is in the log no longer goes by its list, and so would lose its way to the latecomer.
+func TestAMoveIsLoggedWholeOrNotAtAll(t *testing.T) {
+	members := []consensus.Member{{Name: "a", Addr: "a1"}, {Name: "b", Addr: "b1"}, {Name: "c", Addr: "c1"}}
+	list := []*pb.Address{{Name: "a", Addr: "a2"}, {Name: "b", Addr: "b2"}, {Name: "c", Addr: "c2"}}
+	var lists addressLists
+	lists.hear(0, "a", list)
+	lists.hear(0, "b", list)
+	if got := lists.agreed(1, members); len(got) > 0 {
+		t.Errorf("before c has been heard, it moves %v", got)
+	}
+	if got := lists.agreed(1, members[:2]); len(got) != 2 {
+		t.Errorf("once c has been removed, it moves %v", got)
+	}
+	lists.hear(0, "c", list)
+	if got := lists.agreed(1, members); len(got) != 3 {
+		t.Errorf("once c has been heard, it moves %v", got)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -58,6 +60,56 @@ func TestAProxyReachesTheMasterThroughAFollower(t *testing.T) {
 			w.goesOn(t)
 		})
 	}
+}
+
+// The proxy is driven to and fro between its direct link and tunnels. What was held up
+// on a link that it gave up arrives at the next change, long after it was sent again.
+func TestLoadThroughChangesOfLink(t *testing.T) {
+	parallel(t)
+	s := cuttable
+	s.size = 3
+	c := startCell(t, s)
+	p := c.addProxy()
+	l := startLoad(c)
+	for round := range 2 {
+		master := c.master()
+		for _, cut := range [][]*process{{master}, c.except(master)} {
+			for _, r := range cut {
+				if round%2 == 0 {
+					c.net.block(p.host, r.host)
+				} else {
+					c.net.block(r.host, p.host)
+				}
+			}
+			l.advance()
+			c.net.heal()
+		}
+	}
+	l.finish()
+}
+
+// The follower has not heard of the revocation, and would go on carrying the tunnel.
+func TestARevokedProxyLosesItsTunnel(t *testing.T) {
+	s := cuttable
+	s.size, s.tls = 3, true
+	_, c := parallel(t), startCell(t, s)
+	master, p := c.master(), c.addProxy()
+	c.net.block(p.host, master.host)
+	c.net.block(master.host, p.host)
+	eventually(t, "the proxy is in a tunnel, unless the master has changed", func() bool {
+		s := status(master)
+		return s.Master != master.name && s.Master != "" || len(s.Proxies) == 1 && s.Proxies[0].Via != ""
+	})
+
+	// The list is made in a copy of the authority, and given only to the master.
+	elsewhere := t.TempDir()
+	must(t, os.CopyFS(elsewhere, os.DirFS(c.certs())))
+	command(t, "certs", "revoke", p.name, "--dir", elsewhere).exits(t, 0)
+	must(t, os.Rename(filepath.Join(elsewhere, master.name, "revoked"), c.certs(master.name, "revoked")))
+	eventually(t, "the master has closed the proxy's link", func() bool {
+		s := status(master)
+		return s.Master != master.name && s.Master != "" || s.Master != "" && !tunnelled(s)
+	})
 }
 
 func tunnelled(s bastion.Status) bool {
@@ -117,19 +169,37 @@ func TestClientsLeaveAProxyThatIsCutOff(t *testing.T) {
 	got(client.Write(ctx, "/f", nil)).ok(t) // at the replica
 }
 
-// The new member and the proxy learn the others' addresses from the log.
-func TestAMovedCellTakesANewMember(t *testing.T) {
-	s := roomy
-	s.size = 3
-	ctx, c := parallel(t), startCell(t, s)
+// move stops the cell, and gives some of its replicas new addresses.
+func (c *cell) move(movers ...*process) {
 	kill(c.replicas...)
-	for _, r := range c.replicas[1:] { // the first stays where it is
+	for _, r := range movers {
 		to := c.newProcess("unused")
 		r.host, r.addr, r.http = to.host, to.addr, to.http
 	}
 	for _, r := range c.replicas {
 		c.configure(r)
 	}
+}
+
+// Only the replica that was there all along can be elected, so it must know where the latecomers are.
+func TestAMovedCellFindsTheReplicasThatStartLate(t *testing.T) {
+	ctx, c := parallel(t), startCell(t, roomy)
+	c.move(c.replicas...)
+	early, late := c.replicas[:3], c.replicas[3:]
+	start(early...)
+	got(c.dialAt(addrs(early...)).Write(ctx, "/f", []byte("early"))).ok(t)
+	time.Sleep(time.Second) // in which the master could log the new addresses that it is sure of
+	kill(early[:2]...)
+	start(late...)
+	equal(t, "the file", read(ctx, c.dialAt(addrs(late...)).Read, "/f").ok(t).Data, "early")
+}
+
+// The new member and the proxy learn the others' addresses from the log.
+func TestAMovedCellTakesANewMember(t *testing.T) {
+	s := roomy
+	s.size = 3
+	ctx, c := parallel(t), startCell(t, s)
+	c.move(c.replicas[1:]...) // the first stays where it is
 	start(c.replicas...)
 	c.settle()
 	p, added := c.addProxy(), c.newProcess("r")
