@@ -40,7 +40,7 @@ type follower struct {
 	match uint64        // the last entry that this run has acknowledged
 	catchUp
 
-	complains, backlogged, wasSick bool // as of its last reply to a heartbeat
+	complains, backlogged, wasSick, idle bool // as of its last reply to a heartbeat
 }
 
 func (f *follower) peer() peer { return peer{f.name, f.id, f.run} }
@@ -107,7 +107,7 @@ func (n *Node) lead(now clock.Instant, elapsed time.Duration) {
 	n.requestSnapshots(now)
 	n.promoteLearner(now)
 	n.watchDisk(now, elapsed)
-	n.watchCommits(elapsed)
+	n.watchCommits(now, elapsed)
 	switch {
 	case n.overdue(now, n.supportedUntil(now)):
 		n.leaveOffice(now, nil, departure{reason: "too few proven replicas answered it", sick: true})
@@ -153,7 +153,7 @@ func (n *Node) hearFollower(now clock.Instant, msg *pb.PeerMessage) {
 		f.claim, f.echo = claimOf(msg), msg.Round
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
-		f.complains, f.backlogged, f.wasSick = msg.Complaint, msg.Backlogged, msg.Sick
+		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
 	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)

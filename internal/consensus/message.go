@@ -89,6 +89,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		msg.Complaint, msg.Backlogged, msg.Sick = n.complains(), n.backlogged(), n.ticked < n.sickUntil
+		msg.Idle = len(n.writes.pending) == 0
 	}
 	return msg
 }

@@ -29,6 +29,14 @@ func TestMasterWhoseEntriesAreLostHandsOver(t *testing.T) {
 	}
 }
 
+// No disk has the entry, as in a stall of them all. But the followers say that they have nothing to sync.
+func TestMasterWithAStuckDiskWhoseEntriesAreLostHandsOver(t *testing.T) {
+	c, master, _ := shippedCell(t)
+	master.syncTime = time.Hour
+	c.loseEntriesOf(master, pb.PeerMessage_APPEND)
+	c.write(c.wantSuccessor(master, 3*time.Second, "not committing"), 3)
+}
+
 func TestMasterThatCannotCommitItsFirstEntryLeaves(t *testing.T) {
 	c, master, rest := shippedCell(t)
 	sick := rest[0]

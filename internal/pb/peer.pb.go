@@ -234,6 +234,8 @@ type PeerMessage struct {
 	// On SUCCEED and RESIGN: the reason is a fault of the sender's, and not an operator's wish.
 	// On HEARTBEAT_REPLY: the sender has lately resigned for such a fault.
 	Sick bool `protobuf:"varint,45,opt,name=sick,proto3" json:"sick,omitempty"`
+	// On HEARTBEAT_REPLY: the sender has synced every entry that has reached it.
+	Idle bool `protobuf:"varint,46,opt,name=idle,proto3" json:"idle,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -485,6 +487,13 @@ func (x *PeerMessage) GetNote() []byte {
 func (x *PeerMessage) GetSick() bool {
 	if x != nil {
 		return x.Sick
+	}
+	return false
+}
+
+func (x *PeerMessage) GetIdle() bool {
+	if x != nil {
+		return x.Idle
 	}
 	return false
 }
@@ -1186,7 +1195,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd1\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe5\n" +
 	"\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
@@ -1227,7 +1236,8 @@ const file_peer_proto_rawDesc = "" +
 	"backlogged\x12\x1a\n" +
 	"\breleased\x18+ \x01(\bR\breleased\x12\x12\n" +
 	"\x04note\x18, \x01(\fR\x04note\x12\x12\n" +
-	"\x04sick\x18- \x01(\bR\x04sick\x12.\n" +
+	"\x04sick\x18- \x01(\bR\x04sick\x12\x12\n" +
+	"\x04idle\x18. \x01(\bR\x04idle\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\x93\x02\n" +
 	"\x04Kind\x12\x0f\n" +

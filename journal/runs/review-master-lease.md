@@ -45,7 +45,8 @@ every proposal to commit within 5 s, with at most five new terms.
 | after | 1,200 | 14 | 0 |
 
 In all 14 the master had two faults at once: trouble on its connections for entries, and a slow disk, a stuck disk or starvation. Eleven took 5 to 10.5 s.
-The three with a stuck disk never recovered, and [failover.md](../../docs/failover.md#what-is-not-noticed) says so.
+The three with a stuck disk never recovered, since no voter had synced the entry. That was mended afterwards: a follower's reply now says if it has nothing
+left to sync, and the time then counts (`TestMasterWithAStuckDiskWhoseEntriesAreLostHandsOver`). The search was not run again.
 
 ## The simulator
 
