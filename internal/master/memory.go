@@ -103,6 +103,7 @@ func (p sessionMemory) refuseChange(used state.Memory, sess *state.Session, c *p
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
 	switch {
 	case p.hasRoom(used, toGrow), c.Close:
+	case frees && c.Release != 0 && int(c.Lane) < sess.Lanes()+state.LanesPerClaim: // it frees more than its lane takes
 	case int(c.Lane) >= max(sess.Lanes(), 1) && (!frees || !p.hasRoom(used, toFree)):
 		return nil, p.errWait
 	case frees:

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"maps"
@@ -59,13 +60,20 @@ const (
 type window struct {
 	limit   int
 	lanes   uint32   // ever used
-	free    []uint32 // of those
+	free    []uint32 // of those, highest first
 	bytes   int
 	waiting list.List // of *Call; any may be cancelled
 }
 
 func (w *window) taken() int { return int(w.lanes) - len(w.free) }
 func (w *window) full() bool { return w.taken() >= w.limit || w.bytes >= windowBytes }
+
+// release frees a lane. The lowest is taken first, since a cell that is short
+// of memory accepts changes only in the lanes that it already remembers.
+func (w *window) release(lane uint32) {
+	at, _ := slices.BinarySearchFunc(w.free, lane, func(a, b uint32) int { return cmp.Compare(b, a) })
+	w.free = slices.Insert(w.free, at, lane)
+}
 
 type calls struct {
 	lastID         uint64
@@ -218,7 +226,7 @@ func (s *Session) finish(c *Call, r *pb.Reply, err error) {
 func (s *Session) freeLane(c *Call) {
 	delete(s.calls.abandoned, c.request.Id)
 	if w := c.window; w != nil {
-		w.free = append(w.free, c.lane)
+		w.release(c.lane)
 		s.admit(w)
 	}
 }

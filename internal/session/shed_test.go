@@ -50,3 +50,20 @@ func TestAfterASheddingOnlyHopelessChangesAreRefusedUnsent(t *testing.T) {
 		}
 	}
 }
+
+// A cell that is short of memory keeps a change in a new lane waiting, and takes those in the old ones.
+func TestChangeTakesTheLowestFreeLane(t *testing.T) {
+	s := open(0)
+	write := func() *session.Call {
+		return s.Change(s.now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(*pb.Reply, error) {})
+	}
+	write()
+	stuck := write()
+	sent, _ := s.sent()
+	s.Receive(s.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: sent[0].Id}}})
+	s.Cancel(stuck, errors.New("timed out"))
+	write()
+	if sent, _ = s.sent(); sent[0].Change.Lane != 0 {
+		t.Errorf("with no other in flight, a change took lane %d", sent[0].Change.Lane)
+	}
+}

@@ -21,6 +21,9 @@ const (
 	topicBytes    = 96 // and its name
 )
 
+// LanesPerClaim is how many lanes weigh no more than one claim.
+const LanesPerClaim = claimBytes / laneBytes
+
 // Memory is the weight of what sessions hold.
 type Memory struct {
 	Cell      int // of all sessions, and of the claims that have outlived theirs
