@@ -713,3 +713,30 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: renewals go to a session's newest connection. So the last KeepAlive of an older one stayed unanswered, and the proxy sent it to each new master.
 - Found by: the same review.
 - Fix: a proxy repeats only the KeepAlive of the connection that would get the answer. Test: the script `handover_dead_holder`.
+## A session that had ended could still pass a check of its sequencer
+
+- Symptom: an expired holder's ephemeral files had gone, yet its sequencer passed a check and guarded a write (P3), until a later step reached its claim.
+- Cause: a large session ends over several entries, and a sequencer was good for as long as its claim existed.
+- Found by: an independent review, by reading; then by the simulator, in 3 seeds of 300, once it had small steps and its model had the rule.
+- Fix: no sequencer stands once its session has begun to end. Test: `TestSequencersAreStaleFromTheFirstStepOfAnEnd`.
+
+## Replicas that were stopped on full disks lost their proofs
+
+- Symptom: three replicas that were waiting for room were stopped with SIGTERM. Two came back with room, and did not serve. Had they been killed, they would have.
+- Cause: the stop ended the wait with the write's error, and any error of the log erased the witness's proof.
+- Found by: an independent review.
+- Fix: a write that only stopped waiting keeps the proof. Test: `TestMajorityThatWasStoppedOnFullDisksServesOnceItHasRoom`.
+
+## A session at its principal's share of memory could neither write nor release
+
+- Symptom: after one change had timed out, every later one did, though it was the only one in flight. And a release could wait for ever, and so could the lock's next holder.
+- Cause: the master keeps a change waiting if its lane is new. The client reused the lane that was freed last, which was that new one. A release was held to the same rule once the share had shrunk, though it frees more than a lane takes.
+- Found by: an independent review, from seeds that did not recover when the simulator was given a very small pool.
+- Fix: the client takes the lowest free lane, and a release may add eight lanes. Tests: `TestChangeTakesTheLowestFreeLane`, `TestReleaseInANewLaneGoesOnFarBeyondTheShare`.
+
+## Two steps of the loop had no bound
+
+- Symptom: the end of a save of 500,000 files held the loop for 223 ms. A replica that was catching up applied all of 2,076 entries at once, and each may be a millisecond of work.
+- Cause: the first dropped every saved file from memory. The second was bounded only in bytes.
+- Found by: their author, by reading; reproduced in an independent review.
+- Fix: 4,096 files, and 32 entries, at a time. Tests: `TestContentsOfALargeSaveSpillInParts`, `TestFollowerThatCatchesUpAppliesFewEntriesAtATime`.

@@ -67,6 +67,4 @@ lists the largest entry fell from 16.9 MB to 133 KB.
 ## What is left
 
 - Finding 32,768 cachers takes ten times as long as usual when each already owes many acknowledgements. Smaller parts would slow the usual case.
-- Every tick still visits every open invalidation, and `State.Saved` every file of the save.
-- A replica that is catching up applies up to 4 MiB of entries at a time, and a step's entry is only a few bytes.
-- The simulator's sessions are too small to end in steps, and its model knows of none. Only directed tests cover a failover between steps.
+- Every tick still visits every open invalidation. [A review](runs/review-steps-and-shares.md) measured that, and closed the other gaps that were listed here.
