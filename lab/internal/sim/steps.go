@@ -46,6 +46,13 @@ func (s settings) maxClaims() int {
 // endClient closes or crashes one, so that its session has to end.
 func (w *world) endClient() { pick(w.dice, w.closeClient, w.crashClient)() }
 
+// interruptEnd may crash the master between two steps of an end, which chance seldom does.
+func (w *world) interruptEnd(master *replica) {
+	if w.now < w.settings.storm && !w.settings.sheltered && w.chance(0.2) {
+		w.after(0, func() { w.restart(master, false) })
+	}
+}
+
 // An ending is how the end of a session began.
 type ending int
 
@@ -78,6 +85,7 @@ func (l *ledger) endStep(r *replica, c *pb.Command, outcome state.Outcome) {
 		m.ending[token] = how
 		l.reach(map[ending]Path{closing: ClosedInSteps, expiring: ExpiredInSteps}[how])
 		l.provoke(r)
+		l.interruptEnd(r)
 		return
 	}
 	if left := m.newestClaim(token); left != nil {
