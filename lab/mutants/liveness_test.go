@@ -28,10 +28,10 @@ var weaknesses = []struct {
 	}},
 	{"a master that hears nobody stays in office", []overlay.Patch{
 		in("consensus/master.go", "case n.overdue(now, n.supportedUntil(now)):", "case false:"),
-		in("consensus/master.go", "\tn.watchCommits(elapsed)\n", ""), // or it would leave for want of commits
+		in("consensus/master.go", "\tn.watchCommits(now, elapsed)\n", ""), // or it would leave for want of commits
 	}},
 	{"a master that cannot commit stays in office", []overlay.Patch{
-		in("consensus/master.go", "\tn.watchCommits(elapsed)\n", ""),
+		in("consensus/master.go", "\tn.watchCommits(now, elapsed)\n", ""),
 	}},
 	{"a proxy does not go through a follower", []overlay.Patch{
 		in("relay/router.go", "\tif !rt.isRacing() {\n", "\tif true {\n"),
