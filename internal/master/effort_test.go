@@ -88,3 +88,46 @@ func BenchmarkAcknowledgeABacklog(b *testing.B) {
 		c.master.Receive(c.now, link, up)
 	}
 }
+
+// askForListings has mallory ask for one listing of 1,024 names in each turn, for 100 ms. It returns how many she got.
+func (c *tenants) askForListings(eachTurn func()) (answered int) {
+	for i := range 1000 {
+		eachTurn()
+		if c.call("m0", &pb.Request{Read: &pb.Read{Name: "/mallory/", After: fmt.Sprint("+", i)}}).GetAnswer() != nil {
+			answered++
+		}
+		c.now = c.now.Add(100 * time.Microsecond)
+	}
+	return answered
+}
+
+func TestDearWorkIsPacedOnlyWhileOthersAreCalling(t *testing.T) {
+	c := newTenants(t, 1)
+	for i := range 1024 {
+		c.call("m0", txnIn(0, writeOp(fmt.Sprint("/mallory/", i), nil)))
+	}
+	c.advance(time.Second)
+	if n := c.askForListings(func() {}); n != 1000 {
+		t.Errorf("alone, a principal had %d listings of 1,000", n)
+	}
+	if n := c.askForListings(func() { c.call("a", &pb.Request{Read: &pb.Read{Name: "/alice"}}) }); n < 40 || n > 70 {
+		t.Errorf("beside another it had %d, which is not a quarter of the time", n)
+	}
+}
+
+func TestProxiesAreToldWhileSeveralPrincipalsAreCalling(t *testing.T) {
+	c := newTenants(t, 1)
+	var shared bool
+	c.overhear = func(d *pb.Downlink) { shared = d.Shared }
+	for i, step := range []struct {
+		after  time.Duration
+		client string
+		want   bool
+	}{{time.Second, "m0", false}, {0, "a", true}, {0, "m0", true}, {time.Second, "m0", false}} {
+		c.advance(step.after)
+		c.call(step.client, &pb.Request{Read: &pb.Read{Name: "/absent"}})
+		if shared != step.want {
+			t.Errorf("at call %d the proxy was told %v", i, shared)
+		}
+	}
+}

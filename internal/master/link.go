@@ -98,17 +98,18 @@ func (m *Master) link(id LinkID) *link {
 func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	more = m.serveCrowds()
 	clear(m.listings)
-	m.effort.Reset()
+	m.effort.endTurn(m.now)
 	m.questions, m.musters.enlisted = 0, 0
 	reads, calls := m.welcome()
+	shared := m.effort.callers.Several(m.now)
 	for _, l := range m.links {
 		l.credit(reads, calls)
 		if l.urgent != nil {
-			l.urgent.Epoch = m.epoch
+			l.urgent.Epoch, l.urgent.Shared = m.epoch, shared
 			send(l.id, l.urgent)
 		}
 		for _, batch := range l.bulk {
-			batch.Epoch = m.epoch
+			batch.Epoch, batch.Shared = m.epoch, shared
 			send(l.id, batch)
 		}
 		l.urgent, l.bulk = nil, nil

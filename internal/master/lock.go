@@ -30,12 +30,12 @@ func (m *Master) inspect(from caller, sess *state.Session, path string) {
 		from.fail(err)
 		return
 	}
-	if m.spent(sess.Principal()) {
+	if !m.effort.allows(m.now, sess.Principal(), 1) {
 		from.fail(errOverloaded)
 		return
 	}
 	info, err := m.state.Inspect(path)
-	m.effort.Force(sess.Principal(), listedEffort*(len(info.GetHolders())+len(info.GetWaiters())))
+	m.effort.charge(m.now, sess.Principal(), listedEffort*(len(info.GetHolders())+len(info.GetWaiters())))
 	from.reply(&pb.Reply{Lock: info, Error: err})
 }
 

@@ -19,7 +19,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/share"
 	"github.com/tallowmere/bastion/internal/state"
 )
 
@@ -34,7 +33,7 @@ type Master struct {
 
 	links     []*link
 	listings  map[answerKey]*pb.Answer // made since the last Flush; they are dear to make
-	effort    *share.Pool              // likewise; see effort.go
+	effort    effort                   // likewise; see effort.go
 	questions int                      // likewise
 	leases    leases
 	contested map[string]*contest // by name
@@ -98,7 +97,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, bequest *
 		shares:    shares{bySession: map[uint64]*sessionShare{}},
 		memory:    newSessionMemory(cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
 		pools:     newPools(),
-		effort:    share.NewPool(maxEffort),
+		effort:    newEffort(),
 		throttle:  throttle{byName: map[string]*tenant{}},
 		awaited:   map[request]caller{},
 		musters:   musters{part: cmp.Or(cfg.MusterPart, defaultMusterPart)},
@@ -173,6 +172,7 @@ func (m *Master) call(l *link, call *pb.Call) {
 		from.fail(state.ErrExpired)
 		return
 	}
+	m.effort.callers.Note(sess.Principal(), m.now.Add(callingFor))
 	if isFirst(r.Read) && m.memory.refuseInterest(m.state, sess, r.Read.Name) == nil && m.awaitInterest(sess, read{Read: r.Read, caller: from, session: token, kept: call.Kept}) {
 		return
 	}

@@ -119,12 +119,12 @@ func (m *Master) answer(sess *state.Session, r read, found state.Lookup, cacheab
 	}
 	a := m.listings[key]
 	if a == nil {
-		if found.IsListing() && m.spent(sess.Principal()) {
+		if found.IsListing() && !m.effort.allows(m.now, sess.Principal(), 1) {
 			r.caller.fail(errOverloaded)
 			return
 		}
 		a = m.state.Read(r.Read)
-		m.effort.Force(sess.Principal(), listedEffort*len(a.Entries))
+		m.effort.charge(m.now, sess.Principal(), listedEffort*len(a.Entries))
 		if a.Cacheable = key.cacheable; len(a.Entries) > 0 {
 			m.listings[key] = a
 		}

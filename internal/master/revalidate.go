@@ -11,11 +11,11 @@ const entryEffort = 4
 // revalidate says which of a session's entries are still good (C8). It never
 // waits and changes nothing: the client reads the others in the ordinary way.
 func (m *Master) revalidate(from caller, sess *state.Session, entries []*pb.Revalidate_Entry) {
-	if m.spent(sess.Principal()) {
+	if !m.effort.allows(m.now, sess.Principal(), 1) {
 		from.fail(errOverloaded)
 		return
 	}
-	m.effort.Force(sess.Principal(), entryEffort*len(entries))
+	m.effort.charge(m.now, sess.Principal(), entryEffort*len(entries))
 	good := make([]bool, len(entries))
 	for i, e := range entries {
 		good[i] = m.stillGood(sess, e)

@@ -237,10 +237,10 @@ func (m *Master) owed(sess *state.Session, st *standing) (owed []*pb.Invalidatio
 		return nil, true
 	}
 	if len(st.debts) > manyOwed {
-		if m.spent(sess.Principal()) {
+		if !m.effort.turn.Fits(sess.Principal(), 1) { // a lease never waits for the pace (L5)
 			return nil, false
 		}
-		m.effort.Force(sess.Principal(), listedEffort*len(st.debts))
+		m.effort.turn.Force(sess.Principal(), listedEffort*len(st.debts))
 	}
 	st.debts = slices.DeleteFunc(st.debts, func(d debt) bool { return !d.due(m.now) })
 	size := 0

@@ -157,6 +157,7 @@ func (p *Proxy) step(f func()) {
 	p.pacer.Release(clock.Now(), &p.out)
 	p.relay.HoldReads(p.pacer.Full())
 	p.relay.Flush()
+	p.poller.SetShared(p.relay.Shared())
 	out := p.out.Take()
 	p.mu.Unlock()
 	out.Flush()

@@ -31,6 +31,7 @@ func (r *Relay) call(c *client, request *pb.Request) {
 	if request.Read != nil && r.now >= c.settledUntil {
 		request.Read.First = false // the master would log it without asking if there is a session
 	}
+	r.pending.callers.Note(c.who.GetName(), r.now.Add(callingFor)) // even if it is refused, or is for status
 	size := request.SizeVT()
 	r.vitals.Requests++
 	r.vitals.RequestBytes += uint64(size)

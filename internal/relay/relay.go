@@ -67,6 +67,9 @@ func (r *Relay) Master() string { return r.master }
 // SetOutage says whether the other proxies that were last asked had no master.
 func (r *Relay) SetOutage(outage bool) { r.outage = outage }
 
+// Shared reports whether several principals have lately made calls, here or through other proxies.
+func (r *Relay) Shared() bool { return r.pending.shared(r.now) }
+
 // HoldReads says whether answers come faster than they can be sent on. If so
 // the reads wait here, where clients take turns, and cost the master nothing.
 func (r *Relay) HoldReads(jammed bool) { r.jammed = jammed }
@@ -99,6 +102,9 @@ func (r *Relay) FromReplica(name string, d *pb.Downlink) {
 	}
 	if name == r.master && d.Epoch == r.epoch {
 		r.pending.credit(r.now, d.Bulk, int(d.Taken))
+		if d.Shared {
+			r.pending.sharedUntil = r.now.Add(callingFor)
+		}
 	}
 }
 
@@ -144,7 +150,7 @@ func (r *Relay) Tick(now clock.Instant) {
 	r.advance(now)
 	r.flushKeepAlives()
 	r.flushArrivals()
-	r.pending.large.release(now, r.pending.callers.Several(now), r.queueCall)
+	r.pending.large.release(now, r.pending.shared(now), r.queueCall)
 	r.answerStatus()
 	r.probe()
 	r.announce()

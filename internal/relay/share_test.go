@@ -79,6 +79,23 @@ func TestLittleOfAFloodIsSentAheadOfAnotherPrincipal(t *testing.T) {
 	}
 }
 
+func TestLittleOfAFloodIsSentAheadOfAPrincipalAtAnotherProxy(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true})
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, nil))
+	}
+	if sent := len(w.callers()); sent > 10 || !w.Shared() {
+		t.Errorf("while others were calling on the master, %d calls were sent at once", sent)
+	}
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: window})
+	w.Tick(clock.Instant(time.Second))
+	if sent := len(w.callers()); sent != window*batchCalls || w.Shared() {
+		t.Errorf("once the principal was alone, %d calls were sent", sent)
+	}
+}
+
 func TestAFullProxyTakesOtherPrincipalsCallsAndReleases(t *testing.T) {
 	const sessions = 3000
 	w := newTenants(sessions)

@@ -26,10 +26,15 @@ func (r *Relay) askStatus(c *client, id uint64) {
 // answerStatus answers the queries that are ready.
 func (r *Relay) answerStatus() {
 	c := &r.cell
+	var answer *pb.Reply // shared by the queries of one probe
+	var probe uint64
 	for len(c.queries) > 0 && (r.now >= c.queries[0].deadline || c.answered(c.queries[0].probe)) {
 		q := c.queries[0]
 		c.queries = c.queries[1:]
-		r.reply(r.clients[q.client.id], q.id, &pb.Reply{Status: r.status(q.probe)})
+		if answer == nil || probe != q.probe {
+			answer, probe = &pb.Reply{Status: r.status(q.probe)}, q.probe
+		}
+		r.reply(r.clients[q.client.id], q.id, answer)
 	}
 }
 

@@ -33,6 +33,12 @@ type pending struct {
 	forgets []*pb.Interest // they go with reads
 
 	prompt, reads batchWindow
+	sharedUntil   clock.Instant // the master has said that several principals are calling
+}
+
+// shared reports whether several principals are calling. Those at other proxies count, since they wait in the same queue at the master.
+func (p *pending) shared(now clock.Instant) bool {
+	return now < p.sharedUntil || p.callers.Several(now)
 }
 
 // Reads wait apart from other calls. A fleet with cold caches has a million
@@ -126,7 +132,7 @@ func (r *Relay) Flush() {
 		r.out.ToReplica(r.master, &pb.Uplink{Epoch: r.epoch, Acks: p.acks})
 		p.acks, p.ackOf = nil, nil
 	}
-	shared := p.callers.Several(r.now)
+	shared := p.shared(r.now)
 	for p.prompt.open(r.now, shared, p.turns[kindPrompt].Principals()) && p.turns[kindPrompt].Len() > 0 {
 		r.sendCalls(&pb.Uplink{Calls: r.takeCalls(nil, kindPrompt, batchCalls)}, &p.prompt)
 	}
@@ -159,7 +165,7 @@ func (r *Relay) takeCalls(calls []*pb.Call, kind, most int) []*pb.Call {
 	if kind == kindPrompt {
 		w = &p.prompt
 	}
-	limit := w.limit(r.now, p.callers.Several(r.now), turns.Principals())
+	limit := w.limit(r.now, p.shared(r.now), turns.Principals())
 	for size := 0; turns.Len() > 0 && len(calls) < most && size < limit; {
 		turns.Pop(func(c *client) (cost int) {
 			k := r.takeCall(c, kind)
@@ -191,7 +197,7 @@ func (r *Relay) takeCall(c *client, kind int) *call {
 		r.reply(c, k.Id, errOverloaded)
 		return nil
 	}
-	if !r.pending.large.admit(r.now, r.pending.callers.Several(r.now), c, k) {
+	if !r.pending.large.admit(r.now, r.pending.shared(r.now), c, k) {
 		return nil
 	}
 	return k

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,16 +20,22 @@ import (
 type Poller struct {
 	settle func()
 	loop   *loop // nil if the system has none
+	shared *atomic.Bool
 }
 
 // NewPoller starts a Poller, which calls settle after each batch of frames.
 func NewPoller(settle func()) (*Poller, error) {
-	l, err := newLoop(settle)
+	shared := new(atomic.Bool)
+	l, err := newLoop(settle, shared)
 	if err != nil {
 		return nil, fmt.Errorf("cannot poll connections: %w", err)
 	}
-	return &Poller{settle, l}, nil
+	return &Poller{settle, l, shared}, nil
 }
+
+// SetShared says whether several principals are calling. If so, the clients of each that
+// have much to say are read for only a part of the time, so that the others find the server free.
+func (p *Poller) SetShared(shared bool) { p.shared.Store(shared) }
 
 // Close stops the Poller, once every connection has ended.
 func (p *Poller) Close() { p.loop.close() }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -24,6 +25,9 @@ const (
 
 	maxReady = 1024 // connections visited in one turn
 	perShare = 128  // of those, by one goroutine
+
+	// restFactor leaves a principal a quarter of one thread, which reads large frames faster than they may go on to the master.
+	restFactor = 3
 )
 
 // A loop is the Poller's goroutine, and its set of sockets.
@@ -37,13 +41,16 @@ type loop struct {
 	// Clients that have much to say are read in this lane. That bounds the memory of
 	// the frames being decoded, and shares the time for it among principals.
 	lane *fair.Lane
+	// While shared is set, each principal is also held to this.
+	duty   *fair.DutyCycle
+	shared *atomic.Bool
 
 	mu    sync.Mutex
 	byFD  map[int32]*polled
 	links []*polled // between servers: these never wait behind a crowd of clients
 }
 
-func newLoop(settle func()) (*loop, error) {
+func newLoop(settle func(), shared *atomic.Bool) (*loop, error) {
 	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -57,6 +64,7 @@ func newLoop(settle func()) (*loop, error) {
 	}
 	l := &loop{set: set, gate: os.NewFile(uintptr(gate), "epoll"), settle: settle, stopped: make(chan struct{}), byFD: map[int32]*polled{}}
 	l.lane = fair.NewLane(max(2, runtime.GOMAXPROCS(0)/2))
+	l.duty, l.shared = fair.NewDutyCycle(restFactor), shared
 	go l.run()
 	return l, nil
 }

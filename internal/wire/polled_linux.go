@@ -149,19 +149,33 @@ func (p *polled) glance(scratch []byte) {
 
 // catchUp reads a socket that was set aside until it is dry, and gives it back.
 func (p *polled) catchUp() {
-	for more := true; more; p.loop.settle() {
-		leave := p.loop.lane.Enter(p.ctx, p.conn.meter.owner)
-		if leave == nil {
+	for more := true; more; {
+		rest := func() {}
+		if p.loop.shared.Load() {
+			rest = p.loop.duty.Enter(p.ctx, p.conn.meter.owner.Group)
+		}
+		if rest == nil {
 			return
 		}
-		scratch := scratches.Get().(*[scratchBytes]byte)
-		p.reading.Lock()
-		more = p.pump(scratch[:], visitBytes, math.MaxInt)
-		p.reading.Unlock()
-		scratches.Put(scratch)
-		leave()
+		more = p.readInLane()
+		p.loop.settle()
+		rest()
 	}
 	p.loop.rewatch(p, unix.EPOLLIN, 0)
+}
+
+// readInLane reports whether the socket may have more.
+func (p *polled) readInLane() bool {
+	leave := p.loop.lane.Enter(p.ctx, p.conn.meter.owner)
+	if leave == nil {
+		return false
+	}
+	defer leave()
+	scratch := scratches.Get().(*[scratchBytes]byte)
+	defer scratches.Put(scratch)
+	p.reading.Lock()
+	defer p.reading.Unlock()
+	return p.pump(scratch[:], visitBytes, math.MaxInt)
 }
 
 // charge accounts for the frames that have yet to be taken. It is used under p.reading.

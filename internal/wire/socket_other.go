@@ -4,6 +4,7 @@ package wire
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,7 +24,7 @@ func (*socket) underway(bool) bool { return false }
 func (*socket) unread() bool       { return false }
 func (*socket) drain() error       { return nil }
 
-func newLoop(func()) (*loop, error) { return nil, nil }
-func (*loop) close()                {}
+func newLoop(func(), *atomic.Bool) (*loop, error) { return nil, nil }
+func (*loop) close()                              {}
 
 func (*loop) adopt(*Conn, time.Duration, func([]byte) error, func(error)) {}
