@@ -18,7 +18,11 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/fair"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/trust"
@@ -46,7 +50,7 @@ func Serve(srv *http.Server, l net.Listener, gate *wire.Gate) error {
 		return context.WithValue(ctx, connKey{}, nc)
 	}
 	srv.Handler = handler{srv.Handler}
-	return srv.Serve(listener{l, gate, cmp.Or(srv.ErrorLog, log.Default())})
+	return srv.Serve(listener{l, gate, newStreamPace(runtime.GOMAXPROCS(0)), cmp.Or(srv.ErrorLog, log.Default())})
 }
 
 type connKey struct{}
@@ -56,6 +60,7 @@ var errNoPreface = errors.New("the caller chose HTTP/2 in its TLS handshake, and
 type listener struct {
 	net.Listener
 	gate *wire.Gate
+	pace *streamPace
 	log  *log.Logger
 }
 
@@ -65,7 +70,7 @@ func (l listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &conn{Conn: nc, raw: fair.ConnOf(nc), log: l.log}
+		c := &conn{Conn: nc, raw: fair.ConnOf(nc), pace: l.pace, log: l.log}
 		if c.admit(l.gate) {
 			return c, nil
 		}
@@ -80,8 +85,11 @@ type conn struct {
 	log      *log.Logger
 	tls      *tls.ConnectionState // nil in the clear
 	stranger bool                 // it has shown no certificate
+	owner    fair.Owner
 	memory   *fair.Claim
+	pace     *streamPace
 	streams  streamCounter
+	open     atomic.Int32 // streams that no handler has finished
 }
 
 // admit reports whether there is room for the connection.
@@ -92,7 +100,8 @@ func (c *conn) admit(gate *wire.Gate) bool {
 		c.stranger = len(c.tls.VerifiedChains) == 0
 	}
 	if c.stranger {
-		c.memory = gate.Strangers.Memory.Take(fair.Address(c.RemoteAddr().String()), connBytes, c.drop)
+		c.owner = fair.Address(c.RemoteAddr().String())
+		c.memory = gate.Strangers.Memory.Take(c.owner, connBytes, c.drop)
 	} else {
 		if c.tls != nil {
 			hello.Principal = trust.PeerOf(c.Conn)
@@ -100,21 +109,41 @@ func (c *conn) admit(gate *wire.Gate) bool {
 		if gate.Admit(c.Conn, hello) != nil {
 			return false
 		}
-		c.memory = gate.Clients.Memory.Take(wire.OwnerOf(c.Conn, hello), connBytes, c.drop)
+		c.owner = wire.OwnerOf(c.Conn, hello)
+		c.memory = gate.Clients.Memory.Take(c.owner, connBytes, c.drop)
 	}
 	context.AfterFunc(c.raw.Context(), c.memory.Release)
 	return c.memory != nil
 }
 
 // drop closes the connection without the farewell of TLS, which could block.
-func (c *conn) drop() { _ = c.raw.Close() }
+func (c *conn) drop() {
+	c.noteEnd()
+	_ = c.raw.Close()
+}
+
+func (c *conn) noteEnd() { c.pace.ended(time.Now(), c.owner, int(c.open.Load())) }
+
+// awaitPace reports false if the connection is closed first.
+func (c *conn) awaitPace(streams int) bool {
+	delay := c.pace.delay(time.Now(), c.owner, streams)
+	return delay <= 0 || clock.Sleep(c.raw.Context(), delay)
+}
 
 func (c *conn) Read(p []byte) (int, error) {
 	if !c.stranger {
 		c.raw.Allow(wire.MaxSwallowed)
 	}
 	n, err := c.Conn.Read(p)
-	c.memory.Add(requestBytes * c.streams.feed(p[:n]))
+	if err != nil {
+		c.noteEnd()
+	}
+	opened := c.streams.feed(p[:n])
+	if opened > 0 && !c.awaitPace(opened) {
+		return 0, net.ErrClosed
+	}
+	c.open.Add(int32(opened))
+	c.memory.Add(requestBytes * opened)
 	if c.streams.http1 && c.tls != nil && c.tls.NegotiatedProtocol == "h2" {
 		c.log.Printf("%v: %v", c.RemoteAddr(), errNoPreface)
 		c.drop()

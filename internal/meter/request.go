@@ -28,7 +28,9 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	stream := r.ProtoMajor == 2 && !c.streams.http1 // and so it was charged by Read
 	if !stream {
 		c.memory.Add(requestBytes)
+		c.open.Add(1)
 	}
+	defer c.open.Add(-1)
 	defer c.memory.Add(-requestBytes)
 	body := &Body{ReadCloser: r.Body, memory: c.memory, maxParts: CallParts}
 	defer body.end()
