@@ -740,3 +740,9 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: the first dropped every saved file from memory. The second was bounded only in bytes.
 - Found by: their author, by reading; reproduced in an independent review.
 - Fix: 4,096 files, and 32 entries, at a time. Tests: `TestContentsOfALargeSaveSpillInParts`, `TestFollowerThatCatchesUpAppliesFewEntriesAtATime`.
+## The cap could be passed without end
+
+- Symptom: one client's files took 5.5 times the cell's cap.
+- Cause: a change that deleted an ephemeral file and wrote an ordinary one added nothing, so what had been borrowed from the reserve was kept, and could be borrowed again.
+- Found by: an independent review, which also found that floods and stalled HTTP/2 streams starved other tenants.
+- Fix: see [the review](runs/review-bounds.md). Tests: `internal/state/cap_test.go`, `lab/hostile`.

@@ -341,6 +341,11 @@ var table = []mutant{
 	{"B2", "a partial write starts again from the beginning", catcher{"storage", "TestPartialWriteGoesOnFromWhereItStopped"},
 		in("storage/full.go", "f.File.Write(p[written:])", "f.File.Write(p[:len(p)-written])")},
 
+	{"B3", "a flood at one proxy is not held back for a caller at another", catcher{"relay", "TestLittleOfAFloodIsSentAheadOfAPrincipalAtAnotherProxy"},
+		in("relay/uplink.go", "now < p.sharedUntil || ", "")},
+	{"B3", "one principal's listings take all of the master's time", catcher{"master", "TestDearWorkIsPacedOnlyWhileOthersAreCalling"},
+		in("master/effort.go", " && e.paidAt[principal] <= now.Add(effortSavings)", "")},
+
 	{"S1", "a start does not hold contents to their nodes", catcher{"replica", "TestBadContentsAreSetAsideAtTheStart"},
 		in("replica/open.go", "st.Restored(); err != nil {", "st.Restored(); err != nil && false {")},
 	{"S1", "fetched contents are served unchecked", catcher{"node", "TestMasterStopsRatherThanServeBadContents"},
