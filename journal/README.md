@@ -67,6 +67,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [outside-check-safety](runs/outside-check-safety.md) | an outside check of the promises, with upgrades, bad disks and stray replicas combined under load |
 | [review-master-lease](runs/review-master-lease.md) | an independent attack on the short lease, failure detection and resignation |
 | [review-witness](runs/review-witness.md) | an independent attack on the restart witness, and a check of the fault tests that it changed |
+| [review-paths](runs/review-paths.md) | an independent attack on tunnels, moved cells, and the search for another proxy |
 | [review-revocation-and-watches](runs/review-revocation-and-watches.md) | an independent attack on shared watches, removals of interest, and revocation |
 | [review-steps-and-shares](runs/review-steps-and-shares.md) | an independent attack on work in steps, shares and full disks, for wrong answers and lost data |
 | [review-bounds](runs/review-bounds.md) | an independent attack on the bounds, with a hostile tenant beside a bystander |

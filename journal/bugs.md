@@ -746,3 +746,31 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: a change that deleted an ephemeral file and wrote an ordinary one added nothing, so what had been borrowed from the reserve was kept, and could be borrowed again.
 - Found by: an independent review, which also found that floods and stalled HTTP/2 streams starved other tenants.
 - Fix: see [the review](runs/review-bounds.md). Tests: `internal/state/cap_test.go`, `lab/hostile`.
+
+## A client lost its session dialling replicas that a firewall hid
+
+- Symptom: its only proxy was cut off from the cell for 30 s, well within the grace period, and the session expired.
+- Cause: it tried every learned address, for up to 8 s each, before it tried its proxy again.
+- Found by: an [independent review](runs/review-paths.md).
+- Fix: after a long timeout at a learned address it tries the given ones. Test: `TestAddressesThatLeadNowhereDoNotKeepAClientFromItsOwn`.
+
+## A move that was logged in part left a majority with no master
+
+- Symptom: three replicas of a moved cell were up and proven, and elected nobody. A moved replica of an older release was cut off for good.
+- Cause: a replica whose own new address had been logged went by the log for the others too, whose addresses there were still the old ones.
+- Found by: an [independent review](runs/review-paths.md).
+- Fix: a move is logged whole or not at all. Tests: `TestAMoveIsLoggedWholeOrNotAtAll`, `TestAMovedCellFindsTheReplicasThatStartLate`.
+
+## A proxy that froze twice held its clients for 4.7 s
+
+- Symptom: a hang cost 4.7 s, and not 0.4 s, if it came just after a short freeze.
+- Cause: the pings that had piled up during the freeze made the proxy say that it was busy, and clients wait 4 s longer for a busy one.
+- Found by: an [independent review](runs/review-paths.md).
+- Fix: those pings do not count. Test: `TestPingsThatPiledUpWhileTheProxyWasFrozenDoNotMakeItBusy`.
+
+## Searches for another proxy had no brake
+
+- Symptom: a busy client of a proxy that was cut off began a search at every pong, and one that moved by searching never backed off.
+- Cause: each pong replaced the search under way, and only leaving a proxy outright counted as a move.
+- Found by: an [independent review](runs/review-paths.md).
+- Fix: a search has a second to finish, and its move counts. Tests: `TestPongsDoNotKeepRestartingASearch`, `TestAClientSearchesLessSoonWhileMovingDoesNotHelp`.

@@ -66,7 +66,7 @@ Of 500 idle sessions with leases of 3 s, the 254 at a paused proxy had all left 
 | **only a late pong counts** | 1,768 (0); 7,242 (9) | 130 (0); 1,504 (37) |
 
 The second row is somewhat the best here. But there a master that is slow for 100 ms makes every proxy call itself busy, and clients give a busy proxy 4 s more.
-That fits the 4,688 above, which was measured with that rule, though we did not prove it the cause.
+That fits the 4,688 above, which was measured with that rule, though we did not prove it the cause. [A review](runs/review-paths.md#the-47-s-with-a-paused-master) measured it again.
 
 **Slow links.** A reader now reports a frame that has been arriving for 50 ms, counting bytes under TLS, and the receiver of such a frame says so to its sender.
 A commit of 1 MB takes 1.4 s at a round trip of 200 ms, and 4.2 s at 2 Mbit/s, with no reconnection. One that would outlast the session's lease is still broken off, since KeepAlives wait behind it.
@@ -79,7 +79,7 @@ New addresses stayed in `--members`, so a member added later, and any proxy that
 |---|---|
 | the master's `--members` | It may be out of date, and a master that did not move cannot tell. |
 | the member's own | A copy of its directory, started elsewhere, would draw the cell to itself (P13). |
-| **the member's own, and a majority of the voters'** | Chosen, and the only one built. |
+| **the member's own, and a majority of the voters'** | Chosen, and the only one built. It is [logged whole or not at all](runs/review-paths.md#a-move-that-was-logged-in-part). |
 
 A proxy also keeps a working link until the new address has answered, and believes only the master about the members while it has one.
 
