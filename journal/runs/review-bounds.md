@@ -45,7 +45,7 @@ found how much of the loss is the busy machine's. HTTP calls, TLS handshakes and
 
 | program | run | outcome |
 |---|---|---|
-| `7eb1e5a`, from before the bounds | small, twice | Failed. The bystander was in jeopardy, or unanswered for 12 s. In one run there were two elections, and in the other the replicas took 3.7 to 3.9 GiB. |
+| `7eb1e5a`, from before the bounds | small, twice | Failed. The bystander was in jeopardy, or unanswered for 12 s. In one run there were two elections, and in the other the replicas took 3.6 to 3.9 GiB. |
 | before these mends | small | Failed: the bystander could not write. |
 | with the mends of the cap | small; large | Passed. In the large run the bystander's slowest call took 3.7 s, and a replica had at most 3.1 GiB. |
 | with all but the rate of streams | without TLS: small, twice; large | One small run and the large one failed, with a call unanswered for 12 s. That led to the stalled streams. A third small run was stopped unfinished. |
