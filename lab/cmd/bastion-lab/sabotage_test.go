@@ -46,7 +46,7 @@ func TestSabotageIsCaught(t *testing.T) {
 		},
 		{
 			"a lock is granted twice", "internal/state/lock.go",
-			"len(l.holders) == 0 || c.shared", "len(l.holders) < 2 || c.shared", check.TwoHolders,
+			"l.holders.len == 0 || c.shared", "l.holders.len < 2 || c.shared", check.TwoHolders,
 		},
 		{
 			"an acknowledged write is dropped", "internal/state/draft.go",

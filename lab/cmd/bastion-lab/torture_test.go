@@ -31,7 +31,7 @@ func TestTorture(t *testing.T) {
 }
 
 func TestTortureOfAnotherCellDrawsTwoHolders(t *testing.T) {
-	program := sabotaged(t, "internal/state/lock.go", "len(l.holders) == 0 || c.shared", "len(l.holders) < 2 || c.shared")
+	program := sabotaged(t, "internal/state/lock.go", "l.holders.len == 0 || c.shared", "l.holders.len < 2 || c.shared")
 	c, err := cell.Start(cell.Config{Commands: forgetful{system.Bastion{Program: program}}, Dir: t.TempDir(), Replicas: 3})
 	if err != nil {
 		t.Fatal(err)
