@@ -31,20 +31,21 @@ type addressLists struct {
 }
 
 type addressList struct {
+	memberID  uint64 // of its sender, whose name may since have passed to another
 	addresses []*pb.Address
 	until     clock.Instant
 }
 
-func (l *addressLists) hear(now clock.Instant, from string, addresses []*pb.Address) {
+func (l *addressLists) hear(now clock.Instant, from string, id uint64, addresses []*pb.Address) {
 	if l.byMember == nil {
 		l.byMember = map[string]addressList{}
 	}
-	l.byMember[from] = addressList{addresses, now.Add(listLife)}
+	l.byMember[from] = addressList{id, addresses, now.Add(listLife)}
 }
 
 // says returns the address that one member's list has for another, or "".
-func (l *addressLists) says(now clock.Instant, who, of string) string {
-	if list := l.byMember[who]; now < list.until {
+func (l *addressLists) says(now clock.Instant, who consensus.Member, of string) string {
+	if list := l.byMember[who.Name]; list.memberID == who.ID && now < list.until {
 		return pb.FindAddress(list.addresses, of).GetAddr()
 	}
 	return ""
@@ -54,11 +55,11 @@ func (l *addressLists) says(now clock.Instant, who, of string) string {
 func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map[string]string {
 	moved := map[string]string{}
 	for _, m := range members {
-		addr, margin := l.says(now, m.Name, m.Name), 0
+		addr, margin := l.says(now, m, m.Name), 0
 		for _, voter := range members {
 			switch {
 			case voter.Learner:
-			case l.says(now, voter.Name, m.Name) == addr:
+			case l.says(now, voter, m.Name) == addr:
 				margin++
 			default:
 				margin--
@@ -68,10 +69,10 @@ func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map
 			moved[m.Name] = addr
 		}
 	}
-	for mover := range moved {
+	for _, mover := range members {
 		for _, m := range members {
 			listed := l.says(now, mover, m.Name)
-			if listed != "" && listed != cmp.Or(moved[m.Name], m.Addr) {
+			if moved[mover.Name] != "" && listed != "" && listed != cmp.Or(moved[m.Name], m.Addr) {
 				return nil
 			}
 		}
@@ -94,7 +95,7 @@ func (n *Node) compareAddresses(now clock.Instant) {
 		switch {
 		case !differs:
 		case m.Name == n.cfg.Consensus.Name:
-			n.lists.hear(now, m.Name, n.cfg.Seeds)
+			n.lists.hear(now, m.Name, m.ID, n.cfg.Seeds)
 		default:
 			msg := n.consensus.Envelope(m)
 			msg.Addresses = n.cfg.Seeds

@@ -22,7 +22,7 @@ func TestANewAddressTakesAMajorityAndTheMemberItself(t *testing.T) {
 	} {
 		var lists addressLists
 		for _, who := range c.listers {
-			lists.hear(0, string(who), []*pb.Address{{Name: "a", Addr: "new"}, {Name: "b", Addr: "b"}})
+			lists.hear(0, string(who), 0, []*pb.Address{{Name: "a", Addr: "new"}, {Name: "b", Addr: "b"}})
 		}
 		want := map[string]string{}
 		if c.moves {
@@ -42,16 +42,27 @@ func TestAMoveIsLoggedWholeOrNotAtAll(t *testing.T) {
 	members := []consensus.Member{{Name: "a", Addr: "a1"}, {Name: "b", Addr: "b1"}, {Name: "c", Addr: "c1"}}
 	list := []*pb.Address{{Name: "a", Addr: "a2"}, {Name: "b", Addr: "b2"}, {Name: "c", Addr: "c2"}}
 	var lists addressLists
-	lists.hear(0, "a", list)
-	lists.hear(0, "b", list)
+	lists.hear(0, "a", 0, list)
+	lists.hear(0, "b", 0, list)
 	if got := lists.agreed(1, members); len(got) > 0 {
 		t.Errorf("before c has been heard, it moves %v", got)
 	}
 	if got := lists.agreed(1, members[:2]); len(got) != 2 {
 		t.Errorf("once c has been removed, it moves %v", got)
 	}
-	lists.hear(0, "c", list)
+	lists.hear(0, "c", 0, list)
 	if got := lists.agreed(1, members); len(got) != 3 {
 		t.Errorf("once c has been heard, it moves %v", got)
+	}
+}
+
+func TestARemovedMembersListDoesNotSpeakForItsNamesake(t *testing.T) {
+	var lists addressLists
+	outOfDate := []*pb.Address{{Name: "a", Addr: "old"}, {Name: "b", Addr: "b"}}
+	lists.hear(0, "a", 1, outOfDate)
+	lists.hear(0, "b", 2, outOfDate)
+	members := []consensus.Member{{Name: "a", ID: 3, Addr: "new", Learner: true}, {Name: "b", ID: 2, Addr: "b"}}
+	if got := lists.agreed(1, members); len(got) > 0 {
+		t.Errorf("it moves %v", got)
 	}
 }

@@ -139,7 +139,7 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	case n.halted != nil:
 	case len(m.Addresses) > 0:
 		if n.consensus.FromMember(m) {
-			n.lists.hear(now, m.From, m.Addresses)
+			n.lists.hear(now, m.From, m.FromId, m.Addresses)
 		}
 	case m.Digest == nil:
 		n.consensus.Step(now, m)
