@@ -14,6 +14,7 @@ import (
 //   - The master is slow, or being replaced. The proxy answers. Stay, unless it
 //     says for much longer than a failover takes that it has no master, for then
 //     it may be cut off; and even then stay longer if others have none either.
+//     A client that has yet to open its session has nothing to stay for, and leaves at once.
 //   - The proxy's link is full, and the pong is stuck in it. The proxy says that it
 //     is busy in the frames that get through, and we allow it some seconds more.
 //   - This machine is overloaded, and the answer is here unread. Our own timers
@@ -50,6 +51,7 @@ type contact struct {
 	moves     int           // since a renewal last came promptly
 	lag       time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
 	adrift    bool          // so the last pong said
+	useless   bool          // there is no session yet, and the last frame said that none can be opened here
 	patience  time.Duration // renewWithin, with this connection's jitter
 	roundTrip time.Duration // of the latest renewal, up to maxLag
 	lease     time.Duration // that it granted; zero until the session is open
@@ -215,6 +217,9 @@ func (c *contact) pingAt() clock.Instant {
 }
 
 func (c *contact) leaveAt() clock.Instant {
+	if c.useless {
+		return c.heardAt
+	}
 	patience, slack := c.patience, c.slack()
 	if !c.adrift {
 		patience *= steadfast

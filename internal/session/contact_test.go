@@ -373,3 +373,27 @@ func TestAClientSearchesLessSoonWhileMovingDoesNotHelp(t *testing.T) {
 		t.Errorf("it stayed for %v, want %v", stays, want)
 	}
 }
+
+// It has no session to keep, and may have several such servers to get past within P10's 5 s.
+func TestAClientThatIsOpeningLeavesAServerWithNoMasterAtOnce(t *testing.T) {
+	for _, c := range []struct {
+		pong   *pb.ServerFrame
+		leaves bool
+	}{
+		{&pb.ServerFrame{Pong: true}, false},
+		{&pb.ServerFrame{Pong: true, Adrift: true}, true},
+		{&pb.ServerFrame{Pong: true, CutOff: true}, true},
+		{&pb.ServerFrame{Pong: true, Adrift: true, Outage: true}, false},
+		{&pb.ServerFrame{Pong: true, Adrift: true, Outage: true, CutOff: true}, true},
+	} {
+		now := clock.Instant(time.Second)
+		s := New(now, Config{Rand: rand.New(rand.NewPCG(1, 1))})
+		s.Connected(now)
+		now = now.Add(pingAfter)
+		s.Tick(now)
+		s.Receive(now, c.pong)
+		if left := s.Deadline() <= now && s.Tick(now); left != c.leaves {
+			t.Errorf("after %v, it left: %v", c.pong, left)
+		}
+	}
+}

@@ -68,6 +68,7 @@ func (s *Session) searchIfDue() {
 // reviseSearch notes a frame from the proxy.
 func (s *Session) reviseSearch(f *pb.ServerFrame) {
 	c := &s.contact
+	c.useless = s.secret == 0 && (f.CutOff || f.Pong && c.adrift)
 	switch {
 	case f.CutOff && f.Outage && s.secret != 0:
 		c.beginSearch(s.now, SearchReplicas)
