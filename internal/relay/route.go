@@ -8,6 +8,8 @@ type route struct {
 	links []*link
 	used  *link // one of links that has a report, or nil
 
+	unheard bool // the replica seems to get nothing by the link that is, or last was, in use
+
 	heardIn   int // the last round in which any of them brought anything
 	missing   int // rounds for which it may have been master, with no link in use
 	probation int // that a direct link must now serve; zero if no tunnel has been needed lately
@@ -38,11 +40,11 @@ func (l *link) receive(d *pb.Downlink) {
 
 // countRound reports whether to ping. A replica that names no master may be of
 // a release that answers no pings, and is judged only by whether it keeps reporting.
-func (l *link) countRound(isMaster bool) (ping bool) {
+func (l *link) countRound(wanted bool) (ping bool) {
 	if l.report == nil {
 		return false
 	}
-	ping = isMaster && l.report.Master != ""
+	ping = wanted && l.report.Master != ""
 	l.unanswered++
 	l.sound++
 	if !ping {
@@ -57,6 +59,9 @@ func (l *link) countRound(isMaster bool) (ping bool) {
 func (l *link) overdue() bool { return l.unanswered >= raceAfter }
 
 func (rt *route) countRound(isMaster bool) {
+	if rt.used != nil {
+		rt.unheard = rt.used.unanswered >= unheardAfter
+	}
 	rt.missing++
 	if rt.used != nil || !isMaster {
 		rt.missing = 0

@@ -26,9 +26,10 @@ const pingEvery = 50 * time.Millisecond
 
 // These are in rounds of pings.
 const (
-	raceAfter   = 3  // with no answer from the master
-	cutOffAfter = 6  // with nothing from a replica, which reports every second round
-	closeAfter  = 30 // with no answer on a link: TCP's own retries would by now be seconds apart
+	raceAfter    = 3  // with no answer from the master
+	cutOffAfter  = 6  // with nothing from a replica, which reports every second round
+	unheardAfter = 12 // with no answer from a replica that still reports; a slow network may need half as many
+	closeAfter   = 30 // with no answer on a link: TCP's own retries would by now be seconds apart
 
 	// A direct link must work for a probation before it replaces a tunnel. That
 	// doubles each time the proxy turns to a tunnel, until it has needed none for forgiveAfter.
@@ -155,9 +156,10 @@ func (r *Router) follows(rt *route, master string) bool {
 }
 
 // probe is one round's work on a route. While a race is on, each round enters one more follower.
+// Followers are pinged only while the master is silent, to learn whether anyone hears this proxy.
 func (r *Router) probe(rt *route, isMaster bool) {
 	for _, l := range rt.links {
-		if l.countRound(isMaster) {
+		if l.countRound(isMaster || r.relay.reach.stalled) {
 			r.net.Send(l.id, &pb.Uplink{Ping: true})
 		}
 	}
@@ -215,11 +217,12 @@ func (r *Router) describe() {
 	r.relay.setReach(reach)
 }
 
-// isCutOff reports whether the proxy hears no replica. One inside a replica always hears that, so it asks for a majority.
+// isCutOff reports whether no replica both speaks to the proxy and hears it.
+// A proxy inside a replica always has that one, so it asks for a majority.
 func (r *Router) isCutOff() bool {
 	heard := 0
 	for _, rt := range r.routes {
-		if r.hears(rt) {
+		if r.hears(rt) && !rt.unheard {
 			heard++
 		}
 	}

@@ -19,6 +19,7 @@ type world struct {
 	delay    time.Duration // of all that the master sends
 	mute     bool          // nothing gets to the master directly
 	deaf     bool          // nothing gets from it directly
+	unheard  bool          // nothing gets to any replica
 	paused   bool          // the master is
 	alone    bool          // the proxy can reach no replica
 	only     string        // if set, it can reach only this one, which cannot reach the master
@@ -132,7 +133,7 @@ func (n *network) Dial(id LinkID, to, via *pb.Address) {
 	if via != nil {
 		w.tunnels++
 	}
-	if w.passes(c, w.mute || w.deaf) {
+	if w.passes(c, w.mute || w.deaf) && !w.unheard {
 		w.after(2*w.delayOf(c), func() { w.report(id, c) })
 	} else {
 		w.after(time.Second, func() { w.Closed(id) })
@@ -146,7 +147,7 @@ func (n *network) Send(id LinkID, batch *pb.Uplink) {
 		w.claims = append(w.claims, batch.Claim)
 	case len(batch.Calls) > 0:
 		w.calls = append(w.calls, id)
-	case batch.Ping && !w.old && w.passes(c, w.mute):
+	case batch.Ping && !w.old && !w.unheard && w.passes(c, w.mute):
 		w.answer(id, c, &pb.Downlink{Pong: true})
 	}
 }
@@ -288,6 +289,25 @@ func TestAProxyThatAloneIsCutOffSendsItsClientsAway(t *testing.T) {
 		if took := w.until(func() bool { return !w.relay.Adrift() && !w.relay.pong().CutOff }); took > 1200*time.Millisecond {
 			t.Errorf("it took %v to recover", took)
 		}
+	}
+}
+
+func TestAProxyThatHearsTheCellButIsNotHeardIsCutOff(t *testing.T) {
+	w := newWorld()
+	w.unheard = true
+	if took := w.until(w.relay.NeedsVerdict); took > time.Second {
+		t.Fatalf("it took %v to notice", took)
+	}
+	if took := w.until(func() bool { return !w.relay.NeedsVerdict() }); took < time.Minute {
+		t.Errorf("it changed its mind after %v", took)
+	}
+}
+
+func TestAProxyWhoseMasterAloneIsSilentIsNotCutOff(t *testing.T) {
+	w := newWorld()
+	w.paused = true
+	if took := w.until(w.relay.NeedsVerdict); took < time.Minute {
+		t.Errorf("after %v it took itself to be cut off", took)
 	}
 }
 
