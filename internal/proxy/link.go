@@ -30,6 +30,31 @@ func (p *Proxy) discover(given []string, advertise string) {
 	}
 }
 
+// rediscoverEvery is how often a proxy with no master asks at one of the addresses that it was given.
+const rediscoverEvery = 250 * time.Millisecond
+
+// rediscover finds the cell again if every member was replaced while the proxy
+// was away. It believes only a server of its own cell that has a master (P13).
+func (p *Proxy) rediscover(given []string) {
+	for attempt := 0; clock.Sleep(p.ctx, rediscoverEvery); attempt++ {
+		if p.Master() != "" {
+			continue
+		}
+		self := p.Welcome(&pb.Hello{})
+		welcome := p.greet(given[attempt%len(given)], self)
+		if welcome == nil || welcome.CellId != self.CellId || welcome.Adrift {
+			continue
+		}
+		p.step(func() {
+			if p.relay.Master() == "" && !slices.EqualFunc(p.replicas, welcome.Replicas, sameMember) {
+				p.join(self.Cell, self.CellId, welcome.Replicas)
+			}
+		})
+	}
+}
+
+func sameMember(a, b *pb.Address) bool { return a.Name == b.Name && a.Addr == b.Addr }
+
 // knownAddrs returns the given addresses, and those of the replicas that the proxy has heard of.
 func (p *Proxy) knownAddrs(given []string) []string {
 	p.mu.Lock()

@@ -82,7 +82,10 @@ func Start(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	p.running.Go(func() { p.discover(cfg.Cell, cfg.Advertise) })
+	p.running.Go(func() {
+		p.discover(cfg.Cell, cfg.Advertise)
+		p.rediscover(cfg.Cell)
+	})
 	p.running.Go(p.watchForOutage)
 	p.running.Go(func() { wire.Serve(p.ctx, wire.Secure(p.gate.Listener(l), cfg.Credentials, cfg.Logger), p) })
 	return p, nil

@@ -169,6 +169,33 @@ func TestClientsLeaveAProxyThatIsCutOff(t *testing.T) {
 	got(client.Write(ctx, "/f", nil)).ok(t) // at the replica
 }
 
+// The proxy was also given an address at which another cell of the same name answers (P13).
+func TestAProxyThatMissedTheReplacementOfEveryMemberFindsItsCell(t *testing.T) {
+	s := roomy
+	s.size = 1
+	ctx, c, other := parallel(t), startCell(t, s), startCell(t, s)
+	old, next := c.replicas[0], c.newProcess("r")
+	got(c.dial().Write(ctx, "/f", []byte("ours"))).ok(t)
+	proxy := c.addProxy("--cell", addrs(old, other.replicas[0], next))
+	// A paused proxy would find news of the change in its sockets, were they not closed first.
+	proxy.pause()
+	old.stop()
+	old.start()
+
+	c.replicas = append(c.replicas, next)
+	c.configure(next)
+	next.start()
+	c.command("member", "add", next.name+"="+next.addr).exits(t, 0)
+	c.command("member", "remove", old.name).exits(t, 0)
+	c.replicas = c.except(old)
+	old.stop()
+	c.settle()
+
+	proxy.resume()
+	eventually(t, "the proxy has found the new master", func() bool { return status(proxy).Master == next.name })
+	equal(t, "the file", read(ctx, c.dialAt(proxy.addr, only(proxy)).Fetch, "/f").ok(t).Data, "ours")
+}
+
 // move stops the cell, and gives some of its replicas new addresses.
 func (c *cell) move(movers ...*process) {
 	kill(c.replicas...)

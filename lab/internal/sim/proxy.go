@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -10,7 +11,8 @@ import (
 )
 
 const (
-	proxyTick = 10 * ms
+	proxyTick       = 10 * ms
+	rediscoverEvery = 250 * ms
 	// maxHoard is how many batches a proxy keeps, to replay some day.
 	maxHoard = 64
 )
@@ -71,7 +73,7 @@ func (p *proxy) discover(attempt int) {
 	names := memberNames(p.settings.replicas + 1)
 	p.later(p.about(redialPause/2), func() {
 		r := p.addresses[names[attempt%len(names)]]
-		if r == nil || !r.up || r.paused || !p.net.reachable(p.machine, r.machine) || !r.reachesMaster() {
+		if !p.canAsk(r) {
 			p.discover(attempt + 1)
 			return
 		}
@@ -79,8 +81,33 @@ func (p *proxy) discover(attempt int) {
 		p.post(func(clock.Instant) {
 			p.serves = r.world
 			p.belongTo(cell, replicas)
+			p.rediscover(0)
 		})
 	})
+}
+
+// rediscover asks for the members at the addresses that the proxy was given, whenever it has no master.
+func (p *proxy) rediscover(attempt int) {
+	names := memberNames(p.settings.replicas + 1)
+	p.later(rediscoverEvery, func() {
+		p.rediscover(attempt + 1)
+		r := p.addresses[names[attempt%len(names)]]
+		if p.paused || p.relay.Master() != "" || !p.canAsk(r) || r.node.Cell() != p.relay.Cell() {
+			return
+		}
+		replicas := r.node.Replicas()
+		p.post(func(clock.Instant) {
+			sameName := func(a, b *pb.Address) bool { return a.Name == b.Name }
+			if p.relay.Master() == "" && !slices.EqualFunc(p.relay.Replicas(), replicas, sameName) {
+				p.belongTo(p.relay.Cell(), replicas)
+			}
+		})
+	})
+}
+
+// canAsk reports whether a replica, which may be nil, would answer a hello and say that it has a master.
+func (p *proxy) canAsk(r *replica) bool {
+	return r != nil && r.up && !r.paused && p.net.reachable(p.machine, r.machine) && r.reachesMaster()
 }
 
 // reachesMaster stands in for the proxy that every real replica has.
