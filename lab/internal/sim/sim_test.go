@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-var seeds = flag.Uint64("seeds", 300, "how many seeds TestSeeds runs")
+var seeds = flag.Uint64("seeds", 360, "how many seeds TestSeeds runs")
 
 var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,

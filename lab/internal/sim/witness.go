@@ -85,12 +85,15 @@ func (w *world) checkRestarts() {
 	if w.abandoned || w.pastRepair || !w.isOrderly(voters) {
 		return
 	}
+	rest := voters[:len(voters)/2+1]
+	if slices.ContainsFunc(rest, func(r *replica) bool { return r.site != w }) {
+		return // it dials another cell's addresses, so these are no majority that can reach one another
+	}
 	w.pass(recoveryPoll) // for the stores to take in the last change of members
 	w.note("RESTARTS")
 	for _, r := range voters[len(voters)/2+1:] {
 		r.crash(true)
 	}
-	rest := voters[:len(voters)/2+1]
 	for range w.rand.IntN(6) {
 		r := pick(w.dice, rest...)
 		r.crash(false)
@@ -109,9 +112,9 @@ func (w *world) checkRestarts() {
 	w.reach(RestartedMajorityServed)
 }
 
-// isOrderly reports whether the members are all voters, with sound disks, and would be started with the right names and addresses.
+// isOrderly reports whether the members are all voters, with sound disks, and would be started with the right list.
 func (w *world) isOrderly(voters []*replica) bool {
 	return len(voters) == len(w.roll.members) && len(w.strays()) == 0 && !slices.ContainsFunc(voters, func(r *replica) bool {
-		return r.disk.bad || r.site != w || len(w.listFor(r.member)) > len(voters)+1
+		return r.disk.bad || len(w.listFor(r.member)) > len(voters)+1
 	})
 }
