@@ -42,6 +42,7 @@ be over when --duration is, and the lease flags must match the cell's. docs/tort
 	flags.DurationVar(&f.Duration, "duration", time.Minute, "how long the faults go on")
 	flags.StringVar(&f.json, "json", "", "write the result to this `file`")
 	flags.StringVar(&f.Cell, "cell", "", "use the cell at these `addresses`, and do no faults")
+	flags.StringSliceVar(&f.Trials, "trials", nil, "do no storms, and only trials of P10 under these `kinds` of fault, or all")
 	flags.StringVar(&f.Program, "bastion", "", "the bastion `program` (default: the one beside bastion-lab)")
 	flags.StringVar(&f.Dir, "dir", "", "put the temporary data under this `directory`")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the servers' logs and disks (logs are always kept after a violation)")
@@ -87,6 +88,9 @@ func (f *tortureFlags) run(ctx context.Context) error {
 func (f *tortureFlags) complete() error {
 	if min(f.Session, f.Cache, f.Grace) < 0 || f.Duration <= 0 {
 		return errors.New("--duration, the leases and the grace period must be positive")
+	}
+	if f.Cell != "" && len(f.Trials) > 0 {
+		return errors.New("--trials does faults, so it cannot go with --cell")
 	}
 	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
 		return fmt.Errorf("--json: %w", err)

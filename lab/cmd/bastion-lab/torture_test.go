@@ -43,6 +43,36 @@ func TestTortureOfAnotherCellDrawsTwoHolders(t *testing.T) {
 	}
 }
 
+// One program has no tunnels, and the other gives no grace period behind a lost proxy.
+func TestTrialsCatchAnOutageAndAnImpatientMaster(t *testing.T) {
+	for _, c := range []struct{ promise, trial, file, line, instead string }{
+		{"P10", "cut_master_from_clients", "internal/relay/router.go", "\tif !rt.isRacing() {\n", "\tif true {\n"},
+		{"P6", "cut_off_proxy", "internal/master/expiry.go", "d.grace = max(d.grace, d.latest)", ""},
+	} {
+		t.Run(c.trial, func(t *testing.T) {
+			t.Parallel()
+			program, file := sabotaged(t, c.file, c.line, c.instead), filepath.Join(t.TempDir(), "result.json")
+			out, status := lab(t, "torture", "--trials", c.trial, "--duration", "12s", "--bastion", program, "--dir", t.TempDir(), "--json", file)
+			if status == trouble && strings.Contains(out, "this machine does not permit") {
+				t.Skip(out)
+			}
+			if status == trouble {
+				t.Fatal(out)
+			}
+			r := readJSON[torture.Result](t, file)
+			caught := slices.ContainsFunc(r.ViolationList, func(v record.Violation) bool {
+				return v.Promise == c.promise && strings.HasPrefix(v.What, "under "+c.trial)
+			})
+			if !caught && r.Excused > 0 {
+				t.Skipf("the machine stalled, which excused what the weakness did:\n%s", out)
+			}
+			if !caught || status != broken {
+				t.Errorf("exit status %d, and no trial broke %s:\n%s", status, c.promise, out)
+			}
+		})
+	}
+}
+
 var briefLeases = []string{"--session-lease", "3s", "--cache-lease", "1s", "--grace", "1s"}
 
 // forgetful is a cell that soon forgets a client that has crashed.

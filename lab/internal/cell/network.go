@@ -29,6 +29,9 @@ const (
 // ErrNoNetwork means that the machine does not let us cut servers off.
 var ErrNoNetwork = errors.New("this machine does not permit a private network namespace with a firewall")
 
+// unusedAddress is in no cell's subnet, so faults can be tried on it.
+var unusedAddress = netip.MustParseAddr("127.255.255.254")
+
 // ownNetwork is set once this process is known to be in its own namespace.
 var ownNetwork bool
 
@@ -40,8 +43,7 @@ func EnterNetwork() {
 		return
 	}
 	ownNetwork = true
-	spare := netip.MustParseAddr("127.255.255.254")
-	if err := errors.Join(os.Unsetenv(networkEnv), raiseLoopback(), dropPackets(spare), passPackets(spare)); err != nil {
+	if err := errors.Join(os.Unsetenv(networkEnv), raiseLoopback(), dropPackets(unusedAddress), passPackets(unusedAddress)); err != nil {
 		fmt.Fprint(os.Stderr, err)
 		os.Exit(1)
 	}

@@ -10,10 +10,13 @@ import (
 
 // AddSpare adds a replica that is no founder. It begins as if killed, with no
 // disk, and needs SetCommand before it is restarted.
-func (c *Cell) AddSpare(node Node) *Server {
+func (c *Cell) AddSpare(node Node) (err error) {
 	s := &Server{Node: node, slowable: c.Replicas[0].slowable, failed: c.failed, kills: 1}
+	if c.Replicas[0].shaper != nil {
+		s.shaper, err = newShaper(node.Addr.Addr())
+	}
 	c.Replicas = append(c.Replicas, s)
-	return s
+	return err
 }
 
 // NewServer returns a server that is no part of any Cell. It begins as if killed.
@@ -55,6 +58,15 @@ func (s *Server) Terminate(patience time.Duration) error {
 func (s *Server) Log() string {
 	log, _ := os.ReadFile(s.logFile()) // there is none until it first starts
 	return string(log)
+}
+
+// ProbeSlowLinks returns nil if the machine permits Config.SlowLinks. No cell that has them may be running.
+func ProbeSlowLinks() error {
+	s, err := newShaper(unusedAddress)
+	if err == nil {
+		s.close()
+	}
+	return err
 }
 
 // ProbeSlowDisks returns nil if the machine permits Config.SlowDisks. It runs argv to find out.

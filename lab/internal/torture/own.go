@@ -14,16 +14,17 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
+	"github.com/tallowmere/bastion/lab/internal/torture/judge"
 	"github.com/tallowmere/bastion/lab/internal/torture/nemesis"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
 const (
 	replicas, proxies = 5, 2
-	// The last bytes of the addresses, in the cell's subnet, of the first client,
+	// The last bytes of the addresses, in the cell's subnet, of the probes, the first client,
 	// the first spare machine, and the first machine of a restored cell.
-	clientHost, spareHost, twinHost = 101, 111, 121
-	progressEvery                   = 30 * time.Second
+	probeHost, clientHost, spareHost, twinHost = 100, 101, 111, 121
+	progressEvery                              = 30 * time.Second
 )
 
 // commands gives replicas the run's timing, and tells proxies of the spare machines.
@@ -60,7 +61,8 @@ func neighbour(of cell.Node, host int) netip.Addr {
 
 func (r *run) againstOwnCell(ctx context.Context) (err error) {
 	slowDisks := r.permitted("slow_disk", cell.ProbeSlowDisks([]string{r.Program, "help"}))
-	c, err := r.startCell(slowDisks)
+	slowLinks := r.permitted("slow_links", cell.ProbeSlowLinks())
+	c, err := r.startCell(slowDisks, slowLinks)
 	if err != nil {
 		return err
 	}
@@ -97,7 +99,8 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 		CheckTwin: func(cell, dir string, faults func() error) ([]record.Violation, error) {
 			return r.checkTwin(ctx, cell, dir, faults)
 		},
-		Network: r.permitted("partitions", r.NoNetwork), SlowDisks: slowDisks, Report: r.Report,
+		Network: r.permitted("partitions", r.NoNetwork), SlowLinks: slowLinks, SlowDisks: slowDisks, Report: r.Report,
+		Layout: r.layout, ProbeIP: neighbour(c.Replicas[0].Node, probeHost), Trials: r.Trials,
 	}))
 }
 
@@ -111,13 +114,16 @@ func (r *run) permitted(faults string, refusal error) bool {
 
 func (r *run) commands() commands { return commands{system.Bastion{Program: r.Program}, r.Timing} }
 
-func (r *run) startCell(slowDisks bool) (*cell.Cell, error) {
-	c, err := cell.Start(cell.Config{Commands: r.commands(), Dir: r.dir, Replicas: replicas, Proxies: proxies, SlowDisks: slowDisks})
+func (r *run) startCell(slowDisks, slowLinks bool) (*cell.Cell, error) {
+	c, err := cell.Start(cell.Config{Commands: r.commands(), Dir: r.dir, Replicas: replicas, Proxies: proxies, SlowDisks: slowDisks, SlowLinks: slowLinks})
 	if err != nil {
 		return nil, err
 	}
 	for _, spare := range spares(c.Replicas[0].Node) {
-		c.AddSpare(spare)
+		if err := c.AddSpare(spare); err != nil {
+			c.Stop()
+			return nil, err
+		}
 	}
 	return c, nil
 }
@@ -139,6 +145,7 @@ func (r *run) strike(ctx context.Context, n *nemesis.Nemesis) error {
 		}
 	})
 	if err := n.Strike(striking); err != nil || ctx.Err() != nil {
+		r.history.Faults = n.Findings().Faults
 		return err
 	}
 	r.Report("no more faults: waiting for the cell to recover")
@@ -146,8 +153,9 @@ func (r *run) strike(ctx context.Context, n *nemesis.Nemesis) error {
 		r.windUp(ctx, nemesis.Addresses(n.Members()))
 	}
 	found := n.Findings()
-	r.history.Faults = found.Faults
+	r.history.Faults, r.history.Trials = found.Faults, found.Trials
 	r.result.add(found)
+	r.result.addLiveness(judge.Trials(found.Trials, r.Grace))
 	return nil
 }
 

@@ -31,6 +31,12 @@ type Result struct {
 	FaultsByKind        map[string]int      `json:"faults_by_kind"`
 	NotPermitted        []string            `json:"faults_not_permitted,omitempty"`
 
+	// These are of the trials of P10: see judge.Liveness.
+	Trials            int            `json:"trials"`
+	LongestWaitMillis map[string]int `json:"longest_wait_ms_by_trial"`
+	StalledSeconds    float64        `json:"machine_stalled_in_trials_s"`
+	Excused           int            `json:"excused_by_stalls"`
+
 	// These show how hard the run was.
 	Outcomes        map[string]int `json:"outcomes"`
 	CacheHits       uint64         `json:"cache_hits"`
@@ -55,8 +61,18 @@ func (r *Result) violate(violations ...record.Violation) {
 func (r *Result) add(found nemesis.Findings) {
 	r.violate(found.Violations...)
 	r.Faults, r.RecoverySeconds = len(found.Faults), found.SlowestRecovery.Seconds()
+	r.Trials = len(found.Trials)
 	for _, f := range found.Faults {
 		r.FaultsByKind[f.Kind]++
+	}
+}
+
+func (r *Result) addLiveness(l judge.Liveness) {
+	r.violate(l.Violations...)
+	r.StalledSeconds, r.Excused = l.Stalled.Seconds(), l.Excused
+	r.LongestWaitMillis = map[string]int{}
+	for kind, wait := range l.LongestWait {
+		r.LongestWaitMillis[kind] = int(wait.Milliseconds())
 	}
 }
 
@@ -96,6 +112,10 @@ func (r *Result) String() string {
 	fmt.Fprintf(&text, "faults done: %s\n", breakdown(r.FaultsByKind))
 	if len(r.NotPermitted) > 0 {
 		fmt.Fprintf(&text, "not permitted on this machine: %s\n", strings.Join(r.NotPermitted, ", "))
+	}
+	if r.Trials > 0 {
+		fmt.Fprintf(&text, "%d trials, in which the machine stalled for %.1f s and that excused %d waits or losses; longest waits in ms: %s\n",
+			r.Trials, r.StalledSeconds, r.Excused, breakdown(r.LongestWaitMillis))
 	}
 	fmt.Fprintf(&text, "operations checked: %s\n", breakdown(r.CheckedByKind))
 	if r.TwinOps > 0 {

@@ -45,6 +45,8 @@ type Config struct {
 	Clients []string
 	// NoNetwork is why links cannot be cut, or nil if they can.
 	NoNetwork error
+	// Trials, unless it is empty, means no storms, and only trials of these kinds of fault.
+	Trials []string
 	// Dir is where the run makes its temporary directory, "" for the usual
 	// place. The logs are left there after a violation, and always with Keep.
 	Dir    string
@@ -83,8 +85,11 @@ func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
 	if err = errors.Join(err, ctx.Err()); err == nil {
 		r.judge()
 	}
-	if cfg.Keep || r.result.Violations > 0 {
+	if cfg.Keep || r.result.Violations > 0 || len(r.history.Faults) > 0 && err != nil && ctx.Err() == nil {
 		r.result.Kept = r.dir
+		if err != nil {
+			err = fmt.Errorf("%w\nlogs are in %s", err, r.dir)
+		}
 		return &r.result, errors.Join(err, r.listFaults(), r.saveHistory())
 	}
 	return &r.result, errors.Join(err, os.RemoveAll(r.dir))

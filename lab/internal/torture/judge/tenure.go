@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
@@ -31,12 +33,16 @@ func tenures(h *record.History) map[uint64]*tenure {
 		// session that was then alive a whole lease and the grace period (F2).
 		for _, at := range blackouts {
 			if s.Opened < at && at < t.owed {
-				t.owed = max(t.owed, at.Add(h.Leases.Session+h.Leases.Grace))
+				t.owed = max(t.owed, at.Add(leaseOf(h, s)+h.Leases.Grace))
 			}
 		}
 		all[s.ID] = t
 	}
 	return all
+}
+
+func leaseOf(h *record.History, s record.Session) time.Duration {
+	return cmp.Or(s.Lease, h.Leases.Session)
 }
 
 func orNever(t history.Time) history.Time {
@@ -55,7 +61,7 @@ func (t *trial) checkExpiries() {
 		case s.Expired == 0 || s.Expired >= gaveUp:
 		case s.Expired < owed:
 			t.violate("P6", "session %d was expired by %v, though it was owed until %v", s.ID, s.Expired, owed)
-		case !t.silenced(s.SafeUntil.Add(-t.Leases.Session), s.Expired):
+		case !t.silenced(s.SafeUntil.Add(-leaseOf(t.History, s)), s.Expired):
 			t.violate("P6", "session %d was expired by %v, though nothing kept it from the master", s.ID, s.Expired)
 		}
 	}

@@ -25,6 +25,9 @@ import (
 // Where they are quick changes overlap, and where they are slow caches fill.
 var paces = [...]time.Duration{15 * time.Millisecond, 40 * time.Millisecond, 120 * time.Millisecond, 400 * time.Millisecond}
 
+// leases are what sessions ask for. Zero is the cell's own.
+var leases = [...]time.Duration{0, 0, record.ShortestLease, 5 * time.Second}
+
 // Config describes one client process. It has one session in each suite.
 type Config struct {
 	Layout
@@ -76,12 +79,13 @@ func Serve(in io.Reader, out io.Writer) error {
 func occupy(working, living context.Context, cfg Config, suite int, log *journal) {
 	seeds := rand.New(rand.NewPCG(cfg.Seed, uint64(suite)))
 	for working.Err() == nil {
-		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial), bastion.WithPlacement(cfg.Placement))
+		lease := leases[seeds.IntN(len(leases))]
+		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial), bastion.WithPlacement(cfg.Placement), bastion.WithLease(lease))
 		if err != nil {
 			sleep(working, time.Second)
 			continue
 		}
-		s := &session{Config: cfg, reader: reader{cfg.Layout, client, log}, suite: suite}
+		s := &session{Config: cfg, reader: reader{cfg.Layout, client, log}, suite: suite, lease: lease}
 		if !s.atHome(working) {
 			s.crash()
 			sleep(working, 100*time.Millisecond)

@@ -25,6 +25,7 @@ type session struct {
 	Config
 	reader
 	suite   int
+	lease   time.Duration // that it asked for, if any
 	visit   atomic.Pointer[visit]
 	changes atomic.Int64
 
@@ -51,8 +52,11 @@ func (s *session) atHome(ctx context.Context) bool {
 // and then ends it.
 func (s *session) live(working, living context.Context, seeds *rand.Rand) {
 	life := record.Session{ID: s.client.ID(), Opened: history.Now()}
+	if s.lease != 0 {
+		life.Lease = s.client.SessionLease()
+	}
 	var following sync.WaitGroup
-	following.Go(func() { life.SafeUntil, life.Expired = s.followLease() })
+	following.Go(func() { life.SafeUntil, life.Expired = followLease(s.client) })
 	crash := seeds.IntN(2) == 0
 
 	ctx, stop := context.WithCancel(working)
@@ -104,10 +108,10 @@ func (s *session) crash() {
 }
 
 // followLease notes what the client is promised, until the session ends.
-func (s *session) followLease() (safeUntil, expired history.Time) {
+func followLease(client *bastion.Client) (safeUntil, expired history.Time) {
 	for {
 		asked := history.Now()
-		switch state, left, changed := s.client.Lease(); state {
+		switch state, left, changed := client.Lease(); state {
 		case bastion.Closed:
 			return safeUntil, 0
 		case bastion.Expired:

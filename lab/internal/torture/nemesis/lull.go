@@ -34,6 +34,9 @@ func (s *striker) keepLulls() (err error) {
 		if err == nil && n%2 == 0 && s.Recover(s.ctx) {
 			err = s.strike(fault{kind: "restart_bare_majority", silences: true, do: (*striker).restartBareMajority})
 		}
+		if err == nil && s.Recover(s.ctx) {
+			err = s.nextTrial()
+		}
 		s.stormy.Unlock()
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -37,15 +38,24 @@ type Config struct {
 	CellID  string
 	Clients []*load.Process
 	Leases  record.Leases
-	// Network and SlowDisks say whether the machine permits those faults.
-	Network, SlowDisks bool
-	Report             func(format string, args ...any)
+	// Network, SlowLinks and SlowDisks say whether the machine permits those faults.
+	Network, SlowLinks, SlowDisks bool
+	Report                        func(format string, args ...any)
+
+	// Layout is where the probes of trials work, and ProbeIP the address that they dial from.
+	Layout  load.Layout
+	ProbeIP netip.Addr
+	// Trials, unless it is empty, means no storms, and only trials of these kinds of fault.
+	Trials []string
 
 	// TwinMachines are two more, for a cell that is restored beside the first.
 	TwinMachines []cell.Node
 	// CheckTwin loads that cell while faults runs, and judges it. It may write in dir.
 	CheckTwin func(cell, dir string, faults func() error) ([]record.Violation, error)
 }
+
+// AllTrials stands for every kind of fault in Config.Trials.
+const AllTrials = "all"
 
 // Commands gives the command lines of replicas.
 type Commands interface {
@@ -83,6 +93,7 @@ type Nemesis struct {
 // Findings are what was done, and what the servers did that they should not have.
 type Findings struct {
 	Faults          []record.Fault
+	Trials          []record.Trial
 	Violations      []record.Violation
 	SlowestRecovery time.Duration
 }
@@ -117,9 +128,12 @@ var errNotNow = errors.New("not now")
 // A striker does one fault at a time.
 type striker struct {
 	*Nemesis
-	ctx  context.Context // ends when faults are to stop
-	rng  *rand.Rand
-	note *record.Fault // of the one in hand
+	ctx     context.Context // ends when faults are to stop
+	rng     *rand.Rand
+	note    *record.Fault  // of the one in hand
+	victims []*cell.Server // likewise
+	lasts   func()         // if not nil, it takes the place of hold
+	untried []fault        // those whose trials come next
 }
 
 // Strike does faults until ctx ends or a server misbehaves, and returns when all are undone.
@@ -141,6 +155,9 @@ func (n *Nemesis) Strike(ctx context.Context) error {
 		strikers++
 		return &striker{Nemesis: n, ctx: ctx, rng: rand.New(rand.NewPCG(n.Seed, strikers-1))}
 	}
+	if len(n.Trials) > 0 {
+		return newStriker().keepTrials()
+	}
 	for _, shift := range []shift{
 		{servers, 2500 * time.Millisecond, true},
 		{servers, 2500 * time.Millisecond, true},
@@ -155,6 +172,9 @@ func (n *Nemesis) Strike(ctx context.Context) error {
 		group.Go(func() error { return s.work(shift) })
 	}
 	group.Go(newStriker().keepLulls)
+	sickener := newStriker()
+	sickener.lasts = sickener.holdSickness
+	group.Go(func() error { return sickener.work(shift{n.sicknesses(), 4 * time.Second, true}) })
 	return group.Wait()
 }
 
@@ -190,6 +210,7 @@ func (s *striker) draw(menu []fault) fault {
 
 func (s *striker) strike(f fault) error {
 	s.note = &record.Fault{Kind: f.kind, Silences: f.silences, Begin: history.Now()}
+	s.victims = nil
 	if err := f.do(s); errors.Is(err, errNotNow) {
 		return nil
 	} else if err != nil {
@@ -204,6 +225,7 @@ func (s *striker) strike(f fault) error {
 
 // aim notes whom the fault in hand strikes, and returns them.
 func (s *striker) aim(victims ...*cell.Server) []*cell.Server {
+	s.victims = append(s.victims, victims...)
 	for _, v := range victims {
 		s.note.Victims = strings.TrimSpace(s.note.Victims + " " + v.Name)
 	}
@@ -217,6 +239,10 @@ func (s *striker) wait(longest time.Duration) bool {
 
 // hold waits while a fault is in force. Half are over within about an election timeout.
 func (s *striker) hold() {
+	if s.lasts != nil {
+		s.lasts()
+		return
+	}
 	s.wait(pick(s.rng, []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second, 5 * time.Second}))
 }
 
@@ -225,7 +251,7 @@ func (n *Nemesis) Findings() Findings {
 	crashes := panics(n.Cell.Servers())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return Findings{slices.Clone(n.found.Faults), slices.Concat(n.found.Violations, crashes), n.found.SlowestRecovery}
+	return Findings{slices.Clone(n.found.Faults), slices.Clone(n.found.Trials), slices.Concat(n.found.Violations, crashes), n.found.SlowestRecovery}
 }
 
 func (n *Nemesis) violate(promise string, what error) {

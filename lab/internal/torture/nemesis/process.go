@@ -75,13 +75,7 @@ func (s *striker) pause(victim *cell.Server) error {
 }
 
 func (s *striker) slowDisk() error {
-	victim := s.aim(s.someMembers()[0])[0]
-	delay := pick(s.rng, []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 2 * time.Second})
-	s.note.Victims += " by " + delay.String()
-	victim.SlowDisk(delay)
-	defer victim.SlowDisk(-delay)
-	s.hold()
-	return nil
+	return s.slowDisks(s.someMembers()[:1], 20*time.Millisecond, 150*time.Millisecond, 2*time.Second)
 }
 
 func (s *striker) pauseClients() error {

@@ -24,6 +24,7 @@ type History struct {
 	Ops      []Op
 	Sessions []Session
 	Faults   []Fault
+	Trials   []Trial
 	// LocksBarredUntil, if not zero, is a time before which a restored cell must grant no lock.
 	LocksBarredUntil history.Time
 	// Receipts are those found once every session had ended, by path.
@@ -42,6 +43,8 @@ type Receipt struct{ First, Last uint64 }
 type Session struct {
 	ID     uint64
 	Opened history.Time
+	// Lease is what it was granted if it chose its own, and otherwise zero.
+	Lease time.Duration
 	// SafeUntil is the latest time up to which the client was told it was safe.
 	SafeUntil history.Time
 	// Closing is when it asked to close, and Closed when the cell said it had.

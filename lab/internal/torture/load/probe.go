@@ -1,0 +1,179 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/lab/internal/history"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+const (
+	retryPace, inspectPace = 20 * time.Millisecond, 200 * time.Millisecond
+	// finishWithin is how long the probes have for their last calls.
+	finishWithin = 3 * record.ServeWithin
+)
+
+// A ProbeConfig describes one client of a trial. See record.Probe.
+type ProbeConfig struct {
+	Name      string
+	Cell      string
+	Placement bastion.Placement
+	Lease     time.Duration
+	Pace      time.Duration // between its calls, on average
+	// Newcomer makes each of its calls in a session that is opened for that call.
+	Newcomer bool
+}
+
+// Probes are the clients of one trial. They run in the caller's process, so
+// that what the caller measures of its own scheduling is true of them too.
+type Probes struct {
+	probes []*probe
+	// inspector asks the replicas about each probe's lock, which a stranded probe cannot.
+	inspector *bastion.Client
+
+	finish, abort context.CancelFunc
+	calling       sync.WaitGroup
+	following     sync.WaitGroup
+}
+
+type probe struct {
+	ProbeConfig
+	from      netip.Addr
+	path      string // of its file, which is also its lock
+	client    *bastion.Client
+	sequencer bastion.Sequencer
+
+	// Each of these lines belongs to one goroutine, until Stop has waited for it.
+	waits              []record.Span
+	safeUntil, expired history.Time
+	lockGone           history.Time
+}
+
+// StartProbes returns once every probe holds its lock, in a new directory under
+// the layout's. They all dial from one address.
+func StartProbes(ctx context.Context, layout Layout, replicas string, from netip.Addr, configs []ProbeConfig) (*Probes, error) {
+	inspector, err := bastion.Dial(ctx, replicas, bastion.WithPlacement(bastion.Pinned), bastion.WithLease(time.Minute))
+	if err != nil {
+		return nil, err
+	}
+	ps := &Probes{inspector: inspector}
+	var opening errgroup.Group
+	for i, cfg := range configs {
+		p := &probe{ProbeConfig: cfg, from: from, path: fmt.Sprint(layout.Root, "/probes/", inspector.ID(), "/", i)}
+		ps.probes = append(ps.probes, p)
+		opening.Go(func() error { return p.open(ctx) })
+	}
+	if err := opening.Wait(); err != nil {
+		ps.close()
+		return nil, err
+	}
+	living, abort := context.WithCancel(context.Background())
+	working, finish := context.WithCancel(living)
+	ps.finish, ps.abort = finish, abort
+	for _, p := range ps.probes {
+		ps.calling.Go(func() { p.work(working, living) })
+		ps.following.Go(func() { p.safeUntil, p.expired = followLease(p.client) })
+		ps.calling.Go(func() { p.inspect(working, inspector) })
+	}
+	return ps, nil
+}
+
+// Stop has each probe make a last call, and returns what they met, in the order of their configs.
+func (ps *Probes) Stop() (met []record.Probe) {
+	ps.finish()
+	defer ps.abort()
+	defer time.AfterFunc(finishWithin, ps.abort).Stop()
+	ps.calling.Wait()
+	ps.close()
+	ps.following.Wait()
+	for _, p := range ps.probes {
+		lost := p.expired
+		if p.lockGone != 0 && (lost == 0 || p.lockGone < lost) {
+			lost = p.lockGone
+		}
+		met = append(met, record.Probe{Name: p.Name, Lease: p.Lease, Waits: p.waits, SafeUntil: p.safeUntil, Lost: lost})
+	}
+	return met
+}
+
+func (ps *Probes) close() {
+	for _, p := range ps.probes {
+		if p.client != nil {
+			ps.following.Go(func() { dismiss(p.client) })
+		}
+	}
+	dismiss(ps.inspector)
+}
+
+func dismiss(client *bastion.Client) {
+	ctx, cancel := context.WithTimeout(context.Background(), record.ServeWithin)
+	defer cancel()
+	_ = client.Shutdown(ctx) // if the cell is not told, the session expires
+}
+
+func (p *probe) dial(ctx context.Context) (*bastion.Client, error) {
+	return bastion.Dial(ctx, p.Cell, bastion.WithDialer(Config{From: p.from}.dial), bastion.WithPlacement(p.Placement), bastion.WithLease(p.Lease))
+}
+
+func (p *probe) open(ctx context.Context) (err error) {
+	if p.client, err = p.dial(ctx); err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	p.Lease = p.client.SessionLease()
+	if _, err := p.client.Write(ctx, p.path, nil, bastion.Parents()); err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	lock, err := p.client.Acquire(ctx, p.path)
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	p.sequencer = lock.Sequencer()
+	return nil
+}
+
+// work makes one call after another. The last begins after working has ended.
+func (p *probe) work(working, living context.Context) {
+	for n, more := 0, true; more && p.client.Err() == nil; n++ {
+		more = sleep(working, rand.N(2*p.Pace))
+		began := history.Now()
+		for p.call(living, n) != nil && p.client.Err() == nil && sleep(living, retryPace) {
+			continue
+		}
+		p.waits = append(p.waits, record.Span{From: began, To: history.Now()})
+	}
+}
+
+// call writes and reads by turns. Nobody caches the file, so only the cell can make it wait.
+func (p *probe) call(ctx context.Context, n int) (err error) {
+	client := p.client
+	if p.Newcomer {
+		if client, err = p.dial(ctx); err != nil {
+			return err
+		}
+		defer func() { go dismiss(client) }()
+	}
+	if n%2 == 0 {
+		_, err = client.Write(ctx, p.path, nil)
+	} else {
+		_, err = client.Fetch(ctx, p.path)
+	}
+	return err
+}
+
+// inspect notes when the cell first says that the probe's lock is gone.
+func (p *probe) inspect(ctx context.Context, inspector *bastion.Client) {
+	for p.lockGone == 0 && sleep(ctx, inspectPace) {
+		if errors.Is(inspector.Check(ctx, p.sequencer), bastion.ErrStale) {
+			p.lockGone = history.Now()
+		}
+	}
+}
