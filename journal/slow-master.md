@@ -28,6 +28,9 @@ a small one counts in the end. The master resigns when a majority of the voters 
 The load can still make a master slow, by filling its link or its cores. So a follower that has complained of one master does not complain of the next for a minute, unless
 that one has first been well for 2 s.
 
+That was not enough. An independent review flooded a cell on a crowded machine, and its master resigned, which lets a client move the mastership. So a master that has
+lately used half of the CPU that its threads could now ignores complaints: a process that is kept from running cannot do that. And the margins grow with the election timeout.
+
 Pings go every 100 ms, and with every heartbeat while the master seems slow.
 
 ## Numbers

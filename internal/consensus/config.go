@@ -88,6 +88,13 @@ func (c Config) idleCommit() time.Duration { return min(c.ElectionTimeout, Defau
 // hiccup is the longest delay of a tick or a sync that is taken as normal.
 func (c Config) hiccup() time.Duration { return c.ElectionTimeout / 3 }
 
+// slowLimit is how much lateness of a master's pings adds up to a complaint. Like slowMargin,
+// it grows with the election timeout, which is how an operator says that the machines are uneven.
+func (c Config) slowLimit() time.Duration { return max(c.ElectionTimeout, DefaultElectionTimeout) }
+
+// slowMargin is how much slower than the rest a replica may always be.
+func (c Config) slowMargin() time.Duration { return c.slowLimit() * 3 / 200 }
+
 // solitude is how long a master stays in office though too few followers answer. It
 // outlasts the gap in their replies when the whole network suddenly becomes slow.
 func (c Config) solitude() time.Duration { return 5 * c.ElectionTimeout }

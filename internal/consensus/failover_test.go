@@ -143,6 +143,26 @@ func TestSlowMasterResigns(t *testing.T) {
 	}
 }
 
+func TestMasterThatIsSlowForItsOwnWorkStays(t *testing.T) {
+	c, master, _ := shippedCell(t)
+	c.delays[master.name] = 30 * time.Millisecond
+	for range 100 {
+		master.node.Busy(master.clock(), 100*time.Millisecond)
+		c.wantNoElection(100 * time.Millisecond)
+	}
+	c.wantSuccessor(master, busyFor+time.Second, "more slowly")
+}
+
+func TestLongElectionTimeoutBearsWithASlowerMaster(t *testing.T) {
+	c := newCell(t, 1, 5)
+	for _, r := range c.replicas {
+		r.cfg.ElectionTimeout = 2 * time.Second
+	}
+	c.start(c.replicas...)
+	c.delays[c.settle().name] = 30 * time.Millisecond
+	c.wantNoElection(20 * time.Second)
+}
+
 func TestSlownessThatFollowsTheMasterMovesItOnceAMinute(t *testing.T) {
 	c, master, _ := shippedCell(t)
 	term := master.node.term

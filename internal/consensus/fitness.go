@@ -13,13 +13,13 @@ import (
 
 const (
 	// A ping to the master is late by however much its round trip exceeds slowFactor
-	// times that to a majority of the others, plus slowMargin.
+	// times that to a majority of the others, plus Config.slowMargin.
 	slowFactor = 3
-	slowMargin = 3 * time.Millisecond
-	// Lateness adds up, and punctuality takes away. One ping counts for at most
-	// maxLateness, so that a single stall does not reach complainAt.
-	maxLateness = 25 * time.Millisecond
-	complainAt  = 200 * time.Millisecond
+
+	// A master that has been Busy pays no heed to complaints for busyFactor times as long,
+	// and at most for busyFor, which is about what they take to die down.
+	busyFactor = 3
+	busyFor    = 3 * time.Second
 
 	// If the load is what made the last master slow, the next will be slow too. So after
 	// a complaint, the next master is left alone for probation, or until it has been well for wellFor.
@@ -29,29 +29,31 @@ const (
 
 // A judge is a follower's opinion of its master's speed.
 type judge struct {
-	term      uint64        // of the master
-	suspicion time.Duration // the sum of its pings' lateness, from zero to twice complainAt
+	term uint64 // of the master
+	// suspicion is the sum of its pings' lateness, less their punctuality. It complains at
+	// Config.slowLimit, and goes no higher than twice that.
+	suspicion time.Duration
 	complains bool
 	lateAt    clock.Instant // when suspicion was last above zero, or the term began
 	quietTo   clock.Instant // there is no complaint before then
 }
 
 // weigh takes the delays that pings have shown, to the master of a term and to a majority without it.
-func (j *judge) weigh(now clock.Instant, term uint64, master, others time.Duration) {
+func (j *judge) weigh(now clock.Instant, cfg Config, term uint64, master, others time.Duration) {
 	if term != j.term {
 		if j.complains {
 			j.quietTo = now.Add(probation)
 		}
 		j.term, j.suspicion, j.lateAt = term, 0, now
 	}
-	lateness := min(master-slowFactor*others-slowMargin, maxLateness)
-	j.suspicion = min(max(j.suspicion+lateness, 0), 2*complainAt)
+	lateness := min(master-slowFactor*others-cfg.slowMargin(), cfg.slowLimit()/8) // so that one stall is not enough
+	j.suspicion = min(max(j.suspicion+lateness, 0), 2*cfg.slowLimit())
 	if j.suspicion > 0 {
 		j.lateAt = now
 	} else if now.Sub(j.lateAt) >= wellFor {
 		j.quietTo = 0
 	}
-	j.complains = j.suspicion >= complainAt && now >= j.quietTo
+	j.complains = j.suspicion >= cfg.slowLimit() && now >= j.quietTo
 }
 
 func (n *Node) judgeMaster(now clock.Instant) {
@@ -62,7 +64,7 @@ func (n *Node) judgeMaster(now clock.Instant) {
 		n.judge.suspicion = 0
 		return
 	}
-	n.judge.weigh(now, n.term, toMaster.delay(now), others)
+	n.judge.weigh(now, n.cfg, n.term, toMaster.delay(now), others)
 }
 
 // complains reports whether this follower finds the master of its term slow.
@@ -86,6 +88,14 @@ func (n *Node) watchDisk(now clock.Instant, elapsed time.Duration) {
 	n.master.stuckStore.add(elapsed, n.storeIsBehind(), n.cfg.storePatience())
 }
 
+// Busy says that this process has used much of the CPU that it can, for a period that ends now. If it is
+// master and seems slow, the load is then the cause, and no client may depose it so (P11).
+func (n *Node) Busy(now clock.Instant, period time.Duration) {
+	if m := n.master; m != nil {
+		m.busyUntil = min(max(m.busyUntil, now).Add(busyFactor*period), now.Add(busyFor))
+	}
+}
+
 // Sickness says why this replica, if it is master, should Resign. It is empty if there is no reason.
 func (n *Node) Sickness(now clock.Instant) string {
 	switch {
@@ -104,7 +114,7 @@ func (n *Node) Sickness(now clock.Instant) string {
 			complaints++
 		}
 	}
-	if complaints >= n.position.members.majority() {
+	if complaints >= n.position.members.majority() && now >= n.master.busyUntil {
 		return "it answers much more slowly than the other replicas: its network is slow, or its process is short of CPU"
 	}
 	return ""

@@ -26,6 +26,7 @@ type master struct {
 	predecessor         departure // how the last master went; released only if its term came just before ours
 	slowLog, stuckStore strain
 	commits             commitWatch
+	busyUntil           clock.Instant // see Busy
 }
 
 // A follower is what the master knows of another member.

@@ -96,10 +96,10 @@ func (n *Node) RoundTrips(now clock.Instant) map[string]time.Duration {
 }
 
 // describeIfSlow says so if a replica answers pings much more slowly than a majority without it does.
-func (ps paths) describeIfSlow(now clock.Instant, members membership, name string) string {
+func (ps paths) describeIfSlow(now clock.Instant, members membership, name string, margin time.Duration) string {
 	others, ok := ps.toMajority(now, members, name, func(p *path) time.Duration { return p.average })
 	p := ps[name]
-	if !ok || p == nil || p.average <= slowFactor*others+2*slowMargin {
+	if !ok || p == nil || p.average <= slowFactor*others+2*margin {
 		return ""
 	}
 	return fmt.Sprintf("%s is slow: it answers in %v, and the others in %v", name, p.average.Round(time.Millisecond), others.Round(time.Millisecond/10))

@@ -168,7 +168,7 @@ func (n *Node) masterDetail(now clock.Instant) string {
 			parts = append(parts, f.name+" does not answer")
 		} else if !n.keepsUp(now, f) {
 			parts = append(parts, f.name+" is catching up")
-		} else if slow := n.paths.describeIfSlow(now, n.position.members, f.name); slow != "" {
+		} else if slow := n.paths.describeIfSlow(now, n.position.members, f.name, n.cfg.slowMargin()); slow != "" {
 			parts = append(parts, slow)
 		}
 	}

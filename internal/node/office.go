@@ -70,6 +70,9 @@ func (n *Node) leaveOfficeIfDeposed(now clock.Instant) {
 // leaveOffice drops the master with all its work: proxies send the next one what is unanswered (F3).
 func (n *Node) leaveOffice(now clock.Instant) { n.master, n.outbox, n.reportAt = nil, outbox{}, now }
 
+// Busy says that the process has used much of the CPU that it can, for a period: see consensus.Busy.
+func (n *Node) Busy(now clock.Instant, period time.Duration) { n.consensus.Busy(now, period) }
+
 // resignIfSick passes the mastership on if another replica would serve better (P10).
 // If none can take over, this one goes on serving what it can.
 func (n *Node) resignIfSick(now clock.Instant) {

@@ -130,6 +130,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.refreshAt = now.Add(pb.Heartbeat)
 	r.node.Durable(r.disk.store.Durable())
 	r.node.SetSpace(r.space())
+	r.node.Busy(now, r.cpu.busyPeriod(now))
 	r.entries.Connect(r.ctx, r.node.Replicas())
 	r.control.Connect(r.ctx, r.node.Replicas())
 	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {

@@ -63,6 +63,7 @@ type Replica struct {
 	callers    map[uint64][]*wire.Conn // peers' connections to us, by the run that speaks on each
 	toPeers    wire.Outbox
 	toProxies  wire.Outbox
+	cpu        cpuMeter
 	refreshAt  clock.Instant
 	logWrites  tally.Histogram
 	leaseTurns int // since the others had theirs
