@@ -774,3 +774,9 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: each pong replaced the search under way, and only leaving a proxy outright counted as a move.
 - Found by: an [independent review](runs/review-paths.md).
 - Fix: a search has a second to finish, and its move counts. Tests: `TestPongsDoNotKeepRestartingASearch`, `TestAClientSearchesLessSoonWhileMovingDoesNotHelp`.
+## A session behind a proxy that had just been deaf got no grace period
+
+- Symptom: a proxy heard nothing from the master for 2.5 s. Its client, with a lease of 3 s, went to a proxy that was cut off too, and was expired at the end of its lease.
+- Cause: any batch began a new contact once the last was broken. A KeepAlive that arrived in the break's last 1.5 s was thus counted as made through a proxy that answered.
+- Found by: the simulator, in one seed, during an [independent review](runs/review-session-leases.md).
+- Fix: only an answer to a heartbeat begins a contact. Test: the script `contact_one_way`.

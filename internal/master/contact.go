@@ -29,7 +29,7 @@ type proxyKey struct {
 // Once broken it never changes: if the proxy comes back, it begins another.
 type contact struct {
 	proxy       proxyKey
-	heardAt     clock.Instant // its last answer, or the contact's beginning
+	heardAt     clock.Instant // its last answer
 	leasesUntil clock.Instant // the end of the last session lease that was granted through it
 }
 
@@ -50,17 +50,38 @@ func newContacts(shortestLease time.Duration) contacts {
 
 func (cs *contacts) isBroken(now, heardAt clock.Instant) bool { return now.Sub(heardAt) > cs.timeout }
 
-// with returns the unbroken contact with a proxy, and begins one if there is none.
-func (cs *contacts) with(now clock.Instant, proxy proxyKey) *contact {
+// brokenBefore returns a contact with no proxy, which was broken by the time given.
+func brokenBefore(at clock.Instant) *contact {
+	return &contact{heardAt: at.Add(-2 * maxContactTimeout)}
+}
+
+// unbroken returns the unbroken contact with a proxy, or nil.
+func (cs *contacts) unbroken(now clock.Instant, proxy proxyKey) *contact {
 	for _, c := range cs.current {
 		if c.proxy == proxy && !cs.isBroken(now, c.heardAt) {
 			return c
 		}
 	}
+	return nil
+}
+
+// with returns the contact through which a lease is granted now. If the proxy is
+// not answering that is a broken one, for the client may never hear of the lease.
+func (cs *contacts) with(now clock.Instant, proxy proxyKey) *contact {
+	if c := cs.unbroken(now, proxy); c != nil {
+		return c
+	}
+	return brokenBefore(now)
+}
+
+// hear takes a proxy's answer, which is all that can begin a contact.
+func (cs *contacts) hear(now clock.Instant, proxy proxyKey) {
+	if c := cs.unbroken(now, proxy); c != nil {
+		c.heardAt = now
+		return
+	}
 	cs.current = slices.DeleteFunc(cs.current, func(c *contact) bool { return cs.isBroken(now, c.heardAt) })
-	c := &contact{proxy: proxy, heardAt: now}
-	cs.current = append(cs.current, c)
-	return c
+	cs.current = append(cs.current, &contact{proxy: proxy, heardAt: now})
 }
 
 // receive takes any batch from a link, and returns the contact with its proxy.
@@ -69,11 +90,10 @@ func (cs *contacts) receive(now clock.Instant, l *link, up *pb.Uplink) *contact 
 	if up.ProxyId != 0 {
 		l.proxyID = up.ProxyId
 	}
-	c := cs.with(now, l.proxy())
 	if up.Echo || l.proxyID == 0 {
-		c.heardAt = now
+		cs.hear(now, l.proxy())
 	}
-	return c
+	return cs.with(now, l.proxy())
 }
 
 // inheritedHeardAt returns the time by which every inherited contact had last been heard.

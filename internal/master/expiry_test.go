@@ -57,8 +57,8 @@ func (c *cell) runLeases(verb string, args []string) bool {
 		c.linkDown()
 	case "lose-uplinks":
 		c.proxyLink.losesUplinks = true
-	case "lose-downlinks":
-		c.proxyLink.losesDownlinks = true
+	case "lose-downlinks", "regain-downlinks":
+		c.proxyLink.losesDownlinks = verb == "lose-downlinks"
 	case "new-link": // one that works
 		c.linkDown()
 		c.proxyLink = proxyLink{}

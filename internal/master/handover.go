@@ -151,7 +151,7 @@ func (ls *leases) inherit(now clock.Instant, note *pb.Bequest, st *state.State) 
 		listed := ls.bySlot.at(sess.Slot)
 		listed.sessionUntil, listed.listed = at(s.Lease), true
 		if s.CutOff {
-			listed.contact = &contact{heardAt: min(listed.sessionUntil, now).Add(-2 * maxContactTimeout)} // one that broke within the lease
+			listed.contact = brokenBefore(min(listed.sessionUntil, now))
 		} else if s.Proxy != 0 {
 			listed.contact = e.contacts.inherited[s.Proxy-1]
 		}

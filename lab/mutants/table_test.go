@@ -175,6 +175,8 @@ var table = []mutant{
 		in("master/contact.go", "c.proxy == proxy && !cs.isBroken(now, c.heardAt)", "c.proxy == proxy")},
 	{"contact", "whatever a proxy sends shows that it can be reached", script("contact_one_way"),
 		in("master/contact.go", "up.Echo || l.proxyID == 0", "true")},
+	{"contact", "whatever a proxy sends ends a break", script("contact_one_way"),
+		in("master/contact.go", "return brokenBefore(now)", "cs.hear(now, proxy); return cs.unbroken(now, proxy)")},
 	{"contact", "nothing shows that of an old proxy", script("contact_old_proxy"),
 		in("master/contact.go", "up.Echo || l.proxyID == 0", "up.Echo")},
 	{"contact", "a new link is a new proxy", script("contact_dead_holder"),
