@@ -62,6 +62,7 @@ func (r *replica) hangUp(name string, run uint64) {
 }
 
 func TestClosedConnectionsSpareTheTimeout(t *testing.T) {
+	t.Parallel()
 	c, master, rest := shippedCell(t)
 	run := master.node.run
 	master.crash()
@@ -72,6 +73,7 @@ func TestClosedConnectionsSpareTheTimeout(t *testing.T) {
 }
 
 func TestClosedConnectionsOfAMinorityDisturbNobody(t *testing.T) {
+	t.Parallel()
 	c, master, rest := shippedCell(t)
 	for range 100 {
 		rest[0].hangUp(master.name, master.node.run)
@@ -81,12 +83,14 @@ func TestClosedConnectionsOfAMinorityDisturbNobody(t *testing.T) {
 }
 
 func TestTimeoutIsShortWhileHeartbeatsAreRegular(t *testing.T) {
+	t.Parallel()
 	c, master, _ := shippedCell(t)
 	master.pause(time.Second)
 	c.wantSuccessor(master, DefaultElectionTimeout*2/5, "fell silent")
 }
 
 func TestTimeoutGrowsWithTheGapsThatAreSeen(t *testing.T) {
+	t.Parallel()
 	c, master, _ := shippedCell(t)
 	for _, stall := range []time.Duration{30, 70, 150, 150, 150} {
 		master.pause(stall * time.Millisecond)
@@ -95,6 +99,7 @@ func TestTimeoutGrowsWithTheGapsThatAreSeen(t *testing.T) {
 }
 
 func TestManySmallDelaysLengthenTheTimeoutToo(t *testing.T) {
+	t.Parallel()
 	c, master, _ := shippedCell(t)
 	for range 30 {
 		master.pause(20 * time.Millisecond)
@@ -105,6 +110,7 @@ func TestManySmallDelaysLengthenTheTimeoutToo(t *testing.T) {
 }
 
 func TestLongElectionTimeoutOfOneReplicaStallsNobody(t *testing.T) {
+	t.Parallel()
 	c, _, rest := shippedCell(t)
 	odd := rest[0]
 	odd.crash()
@@ -119,6 +125,7 @@ func TestLongElectionTimeoutOfOneReplicaStallsNobody(t *testing.T) {
 }
 
 func TestSlowMasterResigns(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*cell, *replica){
 		"late": func(c *cell, master *replica) { c.delays[master.name] = 30 * time.Millisecond },
 		"starved": func(c *cell, master *replica) {
@@ -144,6 +151,7 @@ func TestSlowMasterResigns(t *testing.T) {
 }
 
 func TestMasterThatIsSlowForItsOwnWorkStays(t *testing.T) {
+	t.Parallel()
 	c, master, _ := shippedCell(t)
 	c.delays[master.name] = 30 * time.Millisecond
 	for range 100 {
@@ -154,6 +162,7 @@ func TestMasterThatIsSlowForItsOwnWorkStays(t *testing.T) {
 }
 
 func TestLongElectionTimeoutBearsWithASlowerMaster(t *testing.T) {
+	t.Parallel()
 	c := newCell(t, 1, 5)
 	for _, r := range c.replicas {
 		r.cfg.ElectionTimeout = 2 * time.Second
@@ -164,6 +173,7 @@ func TestLongElectionTimeoutBearsWithASlowerMaster(t *testing.T) {
 }
 
 func TestSlownessThatFollowsTheMasterMovesItOnceAMinute(t *testing.T) {
+	t.Parallel()
 	c, master, _ := shippedCell(t)
 	term := master.node.term
 	c.within(150*time.Second, func() bool {
@@ -179,6 +189,7 @@ func TestSlownessThatFollowsTheMasterMovesItOnceAMinute(t *testing.T) {
 }
 
 func TestCellThatIsSlowAllOverKeepsItsMasterAndCanElectAnother(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*replica){
 		"links": func(r *replica) { r.delays[r.name] = 200 * time.Millisecond },
 		"disks": func(r *replica) { r.syncTime = 300 * time.Millisecond },
@@ -199,12 +210,14 @@ func TestCellThatIsSlowAllOverKeepsItsMasterAndCanElectAnother(t *testing.T) {
 }
 
 func TestSlowFollowersDisturbNobody(t *testing.T) {
+	t.Parallel()
 	c, _, rest := shippedCell(t)
 	c.delays[rest[0].name], c.delays[rest[1].name] = 100*time.Millisecond, 300*time.Millisecond
 	c.wantNoElection(20 * time.Second)
 }
 
 func TestMasterOfAnOlderReleaseIsNotTakenForSlow(t *testing.T) {
+	t.Parallel()
 	c := newCell(t, 1, 5)
 	c.intercept = func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_PONG && m.From == "a" }
 	c.start(c.replicas...)
@@ -215,6 +228,7 @@ func TestMasterOfAnOlderReleaseIsNotTakenForSlow(t *testing.T) {
 
 // Among disks that are all slow, some other is often a good deal quicker than the master's.
 func TestMasterWhoseDiskIsLittleSlowerThanTheOthersStays(t *testing.T) {
+	t.Parallel()
 	c, master, rest := shippedCell(t)
 	for _, r := range rest {
 		r.syncTime = 250 * time.Millisecond

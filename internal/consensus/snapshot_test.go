@@ -129,6 +129,7 @@ func TestSnapshotOvertakenWhileItIsInstalled(t *testing.T) {
 
 // An idle cell's entries are tiny, and a start must read all that are kept.
 func TestLogOfSmallEntriesIsBoundedByTheirNumber(t *testing.T) {
+	t.Parallel()
 	c, r, _ := servingCell(t, 1)
 	for r.node.tail.last() < keptEntries+keptEntries/4 {
 		for r.propose() {

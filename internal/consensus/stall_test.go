@@ -15,6 +15,7 @@ func (c *cell) loseEntriesOf(r *replica, kind pb.PeerMessage_Kind) {
 }
 
 func TestMasterWhoseEntriesAreLostHandsOver(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []pb.PeerMessage_Kind{pb.PeerMessage_APPEND, pb.PeerMessage_APPEND_REPLY} {
 		t.Run(kind.String(), func(t *testing.T) {
 			c, master, _ := shippedCell(t)
@@ -31,6 +32,7 @@ func TestMasterWhoseEntriesAreLostHandsOver(t *testing.T) {
 
 // No disk has the entry, as in a stall of them all. But the followers say that they have nothing to sync.
 func TestMasterWithAStuckDiskWhoseEntriesAreLostHandsOver(t *testing.T) {
+	t.Parallel()
 	c, master, _ := shippedCell(t)
 	master.syncTime = time.Hour
 	c.loseEntriesOf(master, pb.PeerMessage_APPEND)
@@ -38,6 +40,7 @@ func TestMasterWithAStuckDiskWhoseEntriesAreLostHandsOver(t *testing.T) {
 }
 
 func TestMasterThatCannotCommitItsFirstEntryLeaves(t *testing.T) {
+	t.Parallel()
 	c, master, rest := shippedCell(t)
 	sick := rest[0]
 	c.check(master.node.HandOver(master.clock(), sick.name, nil))
@@ -48,6 +51,7 @@ func TestMasterThatCannotCommitItsFirstEntryLeaves(t *testing.T) {
 
 // The one sound follower that the master reaches is loyal to it, and the other two cannot elect without that one.
 func TestMasterWhoseMajorityHasAStuckDiskHandsOver(t *testing.T) {
+	t.Parallel()
 	c, master, rest := shippedCell(t)
 	rest[0].syncTime = time.Hour
 	for _, r := range rest[2:] {
@@ -60,6 +64,7 @@ func TestMasterWhoseMajorityHasAStuckDiskHandsOver(t *testing.T) {
 }
 
 func TestMasterStaysThroughAStallOfEveryDisk(t *testing.T) {
+	t.Parallel()
 	c, master, _ := shippedCell(t)
 	for _, r := range c.replicas {
 		r.syncTime = 5 * time.Second
@@ -70,6 +75,7 @@ func TestMasterStaysThroughAStallOfEveryDisk(t *testing.T) {
 
 // If it left, the snapshot would have to be sent again, and so on for ever.
 func TestMasterStaysWhileItsMajorityAwaitsASnapshot(t *testing.T) {
+	t.Parallel()
 	c, master, rest := cellWithSmallLogs(t)
 	c.streamTime = 10 * time.Second
 	rest[0].kill()
@@ -85,6 +91,7 @@ func TestMasterStaysWhileItsMajorityAwaitsASnapshot(t *testing.T) {
 
 // If it left, it would keep no more than the usual length of log, and the follower might need a snapshot.
 func TestMasterStaysWhileItsMajorityCatchesUpWithTheLog(t *testing.T) {
+	t.Parallel()
 	c, master, rest := servingCell(t, 3)
 	rest[0].kill()
 	c.padding = maxMessageBytes
