@@ -15,9 +15,10 @@ const cutOffPatience = time.Second
 
 // reach is how well a relay is connected to its cell, as its Router sees it.
 type reach struct {
-	via     string // the follower through which it reaches the master, if any
-	stalled bool   // there is no master, or its answers are overdue
-	cutOff  bool   // and too few replicas have been heard lately
+	via      string // the follower through which it reaches the master, if any
+	stalled  bool   // there is no master, or its answers are overdue
+	cutOff   bool   // and no majority of the replicas has been heard lately
+	hearsAny bool   // but one at least has
 }
 
 // isolation is what a relay has made of being cut off. It is zero while it is not.
@@ -59,9 +60,17 @@ func (r *Relay) Verdict(othersServe bool) {
 	}
 }
 
+// saysCutOff reports whether clients should look elsewhere. If other proxies have no master
+// either, the replicas that this one hears are probably all that are left, and a whole fleet
+// would call on them for nothing. That does not hold for a proxy inside a replica, which always hears that one.
+func (r *Relay) saysCutOff() bool {
+	cellIsDown := r.outage && r.reach.hearsAny && !r.isEmbedded()
+	return r.reach.cutOff && (r.isolation.alone || !cellIsDown && r.now.Sub(r.isolation.since) >= cutOffPatience)
+}
+
 func (r *Relay) pong() *pb.ServerFrame {
 	return &pb.ServerFrame{
 		Pong: true, Busy: r.busy(), Adrift: r.master == "", Outage: r.master == "" && r.outage,
-		CutOff: r.reach.cutOff && (r.isolation.alone || r.now.Sub(r.isolation.since) >= cutOffPatience),
+		CutOff: r.saysCutOff(),
 	}
 }

@@ -213,20 +213,21 @@ func (r *Router) describe() {
 	if rt := r.route(r.relay.master); rt != nil && rt.used != nil {
 		reach.via, reach.stalled = rt.used.via, rt.isRacing()
 	}
-	reach.cutOff = reach.stalled && r.isCutOff()
+	if reach.stalled {
+		heard := r.inTouch()
+		reach.cutOff, reach.hearsAny = 2*heard <= len(r.routes), heard > 0
+	}
 	r.relay.setReach(reach)
 }
 
-// isCutOff reports whether no replica both speaks to the proxy and hears it.
-// A proxy inside a replica always has that one, so it asks for a majority.
-func (r *Router) isCutOff() bool {
-	heard := 0
+// inTouch counts the replicas that both speak to the proxy and hear it.
+func (r *Router) inTouch() (heard int) {
 	for _, rt := range r.routes {
 		if r.hears(rt) && !rt.unheard {
 			heard++
 		}
 	}
-	return heard == 0 || r.relay.isEmbedded() && 2*heard <= len(r.routes)
+	return heard
 }
 
 func (r *Router) hears(rt *route) bool { return r.round-rt.heardIn < cutOffAfter }

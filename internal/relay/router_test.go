@@ -311,13 +311,33 @@ func TestAProxyWhoseMasterAloneIsSilentIsNotCutOff(t *testing.T) {
 	}
 }
 
+func TestAProxyThatIsLeftWithAMinoritySendsItsClientsAway(t *testing.T) {
+	for _, othersServe := range []bool{true, false} { // false if there are no others to ask
+		w := newWorld()
+		w.relay.List(Listing{Addr: "proxy:1"})
+		w.only = "r2"
+		if took := w.until(w.relay.NeedsVerdict); took > 300*time.Millisecond {
+			t.Fatalf("it took %v to notice", took)
+		}
+		w.relay.Verdict(othersServe)
+		if got := w.relay.pong().CutOff; got != othersServe {
+			t.Errorf("with others serving %v, it at once says that it is cut off: %v", othersServe, got)
+		}
+		w.run(cutOffPatience)
+		if !w.relay.pong().CutOff {
+			t.Errorf("with others serving %v, it never says that it is cut off", othersServe)
+		}
+	}
+}
+
 // The clients of proxies that stand alone would all call on the few replicas that are left in an outage.
-func TestOnlyAReplicasOwnProxyIsCutOffWithAMinority(t *testing.T) {
+func TestOnlyAReplicasOwnProxyIsCutOffWithAMinorityInAnOutage(t *testing.T) {
 	for _, addr := range []string{"", "proxy:1"} {
 		w := newWorld()
 		w.relay.List(Listing{Addr: addr})
 		w.only = "r2"
 		w.run(2 * time.Second)
+		w.relay.SetOutage(true)
 		if got := w.relay.pong().CutOff; got != (addr == "") {
 			t.Errorf("listed as %q, it says that it is cut off: %v", addr, got)
 		}
