@@ -64,6 +64,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-session-leases](runs/review-session-leases.md) | an independent attack on grace periods, handovers and chosen leases, and five seeds of the simulator explained |
 | [review-failover-tests](runs/review-failover-tests.md) | the same check for the tests that the short lease changed, and two oracles that had become weaker |
 | [simulator-liveness](runs/simulator-liveness.md) | the simulator's check of P10 while a fault lasts: how the old behaviour fails it, and the longest waits now |
+| [review-simulator-liveness](runs/review-simulator-liveness.md) | an independent check that the simulator is as strict with those seeds as before |
+| [torture-liveness](runs/torture-liveness.md) | the check of P10 on real processes: how the old program fails it, a stalled machine, and three defects |
 | [outside-check-safety](runs/outside-check-safety.md) | an outside check of the promises, with upgrades, bad disks and stray replicas combined under load |
 | [review-master-lease](runs/review-master-lease.md) | an independent attack on the short lease, failure detection and resignation |
 | [review-witness](runs/review-witness.md) | an independent attack on the restart witness, and a check of the fault tests that it changed |

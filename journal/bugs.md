@@ -780,3 +780,37 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: any batch began a new contact once the last was broken. A KeepAlive that arrived in the break's last 1.5 s was thus counted as made through a proxy that answered.
 - Found by: the simulator, in one seed, during an [independent review](runs/review-session-leases.md).
 - Fix: only an answer to a heartbeat begins a contact. Test: the script `contact_one_way`.
+
+## A new member was given the address of the removed one whose name it had
+
+- Symptom: `member add r1=NEW`, just after `member remove r1`, never finished, and a second try said that "r1" and "r1" clash. The log had r1 at the old address.
+- Cause: the master moves a member when a majority's `--members` lists agree with the member's own. It kept those lists by name for a second, so the removed member's list spoke for the new one.
+- Found by: [torture](runs/torture-liveness.md), in `reuse_name`.
+- Fix: a list counts only for the member id that sent it. Test: `TestARemovedMembersListDoesNotSpeakForItsNamesake`.
+
+## A new client took up to 8 s to find a cell that was serving
+
+- Symptom: with two replicas or both proxies cut off, `Dial` and a first call took 6 to 8 s, against P10.
+- Cause: only a client with a session acted on the news that its server was cut off. One without waited 1.5 to 3 s at the first such server, and twice as long at the next.
+- Found by: torture's first run of [trials](runs/torture-liveness.md), in 3 of 27.
+- Fix: it has nothing to keep, so it leaves at once. Test: `TestAClientThatIsOpeningLeavesAServerWithNoMasterAtOnce`.
+
+## A proxy never found a cell whose members had all been replaced while it was away
+
+- Symptom: it had no master until it was restarted.
+- Cause: once it had met the cell, it dialled only the members that it had last heard of.
+- Found by: the [simulator](runs/simulator-liveness.md), in 1 of 4,000 seeds.
+- Fix: while it has no master it asks at the addresses that it was given. Test: `TestAProxyThatMissedTheReplacementOfEveryMemberFindsItsCell`.
+
+## A proxy that could hear the cell but not send to it kept its clients for nearly 5 s
+
+- Cause: it counted itself cut off only if it heard no replica, and replicas report unasked.
+- Found by: the simulator's liveness seeds, whose longest waits these were.
+- Fix: while the master is silent it pings the followers too, and does not count one that has left pings unanswered for 600 ms. Test: `TestAProxyThatHearsTheCellButIsNotHeardIsCutOff`.
+
+## A proxy that was left with a minority kept its clients for 7 s
+
+- Symptom: with a proxy and one replica parted from the rest, its clients waited 5 to 7 s, and those with a lease and a grace period of 3 s each lost their sessions, against P10.
+- Cause: a proxy on its own counted itself cut off only if it heard no replica. Its clients left for want of a renewal, and those that had been given only its address went straight back, with twice the patience.
+- Found by: torture's [trials](runs/torture-liveness.md), in `partition`.
+- Fix: to hear only a minority is to be cut off, unless other proxies have no master either. Test: `TestAProxyThatIsLeftWithAMinoritySendsItsClientsAway`.

@@ -55,8 +55,8 @@ in both directions, for want of acknowledgements, which the simulator's connecti
 
 Of 4,000 storms, four failed the check of restarts. In each the operator had left a replica dialling another cell's addresses, which that check passes over since f06ad77 ([witness](../witness.md)).
 
-After that commit, seeds 40001 to 44000 had one violation, of recovery, **which is not mended**. In seed 42665 a cell of one had its only member replaced while the proxies were cut off.
-A running proxy dials only the members that it last heard of, and never again the addresses that it was given, so none found the master. A restart of the proxy would.
+After that commit, seeds 40001 to 44000 had one violation, of recovery, which [has since been mended](../bugs.md), as has the first of the two long waits above. In seed 42665 a cell of one had its only member replaced while the proxies were cut off.
+A running proxy dialled only the members that it last heard of, and never again the addresses that it was given, so none found the master.
 
 440 seeds took 41.6 and 43.4 s of CPU before this work, and 38.7 and 44.0 s after it, run alternately.
 
