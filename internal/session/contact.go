@@ -20,6 +20,7 @@ import (
 //   - This machine is overloaded, and the answer is here unread. Our own timers
 //     are then late too, and we allow the proxy several times as much. But
 //     timers can be prompt while sockets wait, so we also look before we ping or leave.
+//     And if we have stalled, a move would take us longer than a KeepAlive does.
 //
 // A large frame on a slow link holds up all that is behind it, so its bytes count as an answer too.
 // search.go says how a session in a hurry leaves sooner than this.
@@ -35,7 +36,7 @@ const (
 
 	maxDoublings = 2 // of all these waits, while moving does not help
 	// However patient it has become, a client tries another proxy once with a sixth of its lease left,
-	// if this one has had an eighth of it to answer in.
+	// if this one has had an eighth of it to answer in, with the client ready to hear.
 	lastPart  = 6
 	leastPart = 8
 	lagFactor = 4
@@ -66,6 +67,7 @@ type contact struct {
 	askedSince  clock.Instant // the first KeepAlive not answered
 	askedLatest clock.Instant
 	blockedAt   clock.Instant // when a frame was last slowly on its way, with the renewal perhaps behind it
+	stalledAt   clock.Instant // when a timer was last maxLag late, or bytes were unread as we were about to leave
 
 	lastChance clock.Instant // to move, and still be renewed in time; zero once it has passed
 }
@@ -95,8 +97,11 @@ func (s *Session) Disconnected() { s.contact.up = false }
 
 func (s *Session) mustLeave() bool {
 	c := &s.contact
-	if s.now >= c.leaveAt() && c.pingedAt != 0 && s.unread() {
-		c.pinged(s.now) // the pong may be among those bytes
+	if s.now >= c.leaveAt() && s.unread() { // the renewal or the pong may be among those bytes
+		c.stalledAt = s.now
+		if c.pingedAt != 0 {
+			c.pinged(s.now)
+		}
 	}
 	return s.now >= c.leaveAt()
 }
@@ -119,6 +124,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		s.calls.unsent = nil // Connected sends them all
 		return
 	}
+	s.keepAliveIfDue() // in a starved process, the timer may be the last to get its turn
 	s.sendForgets()
 	f, urgent := s.out, s.out != nil
 	size := f.SizeVT()
@@ -228,12 +234,21 @@ func (c *contact) leaveAt() clock.Instant {
 	if unrenewed != clock.Never {
 		unrenewed = unrenewed.Add(patience<<c.moves + slack)
 	}
-	lastChance := max(after(c.lastChance, 0), after(c.askedSince, min(renewWithin/2, c.lease/leastPart)))
+	answerWithin := min(renewWithin/2, c.lease/leastPart)
+	lastChance := max(after(c.lastChance, 0), after(c.askedSince, answerWithin))
+	unrenewed = max(min(unrenewed, lastChance), c.stalledAt.Add(answerWithin))
 	// A frame can shorten our patience, and a deadline before it came would be taken for a late timer.
-	return max(min(after(c.pingedAt, pongWithin<<c.moves+slack), unrenewed, lastChance), c.heardAt)
+	return max(min(after(c.pingedAt, pongWithin<<c.moves+slack), unrenewed), c.heardAt)
 }
 
-func (c *contact) ticked(late time.Duration) { c.lag = min(max(c.lag, late), maxLag) }
+// ranLate notes that what was due at some time is being done only now.
+func (c *contact) ranLate(now, due clock.Instant) {
+	late := now.Sub(due)
+	c.lag = min(max(c.lag, late), maxLag)
+	if late >= maxLag {
+		c.stalledAt = now
+	}
+}
 
 func (c *contact) leave() {
 	c.up, c.searching = false, NoSearch

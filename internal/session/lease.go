@@ -82,6 +82,13 @@ func (s *Session) renew(r *pb.Renewal) {
 	}
 }
 
+func (s *Session) keepAliveIfDue() {
+	if s.now >= s.renewAt {
+		s.contact.ranLate(s.now, s.renewAt)
+		s.keepAlive()
+	}
+}
+
 func (s *Session) keepAlive() {
 	if s.secret == 0 {
 		return

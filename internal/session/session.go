@@ -145,7 +145,7 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 // Tick does what has fallen due. It reports whether the connection has been
 // silent for too long, in which case the caller should find another.
 func (s *Session) Tick(now clock.Instant) (leave bool) {
-	s.contact.ticked(now.Sub(s.Deadline()))
+	s.contact.ranLate(now, s.Deadline())
 	if s.advance(now); s.Finished() {
 		return false
 	}
@@ -164,9 +164,7 @@ func (s *Session) Tick(now clock.Instant) (leave bool) {
 		s.contact.pinged(s.now)
 		s.frame().Ping = true // with no KeepAlive: a slow master must not be sent more for being slow
 	}
-	if s.now >= s.renewAt {
-		s.keepAlive()
-	}
+	s.keepAliveIfDue()
 	return false
 }
 
