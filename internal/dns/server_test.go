@@ -32,11 +32,13 @@ type fixture struct {
 	sessions chan *bastion.Client // for the server to take
 }
 
-func start(t *testing.T) *fixture {
+// start gives every session a lease that no stall of the test will outlast. opts are for the server's first.
+func start(t *testing.T, opts ...bastion.Option) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, cell: bastiontest.Start(t), sessions: make(chan *bastion.Client, 1)}
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Second))
+	f := &fixture{t: t, cell: cell, sessions: make(chan *bastion.Client, 1)}
 	f.ctx = f.cell.Context()
-	f.sessions <- f.cell.Dial()
+	f.sessions <- f.cell.Dial(opts...)
 	f.Server = expect.That(Listen(Config{
 		Listen: "127.0.0.1:0", Zone: "Cell.test", Root: "/services", TTL: 2 * time.Second, Logger: slog.New(slog.DiscardHandler),
 		Dial: func(ctx context.Context) (*bastion.Client, error) {
@@ -61,11 +63,32 @@ func (f *fixture) join(dir string, addresses ...string) {
 	}
 }
 
-func (f *fixture) exchange(network string, query *dns.Msg) *dns.Msg {
+func (f *fixture) exchangeOnce(network string, query *dns.Msg) *dns.Msg {
 	f.t.Helper()
 	reply, _, err := (&dns.Client{Net: network, Timeout: time.Minute}).Exchange(query, f.Addr())
 	expect.Is(f.t, err, nil)
 	return reply
+}
+
+// exchange asks again if the server gave up waiting for the cell, as it should on a
+// slow machine. A SERVFAIL that comes any sooner is returned like any other reply.
+func (f *fixture) exchange(network string, query *dns.Msg) *dns.Msg {
+	f.t.Helper()
+	for {
+		asked := time.Now()
+		reply := f.exchangeOnce(network, query)
+		if reply.Rcode != dns.RcodeServerFailure || time.Since(asked) < patience || f.ctx.Err() != nil {
+			return reply
+		}
+	}
+}
+
+// fails checks that the first reply to a question is SERVFAIL.
+func (f *fixture) fails(text string) {
+	f.t.Helper()
+	reply := f.exchangeOnce("udp", question(text))
+	expect.Equal(f.t, dns.RcodeToString[reply.Rcode], "SERVFAIL")
+	expect.Equal(f.t, len(reply.Answer)+len(reply.Ns)+len(reply.Extra), 0)
 }
 
 func question(text string) *dns.Msg {
@@ -129,7 +152,7 @@ func TestAnswers(t *testing.T) {
 }
 
 func TestLeaderIsCurrentOrTheServerFails(t *testing.T) {
-	f := start(t)
+	f := start(t, bastion.WithLease(8*time.Second))
 	const q = "A primary.cell.test"
 	lead := func(address string) *election.Term {
 		term := expect.That(election.Campaign(f.ctx, f.cell.Dial(), "/services/primary")).OK(t)
@@ -148,11 +171,11 @@ func TestLeaderIsCurrentOrTheServerFails(t *testing.T) {
 	f.cell.Disconnect(old)
 	expect.Is(t, second.Resign(f.ctx), nil)
 	lead("10.0.0.3:80")
-	expect.Equal(t, f.ask(q), "SERVFAIL")
-	expect.Equal(t, f.ask("A absent.cell.test"), "SERVFAIL")
+	f.fails(q)
+	f.fails("A absent.cell.test")
 
 	<-old.Done()
-	expect.Equal(t, f.ask(q), "SERVFAIL")
+	f.fails(q)
 	f.cell.FailOver()
 	f.sessions <- f.cell.Dial()
 	expect.Eventually(t, "the server has a new session", func() bool { return f.client.Load() != old })
