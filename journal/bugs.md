@@ -814,3 +814,10 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: a proxy on its own counted itself cut off only if it heard no replica. Its clients left for want of a renewal, and those that had been given only its address went straight back, with twice the patience.
 - Found by: torture's [trials](runs/torture-liveness.md), in `partition`.
 - Fix: to hear only a minority is to be cut off, unless other proxies have no master either. Test: `TestAProxyThatIsLeftWithAMinoritySendsItsClientsAway`.
+
+## A client that was short of CPU hung up on its own renewals
+
+- Symptom: on a starved machine a few of 9,000 live sessions expired, with no fault in the cell.
+- Cause: a timer that ran seconds late took the client's own delay for the proxy's silence. The client left with renewals unread, and was too slow to connect again in time. Also, only the timer sent KeepAlives.
+- Found by: the main job beside spinning processes; an [independent review](runs/review-starved-clients.md) found the cause.
+- Fix: a client that has stalled, or has bytes to read, stays, and any step sends a KeepAlive that is due. Tests: `TestAClientThatStalledRenewsWhereItIs`, `TestAClientDoesNotLeaveForARenewalThatItHasYetToRead`, `TestAKeepAliveThatIsDueDoesNotWaitForTheTimer`.
