@@ -17,7 +17,7 @@ const cutOffPatience = time.Second
 type reach struct {
 	via      string // the follower through which it reaches the master, if any
 	stalled  bool   // there is no master, or its answers are overdue
-	cutOff   bool   // and no majority of the replicas has been heard lately
+	cutOff   bool   // and no majority of the replicas has been heard lately; or it is stranded
 	hearsAny bool   // but one at least has
 }
 

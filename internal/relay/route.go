@@ -27,13 +27,17 @@ type link struct {
 	sound      int // rounds since it was last overdue
 }
 
-// receive notes a batch. Reports and invalidations come unasked, so they say nothing of the
-// way there. Any answer will do as well as a pong, which may be stuck behind many of them.
+// isAnswer reports whether a batch shows that its link works both ways. Reports and invalidations come unasked, so
+// they say nothing of the way there. Any answer will do as well as a pong, which may be stuck behind many of them.
+func isAnswer(d *pb.Downlink) bool {
+	return d.Pong || d.Bulk || d.Taken > 0 || len(d.Replies)+len(d.Renewals)+len(d.Renewed.GetSessions()) > 0
+}
+
 func (l *link) receive(d *pb.Downlink) {
 	if d.Report != nil {
 		l.report = d.Report
 	}
-	if d.Pong || d.Bulk || d.Taken > 0 || len(d.Replies)+len(d.Renewals)+len(d.Renewed.GetSessions()) > 0 {
+	if isAnswer(d) {
 		l.unanswered = 0
 	}
 }

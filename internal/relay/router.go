@@ -65,6 +65,10 @@ type Router struct {
 
 	round   int
 	roundAt clock.Instant // when the next begins
+
+	// inVain counts the rounds in which the relay was waiting though some replica had a master. It starts again
+	// when a master takes calls, or answers while none are out, and not with a new master or a new link.
+	inVain int
 }
 
 // NewRouter returns a router with no links. The id must be random, and not zero.
@@ -107,6 +111,9 @@ func (r *Router) Receive(id LinkID, d *pb.Downlink) {
 	}
 	rt.heardIn = r.round
 	l.receive(d)
+	if l == rt.used && rt.to.Name == r.relay.master && r.endsWait(d) {
+		r.inVain = 0
+	}
 	if l == rt.used {
 		r.relay.FromReplica(rt.to.Name, d)
 	} else if rt.used == nil && l.report != nil {
@@ -129,6 +136,9 @@ func (r *Router) Tick(now clock.Instant) {
 	if newRound {
 		r.round++
 		r.roundAt = max(r.roundAt, now.Add(-pingEvery/2)).Add(pingEvery)
+	}
+	if newRound && (r.relay.Adrift() || r.hasCallsOut()) && slices.ContainsFunc(r.routes, r.hasMaster) {
+		r.inVain++
 	}
 	for _, rt := range r.routes {
 		isMaster := r.mayBeMaster(rt.to.Name)
@@ -216,6 +226,12 @@ func (r *Router) describe() {
 	if reach.stalled {
 		heard := r.inTouch()
 		reach.cutOff, reach.hearsAny = 2*heard <= len(r.routes), heard > 0
+	}
+	if r.isStranded(reach.stalled) {
+		reach.stalled, reach.cutOff = true, true
+		r.relay.setReach(reach)
+		r.relay.Verdict(true)
+		return
 	}
 	r.relay.setReach(reach)
 }

@@ -20,6 +20,7 @@ type world struct {
 	mute     bool          // nothing gets to the master directly
 	deaf     bool          // nothing gets from it directly
 	unheard  bool          // nothing gets to any replica
+	vacant   bool          // the followers name no master
 	paused   bool          // the master is
 	alone    bool          // the proxy can reach no replica
 	only     string        // if set, it can reach only this one, which cannot reach the master
@@ -116,7 +117,7 @@ func (w *world) report(id LinkID, c *conn) {
 	if c.foreign {
 		report.CellId = 2
 	}
-	if c.to == "r1" && w.old {
+	if c.to == "r1" && w.old || w.vacant {
 		report.Master = ""
 	}
 	if w.conns[id] != nil {
@@ -294,6 +295,7 @@ func TestAProxyThatAloneIsCutOffSendsItsClientsAway(t *testing.T) {
 
 func TestAProxyThatHearsTheCellButIsNotHeardIsCutOff(t *testing.T) {
 	w := newWorld()
+	w.relay.List(Listing{Addr: "proxy:1"})
 	w.unheard = true
 	if took := w.until(w.relay.NeedsVerdict); took > time.Second {
 		t.Fatalf("it took %v to notice", took)
@@ -305,6 +307,7 @@ func TestAProxyThatHearsTheCellButIsNotHeardIsCutOff(t *testing.T) {
 
 func TestAProxyWhoseMasterAloneIsSilentIsNotCutOff(t *testing.T) {
 	w := newWorld()
+	w.relay.List(Listing{Addr: "proxy:1"})
 	w.paused = true
 	if took := w.until(w.relay.NeedsVerdict); took < time.Minute {
 		t.Errorf("after %v it took itself to be cut off", took)

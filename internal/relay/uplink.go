@@ -73,11 +73,11 @@ func (p *pending) credit(now clock.Instant, reads bool, taken int) {
 	if taken > 0 {
 		p.takenAt = now
 	}
-	out := &p.prompt.out
 	if reads {
-		out = &p.reads.out
+		p.reads.taken(taken)
+	} else {
+		p.prompt.taken(taken)
 	}
-	*out = max(*out-taken, 0)
 }
 
 // A line is one client's calls of one kind. It has a turn unless it is empty.
@@ -144,8 +144,7 @@ func (r *Relay) Flush() {
 
 func (r *Relay) sendCalls(batch *pb.Uplink, w *batchWindow) {
 	if batch.Epoch = r.epoch; batch.IsBulk() {
-		w.out++
-		w.sentAt = r.now
+		w.sent(r.now)
 		r.out.ToReplica(r.master, batch)
 	}
 }

@@ -27,14 +27,34 @@ const (
 	assuredPerSecond = 2 << 20
 	sharedGap        = 4 * time.Millisecond
 
+	// stuckAfter is longer than any round trip at which a cell still serves.
+	stuckAfter = 2 * time.Second
+
 	// callingFor is how long after its last call a principal counts as calling.
 	callingFor = 100 * time.Millisecond
 )
 
 // A batchWindow paces the batches of reads, or those of other calls.
 type batchWindow struct {
-	out    int // batches that the master has yet to take
-	sentAt clock.Instant
+	out    int                   // batches that the master has yet to take
+	sentAt clock.Instant         // of the latest
+	outAt  [window]clock.Instant // when each of those that are out was sent, oldest first
+}
+
+func (w *batchWindow) sent(now clock.Instant) {
+	w.outAt[w.out], w.sentAt = now, now
+	w.out++
+}
+
+func (w *batchWindow) taken(batches int) {
+	batches = min(batches, w.out)
+	copy(w.outAt[:], w.outAt[batches:])
+	w.out -= batches
+}
+
+// isStuck reports whether the master has yet to take a batch that was sent long ago.
+func (w *batchWindow) isStuck(now clock.Instant) bool {
+	return w.out > 0 && now.Sub(w.outAt[0]) >= stuckAfter
 }
 
 // open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
