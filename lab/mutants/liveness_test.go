@@ -50,6 +50,10 @@ var weaknesses = []struct {
 	}},
 }
 
+// shownBy names the sickness that must show a weakness whose patches include another's.
+// Otherwise it would count as caught by whatever catches the other.
+var shownBy = map[string]string{"a master that hears nobody stays in office": "cut from the replicas"}
+
 func TestWeaknessesAreCurrent(t *testing.T) {
 	for _, w := range weaknesses {
 		t.Run(w.what, func(t *testing.T) { overlay.Flag(t, repository, w.patches...) })
@@ -62,7 +66,7 @@ func TestLivenessCheckCatchesEachWeakness(t *testing.T) {
 	}
 	for _, w := range weaknesses {
 		t.Run(w.what, func(t *testing.T) {
-			v := hunt(t, overlay.Flag(t, repository, w.patches...), "-liveness")
+			v := hunt(t, overlay.Flag(t, repository, w.patches...), "-liveness", "-detail="+shownBy[w.what])
 			if v == nil || v.Promise != "P10" {
 				t.Fatalf("want P10 broken within %d liveness seeds, got %v", *seeds, v)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,8 +74,9 @@ func TestStrangersMayOnlyProbe(t *testing.T) {
 			{"POST", "/bastion.v1.Bastion/List", `{"path": "/"}`}, {"POST", "/bastion.v1.Bastion/Open", "{}"},
 		} {
 			status, answer := showing("", sound("admin", "root")).request(t, server, call[0], call[1], call[2])
-			sentOn := server.Role == "proxy" && strings.Contains(answer, "connect to a replica")
-			if status/100 != 2 && !sentOn {
+			// A proxy gives an administrator only what needs no session.
+			served := server.Role == "replica" || slices.Contains([]string{"/", "/console/overview", "/metrics", "/debug/pprof/heap"}, call[1])
+			if served && status/100 != 2 || !served && !strings.Contains(answer, "connect to a replica") {
 				t.Errorf("%v by an administrator: %d %s", call, status, answer)
 			}
 			for _, c := range strangers(t, "admin", "root") {

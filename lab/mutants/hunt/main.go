@@ -10,6 +10,7 @@ import (
 	"log"
 	"os"
 	"runtime"
+	"strings"
 
 	"github.com/tallowmere/bastion/lab/internal/sim"
 )
@@ -17,6 +18,7 @@ import (
 func main() {
 	seeds := flag.Uint64("seeds", 1000, "how many to try")
 	liveness := flag.Bool("liveness", false, "try only liveness seeds")
+	detail := flag.String("detail", "", "heed only a violation whose detail has these words")
 	flag.Parse()
 
 	step := uint64(1)
@@ -29,7 +31,7 @@ func main() {
 	defer stop()
 	sim.SweepEvery(ctx, step, step, step**seeds, runtime.GOMAXPROCS(0), func(v *sim.Violation) {
 		// A crash shows only that the patch is clumsy, not that an oracle sees the harm.
-		if v.Promise != "panic" && (found == nil || v.Seed < found.Seed) {
+		if v.Promise != "panic" && strings.Contains(v.Detail, *detail) && (found == nil || v.Seed < found.Seed) {
 			found = v
 			stop()
 		}
