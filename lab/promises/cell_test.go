@@ -35,6 +35,7 @@ type setup struct {
 	spills       bool          // whether replicas have next to no memory for contents
 	longLeases   bool          // whether it runs longLeaseProgram
 	roams        bool          // whether clients may be moved between proxies
+	untuned      bool          // whether replicas are given no timeout or lease, so that the above only describe the defaults
 }
 
 func (s setup) program() string {
@@ -51,6 +52,8 @@ var (
 	roomy = setup{lease: 10 * time.Second, grace: 2 * time.Minute}
 	// cuttable is roomy, with a network that can be partitioned.
 	cuttable = setup{lease: roomy.lease, grace: roomy.grace, cuttable: true}
+	// asShipped has the default timeouts and leases, certificates, and a network that can be cut.
+	asShipped = setup{lease: 12 * time.Second, cache: 4 * time.Second, grace: 45 * time.Second, untuned: true, tls: true, cuttable: true}
 	// brief is for tests that wait for sessions to end.
 	brief = setup{lease: 5 * time.Second, grace: 12 * time.Second}
 )
@@ -62,7 +65,8 @@ type cell struct {
 	hosts             int
 	replicas, proxies []*process
 	net               network
-	admin             []bastion.Option // what makes a client an administrator
+	admin             []bastion.Option // what makes a client an administrator, whom no proxy carries in TLS
+	user              []bastion.Option // what makes a client an ordinary one, which may do anything outside /acl
 }
 
 // startCell founds a cell, and waits until all have joined.
@@ -79,10 +83,13 @@ func startCell(t *testing.T, s setup) *cell {
 func (c *cell) found() {
 	c.t.Helper()
 	for _, r := range c.replicas {
-		command(c.t, append([]string{"init"}, c.identity(r)...)...).exits(c.t, 0)
+		commandOf(c.t, cmp.Or(r.program, program), append([]string{"init"}, c.identity(r)...)...).exits(c.t, 0)
 	}
 	start(c.replicas...)
 	c.settle()
+	if c.tls {
+		c.command("acl", "set", "/", "--read", "*", "--write", "*", "--change", "*").exits(c.t, 0)
+	}
 }
 
 // planCell lays out the replicas, but neither formats nor starts them.
@@ -140,10 +147,11 @@ func (c *cell) members() string {
 }
 
 func (c *cell) configure(r *process) {
-	r.args = slices.Concat([]string{"serve"}, c.identity(r), []string{
-		"--http", r.http, "--election-timeout", "500ms", "--cache-lease", cmp.Or(c.cache, cacheLease).String(),
-		"--session-lease", c.lease.String(), "--grace", c.grace.String(),
-	}, c.certsFlag(r.name))
+	r.args = slices.Concat([]string{"serve"}, c.identity(r), []string{"--http", r.http}, c.certsFlag(r.name))
+	if !c.untuned {
+		r.args = append(r.args, "--election-timeout", "500ms", "--cache-lease", cmp.Or(c.cache, cacheLease).String(),
+			"--session-lease", c.lease.String(), "--grace", c.grace.String())
+	}
 	if c.spills {
 		r.args = append(r.args, "--contents-cache", "1")
 	}
@@ -155,9 +163,9 @@ func (c *cell) configure(r *process) {
 
 func (c *cell) addProxy(flags ...string) *process {
 	p := c.newProcess("p")
+	p.program = c.replicas[0].program
 	if c.tls {
-		// Most clients here are administrators, whom a proxy carries only if it has a replica's role.
-		c.issue(p.name, "--role", "replica", "--host", p.host)
+		c.issue(p.name, "--role", "proxy", "--host", p.host)
 	}
 	p.args = slices.Concat([]string{"proxy", "--cell", addrs(c.replicas...), "--listen", p.addr, "--http", p.http}, c.certsFlag(p.name), flags)
 	p.start()
@@ -183,7 +191,7 @@ func (c *cell) except(not ...*process) []*process {
 func status(among ...*process) bastion.Status {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
-	s, _ := bastion.FetchStatus(ctx, addrs(among...), among[0].cell.admin...)
+	s, _ := bastion.FetchStatus(ctx, addrs(among...), among[0].cell.user...)
 	return s
 }
 
@@ -241,7 +249,7 @@ func (c *cell) options(opts ...bastion.Option) []bastion.Option {
 	if c.roams {
 		placement = roaming
 	}
-	return slices.Concat([]bastion.Option{placement}, c.admin, opts)
+	return slices.Concat([]bastion.Option{placement}, c.user, opts)
 }
 
 // abandon stops a client without a word to the cell, as if it had crashed.

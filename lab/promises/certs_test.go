@@ -18,10 +18,11 @@ func (c *cell) certs(path ...string) string {
 	return filepath.Join(c.dir, "certs", filepath.Join(path...))
 }
 
-// certify makes an authority, and credentials for the replicas and an administrator.
+// certify makes an authority, and credentials for the replicas, an administrator and an ordinary client.
 func (c *cell) certify() {
 	command(c.t, "certs", "init", "--dir", c.certs(), "--cell-name", c.name, "--members", c.members()).exits(c.t, 0)
 	c.admin = []bastion.Option{c.credentials("admin")}
+	c.user = []bastion.Option{c.principal("user")}
 }
 
 func (c *cell) issue(name string, flags ...string) {
@@ -48,14 +49,14 @@ func (c *cell) principal(name string) bastion.Option {
 	return c.credentials(name)
 }
 
-// browser returns an administrator's HTTP client, and the scheme that it must use.
+// browser returns an ordinary user's HTTP client, and the scheme that it must use.
 func (c *cell) browser() (*http.Client, string) {
 	transport, scheme := new(http.Transport), "http://"
 	c.t.Cleanup(transport.CloseIdleConnections)
 	if c.tls {
-		own := got(tls.LoadX509KeyPair(c.certs("admin", "tls.crt"), c.certs("admin", "tls.key"))).ok(c.t)
+		own := got(tls.LoadX509KeyPair(c.certs("user", "tls.crt"), c.certs("user", "tls.key"))).ok(c.t)
 		roots := x509.NewCertPool()
-		roots.AppendCertsFromPEM(got(os.ReadFile(c.certs("admin", "ca.crt"))).ok(c.t))
+		roots.AppendCertsFromPEM(got(os.ReadFile(c.certs("user", "ca.crt"))).ok(c.t))
 		transport.TLSClientConfig, scheme = &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: roots}, "https://"
 	}
 	return &http.Client{Transport: transport}, scheme

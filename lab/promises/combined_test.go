@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,6 +139,7 @@ func (l *load) callWitnesses(cell string, g *gate) (judge func()) {
 	config := witness.Config{
 		Cell: cell, Clock: got(witness.DialClock(l.ctx, keeper.LocalAddr().String())).ok(t), Of: 2,
 		SessionLease: l.cell.lease, CacheLease: l.cell.cache, Rest: 15 * time.Millisecond, Ballast: 4 << 10, Settle: 5 * time.Second,
+		Options: slices.Clip(l.cell.user),
 	}
 	working, stop := context.WithCancel(l.ctx)
 	gated := config
@@ -151,7 +153,7 @@ func (l *load) callWitnesses(cell string, g *gate) (judge func()) {
 			events = append(events, l.auditAt(r, config)...)
 		}
 		var undisturbed []int
-		if l.cell.setup == minuteLeases {
+		if l.cell.setup != shortLeases {
 			undisturbed = []int{0, 1}
 		}
 		rules, report := witness.Judge(events, undisturbed), new(strings.Builder)

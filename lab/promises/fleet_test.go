@@ -17,7 +17,7 @@ var installed = setup{lease: roomy.lease, grace: roomy.grace, tls: true, spills:
 func startFleet(c *cell) *load {
 	l := startLoad(c, (*load).keepArchive, (*load).revokeRights, (*load).postOverHTTP, (*load).postWithTickets)
 	// Every session shows at the end that it lives by reading this, and not all are administrators'.
-	got(l.sessions[0].SetACL(within(c.t, patience), counter, bastion.ACL{Read: bastion.Everyone})).ok(c.t)
+	got(l.sessions[0].SetACL(within(c.t, patience), counter, bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone})).ok(c.t)
 	return l
 }
 

@@ -3,11 +3,14 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -81,7 +84,9 @@ func (l *load) shareDirectory() {
 		if hits == 0 {
 			t.Error("no read came from a cache")
 		}
-		judgeLinearizable(t, directoryModel, history.entries)
+		for model, piece := range pieces(history.entries, 2000) {
+			judgeLinearizable(t, model, piece)
+		}
 		t.Logf("%d operations, %d cache hits", len(history.entries), hits)
 	})
 }
@@ -162,6 +167,67 @@ var directoryModel = porcupine.Model{
 	Init:              func() any { return directory{} },
 	Step:              func(state, input, _ any) (bool, any) { return state.(directory).apply(input.(step)) },
 	DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
+}
+
+// pieces splits a history for Porcupine, whose memory grows with the square of the length, and gives the model for each piece.
+// A piece ends only when no call is under way, so all of it comes before the next. And it can leave
+// only one state, since its changes must take effect in the order of their revisions.
+func pieces(history []porcupine.Operation, least int) iter.Seq2[porcupine.Model, []porcupine.Operation] {
+	slices.SortFunc(history, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	return func(yield func(porcupine.Model, []porcupine.Operation) bool) {
+		for d, rest := (directory{}), history; len(rest) > 0; {
+			n, busyUntil := 0, int64(0)
+			for ; n < len(rest) && (n < least || rest[n].Call <= busyUntil); n++ {
+				busyUntil = max(busyUntil, rest[n].Return)
+			}
+			model, initial := directoryModel, d
+			model.Init = func() any { return initial }
+			if !yield(model, rest[:n]) {
+				return
+			}
+			d, rest = d.after(rest[:n]), rest[n:]
+		}
+	}
+}
+
+// Two writes overlap, and a read comes at any time and sees either, or neither.
+func TestPiecesGetTheVerdictOfTheWhole(t *testing.T) {
+	verdicts := map[bool]int{}
+	for _, saw := range []version{{}, {"a", 1, 1}, {"b", 1, 2}} {
+		for at := range int64(12) {
+			read := step{verb: "read", saw: saw}
+			if saw == (version{}) {
+				read.err = bastion.ErrNotFound
+			}
+			history := []porcupine.Operation{
+				{Input: step{verb: "write", data: "b", revision: 2}, Call: 3, Return: 6},
+				{Input: step{verb: "write", data: "a", revision: 1}, Call: 4, Return: 8},
+				{Input: read, Call: at, Return: at + 1},
+			}
+			whole, each := porcupine.CheckOperations(directoryModel, history), true
+			for model, piece := range pieces(history, 1) {
+				each = each && porcupine.CheckOperations(model, piece)
+			}
+			equal(t, fmt.Sprint("the verdict on a read of ", saw, " at ", at), each, whole)
+			verdicts[whole]++
+		}
+	}
+	equal(t, "the number of different verdicts", len(verdicts), 2)
+}
+
+// after returns the state that a linearizable history leaves.
+func (d directory) after(history []porcupine.Operation) directory {
+	var changes []step
+	for _, op := range history {
+		if s := op.Input.(step); s.err == nil && s.revision > 0 {
+			changes = append(changes, s)
+		}
+	}
+	slices.SortFunc(changes, func(a, b step) int { return cmp.Compare(a.revision, b.revision) })
+	for _, s := range changes {
+		_, d = d.apply(s)
+	}
+	return d
 }
 
 func judgeLinearizable(t *testing.T, model porcupine.Model, history []porcupine.Operation) {

@@ -98,15 +98,17 @@ func post(ctx context.Context, c *bastion.Client, path string) (receipt, error) 
 }
 
 func judgeDurable(ctx context.Context, t *testing.T, c *bastion.Client, receipts []receipt) {
-	for _, r := range receipts {
+	must(t, each(len(receipts), func(i int) error {
+		r := receipts[i]
 		if r.err != nil {
-			continue
+			return nil
 		}
 		f := read(ctx, c.Fetch, r.path)
 		if f.err != nil || f.value.Data != r.path || f.value.Generation != r.revision {
-			t.Fatalf("%s was acknowledged at revision %d, and now reads %+v, %v", r.path, r.revision, f.value, f.err)
+			return errors.Join(fmt.Errorf("%s was acknowledged at revision %d, and now reads %+v", r.path, r.revision, f.value), f.err)
 		}
-	}
+		return nil
+	}))
 }
 
 func judgeOnce(ctx context.Context, t *testing.T, c *bastion.Client, receipts []receipt) {

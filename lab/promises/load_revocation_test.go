@@ -60,7 +60,7 @@ type landlord struct {
 // revokeRights tests that a revocation has reached every cache, handle, watch
 // and queue when it is acknowledged, and has taken no lock and nobody else's right.
 func (l *load) revokeRights() {
-	alice, lord := l.cell.principal("alice"), &landlord{load: l, admin: l.dial(), gate: newGate(l.t)}
+	alice, lord := l.cell.principal("alice"), &landlord{load: l, admin: l.dial(l.cell.admin...), gate: newGate(l.t)}
 	setUp := vaultFor("keepers", keepers("bob"), bastion.OpCreate(vaultFile, nil, bastion.Parents()))
 	got(lord.admin.Commit(within(l.t, patience), setUp...)).ok(l.t)
 	lord.tenants = []*tenant{{Client: l.dial(alice)}, {Client: l.dial(alice)}, {Client: l.dial(alice, lord.gate.option())}}

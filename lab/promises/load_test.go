@@ -129,7 +129,7 @@ func (l *load) finish() {
 	l.advance()
 	l.stopping.Store(true)
 	l.running.Wait()
-	auditor := l.cell.dial()
+	auditor := l.cell.dial(l.cell.admin...)
 	for _, v := range l.verdicts {
 		l.t.Run(v.promise, func(t *testing.T) { v.judge(within(t, patience), t, auditor) })
 	}

@@ -60,11 +60,30 @@ func (b *bundle) cut() {
 type network struct {
 	bundle
 	blocked sync.Map // from a link to a channel that is closed when it heals
+	ailing  sync.Map // from a host to the ailment of all that it sends to other servers
+}
+
+// An ailment holds up one read of n bytes, for as long as it likes.
+type ailment func(n int)
+
+// An outlet is a connection from which the network reads what one host sends to another.
+type outlet struct {
+	net.Conn
+	network *network
+	link
+}
+
+func (o outlet) Read(p []byte) (int, error) {
+	n, err := o.Conn.Read(p)
+	if a, ok := o.network.ailing.Load(o.from); ok && o.to != clientHost {
+		a.(ailment)(n)
+	}
+	return n, err
 }
 
 type link struct{ from, to string }
 
-const everyone = ""
+const everyone, clientHost = "", "127.0.0.1"
 
 func (n *network) attach(t *testing.T, r *process) {
 	listener := got(net.Listen("tcp", r.addr)).ok(t)
@@ -85,8 +104,8 @@ func (n *network) attach(t *testing.T, r *process) {
 			}
 			n.add(near, far)
 			peer, _, _ := net.SplitHostPort(near.RemoteAddr().String())
-			go carry(far, near, func() { n.await(peer, r.host) })
-			go carry(near, far, func() { n.await(r.host, peer) })
+			go carry(far, outlet{near, n, link{peer, r.host}}, func() { n.await(peer, r.host) })
+			go carry(near, outlet{far, n, link{r.host, peer}}, func() { n.await(r.host, peer) })
 		}
 	}()
 }
@@ -100,9 +119,8 @@ func (n *network) await(from, to string) {
 }
 
 func (n *network) obstacle(from, to string) chan struct{} {
-	const client = "127.0.0.1"
 	for _, l := range []link{{from, everyone}, {everyone, to}, {from, to}} {
-		if healed, ok := n.blocked.Load(l); ok && from != client && to != client {
+		if healed, ok := n.blocked.Load(l); ok && from != clientHost && to != clientHost {
 			return healed.(chan struct{})
 		}
 	}

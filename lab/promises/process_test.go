@@ -117,6 +117,11 @@ type outcome struct {
 
 func command(t *testing.T, args ...string) outcome {
 	t.Helper()
+	return commandOf(t, program, args...)
+}
+
+func commandOf(t *testing.T, program string, args ...string) outcome {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
 	defer cancel()
 	var stdout, stderr bytes.Buffer

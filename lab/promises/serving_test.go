@@ -1,0 +1,194 @@
+//go:build linux
+
+package promises
+
+// These tests run a cell as it is shipped, with no timeout or lease set. They are a series of
+// episodes. In each, one fault that P10 covers meets one kind of heavy work or of operator's work.
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+)
+
+var (
+	servingLong = flag.Bool("serving.long", false, "try every fault beside every activity, and hold each wait to P10's 5 s")
+	servingHold = flag.Duration("serving.hold", 7*time.Second, "how long each fault lasts at least, in the long form")
+	servingOnly = flag.String("serving.faults", "", "a regular expression that chooses among the faults, in the long form")
+	servingFrom = flag.String("serving.from", "", "a program of cell version 1, for TestLoadThroughUpgradeFromVersionOne")
+)
+
+// A trial is a cell as shipped, under the usual load and that of some probes.
+type trial struct {
+	*cell
+	load   *load
+	probes *probes
+	serial int // makes names unique
+}
+
+func startTrial(c *cell) *trial {
+	c.addProxy()
+	c.addProxy()
+	c.issue(flooder)
+	return &trial{cell: c, load: startLoad(c, (*load).postOverHTTP)}
+}
+
+func (tr *trial) newPath(dir string) string {
+	tr.serial++
+	return fmt.Sprint(dir, "/", tr.serial)
+}
+
+// The short form has one cell, and each activity once. The long form has a cell for each activity.
+func TestLoadAsShipped(t *testing.T) {
+	if !*servingLong {
+		parallel(t)
+		tr := startTrial(startCell(t, asShipped))
+		tr.probes = tr.load.probe(shortestLease)
+		tr.episode(cutOffProxy, handovers)
+		tr.episode(slowMaster, flood)
+		tr.episode(bareMajority, largeEnd)
+		tr.episode(masterCutFromProxies, largeGrant)
+		tr.load.finish()
+		return
+	}
+	t.Parallel()
+	for _, a := range activities {
+		t.Run(a.name, func(t *testing.T) {
+			parallel(t)
+			tr := startTrial(startCell(t, asShipped))
+			tr.probes = tr.load.probe(shortestLease)
+			judgeWitnesses := tr.load.callWitnesses(addrs(tr.load.doors...), newGate(t))
+			if a.name == handovers.name {
+				tr.outliveDeadHolder()
+			}
+			for _, f := range chosenFaults() {
+				tr.episode(f, a)
+			}
+			tr.load.finish()
+			judgeWitnesses()
+		})
+	}
+}
+
+func chosenFaults() []fault {
+	chosen := regexp.MustCompile(*servingOnly)
+	return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !chosen.MatchString(f.name) })
+}
+
+// episode strikes just after the activity has begun. Every probe that can reach a
+// well server must be served before the fault is mended, and every probe afterwards.
+func (tr *trial) episode(f fault, a activity) {
+	begin, end := a.prepare(tr)
+	master, before := tr.master(), status(tr.replicas...)
+	began := tr.load.now()
+	tr.t.Logf("%s: %s; %s; the master is %s", time.Now().Format(time.StampMilli), f.name, a.name, master.name)
+	begin()
+	time.Sleep(rand.N(20 * time.Millisecond))
+
+	struck := tr.load.now()
+	victims, mend := f.strike(tr, master)
+	tr.probes.advance(victims...)
+	if *servingLong {
+		time.Sleep(*servingHold - (tr.load.now() - struck))
+	} else if f.name == cutOffProxy.name {
+		time.Sleep(shortestLease * 3 / 2) // or no grace period would be needed
+	}
+	mend()
+	tr.probes.excuse(span{struck, tr.load.now()}, victims...)
+	end()
+	tr.settle()
+	tr.probes.advance()
+
+	after := status(tr.replicas...)
+	tr.probes.episodes = append(tr.probes.episodes, namedSpan{
+		fmt.Sprintf("%s; %s; epoch +%d", f.name, a.name, after.Epoch-before.Epoch), span{began, tr.load.now()},
+	})
+	if *servingLong && f.name == noFault.name && a.name != handovers.name && after.Epoch != before.Epoch {
+		tr.probes.depositions = append(tr.probes.depositions, a.name+": "+after.Succession)
+	}
+}
+
+// outliveDeadHolder hands over again and again, until a dead holder's lock has moved. That must not
+// be early, nor wait for the handovers to stop. An election or a stall would fairly keep the lock
+// for a grace period, so after a while it tries another holder.
+func (tr *trial) outliveDeadHolder() {
+	begin, end := handovers.prepare(tr)
+	begin()
+	defer end()
+	heir := tr.dial()
+	eventually(tr.t, "a dead holder's lock moves among handovers", func() bool {
+		ctx, holder := within(tr.t, patience), tr.dial(shortLease)
+		e := takeEstate(ctx, tr.t, holder, tr.newPath("/dead"))
+		believed := later(func() (time.Time, error) { return lastBelief(ctx, holder, e.lock), nil })
+		time.Sleep(shortestLease)
+		abandon(holder)
+		died := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, 3*shortestLease)
+		defer cancel()
+		_, err := heir.Acquire(ctx, e.lock.Sequencer().Path)
+		tr.t.Logf("%v after its holder died, a claim on its lock ended with error %v", time.Since(died), err)
+		if err == nil {
+			notBefore(tr.t, "the lock went", time.Now(), (<-believed).ok(tr.t))
+		}
+		return err == nil
+	})
+}
+
+// The cell is founded by a real older release (P12). Faults that that release survives come between the
+// steps of the upgrade. A large session and a large lock are made at version 1, and end at version 2.
+func TestLoadThroughUpgradeFromVersionOne(t *testing.T) {
+	if *servingFrom == "" {
+		t.Skip("this needs the older program: see -serving.from")
+	}
+	parallel(t)
+	c := planCell(t, asShipped)
+	for _, r := range c.replicas {
+		r.program = *servingFrom
+	}
+	c.found()
+	tr := startTrial(c)
+	tr.probes = tr.load.probe(c.lease) // which version 1 grants to all
+	judgeWitnesses := tr.load.callWitnesses(addrs(tr.load.doors...), newGate(t))
+	beginEnd, finishEnd := largeEnd.prepare(tr)
+	beginGrant, finishGrant := largeGrant.prepare(tr)
+
+	tr.install(c.replicas[0], program)
+	tr.install(c.replicas[0], *servingFrom) // the way back is open
+	tr.install(c.proxies[0], program)
+	for i, r := range c.replicas {
+		c.command("raise-version", "2", "--timeout", "2s").refuses(t)
+		tr.install(r, program)
+		tr.episode([]fault{killedMaster, pausedMaster}[i%2], []activity{handovers, largeEnd, largeGrant}[i%3])
+	}
+	equal(t, "the version", status(c.replicas...).Version, 1)
+	equal(t, "a lease at version 1", c.dial(shortLease).SessionLease(), c.lease)
+	c.command("raise-version", "2").exits(t, 0)
+	equal(t, "the version", status(c.replicas...).Version, 2)
+
+	tr.episode(killedMaster, activity{"what version 1 made ends", func(*trial) (begin, end func()) {
+		return func() { beginEnd(); beginGrant() }, func() { finishEnd(); finishGrant() }
+	}})
+	tr.install(c.proxies[1], program)
+	tr.probes.add(shortestLease)
+	for i, f := range chosenFaults() {
+		tr.episode(f, activities[i%len(activities)])
+	}
+	tr.load.finish()
+	judgeWitnesses()
+}
+
+// install restarts a server with another program, as the runbook does.
+func (tr *trial) install(p *process, program string) {
+	tr.episode(fault{p.name + " changes its release", func(tr *trial, _ *process) ([]*process, func()) {
+		p.terminate()
+		p.program = program
+		p.start()
+		tr.settle()
+		return []*process{p}, func() {}
+	}}, idle)
+}
