@@ -67,6 +67,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-simulator-liveness](runs/review-simulator-liveness.md) | an independent check that the simulator is as strict with those seeds as before |
 | [torture-liveness](runs/torture-liveness.md) | the check of P10 on real processes: how the old program fails it, a stalled machine, and three defects |
 | [outside-check-safety](runs/outside-check-safety.md) | an outside check of the promises, with upgrades, bad disks and stray replicas combined under load |
+| [outside-check-failover](runs/outside-check-failover.md) | an outside check of P10, P11, chosen leases and a real upgrade, with the shipped timeouts; and of changes to fault tests |
 | [review-master-lease](runs/review-master-lease.md) | an independent attack on the short lease, failure detection and resignation |
 | [review-witness](runs/review-witness.md) | an independent attack on the restart witness, and a check of the fault tests that it changed |
 | [review-paths](runs/review-paths.md) | an independent attack on tunnels, moved cells, and the search for another proxy |

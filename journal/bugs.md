@@ -821,3 +821,9 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: a timer that ran seconds late took the client's own delay for the proxy's silence. The client left with renewals unread, and was too slow to connect again in time. Also, only the timer sent KeepAlives.
 - Found by: the main job beside spinning processes; an [independent review](runs/review-starved-clients.md) found the cause.
 - Fix: a client that has stalled, or has bytes to read, stays, and any step sends a KeepAlive that is due. Tests: `TestAClientThatStalledRenewsWhereItIs`, `TestAClientDoesNotLeaveForARenewalThatItHasYetToRead`, `TestAKeepAliveThatIsDueDoesNotWaitForTheTimer`.
+## Clients stayed with a replica whose link passed only small packets
+
+- Symptom: a master whose link dropped large packets, or was narrow beside a flood, was replaced in time. But clients of its own proxy waited 8 to 27 s (P10).
+- Cause: that proxy still had answers to its pings, so it never said that it was cut off. Its clients took the delay for a busy master's, and those that gave up came back to it.
+- Found by: the long form of `TestLoadAsShipped`, in an [outside check](runs/outside-check-failover.md).
+- Fix: a replica's own proxy sends its clients away once it has waited 2 s for a master that others have, or for one to take a batch of its calls. Tests: `TestNewLinksDoNotHideThatCallsAreStuck`, `TestAReplicaThatAloneCannotReachTheMasterSendsItsClientsAway`, `TestAReplicaWhoseCallsAreStuckSendsItsClientsAway`.
