@@ -4,7 +4,7 @@ An independent check listed the new promises from the documents, and added `Test
 [`lab/promises`](../../lab/promises/README.md#as-shipped). They run real processes with the default timeouts. It found no wrong answer and no lost session, and **three ways in which
 P10's 5 s were exceeded**. Its author read the code of proxies and clients only after that, to mend them. Runs were on a 32-core machine that other work kept at a load average of 100 to 300.
 
-This repeats the whole check, from the root of a clone that has the history, in about ten minutes:
+This repeats the whole check, from the root of a clone that has the history, in about seven minutes:
 
 ```sh
 old=$(mktemp -d) && git archive f1bc38a | tar -x -C $old && go build -C $old -o bastion-old ./cmd/bastion &&
@@ -34,7 +34,7 @@ Not checked: slow or stuck disks; a large session that *expires*; the length of 
 
 | fault | wait | mend |
 |---|---|---|
-| A proxy hears the replicas but cannot send to them, among handovers | 12 to 14 s | Torture found this at the same time, and its mend, c5056d1, was kept. |
+| A proxy hears the replicas but cannot send to them, among handovers | 12 to 14 s | Another check found this at the same time, and its mend, c5056d1, was kept. |
 | The master's link drops large packets | 8 to 18 s, for clients of its own proxy | [That proxy sends them away](../bugs.md#clients-stayed-with-a-replica-whose-link-passed-only-small-packets). |
 | The master's link is narrow, beside the flood | 23 to 27 s, likewise | The same. |
 
@@ -65,7 +65,7 @@ The longest wait of any probe, in seconds, in one run. Each fault lasted at leas
 | a bare majority restarts | 0.5 | 2.1 | 3.8 | 1.3 | 2.1 |
 
 The 28 episodes of the upgrade had no wait over 2.6 s. In all, the judges saw 158,520 commits, 60,517 grants, 453,253 operations on one directory and 1,228,054 events of witnesses.
-Six more runs of large packets among handovers took 1.9 to 2.0 s. The short form passed in 66 s on two cores, with its clients under the race detector.
+The command above then passed as a whole, in 360 s, with no wait over 3.5 s. Six more runs of large packets among handovers took 1.9 to 2.0 s. The short form passed in 66 s on two cores, with its clients under the race detector.
 
 The reader that is cut off made 12 rounds among handovers, and 24 to 31 in three other cells that ran about as long. So a write that waits for a silent cacher seems to wait for as long as
 handovers keep coming, as the README warns. The probes do not time such writes.
