@@ -100,6 +100,8 @@ var table = []mutant{
 		in("master/session.go", "gap > stall {", "gap > stall && false {")},
 	{"L5", "a master does not notice that it has stalled", script("stall_short"),
 		in("master/session.go", "m.Lagged(m.now, m.now.Sub(ls.lastTick))", "")},
+	{"L5", "the time for which a renewal was held counts against its session", catcher{"node", "TestSessionOutlivesARenewalThatTheMasterHeld"},
+		in("node/office.go", "n.master.Lagged(now, n.outbox.wait(now))", "")},
 
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
 		in("master/read.go", "interest != 0 && found.HasInterest(sess, interest) &&", "interest != 0 &&")},
