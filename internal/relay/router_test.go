@@ -347,6 +347,18 @@ func TestOnlyAReplicasOwnProxyIsCutOffWithAMinorityInAnOutage(t *testing.T) {
 	}
 }
 
+// Such a proxy cannot tell an outage from a partition that has left the other proxies on its side.
+func TestAProxyThatHearsNoReplicaIsCutOffEvenInAnOutage(t *testing.T) {
+	w := newWorld()
+	w.relay.List(Listing{Addr: "proxy:1"})
+	w.alone = true
+	w.run(2 * time.Second)
+	w.relay.SetOutage(true)
+	if !w.relay.pong().CutOff {
+		t.Error("it keeps its clients")
+	}
+}
+
 func TestARouterThatHasOftenChangedLinksOutwaitsALostPacket(t *testing.T) {
 	w := newWorld()
 	for range 20 {
