@@ -35,6 +35,8 @@ type ledger struct {
 	history  map[string][]period
 	results  map[request]result
 	large    map[request]*largeChange // that have been sent, and have no result yet
+	needRoom map[request]bool         // the changes that full disks may refuse
+	diskCap  int                      // that the last entry carried
 	endBegan map[uint64]uint64        // by token, the term of the first step in the end of a session
 	changed  uint64                   // the last index that had a command
 	waiting  map[string]uint64        // by name, the term that declared a wait that no change has ended
@@ -71,7 +73,8 @@ func newLedger(w *world) *ledger {
 		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
 		state: w.settings.newState(), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
-		large: map[request]*largeChange{}, endBegan: map[uint64]uint64{}, ownLeases: map[uint64]time.Duration{}, hearings: map[uint64]*hearing{},
+		large: map[request]*largeChange{}, needRoom: map[request]bool{},
+		endBegan: map[uint64]uint64{}, ownLeases: map[uint64]time.Duration{}, hearings: map[uint64]*hearing{},
 	}
 	l.publish(0)
 	return l
@@ -123,6 +126,7 @@ func (l *ledger) checkCopies(r *replica, e *raftpb.Entry, members membership) {
 func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	l.followWaits(e.GetTerm(), batch)
 	l.model.promotionsLeft = l.model.steps.Promotions
+	l.diskCap = int(batch.Cap.GetDisk())
 	for i, outcome := range l.state.Apply(e.GetTerm(), batch) {
 		l.command(r, batch.Commands[i], outcome)
 		l.noteFailures()

@@ -34,9 +34,13 @@ type largeChange struct {
 	codes map[pb.Code]bool // each result that it would have had at some moment since it was first sent
 }
 
-// followIfLarge takes a transaction, which may be nil, as a client sends it.
-func (l *ledger) followIfLarge(by request, txn *pb.Txn) {
+// follow takes a transaction, which may be nil, as a client sends it.
+func (l *ledger) follow(by request, txn *pb.Txn) {
 	isLarge := func(op *pb.Op) bool { return len(op.Contents) >= largeBytes }
+	needsRoom := func(op *pb.Op) bool { return isLarge(op) || len(op.Contents) > 0 && !op.Ephemeral }
+	if l.settings.cramped && slices.ContainsFunc(txn.GetOps(), needsRoom) {
+		l.needRoom[by] = true
+	}
 	if l.large[by] == nil && slices.ContainsFunc(txn.GetOps(), isLarge) {
 		l.large[by] = &largeChange{txn, map[pb.Code]bool{}}
 		l.noteFailures()
@@ -58,9 +62,13 @@ func (l *ledger) noteFailures() {
 // refuse returns the result of a change in whose place the master has logged an error.
 func (l *ledger) refuse(by request, refusal *pb.Error) result {
 	switch c := l.large[by]; {
-	case l.settings.cramped && strings.Contains(refusal.Message, "disks have no room"):
+	case strings.Contains(refusal.Message, "disks have no room"):
 		l.reach(DisksFull)
-	case c != nil && c.codes[refusal.Code]:
+		if !l.needRoom[by] {
+			l.fail("B2", "request %d is refused for full disks, though none fills or it needs no room", by.id)
+		}
+		return result{code: pb.Code_LIMIT}
+	case c != nil && refusal.Code != succeeded && c.codes[refusal.Code]:
 		l.reach(FailureLogged)
 	case refusal.Code == pb.Code_LIMIT:
 		return l.refuseForRate(by)
@@ -79,8 +87,23 @@ func (l *ledger) refuseForCap(by request, c *pb.Change) result {
 	if !l.settings.cramped || !slices.ContainsFunc(c.Txn.GetOps(), mayGrow) {
 		l.fail("B1", "request %d is refused for the cap, though there is none or it adds nothing", by.id)
 	}
-	if _, code := l.model.try(by.session, c.Txn); code != succeeded {
+	after, code := l.model.try(by.session, c.Txn)
+	if code != succeeded {
 		return result{code: code}
 	}
+	if most := l.model.files.mostDiskBeyond(nil) + after.mostDiskBeyond(l.model.files); most <= l.diskCap {
+		l.fail("B1", "request %d is refused for a cap of %d bytes, though the files would take at most %d", by.id, l.diskCap, most)
+	}
 	return result{code: pb.Code_LIMIT}
+}
+
+// mostDiskBeyond returns an upper bound on the disk that is reckoned for the files that are not the same in old.
+func (fs files) mostDiskBeyond(old files) (bytes int) {
+	const overhead = 400 // for a node with the longest path, writer and ACL that a client here uses
+	for path, f := range fs {
+		if path != "/" && f != old[path] {
+			bytes += overhead + len(f.contents)
+		}
+	}
+	return bytes
 }

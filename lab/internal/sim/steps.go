@@ -81,6 +81,9 @@ func (l *ledger) endStep(r *replica, c *pb.Command, outcome state.Outcome) {
 		claim.delayFrom = r.reading.at
 		l.interruptLockDelay()
 	}
+	if outcome.Ending != nil && !l.settings.stepped {
+		l.fail("L4", "session %d is too small to need steps, and one command has not ended it", m.sessions[token])
+	}
 	if outcome.Ending != nil {
 		m.ending[token] = how
 		l.reach(map[ending]Path{closing: ClosedInSteps, expiring: ExpiredInSteps}[how])

@@ -229,7 +229,7 @@ func (c *client) sending(r *pb.Request) {
 		c.reach(ResentAfterEffect)
 	}
 	c.sent[change] = r.Id
-	c.ledger.followIfLarge(request{c.token(), r.Id}, r.Change.Txn)
+	c.ledger.follow(request{c.token(), r.Id}, r.Change.Txn)
 }
 
 // namesOf returns all that can be read of the paths, and of the directories above them.
