@@ -276,7 +276,7 @@ func (x *Audit) GetSessions() []uint64 {
 
 // A Bequest is the note that a master gives its successor in a planned handover: see
 // internal/master/handover.go. Times are nanoseconds from when it was written, and
-// are negative if they had passed. A successor may ignore any field but the first.
+// are negative if they had passed. One without a failover counts as no note.
 type Bequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grace         int64                  `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // only in the notes that earlier releases put in the log, which this one does not read
