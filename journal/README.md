@@ -75,6 +75,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-steps-and-shares](runs/review-steps-and-shares.md) | an independent attack on work in steps, shares and full disks, for wrong answers and lost data |
 | [review-bounds](runs/review-bounds.md) | an independent attack on the bounds, with a hostile tenant beside a bystander |
 | [review-starved-clients](runs/review-starved-clients.md) | why clients that were short of CPU lost their sessions beside a healthy cell |
+| [review-changed-tests](runs/review-changed-tests.md) | an independent check that the fault tests which those reviews changed are as strict as before |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |
