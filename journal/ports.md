@@ -52,3 +52,15 @@ We blamed the extra CPU on the lane, which looked at every waiter to find the ne
 
 So **we have not shown that a crowd starts as quickly as before**, and it probably costs more CPU. It needs a quiet machine and a profile. One untested guess is that an address
 may now have 4,096 handshakes waiting, where it had 2,048, so that more are computed for clients that are about to give up. An idle client takes about 1 KiB more heap.
+
+### On a quiet machine
+
+`cd lab && go test ./security -run '^$' -bench Crowd -benchtime 1x`, alternately at `f1bc38a` and `65bd301`, on a 32-core AMD EPYC with little else running. Seconds until all 6,000 are in:
+
+| | before | after |
+|---|---|---|
+| full handshakes | 1.14, 1.16, 1.23, 1.09, 1.30, 1.15 | **1.33, 1.48, 1.78, 1.40, 1.46, 1.33** |
+| resumed | 0.73, 0.89, 0.80 | 0.76, 0.69, 0.70 |
+
+So a crowd without tickets is about a fifth slower than before, and one with tickets no slower. The guess above was partly right: with 2,048 places for strangers full handshakes took 1.21 to 1.36 s, and with 1,024 they took 1.05 to 1.27.
+But clients then made two or three attempts each, and resumed handshakes slowed to 0.74 to 0.95 s. We kept 4,096, since the crowd that follows a lost proxy has tickets.

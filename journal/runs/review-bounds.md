@@ -41,6 +41,9 @@ A client's stalled streams left 0.03 and 0.01 before they had a rate, and 0.04 a
 **The aim of a half is not met.** Each of five groups of floods left 0.1 to 0.4, and together they compound. No server was using all its threads, and we have not
 found how much of the loss is the busy machine's. HTTP calls, TLS handshakes and the bytes of answers each have a bound of their own, and nothing bounds their sum.
 
+Later, at a load average of under 20, with `-benchtime 2x`: all floods at once left 0.27 of the writes and 0.18 of the reads; small changes 0.46 and 0.33; and stalled streams 0.81 and 0.69.
+So most of the loss above was the machine's, and the aim is still not met.
+
 ## Runs of the test
 
 | program | run | outcome |
@@ -53,7 +56,7 @@ found how much of the loss is the busy machine's. HTTP calls, TLS handshakes and
 | with all | large, without TLS | Passed. The slowest call took 2.5 s, and a replica had at most 4.2 GiB. |
 | with all | large; small on 2 cores under `-race` | **Both failed: the master handed over.** The bystanders were served throughout, and memory was within its bound. |
 
-**That last break is not mended.** Followers complain of a master that answers their pings much more slowly than the others do, whatever the election timeout, and it resigns.
+**That last break was mended afterwards,** as [slow-master.md](../slow-master.md) says, and the small run then passed under `-race`. At the time: followers complain of a master that answers their pings much more slowly than the others do, whatever the election timeout, and it resigns.
 A flood that leaves the master short of CPU looks just like that. It costs a handover, which is brief, but P11 says that no client can depose a master.
 The master would have to tell its own load from a starved machine. We do not know whether it happens on a machine with idle cores.
 
