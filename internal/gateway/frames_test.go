@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"errors"
+	"io"
 	"testing"
 	"time"
 
@@ -20,7 +22,10 @@ func (c *cell) connect(g *gateway, hello *pb.Hello) (*frames, error) {
 		stream.CloseRequest()
 		stream.CloseResponse()
 	})
-	c.ok(stream.Send(&api.FromClient{Hello: hello}))
+	// An empty message can be refused before Send has returned. Send then says only EOF, and Receive says why.
+	if err := stream.Send(&api.FromClient{Hello: hello}); !errors.Is(err, io.EOF) {
+		c.ok(err)
+	}
 	return stream, errOf(stream.Receive())
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
@@ -63,7 +64,7 @@ func (u *universe) recovered(overdue bool) bool {
 			continue
 		}
 		amiss := cmp.Or(w.amiss(), w.unshownStray())
-		if amiss != "" && overdue {
+		if amiss != "" && overdue && !w.awaitsOnlyGrace() {
 			w.fail("recovery", "%v after the last fault, %s%s", recoveryLimit, amiss, w.describe())
 		}
 		well = well && amiss == ""
@@ -76,6 +77,22 @@ func (u *universe) recovered(overdue bool) bool {
 		}
 	}
 	return well
+}
+
+// awaitsOnlyGrace reports whether a session that nobody uses may still be in its grace period.
+// With the shipped leases that outlasts recoveryLimit. Such a session comes of an Open that was sent twice.
+func (w *world) awaitsOnlyGrace() bool {
+	t := w.settings.timing
+	return len(w.ledger.model.sessions) > len(w.clients) && w.amiss() == w.sessionsAmiss() &&
+		w.now < w.calmAt+clock.PlusDrift(t.session+t.grace)
+}
+
+// sessionsAmiss says so unless there is one session for each client.
+func (w *world) sessionsAmiss() string {
+	if n := len(w.ledger.model.sessions); n != len(w.clients) {
+		return fmt.Sprintf("%d clients have %d sessions", len(w.clients), n)
+	}
+	return ""
 }
 
 // mayBeHelped reports whether the operator may act yet. If he has made no mistake,
@@ -144,8 +161,8 @@ func (w *world) amiss() string {
 			return c.name + " " + amiss
 		}
 	}
-	if n := len(w.ledger.model.sessions); n != len(w.clients) {
-		return fmt.Sprintf("%d clients have %d sessions", len(w.clients), n)
+	if amiss := w.sessionsAmiss(); amiss != "" {
+		return amiss
 	}
 	if left := w.ledger.model.claims(func(*modelClaim) bool { return true }); len(left) > 0 {
 		return fmt.Sprintf("a claim is left that nobody wants: %+v", *left[0])
