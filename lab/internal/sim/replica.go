@@ -56,6 +56,7 @@ type run struct {
 	served          time.Duration // when it made the newest answer that it has let out in this step
 	granted         *pb.Leases    // in this step, if any; with no session lease if that was the session's own
 	heard           []uint64      // the sessions whose KeepAlives it has taken in this step
+	linkClaims      linkClaims    // which links have been replaced
 	answered        bool          // it has let out an answer to a proxy in this step
 	released        uint64        // the last term whose master it knows to have given up its lease
 }
@@ -113,6 +114,7 @@ func (r *replica) start() {
 	found := r.disk.open()
 	found.Witness = r.openWitness()
 	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings), log: r.disk.log, owed: r.ledger.revealed}
+	r.linkClaims = newLinkClaims()
 	r.seeds, r.callers, r.lines = r.listFor(r.member), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
@@ -257,11 +259,17 @@ func (r *replica) accept(e *end) {
 	e.receive = func(now clock.Instant, frame []byte) {
 		up := &pb.Uplink{}
 		must(up.UnmarshalVT(frame))
-		r.ledger.hearProxy(r, up)
+		if up.Claim != nil {
+			r.linkClaims.take(link, up.Claim)
+		}
+		if !r.linkClaims.replaced[link] {
+			r.ledger.hearProxy(r, up)
+		}
 		r.node.FromProxy(now, link, up)
 	}
 	e.broken = func(clock.Instant) {
 		r.node.LinkDown(link)
+		r.linkClaims.close(link)
 		delete(r.links, link)
 	}
 	r.post(func(now clock.Instant) {
