@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/session"
@@ -36,7 +35,16 @@ func (w *world) awaitRecovery() {
 	}
 	w.note("CALM")
 	w.phase, w.calmAt = calm, w.now
-	for deadline := w.now + recoveryLimit; !w.recovered(w.now > deadline); {
+	w.unused = w.findUnused()
+	w.recoverWithin(recoveryLimit)
+	if len(w.unused) > 0 {
+		w.awaitUnused()
+		w.recoverWithin(serviceLimit)
+	}
+}
+
+func (w *world) recoverWithin(limit time.Duration) {
+	for deadline := w.now + limit; !w.recovered(w.now > deadline); {
 		w.pass(recoveryPoll)
 	}
 }
@@ -64,8 +72,8 @@ func (u *universe) recovered(overdue bool) bool {
 			continue
 		}
 		amiss := cmp.Or(w.amiss(), w.unshownStray())
-		if amiss != "" && overdue && !w.awaitsOnlyGrace() {
-			w.fail("recovery", "%v after the last fault, %s%s", recoveryLimit, amiss, w.describe())
+		if amiss != "" && overdue {
+			w.fail("recovery", "%v after the last fault, %s%s", (w.now - w.calmAt).Truncate(time.Second), amiss, w.describe())
 		}
 		well = well && amiss == ""
 	}
@@ -77,22 +85,6 @@ func (u *universe) recovered(overdue bool) bool {
 		}
 	}
 	return well
-}
-
-// awaitsOnlyGrace reports whether a session that nobody uses may still be in its grace period.
-// With the shipped leases that outlasts recoveryLimit. Such a session comes of an Open that was sent twice.
-func (w *world) awaitsOnlyGrace() bool {
-	t := w.settings.timing
-	return len(w.ledger.model.sessions) > len(w.clients) && w.amiss() == w.sessionsAmiss() &&
-		w.now < w.calmAt+clock.PlusDrift(t.session+t.grace)
-}
-
-// sessionsAmiss says so unless there is one session for each client.
-func (w *world) sessionsAmiss() string {
-	if n := len(w.ledger.model.sessions); n != len(w.clients) {
-		return fmt.Sprintf("%d clients have %d sessions", len(w.clients), n)
-	}
-	return ""
 }
 
 // mayBeHelped reports whether the operator may act yet. If he has made no mistake,
@@ -161,8 +153,8 @@ func (w *world) amiss() string {
 			return c.name + " " + amiss
 		}
 	}
-	if amiss := w.sessionsAmiss(); amiss != "" {
-		return amiss
+	if n := len(w.ledger.model.sessions) - w.unused.open(w.ledger); n != len(w.clients) {
+		return fmt.Sprintf("%d clients have %d sessions", len(w.clients), n)
 	}
 	if left := w.ledger.model.claims(func(*modelClaim) bool { return true }); len(left) > 0 {
 		return fmt.Sprintf("a claim is left that nobody wants: %+v", *left[0])

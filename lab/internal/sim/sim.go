@@ -73,6 +73,7 @@ type world struct {
 	settings settings
 	prefix   string // of its machines' names
 	cell     uint64 // its id, once a replica knows it
+	unused   unusedSessions
 
 	replicas  []*replica          // every data directory, whether or not it is in use
 	addresses map[string]*replica // where each member's address now leads
