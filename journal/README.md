@@ -77,6 +77,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-bounds](runs/review-bounds.md) | an independent attack on the bounds, with a hostile tenant beside a bystander |
 | [review-starved-clients](runs/review-starved-clients.md) | why clients that were short of CPU lost their sessions beside a healthy cell |
 | [review-changed-tests](runs/review-changed-tests.md) | an independent check that the fault tests which those reviews changed are as strict as before |
+| [sweep-failover](runs/sweep-failover.md) | the 23 failures in a sweep of 40,000 seeds, and the two oracles that were wrong |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |
