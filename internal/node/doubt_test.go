@@ -93,6 +93,13 @@ func TestDoubtEndsByLaterAudits(t *testing.T) {
 	c.run(300 * time.Millisecond)
 	forgotten := third.node.Status(c.now).Applied
 	c.editDigests(func(m *pb.PeerMessage) bool { return m.From != third.name || m.Digest.Index > forgotten })
+	network := c.network
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage { // the third has no doubt, so it must not become master
+		if m.From == third.name && m.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
+			m.Backlogged = true
+		}
+		return network(m)
+	}
 	c.run(10 * time.Second)
 	damaged.wantDiverged()
 	if c.server() == nil {
