@@ -49,6 +49,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [link-faults](link-faults.md) | how the lab delays, loses and rations a server's packets |
 | [failover-before](runs/failover-before.md) | sick masters, slow cells and restarts, before any work on them |
 | [failover-full-size](runs/failover-full-size.md) | the first runs at full size after that work, and what stands between them and the targets |
+| [checks-after-bounds](runs/checks-after-bounds.md) | the simulator, torture, the outside check and the mutants, after the last change for safety and bounds |
 | [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
 | [identity-model](runs/identity-model.md) | the model of admissions and changes of membership, and the hole that it showed |
