@@ -116,7 +116,7 @@ func TestReplicaHaltsAtAnEntryThatItCannotUnderstand(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, rs := settledCell(t, 3)
 			first := c.appendToEntries(rs[1], addition)
-			rs[1].paused = true // so that a save is due in the very step that meets the entry
+			rs[1].paused = true           // so that a save is due in the very step that meets the entry
 			c.run(400 * time.Millisecond) // an audit, and a later entry to say that it is committed
 			rs[1].paused = false
 			c.run(2 * time.Second)
