@@ -5,13 +5,14 @@ build:
 	cd lab && go build -o ../bin/bastion-lab ./cmd/bastion-lab
 
 # -count=1, since Go's test cache cannot see that a test builds and runs the programs.
-# On two cores the slowest package takes 7 of the 10 minutes that Go would allow it.
+# On two cores the slowest package takes about the 10 minutes that Go would allow it.
 test:
 	go test -count=1 -timeout=30m $(TESTFLAGS) ./...
-	cd lab && go test -count=1 -timeout=30m $(TESTFLAGS) ./...
+	cd lab && go test -count=1 -timeout=30m -p $$(go run ./internal/packagelimit) $(TESTFLAGS) ./...
 
 mutants:
 	cd lab && go test -count=1 -timeout=1h ./mutants -mutants $(MUTANTFLAGS)
+	go test -count=1 ./clients/python -run Mutants -mutants
 
 model:
 	model/check.sh $(MODELFLAGS)
@@ -39,11 +40,11 @@ generate:
 
 # Records what a new version means: see docs/versions.md. It changes nothing that is recorded already.
 fixtures:
-	go test -count=1 ./internal/compat -record
+	go test -count=1 ./internal/test/compat -record
 
 # Records the newest cell version and protocols afresh. That is only for a version that is still being added.
 refixtures:
-	go test -count=1 ./internal/compat -record -afresh
+	go test -count=1 ./internal/test/compat -record -afresh
 
 clean:
 	rm -rf bin

@@ -27,16 +27,16 @@ const (
 // WithPlacement limits where the client connects.
 func WithPlacement(p Placement) Option { return func(o *options) { o.placement = p } }
 
-// scouts is how many proxies are tried on the cell's word alone. Where their
+// maxUnverifiedProxies is how many proxies are tried on the cell's word alone. Where their
 // addresses lead nowhere, as from behind NAT, each costs a timeout.
-const scouts = 2
+const maxUnverifiedProxies = 2
 
 // An addressBook chooses where to connect next. Each client goes round the
 // addresses in an order of its own, so those of a dead proxy spread evenly.
 type addressBook struct {
 	placement       Placement
 	given, replicas []string
-	proxies         []string // a few, from the latest Welcome; never the whole roster
+	proxies         []string // a few, from the latest Welcome; never the whole list of proxies
 	members         []string // the replicas as last heard, less those that may not be dialled
 	direct          bool     // it has reached a proxy at the address that the proxy advertises
 }
@@ -56,7 +56,7 @@ func newAddressBook(cell string, placement Placement) (addressBook, error) {
 
 // round returns the addresses to try, best first. The replicas are a last resort.
 func (b *addressBook) round() []string {
-	n := min(scouts, len(b.proxies))
+	n := min(maxUnverifiedProxies, len(b.proxies))
 	if b.direct {
 		return slices.Concat(b.proxies[:n], b.given, b.proxies[n:], b.replicas)
 	}
@@ -114,9 +114,10 @@ func (b *addressBook) destinations(m *pb.Move) []string {
 	return slices.Concat(b.given, named, b.replicas)
 }
 
-// alternatives returns a few places to try in place of a line, which is kept meanwhile:
+// alternatives returns a few places to try in place of a connection, which is kept meanwhile:
 // the best two, and then one replica. They are few because a whole fleet may search at once.
-func (b *addressBook) alternatives(to line, onlyReplica bool) []string {
+// But if the proxy has named the replicas that it cannot reach, all of those take the place of the one.
+func (b *addressBook) alternatives(to dialResult, onlyReplica bool, unreachable []string) []string {
 	var found []string
 	add := func(most int, from []string) {
 		for _, addr := range from {
@@ -126,11 +127,14 @@ func (b *addressBook) alternatives(to line, onlyReplica bool) []string {
 		}
 	}
 	if !onlyReplica {
-		add(scouts, b.round())
+		add(maxUnverifiedProxies, b.round())
 	}
-	if len(b.members) > 0 {
-		first := rand.N(len(b.members))
-		add(len(found)+1, slices.Concat(b.members[first:], b.members[:first]))
+	replicas, most := slices.Clone(b.members), 1
+	if len(unreachable) > 0 {
+		replicas = slices.DeleteFunc(replicas, func(addr string) bool { return !slices.Contains(unreachable, addr) })
+		most = len(replicas)
 	}
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	add(len(found)+most, replicas)
 	return found
 }

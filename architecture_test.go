@@ -11,26 +11,34 @@ import (
 
 var (
 	quotedPath = regexp.MustCompile("`([\\w/]+(?:/\\w*|\\.go))`")
-	quotedName = regexp.MustCompile("`(\\w+)\\.(?:\\w+\\.)?(\\w+)`") // package.name, package.Type.name or Client.name
+	quotedName = regexp.MustCompile("`(\\w+)\\.(?:\\w+\\.)?(\\w+)`") // package.name, package.Type.name or a name of the client's
 )
 
 func TestArchitectureNamesOnlyWhatExists(t *testing.T) {
 	page, err := os.ReadFile("docs/architecture.md")
 	is(t, err, nil)
 	for _, m := range quotedPath.FindAllStringSubmatch(string(page), -1) {
-		if errOf(os.Stat(m[1])) != nil && errOf(os.Stat(filepath.Join("internal", m[1]))) != nil {
+		if errOf(os.Stat(m[1])) != nil && errOf(os.Stat(inInternal(m[1]))) != nil {
 			t.Errorf("there is no %s", m[1])
 		}
 	}
 	for _, m := range quotedName.FindAllStringSubmatch(string(page), -1) {
-		dir, name := filepath.Join("internal", m[1]), m[2]
-		if m[1] == "Client" {
+		dir, name := inInternal(m[1]), m[2]
+		if m[1] == "Client" || m[1] == "driver" {
 			dir = "."
 		}
 		if name != "go" && !declares(t, dir, name) {
 			t.Errorf("%s declares no %s", dir, name)
 		}
 	}
+}
+
+// inInternal returns the path of a file or package in internal, which the page names without its group.
+func inInternal(path string) string {
+	if found, _ := filepath.Glob(filepath.Join("internal", "*", path)); len(found) > 0 {
+		return found[0]
+	}
+	return filepath.Join("internal", path)
 }
 
 // declares reports whether a package has a function, method or type of that name.

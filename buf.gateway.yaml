@@ -5,8 +5,8 @@ inputs:
     paths: [proto/gateway.proto]
 plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
-    out: internal/gateway/api
+    out: internal/front/gateway/api
     opt: paths=source_relative
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-connect-go]
-    out: internal/gateway/api
+    out: internal/front/gateway/api
     opt: paths=source_relative,package_suffix=,simple

@@ -2,27 +2,24 @@ package bastion
 
 import (
 	"context"
-	crand "crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
-	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // MaxFileSize is the most bytes that a file can hold.
 const MaxFileSize = pb.MaxFile
 
-// The leases that a cell grants unless it is told otherwise. A client renews both
-// twice in each cache lease, or six times in each session lease if that is more often.
+// The leases that a cell grants unless it is told otherwise. A client renews both shortly
+// before its cache lease ends, or six times in each session lease if that is more often.
 const (
 	DefaultSessionLease = pb.DefaultSessionLease
 	DefaultCacheLease   = pb.DefaultCacheLease
@@ -40,7 +37,7 @@ type options struct {
 	principal   *pb.Principal
 	credentials *trust.Credentials
 	placement   Placement
-	vigilant    bool
+	idlePing    bool
 	lease       time.Duration
 }
 
@@ -69,44 +66,32 @@ func WithCacheSize(bytes int) Option { return func(o *options) { o.cacheBytes = 
 // version 1 grants its own. [Client.SessionLease] says what was granted.
 func WithLease(lease time.Duration) Option { return func(o *options) { o.lease = lease } }
 
-// WithVigilance makes a client leave a hung proxy within 2 s even when it is idle,
+// WithIdlePing makes a client leave a hung proxy within 2 s even when it is idle,
 // and not within 3.2 s. It then pings between KeepAlives, which doubles its idle traffic.
-func WithVigilance() Option { return func(o *options) { o.vigilant = true } }
+func WithIdlePing() Option { return func(o *options) { o.idlePing = true } }
+
+// WithVigilance is the former name of [WithIdlePing].
+//
+// Deprecated: Use [WithIdlePing].
+func WithVigilance() Option { return WithIdlePing() }
 
 func newOptions(opts []Option) options {
 	o := options{dial: wire.DialerFrom(nil), cacheBytes: 64 << 20}
 	for _, opt := range opts {
 		opt(&o)
 	}
-	o.dial = o.credentials.ClientDialer(o.dial)
+	o.dial = o.credentials.ClientDialer(reportingConnects(o.dial))
 	return o
 }
 
-// A Client is one session with a cell. It runs the session's logic against a
-// real clock and one connection at a time.
+// A Client is one session with a cell.
 type Client struct {
-	hatch
+	forwarder
 
 	cell      string // as given to Dial, like options
 	options   options
 	connector *connector // belongs to the connection's goroutine until that has stopped
-
-	stop    context.CancelFunc
-	stopped chan struct{} // the connection's goroutine has ended
-	done    chan struct{} // the session has
-
-	turn sync.Mutex // see stepInTurn
-
-	mu         sync.Mutex
-	session    *session.Session
-	conn       *wire.Conn // nil between connections
-	searcher   *searcher  // likewise
-	dialErr    error      // why the last attempt failed
-	reconnects uint64
-	timer      *time.Timer
-	timerAt    clock.Instant
-	changed    chan struct{} // nil until somebody asks
-	contexts   lockContexts
+	driver    *driver
 }
 
 // Dial opens a session with the cell that has a replica or proxy at any of the
@@ -133,7 +118,7 @@ func (c *Client) Redial(ctx context.Context) (*Client, error) {
 		return nil, fmt.Errorf("%w: the session has not ended; use Dial for a second one", ErrInvalid)
 	}
 	select {
-	case <-c.stopped:
+	case <-c.driver.stopped:
 	case <-ctx.Done():
 		return nil, unavailable(ctx)
 	}
@@ -141,7 +126,7 @@ func (c *Client) Redial(ctx context.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	connector.caller, connector.book.replicas = c.connector.caller, slices.Clone(c.connector.book.replicas)
+	connector.dialer, connector.book.replicas = c.connector.dialer, slices.Clone(c.connector.book.replicas)
 	return open(ctx, c.cell, c.options, connector)
 }
 
@@ -157,88 +142,27 @@ func open(ctx context.Context, cell string, o options, connector *connector) (*C
 }
 
 func openOnce(ctx context.Context, cell string, o options, connector *connector) (*Client, error) {
-	var seed [32]byte
-	_, _ = crand.Read(seed[:]) // never fails
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
-	c := &Client{
-		cell: cell, options: o, connector: connector,
-		stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), timerAt: clock.Never,
-	}
-	c.session = session.New(clock.Now(), session.Config{
-		CacheBytes: o.cacheBytes,
-		Lease:      o.lease,
-		Vigilant:   o.vigilant,
-		Rand:       rand.New(rand.NewChaCha8(seed)),
-		Notify:     c.notify,
-		Unread:     func() bool { return c.conn.Unread() },
-	})
-	c.hatch = c.forward
-	c.timer = time.AfterFunc(time.Hour, c.tick)
+	c := &Client{cell: cell, options: o, connector: connector, driver: newDriver(o, stop)}
+	c.forwarder = c.forward
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	go c.stayConnected(life, connector, giveUp)
+	go c.driver.stayConnected(life, connector, giveUp)
 
 	if err := c.awaitSafe(ctx); err != nil {
-		c.abandon()
+		c.driver.abandon()
 		if refusal := context.Cause(ctx); errors.Is(refusal, ErrPermission) || errors.Is(refusal, ErrInvalid) {
 			return nil, refusal
 		}
-		if refusal := c.session.Refusal(); refusal != nil {
+		if refusal := c.driver.session.Refusal(); refusal != nil {
 			return nil, refusal
 		}
-		if c.dialErr != nil {
-			return nil, fmt.Errorf("%w (last attempt: %v)", err, c.dialErr) //nolint:errorlint // only the first gives the kind
+		if c.driver.dialErr != nil {
+			return nil, fmt.Errorf("%w (last attempt: %v)", err, c.driver.dialErr) //nolint:errorlint // only the first gives the kind
 		}
 		return nil, fmt.Errorf("%w (it may have no master)", err)
 	}
 	return c, nil
-}
-
-// step runs f on the session, and then does what the session asks.
-func (c *Client) step(f func(now clock.Instant)) {
-	var out wire.Outbox
-	defer out.Flush()
-	c.stepInto(&out, f)
-}
-
-// stepInto leaves the writing to its caller, who holds no lock by then. So
-// what others send meanwhile can share a write.
-func (c *Client) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := clock.Now()
-	f(now)
-	c.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(c.conn, f, urgent) })
-	if c.searcher != nil {
-		c.searcher.do(c.session.TakeSearch(), c.session.Secret())
-	}
-	at := min(c.watchLease(now), c.session.Deadline())
-	if c.session.Finished() {
-		c.timer.Stop()
-		c.stop()
-	} else if at < c.timerAt {
-		c.timerAt = at
-		c.timer.Reset(at.Sub(now))
-	}
-}
-
-// stepInTurn is step for the application's calls. Thousands may come at once;
-// they queue here, so that a KeepAlive or a renewal waits behind only one (L5).
-func (c *Client) stepInTurn(f func(now clock.Instant)) {
-	var out wire.Outbox
-	defer out.Flush()
-	c.turn.Lock()
-	defer c.turn.Unlock()
-	c.stepInto(&out, f)
-}
-
-func (c *Client) tick() {
-	c.step(func(now clock.Instant) {
-		c.timerAt = clock.Never
-		if c.session.Tick(now) {
-			c.conn.Hangup()
-		}
-	})
 }
 
 // call starts a call, and waits for its result or the end of ctx.
@@ -249,12 +173,13 @@ func call[T any](ctx context.Context, c *Client, start func(clock.Instant, func(
 	}
 	var pending *session.Call
 	results := newResults[T]()
-	c.stepInTurn(func(now clock.Instant) { pending = start(now, results.put) })
+	c.driver.stepInTurn(func(now clock.Instant) { pending = start(now, results.put) })
 	select {
 	case r = <-results:
 	case <-ctx.Done():
-		c.stepInTurn(func(clock.Instant) { c.session.Cancel(pending, ctx.Err()) })
-		if r = <-results; errors.Is(r.err, ctx.Err()) && !errors.Is(r.err, ErrUnknownOutcome) {
+		c.driver.stepInTurn(func(clock.Instant) { c.driver.session.Cancel(pending, ctx.Err()) })
+		r = <-results
+		if errors.Is(r.err, ctx.Err()) && !errors.Is(r.err, ErrUnknownOutcome) {
 			r.err = unavailable(ctx)
 		}
 	}
@@ -274,7 +199,7 @@ func (r results[T]) put(value T, err error) { r <- result[T]{value, err} }
 
 func (c *Client) query(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
 	return call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
-		return c.session.Query(now, r, done)
+		return c.driver.session.Query(now, r, done)
 	})
 }
 
@@ -289,18 +214,18 @@ func (c *Client) query(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
 func (c *Client) Shutdown(ctx context.Context) error {
 	if ctx.Err() == nil {
 		finished := make(chan struct{})
-		c.step(func(now clock.Instant) { c.session.Close(now, func() { close(finished) }) })
+		c.driver.step(func(now clock.Instant) { c.driver.session.Close(now, func() { close(finished) }) })
 		select {
 		case <-finished:
 		case <-ctx.Done():
 		}
 	}
-	c.abandon()
+	c.driver.abandon()
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
 	switch {
-	case !c.session.LeftOpen():
+	case !c.driver.session.LeftOpen():
 		return nil
 	case ctx.Err() != nil:
 		return unavailable(ctx)
@@ -315,16 +240,11 @@ func (c *Client) Close() error {
 	return c.Shutdown(ctx)
 }
 
-func (c *Client) abandon() {
-	c.step(c.session.Abandon)
-	<-c.stopped
-}
-
 // ID returns the number by which LockInfo names this session.
 func (c *Client) ID() uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.session.ID()
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	return c.driver.session.ID()
 }
 
 // Stats counts what a Client has done since Dial.
@@ -336,8 +256,8 @@ type Stats struct {
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	s := c.session.Stats()
-	return Stats{s.Hits, s.Misses, s.Invalidations, c.reconnects}
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	s := c.driver.session.Stats()
+	return Stats{s.Hits, s.Misses, s.Invalidations, c.driver.reconnects}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 // cutOffHolder returns a client that holds the lock /l and cannot reach the cell.

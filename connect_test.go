@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,17 +16,30 @@ import (
 // A firewall drops what the client sends to any address but its proxy's. That proxy
 // is down, and when it comes back the client has only a grace period in which to find out.
 func TestAddressesThatLeadNowhereDoNotKeepAClientFromItsOwn(t *testing.T) {
+	t.Run("packets are dropped", func(t *testing.T) { dialAddressesThatLeadNowhere(t, false) })
+	t.Run("handshakes hang", func(t *testing.T) { dialAddressesThatLeadNowhere(t, true) }) // no other dial is made beside those
+}
+
+func dialAddressesThatLeadNowhere(t *testing.T, connects bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const given = "proxy:1"
 		began := time.Now()
 		last, longest, tried := began, time.Duration(0), map[string]bool{}
+		var mu sync.Mutex // dials may overlap
 		k, err := newConnector(given, options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			mu.Lock()
+			defer mu.Unlock()
 			tried[addr] = true
 			if addr == given {
 				last = time.Now()
 				return nil, errors.New("refused")
 			}
+			if connected, ok := ctx.Value(onConnectKey{}).(context.CancelFunc); ok && connects {
+				connected()
+			}
+			mu.Unlock()
 			<-ctx.Done()
+			mu.Lock()
 			longest = max(longest, time.Since(last))
 			return nil, ctx.Err()
 		}})
@@ -36,12 +50,12 @@ func TestAddressesThatLeadNowhereDoNotKeepAClientFromItsOwn(t *testing.T) {
 		for i := range 5 {
 			welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: fmt.Sprint("replica:", i)})
 		}
-		k.learn(line{welcome: welcome, addr: given})
+		k.learn(dialResult{welcome: welcome, addr: given})
 
 		for time.Since(began) < 2*time.Minute {
 			_, _ = k.connect(t.Context(), 1) // every attempt fails
 		}
-		if longest > maxDialTimeout+maxPause || len(tried) != 8 {
+		if longest > maxDialTimeout+maxBackoff || len(tried) != 8 {
 			t.Errorf("it neglected its own address for %v, and tried %v", longest, tried)
 		}
 	})

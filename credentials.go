@@ -1,6 +1,6 @@
 package bastion
 
-import "github.com/tallowmere/bastion/internal/trust"
+import "github.com/tallowmere/bastion/internal/net/trust"
 
 // Credentials prove to a cell who a client is, and to the client that it has
 // reached a server of that cell. Any number of Clients may share them.

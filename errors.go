@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // Definite answers: the cell has looked, and nothing has changed.

@@ -4,19 +4,19 @@ import (
 	"context"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/forward"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
-// hatch is embedded by this name, so that only package forward can reach it.
-type hatch = forward.Hatch
+// forwarder is embedded by this name, so that only wire.Forward can reach it.
+type forwarder = wire.Forwarder
 
 func (c *Client) forward(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
 	if r.Change == nil {
 		return c.query(ctx, r)
 	}
 	return call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
-		return c.session.Change(now, r.Change.Txn, done)
+		return c.driver.session.Change(now, r.Change.Txn, done)
 	})
 }

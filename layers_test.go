@@ -5,6 +5,7 @@ import (
 	"go/build"
 	"go/parser"
 	"go/token"
+	"io/fs"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -14,36 +15,68 @@ import (
 
 const module = "github.com/tallowmere/bastion"
 
-// cores lists the pure packages, with the others of this module that each may import.
-var cores = map[string][]string{
-	"share":     {"clock"},
-	"state":     {"name", "pb", "share", "version"},
-	"tally":     {},
-	"master":    {"clock", "pb", "share", "state", "tally"},
-	"consensus": {"clock", "pb"},
-	"node":      {"clock", "pb", "state", "master", "consensus", "version"},
-	"session":   {"clock", "name", "pb"},
-	"relay":     {"clock", "pb", "share"},
+// shared lists the packages that lie below all the groups of internal, and that any may import.
+var shared = []string{"clock", "name", "pb", "version"}
+
+// groups has, for each folder of packages in internal, the other such folders that it may import.
+var groups = map[string][]string{
+	"core":   {},
+	"net":    {},
+	"server": {"core", "net"},
+	"ops":    {"core", "net", "server"},
+	"front":  {"core", "net", "server", "ops"},
+}
+
+// coreImports has the cores that each core may import. One that is not listed imports none.
+var coreImports = map[string][]string{
+	"state":  {"share"},
+	"master": {"share", "state", "stats"},
+	"node":   {"state", "master", "consensus"},
+	"relay":  {"share"},
 }
 
 var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/rand", "syscall"}
 
-func TestCoresArePure(t *testing.T) {
-	for core, allowed := range cores {
-		files, _ := filepath.Glob(filepath.Join("internal", core, "*.go"))
-		if len(files) == 0 {
-			t.Errorf("there is no package %s", core)
+func TestGroupsImportOneWay(t *testing.T) {
+	out, err := exec.Command("go", "list", "-f", "{{range .Imports}}{{$.ImportPath}} {{.}}\n{{end}}", "./internal/...").Output()
+	is(t, err, nil)
+	group := func(path string) string {
+		_, rest, _ := strings.Cut(path, module+"/internal/")
+		top, _, _ := strings.Cut(rest, "/")
+		return top
+	}
+	for line := range strings.Lines(string(out)) {
+		from, to, _ := strings.Cut(strings.TrimSpace(line), " ")
+		allowed, bound := groups[group(from)]
+		_, grouped := groups[group(to)]
+		bound = bound || slices.Contains(shared, group(from))
+		if bound && grouped && group(from) != group(to) && !slices.Contains(allowed, group(to)) {
+			t.Errorf("%s imports %s", from, to)
 		}
-		for _, file := range slices.DeleteFunc(files, func(f string) bool { return strings.HasSuffix(f, "_test.go") }) {
-			tree, err := parser.ParseFile(token.NewFileSet(), file, nil, 0)
-			is(t, err, nil)
-			ast.Inspect(tree, func(n ast.Node) bool {
-				if sin := impurity(n, allowed); sin != "" {
-					t.Errorf("%s %s", file, sin)
-				}
-				return true
-			})
+	}
+}
+
+func TestEverythingUnderCoreIsPure(t *testing.T) {
+	checked := 0
+	err := filepath.WalkDir("internal/core", func(file string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(file, ".go") || strings.HasSuffix(file, "_test.go") {
+			return err
 		}
+		tree, err := parser.ParseFile(token.NewFileSet(), file, nil, 0)
+		is(t, err, nil)
+		checked++
+		allowed := slices.Concat(shared, coreImports[tree.Name.Name])
+		ast.Inspect(tree, func(n ast.Node) bool {
+			if sin := impurity(n, allowed); sin != "" {
+				t.Errorf("%s %s", file, sin)
+			}
+			return true
+		})
+		return nil
+	})
+	is(t, err, nil)
+	if checked == 0 {
+		t.Error("there are no cores")
 	}
 }
 
@@ -70,7 +103,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"clock", "fair", "forward", "name", "pb", "session", "trust", "version", "wire"} {
+	for _, pkg := range []string{"clock", "name", "pb", "version", "core/session", "net/fair", "net/trust", "net/wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/session"
+	"github.com/tallowmere/bastion/internal/core/session"
 )
 
 // State is where a session stands.
@@ -50,27 +50,28 @@ func (c *Client) State() State {
 // Lease returns the session's state, how long it is sure to stay Safe, and a
 // channel that is closed at the next change of state or renewal.
 func (c *Client) Lease() (state State, left time.Duration, changed <-chan struct{}) {
-	c.step(func(now clock.Instant) {
-		s, until := c.session.Lease(now)
-		if state = State(s); state == Safe {
+	c.driver.step(func(now clock.Instant) {
+		s, until := c.driver.session.Lease(now)
+		state = State(s)
+		if state == Safe {
 			left = until.Sub(now)
 		}
-		if c.changed == nil {
-			c.changed = make(chan struct{})
+		if c.driver.changed == nil {
+			c.driver.changed = make(chan struct{})
 		}
-		changed = c.changed
+		changed = c.driver.changed
 	})
 	return state, left, changed
 }
 
 // SessionLease returns the length of the session lease that the cell has granted: see [WithLease].
 func (c *Client) SessionLease() (lease time.Duration) {
-	c.step(func(clock.Instant) { lease = c.session.Granted() })
+	c.driver.step(func(clock.Instant) { lease = c.driver.session.Granted() })
 	return lease
 }
 
 // Done is closed when the session has expired or been closed.
-func (c *Client) Done() <-chan struct{} { return c.done }
+func (c *Client) Done() <-chan struct{} { return c.driver.done }
 
 // Err returns ErrExpired or ErrClosed once the session has ended, and nil before.
 func (c *Client) Err() error {
@@ -89,21 +90,6 @@ func (s State) err() error {
 		return ErrClosed
 	}
 	return ErrJeopardy
-}
-
-// notify runs before any call fails for the new state. So work that fails for
-// that reason always finds that its lock's context has ended.
-func (c *Client) notify(state session.State) {
-	if state != session.Safe {
-		c.contexts.endAll(State(state).err())
-	}
-	if c.changed != nil {
-		close(c.changed)
-		c.changed = nil
-	}
-	if state >= session.Expired {
-		close(c.done)
-	}
 }
 
 // awaitSafe waits until the session is Safe, or never will be.

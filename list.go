@@ -5,9 +5,9 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // listAttempts is how often List starts again on a directory that changes

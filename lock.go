@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // A LockOption says how a lock is to be taken.
@@ -33,7 +33,7 @@ func CreateIfAbsent() LockOption { return func(o *lockOptions) { o.create = true
 // A Lock is one grant of an advisory lock. It lasts until it is released or
 // the session ends, whatever becomes of the master or of the node.
 type Lock struct {
-	client    *Client
+	driver    *driver
 	claim     *session.Claim
 	sequencer Sequencer
 
@@ -75,9 +75,9 @@ func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
 	if ctx.Err() != nil {
 		return nil, unavailable(ctx)
 	}
-	l := &Lock{client: c, released: make(chan struct{})}
+	l := &Lock{driver: c.driver, released: make(chan struct{})}
 	grants := newResults[*pb.Sequencer]()
-	c.stepInTurn(func(now clock.Instant) { l.claim = c.session.Acquire(now, a, grants.put) })
+	c.driver.stepInTurn(func(now clock.Instant) { l.claim = c.driver.session.Acquire(now, a, grants.put) })
 
 	var err error
 	select {
@@ -93,7 +93,7 @@ func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
 	case <-ctx.Done():
 		err = unavailable(ctx)
 	}
-	l.letGo()
+	l.startRelease()
 	return nil, err
 }
 
@@ -103,14 +103,14 @@ func (l *Lock) Sequencer() Sequencer { return l.sequencer }
 // Err returns nil if the lock is held at this moment. Otherwise it returns
 // ErrJeopardy, which may pass, or ErrExpired, ErrClosed or ErrReleased.
 func (l *Lock) Err() (err error) {
-	l.client.step(func(now clock.Instant) { err = l.client.session.Holding(now, l.claim) })
+	l.driver.step(func(now clock.Instant) { err = l.driver.session.Holding(now, l.claim) })
 	return err
 }
 
 // Release lets the lock go to whoever is next. If ctx ends first, the release
 // still goes on. It may be called more than once.
 func (l *Lock) Release(ctx context.Context) error {
-	l.letGo()
+	l.startRelease()
 	select {
 	case <-l.released:
 		return l.releaseErr
@@ -119,11 +119,11 @@ func (l *Lock) Release(ctx context.Context) error {
 	}
 }
 
-func (l *Lock) letGo() {
+func (l *Lock) startRelease() {
 	l.release.Do(func() {
-		l.client.step(func(now clock.Instant) {
-			l.client.contexts.end(l, ErrReleased)
-			l.client.session.Release(now, l.claim, func(err error) {
+		l.driver.step(func(now clock.Instant) {
+			l.driver.contexts.end(l, ErrReleased)
+			l.driver.session.Release(now, l.claim, func(err error) {
 				l.releaseErr = err
 				close(l.released)
 			})

@@ -26,26 +26,26 @@ const suspensionPoll = 100 * time.Millisecond
 // process can also be frozen just after it has looked, so send the Sequencer with
 // every command all the same.
 func (l *Lock) Context(parent context.Context) (ctx context.Context, cancel context.CancelFunc) {
-	c := l.client
-	x := &lockContext{safeUntil: &c.contexts.safeUntil}
+	d := l.driver
+	x := &lockContext{safeUntil: &d.contexts.safeUntil}
 	x.Context, x.cancel = context.WithCancelCause(parent)
-	c.step(func(now clock.Instant) {
-		if err := c.session.Holding(now, l.claim); err != nil {
+	d.step(func(now clock.Instant) {
+		if err := d.session.Holding(now, l.claim); err != nil {
 			x.cancel(err)
 			return
 		}
-		c.contexts.add(l, x)
+		d.contexts.add(l, x)
 	})
 	context.AfterFunc(x.Context, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.contexts.remove(l, x)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.contexts.remove(l, x)
 	})
 	return x, func() { x.cancel(nil) }
 }
 
 // A lockContext is a context that also ends when it finds the session's lease over.
-// Its methods must not take the Client's mutex: they are called under it, when a
+// Its methods must not take the driver's mutex: they are called under it, when a
 // context derived from this one is ended.
 type lockContext struct {
 	context.Context
@@ -74,7 +74,7 @@ type lockContexts struct {
 	// safeUntil is the clock.Instant at which the session's lease ends. It is
 	// brought up to date after every step, but only while there are contexts.
 	safeUntil atomic.Int64
-	byLock    map[*Lock]map[*lockContext]struct{} // guarded by the Client's mutex
+	byLock    map[*Lock]map[*lockContext]struct{} // guarded by the driver's mutex
 }
 
 func (s *lockContexts) add(l *Lock, x *lockContext) {
@@ -106,15 +106,4 @@ func (s *lockContexts) endAll(cause error) {
 	for l := range s.byLock {
 		s.end(l, cause)
 	}
-}
-
-// watchLease ends every step. It tells the lock contexts when the lease ends,
-// and returns when the client must next look at the clock for their sake.
-func (c *Client) watchLease(now clock.Instant) clock.Instant {
-	if len(c.contexts.byLock) == 0 {
-		return clock.Never
-	}
-	_, until := c.session.Lease(now)
-	c.contexts.safeUntil.Store(int64(until))
-	return now.Add(suspensionPoll)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 // hold takes a lock, and returns it with a context for its work.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 // TestMain gives the tests and examples one cell to share, and afterwards
@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(bastiontest.WithCell(m)) }
 // dial returns a client, and a directory that is the test's own.
 func dial(t testing.TB, opts ...bastion.Option) (context.Context, *bastion.Client, string) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), testcell.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), testcell.Timeout)
 	t.Cleanup(cancel)
 	c, err := bastion.Dial(ctx, os.Getenv("BASTION_CELL"), opts...)
 	is(t, err, nil)

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // A Quota limits one principal, over all its sessions. Zero is no limit.
@@ -34,7 +34,7 @@ type Usage struct {
 func (c *Client) SetQuota(ctx context.Context, principal string, q Quota) error {
 	quota := &pb.Quota{Principal: principal, Bytes: q.Bytes, Files: q.Files, Sessions: q.Sessions, Interests: q.Interests, Writes: q.Writes}
 	_, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
-		return c.session.SetQuota(now, quota, done)
+		return c.driver.session.SetQuota(now, quota, done)
 	})
 	return err
 }

@@ -5,9 +5,9 @@ import (
 	"unsafe"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // Stat is a node's metadata. Its numbers are revisions of the whole cell: they
@@ -75,20 +75,20 @@ func (c *Client) lookup(ctx context.Context, path string, statOnly bool) (*sessi
 
 // cached is all that a cache hit does.
 func (c *Client) cached(name string, statOnly bool) *session.Answer {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.session.Cached(clock.Now(), name, statOnly)
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	return c.driver.session.Cached(clock.Now(), name, statOnly)
 }
 
 func (c *Client) fill(ctx context.Context, name string, statOnly bool) (*session.Answer, error) {
 	return present(call(ctx, c, func(now clock.Instant, done func(*session.Answer, error)) *session.Call {
-		return c.session.Read(now, name, statOnly, done)
+		return c.driver.session.Read(now, name, statOnly, done)
 	}))
 }
 
 func (c *Client) fetch(ctx context.Context, r *pb.Read) (*session.Answer, error) {
 	return present(call(ctx, c, func(now clock.Instant, done func(*session.Answer, error)) *session.Call {
-		return c.session.Fetch(now, r, done)
+		return c.driver.session.Fetch(now, r, done)
 	}))
 }
 

@@ -13,10 +13,10 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
-	"github.com/tallowmere/bastion/internal/expect"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 func TestRedialFindsTheCellWithoutTheAddressThatItWasGiven(t *testing.T) {
@@ -94,7 +94,7 @@ func TestRedialWaitsForItsOwnCell(t *testing.T) {
 		"untrusted at a learned address": {ours, pb.Errorf(pb.Code_PERMISSION, "its certificate is of another authority")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), testcell.Patience)
+			ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 			defer cancel()
 			r := &router{}
 			old := endedSession(ctx, t, r, ours)
@@ -123,7 +123,7 @@ func TestRedialSaysThatItsCellHasBeenReplaced(t *testing.T) {
 	ours := namedCell(t, "prod")
 	for _, name := range []string{"prod.1", "prod"} { // restored, and founded anew
 		t.Run(name, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), testcell.Patience)
+			ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 			defer cancel()
 			r := &router{}
 			old, successor := endedSession(ctx, t, r, ours), namedCell(t, name)

@@ -3,24 +3,31 @@ package bastion
 import (
 	"context"
 	"sync"
+	"time"
 
-	"github.com/tallowmere/bastion/internal/session"
+	"github.com/tallowmere/bastion/internal/core/session"
 )
+
+// dialStagger lets a search begin two dials to proxies and five to replicas within the second that it is sure to have.
+const dialStagger = 125 * time.Millisecond
 
 // A searcher looks for another connection whenever the session doubts the present one,
 // which is kept meanwhile. It hangs that up only if another server answers while the
-// doubt lasts. So a client that is slow itself, or far from every server, stays where it is.
+// doubt lasts, or the same server if the session has asked for any new connection.
+// So a client that is slow itself, or far from every server, stays where it is.
 //
-// It lasts as long as one connection, and for so long the Client's mu guards
-// both it and its connector's caller and address book.
+// It lasts as long as one connection, and for so long the driver's mu guards
+// both it and its connector's dialer and address book.
 type searcher struct {
 	connector *connector
-	from      line
+	from      dialResult
+
+	unreachable []string // the replicas that the proxy has just said that it cannot reach
 
 	cancel  context.CancelFunc // ends the latest search; nil if there has been none
 	running sync.WaitGroup
 	won     sync.Once
-	found   line // once running has been waited for
+	found   dialResult // once running has been waited for
 }
 
 // do starts or stops a search, as the session asks.
@@ -32,12 +39,21 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	if search == session.StopSearch {
 		return
 	}
-	c, to := s.connector.caller, s.connector.book.alternatives(s.from, search == session.SearchReplicas)
+	c, book := s.connector.dialer, &s.connector.book
+	dial, to := c.dialFirst, book.alternatives(s.from, search == session.SearchReplicas, s.unreachable)
+	reconnect := search == session.SearchNewConnection
+	switch {
+	case reconnect:
+		to = book.round()
+	case len(s.unreachable) > 0:
+		dial = c.dialStaggered // most of them may be dead, or hidden from this client too
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
 	s.running.Go(func() {
-		l := c.seek(ctx, to, secret, func(l line) bool {
-			return l.remote != s.from.remote && l.welcome.CellId != 0 && (search == session.SearchAnyServer || !l.welcome.Adrift)
+		l := dial(ctx, to, secret, func(l dialResult) bool {
+			isBetter := l.remote != s.from.remote && (search == session.SearchAnyServer || !l.welcome.NoMaster)
+			return l.welcome.CellId != 0 && (reconnect || isBetter)
 		})
 		if l.conn != nil {
 			s.take(l)
@@ -45,8 +61,8 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	})
 }
 
-// take keeps the first line that is found. A search that was stopped may find one too.
-func (s *searcher) take(l line) {
+// take keeps the first connection that is found. A search that was stopped may find one too.
+func (s *searcher) take(l dialResult) {
 	s.won.Do(func() { s.found, l = l, s.from })
 	l.conn.Hangup()
 }
@@ -57,9 +73,35 @@ func (s *searcher) stop() {
 	}
 }
 
-// end returns what was found, if anything. The Client must no longer use the searcher.
-func (s *searcher) end() line {
+// end returns what was found, if anything. The driver must no longer use the searcher.
+func (s *searcher) end() dialResult {
 	s.stop()
 	s.running.Wait()
 	return s.found
+}
+
+// dialStaggered is dialFirst, but it waits no longer than dialStagger for one address before it tries the next as well.
+func (c dialer) dialStaggered(ctx context.Context, to []string, secret uint64, good func(dialResult) bool) (found dialResult) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan dialResult)
+	for running := 0; running > 0 || len(to) > 0 && ctx.Err() == nil; {
+		var next <-chan time.Time
+		if len(to) > 0 && ctx.Err() == nil {
+			go func(addr []string) { results <- c.dialFirst(ctx, addr, secret, good) }(to[:1])
+			to, running, next = to[1:], running+1, time.After(dialStagger)
+		}
+		select {
+		case <-next:
+		case l := <-results:
+			running--
+			if l.conn != nil && found.conn == nil {
+				found = l
+				cancel()
+			} else if l.conn != nil {
+				l.conn.Close()
+			}
+		}
+	}
+	return found
 }

@@ -63,8 +63,8 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 		switch {
 		case err == nil:
 			return status, nil
-		case k.shunned() != nil:
-			return Status{}, k.shunned()
+		case k.finalRefusal() != nil:
+			return Status{}, k.finalRefusal()
 		case ctx.Err() == nil || last == nil:
 			last = err
 		}

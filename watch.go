@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // An Event is the state of a watched name. A read made after it sees that
@@ -24,11 +24,11 @@ type Event struct {
 // A Watcher follows one name. While its session lives it always ends up at the
 // latest state, across failovers too, though it may skip states on the way.
 type Watcher struct {
-	client *Client
+	driver *driver
 	path   string
 	events chan Event
 
-	// Guarded by client.mu.
+	// Guarded by driver.mu.
 	watch *session.Watch
 	first chan struct{} // closed, and then nil, once there is an event or an error
 	err   error
@@ -50,8 +50,8 @@ func (c *Client) watch(ctx context.Context, path, name string) (*Watcher, error)
 		return nil, err
 	}
 	first := make(chan struct{})
-	w := &Watcher{client: c, path: path, events: make(chan Event, 1), first: first}
-	c.step(func(now clock.Instant) { w.watch = c.session.Watch(now, name, w.tell) })
+	w := &Watcher{driver: c.driver, path: path, events: make(chan Event, 1), first: first}
+	c.driver.step(func(now clock.Instant) { w.watch = c.driver.session.Watch(now, name, w.notify) })
 	select {
 	case <-first:
 		if err := w.Err(); err != nil {
@@ -64,12 +64,13 @@ func (c *Client) watch(ctx context.Context, path, name string) (*Watcher, error)
 	}
 }
 
-func (w *Watcher) tell(a *session.Answer, err error) {
+func (w *Watcher) notify(a *session.Answer, err error) {
 	if w.first != nil {
 		close(w.first)
 		w.first = nil
 	}
-	if w.err = err; err != nil {
+	w.err = err
+	if err != nil {
 		close(w.events)
 		return
 	}
@@ -86,12 +87,12 @@ func (w *Watcher) Events() <-chan Event { return w.events }
 
 // Err returns why Events was closed, or nil if it is open.
 func (w *Watcher) Err() error {
-	w.client.mu.Lock()
-	defer w.client.mu.Unlock()
+	w.driver.mu.Lock()
+	defer w.driver.mu.Unlock()
 	return w.err
 }
 
 // Close ends the Watcher, with ErrClosed.
 func (w *Watcher) Close() {
-	w.client.step(func(clock.Instant) { w.client.session.EndWatch(w.watch, ErrClosed) })
+	w.driver.step(func(clock.Instant) { w.driver.session.EndWatch(w.watch, ErrClosed) })
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // A WriteOption qualifies or guards a change. A guard is tested at the very
@@ -80,7 +80,8 @@ func OpCheck(path string, guards ...WriteOption) Op { return newOp(pb.Op_CHECK, 
 func (c *Client) Commit(ctx context.Context, ops ...Op) (revision uint64, err error) {
 	txn := &pb.Txn{Ops: make([]*pb.Op, len(ops))}
 	for i, op := range ops {
-		if txn.Ops[i] = op.op; op.op == nil {
+		txn.Ops[i] = op.op
+		if op.op == nil {
 			return 0, pb.Errorf(pb.Code_INVALID, "step %d of the commit is the zero Op", i)
 		}
 		if op.lostGuard {
@@ -89,9 +90,9 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (revision uint64, err er
 	}
 	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
 		if deadline, ok := ctx.Deadline(); ok {
-			return c.session.ChangeBy(now, now.Add(min(time.Until(deadline), time.Hour)), txn, done)
+			return c.driver.session.ChangeBy(now, now.Add(min(time.Until(deadline), time.Hour)), txn, done)
 		}
-		return c.session.Change(now, txn, done)
+		return c.driver.session.Change(now, txn, done)
 	})
 	return reply.GetRevision(), err
 }

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 const replicas = 3
@@ -34,9 +34,9 @@ func Leases(session, grace time.Duration) Option {
 
 // A Cell is a running cell.
 type Cell struct {
-	t       testing.TB
-	cell    *testcell.Cell
-	tethers map[*bastion.Client]*tether
+	t         testing.TB
+	cell      *testcell.Cell
+	connGates map[*bastion.Client]*connGate
 }
 
 // Start starts a cell that lasts until the end of the test.
@@ -46,12 +46,12 @@ func Start(t testing.TB, opts ...Option) *Cell {
 	for _, opt := range opts {
 		opt.apply(&cfg)
 	}
-	c := &Cell{t: t, tethers: map[*bastion.Client]*tether{}}
+	c := &Cell{t: t, connGates: map[*bastion.Client]*connGate{}}
 	var err error
 	c.cell, err = testcell.Start(replicas, cfg)
 	c.must(err)
 	t.Cleanup(func() { c.must(errors.Join(c.abort(), c.cell.Close())) })
-	c.awaitWhole()
+	c.awaitHealthy()
 	return c
 }
 
@@ -63,12 +63,12 @@ func (c *Cell) Addrs() string { return c.cell.Addrs() }
 // and the grace period.
 func (c *Cell) FailOver() {
 	c.t.Helper()
-	old := c.awaitWhole()
+	old := c.awaitHealthy()
 	i := slices.IndexFunc(c.cell.Configs, func(r replica.Config) bool { return r.Name == old.Master })
 	c.must(c.cell.Replicas[i].Abort())
 	_, err := c.cell.Await(func(s bastion.Status) bool { return s.Master != "" && s.Epoch > old.Epoch })
 	c.must(errors.Join(err, c.cell.Restart(i)))
-	c.awaitWhole()
+	c.awaitHealthy()
 }
 
 // Stop crashes every replica. After a session lease its clients are in jeopardy.
@@ -83,7 +83,7 @@ func (c *Cell) Restart() {
 	for i := range replicas {
 		c.must(c.cell.Restart(i))
 	}
-	c.awaitWhole()
+	c.awaitHealthy()
 }
 
 func (c *Cell) abort() (err error) {
@@ -95,9 +95,9 @@ func (c *Cell) abort() (err error) {
 	return err
 }
 
-func (c *Cell) awaitWhole() bastion.Status {
+func (c *Cell) awaitHealthy() bastion.Status {
 	c.t.Helper()
-	status, err := c.cell.AwaitWhole()
+	status, err := c.cell.AwaitHealthy()
 	c.must(err)
 	return status
 }
@@ -105,7 +105,7 @@ func (c *Cell) awaitWhole() bastion.Status {
 // Context returns one that ends with the test, or after a minute, so that a
 // test that waits in vain fails rather than hangs.
 func (c *Cell) Context() context.Context {
-	ctx, cancel := context.WithTimeout(c.t.Context(), testcell.Patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), testcell.Timeout)
 	c.t.Cleanup(cancel)
 	return ctx
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

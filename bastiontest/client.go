@@ -11,9 +11,9 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/inquiry"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/diag"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 const (
@@ -25,10 +25,10 @@ const (
 // administrator's, unless bastion.WithPrincipal says otherwise.
 func (c *Cell) Dial(opts ...bastion.Option) *bastion.Client {
 	c.t.Helper()
-	line := &tether{}
-	client, err := bastion.Dial(c.Context(), c.Addrs(), append(slices.Clip(opts), bastion.WithDialer(line.dial))...)
+	gate := &connGate{}
+	client, err := bastion.Dial(c.Context(), c.Addrs(), append(slices.Clip(opts), bastion.WithDialer(gate.dial))...)
 	c.must(err)
-	c.tethers[client] = line
+	c.connGates[client] = gate
 	c.t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), farewell)
 		defer cancel()
@@ -41,13 +41,13 @@ func (c *Cell) Dial(opts ...bastion.Option) *bastion.Client {
 // lease it is in jeopardy, and a moment later the cell expires it.
 func (c *Cell) Disconnect(client *bastion.Client) {
 	c.t.Helper()
-	c.tether(client).set(true)
+	c.connGate(client).set(true)
 }
 
 // Reconnect undoes Disconnect.
 func (c *Cell) Reconnect(client *bastion.Client) {
 	c.t.Helper()
-	c.tether(client).set(false)
+	c.connGate(client).set(false)
 }
 
 // Expire makes a client lose its session, as any does: by a lease of silence.
@@ -56,7 +56,7 @@ func (c *Cell) Reconnect(client *bastion.Client) {
 func (c *Cell) Expire(client *bastion.Client) {
 	c.t.Helper()
 	c.Disconnect(client)
-	ctx, master := c.Context(), &inquiry.Line{Addrs: strings.Split(c.Addrs(), ","), Dial: wire.DialerFrom(nil)}
+	ctx, master := c.Context(), &diag.Client{Addrs: strings.Split(c.Addrs(), ","), Dial: wire.DialerFrom(nil)}
 	defer master.Close()
 	var err error
 	for err == nil {
@@ -70,41 +70,42 @@ func (c *Cell) Expire(client *bastion.Client) {
 	<-client.Done() // at the latest, when its grace period ends
 }
 
-func (c *Cell) tether(client *bastion.Client) *tether {
+func (c *Cell) connGate(client *bastion.Client) *connGate {
 	c.t.Helper()
-	if c.tethers[client] == nil {
+	if c.connGates[client] == nil {
 		c.t.Fatal("bastiontest: that client did not come from this cell's Dial")
 	}
-	return c.tethers[client]
+	return c.connGates[client]
 }
 
-// A tether is one client's way to the cell.
-type tether struct {
+// A connGate is one client's way to the cell.
+type connGate struct {
 	mu    sync.Mutex
 	cut   bool
 	conns []net.Conn // made since it was last cut
 }
 
-func (t *tether) dial(ctx context.Context, addr string) (net.Conn, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.cut {
+func (g *connGate) dial(ctx context.Context, addr string) (net.Conn, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.cut {
 		return nil, errors.New("disconnected by the test")
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err == nil {
-		t.conns = append(t.conns, conn)
+		g.conns = append(g.conns, conn)
 	}
 	return conn, err
 }
 
-func (t *tether) set(cut bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.cut = cut; cut {
-		for _, conn := range t.conns {
+func (g *connGate) set(cut bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.cut = cut
+	if cut {
+		for _, conn := range g.conns {
 			_ = conn.Close() // the client may have already
 		}
-		t.conns = nil
+		g.conns = nil
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/cellfs"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 func TestMain(m *testing.M) { os.Exit(bastiontest.WithCell(m).Run()) }

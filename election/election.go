@@ -45,7 +45,7 @@ func (s State) String() string { return [...]string{"leading", "jeopardy", "lost
 type Term struct {
 	client  *bastion.Client
 	lock    *bastion.Lock
-	address *recipe.Notice
+	address *recipe.EphemeralFile
 }
 
 // Campaign waits to be leader of the election at dir, which it makes if need
@@ -77,7 +77,7 @@ func awaitTurn(ctx context.Context, c *bastion.Client, dir string, opts []bastio
 	if lock.Sequencer().Mode != bastion.ModeExclusive {
 		return nil, errors.Join(fmt.Errorf("%w: an election cannot be shared", bastion.ErrInvalid), lock.Release(ctx))
 	}
-	return &Term{c, lock, recipe.NewNotice(c, leaderFile(dir))}, nil
+	return &Term{c, lock, recipe.NewEphemeralFile(c, leaderFile(dir))}, nil
 }
 
 // Sequencer returns the proof of this term. Send it with every command.
@@ -93,18 +93,18 @@ func (t *Term) Context(parent context.Context) (context.Context, context.CancelF
 // it when ready to serve, and again if the address changes. Once the term is
 // over it has no effect, however long it was on its way.
 func (t *Term) Publish(ctx context.Context, address string) error {
-	return t.address.Post(ctx, address, bastion.IfHeld(t.Sequencer()))
+	return t.address.Write(ctx, address, bastion.IfHeld(t.Sequencer()))
 }
 
 // Resign ends the term, and lets the next candidate lead. If ctx ends first the
 // resignation still goes on.
-func (t *Term) Resign(ctx context.Context) error { return t.address.Withdraw(ctx, t.lock.Release) }
+func (t *Term) Resign(ctx context.Context) error { return t.address.Delete(ctx, t.lock.Release) }
 
 // State returns where the winner stands at this moment.
 func (t *Term) State() State {
 	err := t.lock.Err()
 	select {
-	case <-t.address.Withdrawing():
+	case <-t.address.Deleting():
 		return Lost
 	default:
 	}
@@ -130,7 +130,7 @@ func (t *Term) States(ctx context.Context) iter.Seq[State] {
 			last = state
 			select {
 			case <-leaseChanged:
-			case <-t.address.Withdrawing():
+			case <-t.address.Deleting():
 			case <-ctx.Done():
 				return
 			}

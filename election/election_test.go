@@ -14,7 +14,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 const dir = "/storage/primary"
@@ -158,7 +158,7 @@ func TestAddressGoesWithTheSessionDespiteLockDelay(t *testing.T) {
 
 // Candidates give up on their calls at every stage. An address that outlived
 // its lock would stop the next winner from publishing, or be seen as stale.
-func TestImpatientCandidatesLeaveNoAddressBehind(t *testing.T) {
+func TestCandidatesThatTimeOutLeaveNoAddressBehind(t *testing.T) {
 	t.Parallel()
 	cell := bastiontest.Start(t, bastiontest.Leases(12*time.Second, time.Minute))
 	ctx, observer := cell.Context(), cell.Dial()

@@ -14,7 +14,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 // leaderCellVariable makes the test binary a leader in the cell that it names.

@@ -44,13 +44,13 @@ const (
 // The one option of use is bastion.LockDelay.
 func Lead(ctx context.Context, c *bastion.Client, dir, address string, serve func(context.Context, bastion.Sequencer) error, opts ...bastion.LockOption) error {
 	k := candidate{dir, address, serve, opts}
-	expired, err := k.stand(ctx, c)
+	expired, err := k.runSession(ctx, c)
 	for expired {
 		c, err = redial(ctx, c)
 		if err != nil {
 			return err
 		}
-		expired, err = k.standAndClose(ctx, c)
+		expired, err = k.runSessionAndClose(ctx, c)
 	}
 	return err
 }
@@ -71,13 +71,13 @@ type candidate struct {
 	opts         []bastion.LockOption
 }
 
-// stand campaigns and leads on one session. It reports whether it stopped because that expired.
-func (k candidate) stand(ctx context.Context, c *bastion.Client) (expired bool, err error) {
+// runSession campaigns and leads on one session. It reports whether it stopped because that expired.
+func (k candidate) runSession(ctx context.Context, c *bastion.Client) (expired bool, err error) {
 	term, err := k.campaign(ctx, c)
 	if err != nil {
 		return errors.Is(err, bastion.ErrExpired), err
 	}
-	defer briefly(ctx, term.Resign)
+	defer cleanUp(ctx, term.Resign)
 	if k.address != "" {
 		err = retryOverQuota(ctx, func() error { return term.Publish(ctx, k.address) })
 	}
@@ -92,7 +92,7 @@ func (k candidate) stand(ctx context.Context, c *bastion.Client) (expired bool, 
 		case ctx.Err() != nil:
 			return false, err
 		}
-		err = term.outwaitJeopardy(ctx)
+		err = term.waitOutJeopardy(ctx)
 	}
 	return errors.Is(err, bastion.ErrExpired), err
 }
@@ -127,10 +127,10 @@ func retryOverQuota(ctx context.Context, write func() error) error {
 	}
 }
 
-// standAndClose is stand on a session that Lead opened.
-func (k candidate) standAndClose(ctx context.Context, c *bastion.Client) (expired bool, err error) {
-	defer briefly(ctx, c.Shutdown)
-	return k.stand(ctx, c)
+// runSessionAndClose is runSession on a session that Lead opened.
+func (k candidate) runSessionAndClose(ctx context.Context, c *bastion.Client) (expired bool, err error) {
+	defer cleanUp(ctx, c.Shutdown)
+	return k.runSession(ctx, c)
 }
 
 // run calls serve, unless leadership is in doubt already. It reports whether
@@ -144,8 +144,8 @@ func (k candidate) run(ctx context.Context, term *Term) (interrupted bool, err e
 	return ctx.Err() != nil, err
 }
 
-// outwaitJeopardy returns nil once the lock is surely held, and otherwise why it never will be.
-func (t *Term) outwaitJeopardy(ctx context.Context) error {
+// waitOutJeopardy returns nil once the lock is surely held, and otherwise why it never will be.
+func (t *Term) waitOutJeopardy(ctx context.Context) error {
 	for {
 		_, _, leaseChanged := t.client.Lease()
 		if err := t.lock.Err(); !errors.Is(err, bastion.ErrJeopardy) {
@@ -175,10 +175,10 @@ func redial(ctx context.Context, expired *bastion.Client) (*bastion.Client, erro
 	}
 }
 
-// briefly lets go of something, even if ctx has ended. A failure is not reported,
+// cleanUp lets go of something, even if ctx has ended. A failure is not reported,
 // since the caller could do nothing about it, and the session's end lets go of everything.
-func briefly(ctx context.Context, letGo func(context.Context) error) {
+func cleanUp(ctx context.Context, release func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), resignTimeout)
 	defer cancel()
-	_ = letGo(ctx)
+	_ = release(ctx)
 }

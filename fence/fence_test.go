@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/fence"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 const lock = "/storage/primary"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/fence"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 func send(server *httptest.Server, method, sequencer string, body io.Reader) (status int, err error) {

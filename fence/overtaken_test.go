@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/fence"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 // An opaqueWriter hides the connection, as the writers of logging middleware often do.

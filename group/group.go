@@ -26,7 +26,7 @@ const (
 )
 
 // A Membership lasts until Leave or the end of the session, and outlasts failovers of the cell.
-type Membership struct{ file *recipe.Notice }
+type Membership struct{ file *recipe.EphemeralFile }
 
 // Join adds an address, such as "10.0.0.7:9000", to the group at dir, which it
 // makes if need be. If it fails, it leaves no member behind.
@@ -35,8 +35,8 @@ func Join(ctx context.Context, c *bastion.Client, dir, address string) (*Members
 		return nil, fmt.Errorf("%w: address %q must not be empty or hold a slash; give HOST:PORT", bastion.ErrInvalid, address)
 	}
 	name := address + separator + rand.Text()[:suffixLen]
-	m := &Membership{recipe.NewNotice(c, strings.TrimSuffix(dir, "/")+"/"+name)}
-	if err := m.file.Post(ctx, ""); err != nil {
+	m := &Membership{recipe.NewEphemeralFile(c, strings.TrimSuffix(dir, "/")+"/"+name)}
+	if err := m.file.Write(ctx, ""); err != nil {
 		_ = m.Leave(ctx) // which goes on, if ctx is why we failed
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func Join(ctx context.Context, c *bastion.Client, dir, address string) (*Members
 
 // Leave ends the membership. Once it returns nil, Members lists it nowhere. If
 // ctx ends first the leaving still goes on.
-func (m *Membership) Leave(ctx context.Context) error { return m.file.Withdraw(ctx) }
+func (m *Membership) Leave(ctx context.Context) error { return m.file.Delete(ctx) }
 
 // Members returns the group's addresses at one moment during the call, sorted
 // and each once. It is usually a cache hit. A group that was never made is empty.

@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/group"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 const dir = "/services/index"

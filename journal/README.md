@@ -8,21 +8,24 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [master-lease](master-lease.md) | the log as the lease |
 | [lapsed-lease](lapsed-lease.md) | answers that wait for a commit, a lease of 20 ms, and a handover outside the log |
 | [slow-master](slow-master.md) | telling a slow master from a busy one, and from a slow cell |
+| [several-faults](several-faults.md) | replacing a master that has several faults at once; status when a disk is lost during a removal |
 | [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
 | [session-leases](session-leases.md) | when a silent session may be expired: proxies that are cut off, handovers, and leases of different lengths |
 | [lanes](lanes.md) | at most once, without a floor |
 | [watches](watches.md) | a watch is a cache entry that is read again |
+| [busy-names](busy-names.md) | names that change too often to cache, one way to send a fan-out, listings as edits, and a shorter cache lease |
 | [watch-bounds](watch-bounds.md) | one read for all the watches of a name, and removals of interest that cannot be lost |
 | [locks](locks.md) | a lock belongs to its name |
 | [acls](acls.md) | revocation is invalidation; who pays for a file |
 | [paths](paths.md) | round a cut link or a hung proxy, by a race and not a timeout; a cell that has moved |
+| [leaving](leaving.md) | a link that passes only small packets, proxies that are all left with a minority, and a client behind a firewall |
 | [proxies](proxies.md) | proxies spread the clients, and a client moves only once it has arrived |
 | [gateway](gateway.md) | gRPC and JSON, without trusting a gateway with time |
+| [python](python.md) | a second client: frames and not gRPC, one thread that owns the session, forks, and tooz |
 | [tickets](tickets.md) | a ticket serves one change, and a release may arrive first |
 | [tls](tls.md) | what a handshake costs, who may resume, and a first way of pacing that failed |
-| [revocation](revocation.md) | how a forged TLS ticket outlived its proxy's revocation, ticket secrets that expire, and what a proxy's own key can still do |
 | [work](work.md) | bounding what one entry, save or audit does: steps, and a record for each claim |
 | [revocation](revocation.md) | how a forged TLS ticket outlived its proxy's revocation, ticket secrets that expire, and why a proxy carries no administrator |
 | [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
@@ -38,6 +41,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [leading](leading.md) | one call that leads safely, and a context that notices a freeze |
 | [overtaken](overtaken.md) | interrupting a former holder's request behind middleware, and what to tell it |
 | [snippets](snippets.md) | testing the docs |
+| [parts](parts.md) | large types split into parts that own their data, and how we knew that nothing changed |
 | [shape](shape.md) | where the code doubled back, and what was moved |
 | [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
 | [lock-descendants](lock-descendants.md) | how it reaches every descendant of the command, and why not with a cgroup, a namespace or ptrace |
@@ -49,10 +53,15 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [link-faults](link-faults.md) | how the lab delays, loses and rations a server's packets |
 | [failover-before](runs/failover-before.md) | sick masters, slow cells and restarts, before any work on them |
 | [failover-full-size](runs/failover-full-size.md) | the first runs at full size after that work, and what stands between them and the targets |
+| [failover-machines](runs/failover-machines.md) | sick masters, cuts, restarts and power loss on separate machines, under full load |
+| [failover-peers](runs/failover-peers.md) | a sick master, and leases of 3 s, beside etcd and ZooKeeper |
+| [busy-machines](runs/busy-machines.md) | busy names and large publishes on separate machines and beside etcd and ZooKeeper, and the cuts again with a shorter cache lease |
+| [busy-runs](runs/busy-runs.md) | the main job, `busy-names`, `fanout` and the failover workloads on one machine, after the work on busy names |
 | [checks-after-bounds](runs/checks-after-bounds.md) | the simulator, torture, the outside check and the mutants, after the last change for safety and bounds |
 | [flakes](flakes.md) | tests that failed now and then, and why |
 | [outside-check](outside-check.md), [test-review](test-review.md) | checks by those who did not write the code |
 | [identity-model](runs/identity-model.md) | the model of admissions and changes of membership, and the hole that it showed |
+| [cache-model](runs/cache-model.md) | the model of caches, watches and busy names, and how it is kept small |
 | [review-storage](runs/review-storage.md) | an independent attack on the log's recovery, salvage and restore |
 | [review-guard](runs/review-guard.md) | an independent attack on how `bastion lock` stops a job |
 | [review-leading](runs/review-leading.md) | an independent attack on elections, redialling and fencing |
@@ -78,7 +87,14 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-bounds](runs/review-bounds.md) | an independent attack on the bounds, with a hostile tenant beside a bystander |
 | [review-starved-clients](runs/review-starved-clients.md) | why clients that were short of CPU lost their sessions beside a healthy cell |
 | [review-changed-tests](runs/review-changed-tests.md) | an independent check that the fault tests which those reviews changed are as strict as before |
+| [review-busy](runs/review-busy.md) | an independent attack on busy names, edits of listings and the shorter cache lease |
+| [review-failover](runs/review-failover.md) | an independent attack on the last changes for failover and memory, and four seeds of the simulator that failed |
 | [sweep-failover](runs/sweep-failover.md) | the 23 failures in a sweep of 40,000 seeds, and the two oracles that were wrong |
+| [review-changed-tests-2](runs/review-changed-tests-2.md) | an independent check of the fault tests that changed after that, and one oracle that had become weaker |
+| [two-cores](runs/two-cores.md) | why two tests failed on two cores |
+| [python](runs/python.md) | torture of the Python client, whole and sabotaged |
+| [review-python](runs/review-python.md) | an independent attack on the Python client, and a check of the fault tests that changed about then |
+| [review-last-tests](runs/review-last-tests.md) | an independent check of the last fault tests that changed, and two that had become weaker |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |
@@ -93,6 +109,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [million](million.md) | a million sessions, on separate machines and on shared connections: the bottlenecks, in order |
 | [muster](muster.md) | the longest step in a write to a name that a million cache |
 | [fill](fill.md) | what one cache entry costs the master and the stores |
+| [memory](memory.md) | where a server's memory goes, how much log to keep, a replica's start, and a killed master's sockets |
 | [peak](peak.md) | the most writes a second: fresh pages, Saves, the loop, and the depth of the log |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |

@@ -43,7 +43,7 @@ now names the list too, and only what that list guards is uncacheable.
 
 ## What it costs
 
-`go test ./internal/state -bench PermitRead`, on a Xeon shared with other work, three runs each:
+`go test ./internal/core/state -bench PermitRead`, on a Xeon shared with other work, three runs each:
 
 | principals in the list | a read's check |
 |---|---|

@@ -14,7 +14,7 @@
 - Cause: a KeepAlive was counted at the lengths in force when it came in, but the batch of renewals took its lengths
   when it was sent. A new master that is configured with longer leases may commit them in between.
 - Found by: the simulator, in 1 seed of 5,000, by comparing each expiry with the renewals that masters had sent.
-- Fix: a batch carries the lengths of its first renewal. Test: `internal/master/testdata/failover_longer_lease`.
+- Fix: a batch carries the lengths of its first renewal. Test: `internal/core/master/testdata/failover_longer_lease`.
 
 ## An answer went to a connection that its client had left
 
@@ -22,7 +22,7 @@
 - Cause: the master kept one caller for each pending request, the latest. A proxy repeats the calls of a connection
   that it does not know to be dead, so the latest could be the dead one, and nobody ever asked again.
 - Found by: the simulator's last phase, in 16 seeds of 4,000.
-- Fix: the caller that is displaced is told to ask again. Test: `internal/master/testdata/failover_dead_connection`.
+- Fix: the caller that is displaced is told to ask again. Test: `internal/core/master/testdata/failover_dead_connection`.
 
 ## A replica could not answer a master that had joined while it was away
 
@@ -139,7 +139,7 @@
   Acknowledging in reverse order held it for 7.6 s.
 - Cause: each acknowledgement scanned the session's debts, and closed the gap that it left.
 - Found by: review.
-- Fix: a binary search, and renewals sweep. It takes 12 ms: `go test ./internal/master -run none -bench AcknowledgeABacklog`.
+- Fix: a binary search, and renewals sweep. It takes 12 ms: `go test ./internal/core/master -run none -bench AcknowledgeABacklog`.
 
 ## A flood of empty frames stopped a proxy's other clients
 
@@ -222,7 +222,7 @@
 - Symptom: in one run of CI, `bastiontest.Start` failed with "address already in use".
 - Cause: it finds free ports, and only then listens on them. Several packages' tests do so at once.
 - Fix: trying again on other ports left the same race at each restart of a replica. Now every test, in any process, takes its ports from a block
-  that it holds until it ends (`internal/testcell/ports.go`). Test: `TestBlockIsNotGivenTwice`.
+  that it holds until it ends (`internal/test/testcell/ports.go`). Test: `TestBlockIsNotGivenTwice`.
 
 ## A command's children could outlive a guardian that died as it started them
 
@@ -298,7 +298,7 @@
 - Found by: the check from outside, whose test picks the bit at random.
 - Fix: opening a store checks every block of every table. Test: `TestAStoreThatLoadsCanBeReadByKey`, which flips every sixteenth byte. The outside test is unchanged.
 - Cost: with 266 MiB of tables beside 1,918 MiB of blobs, on two cores, the whole check takes 0.1 s, or 0.18 s if the kernel has none of it cached; one scan takes 1.6 s or 2.1 s.
-  `go test ./internal/storage -run - -bench CheckAtStart -benchtime 1x -scale 1` times the check.
+  `go test ./internal/server/storage -run - -bench CheckAtStart -benchtime 1x -scale 1` times the check.
 
 ## `bastion lock` could lose a signal as its command started
 
@@ -337,7 +337,7 @@
 - Found by: an independent review.
 - Why the checks missed it: the simulator and torture use the Go client, which numbers its changes correctly and cancels in the right lane. The gateway's own
   tests under faults were correct callers too, and nothing changed the tree between a call and its repeat. The first case was known, and had been written down as a price.
-- Fix: fingerprints, `create` within the `Acquire`, and remembered cancellations. Tests: `internal/gateway/ticket_test.go`, and four mutants.
+- Fix: fingerprints, `create` within the `Acquire`, and remembered cancellations. Tests: `internal/front/gateway/ticket_test.go`, and four mutants.
 
 ## A restored cell overlapped the old cell's clients
 
@@ -421,7 +421,7 @@
 
 - Symptom: with three logs damaged, nothing could read the other two disks. Also, `backup -` made a file named `-`.
 - Why it was missed: every fault test keeps damage to a minority, which is what the promises assume. The runbook's answer for worse was to restore an older backup, and its test did just that.
-- Fix: `bastion backup --data`; see [restore](restore.md). Tests: `internal/admin/salvage_test.go`, and two new scenes in `TestRunbook`.
+- Fix: `bastion backup --data`; see [restore](restore.md). Tests: `internal/ops/admin/salvage_test.go`, and two new scenes in `TestRunbook`.
 
 ## A name was taken for an identity
 
@@ -429,7 +429,7 @@
   it was the only voter took over a cell of five.
 - Missed because: every check had one process for each name, and one cell. The simulator and the package's tests even indexed replicas by name, so the faults could not be
   expressed. Torture gave each new member a fresh name. The journal noted the small past membership as not covered, and nothing followed from that.
-- Fix: see [identity](identity.md). Tests: `internal/consensus/identity_test.go`; the simulator and torture now have an operator who makes mistakes.
+- Fix: see [identity](identity.md). Tests: `internal/core/consensus/identity_test.go`; the simulator and torture now have an operator who makes mistakes.
 
 ## A change of membership with two bad disks lost a write
 
@@ -448,7 +448,7 @@
 - Symptom: old followers applied a newer master's entries differently, outvoted the upgraded replicas in an audit, and had them set aside.
 - Cause: what an entry meant depended on the program that applied it. Unknown fields were ignored, and the audit took any majority to be right.
 - Why the checks missed it: the simulator, torture and the runbook's test all ran one program on every replica. The runbook's "upgrade" replaced that program with itself.
-- Fix: [a version for the cell](versions.md). Tests: `TestRollingUpgradeUnderLoad`, `TestCarelessReleaseHaltsAndLosesNothing`, and `internal/compat`.
+- Fix: [a version for the cell](versions.md). Tests: `TestRollingUpgradeUnderLoad`, `TestCarelessReleaseHaltsAndLosesNothing`, and `internal/test/compat`.
 
 ## Replicas that could not agree went on serving
 
@@ -530,7 +530,7 @@
 
 - Cause: a full log refused votes, heartbeats and snapshots as well as entries. The commit index is not saved, so after a restart the replica could not learn that its entries were committed, and so could never drop them.
 - Missed because: the bound is over 128 MiB whatever the settings, which no random history reached, and the directed test of it did not restart.
-- Fix: only committed entries count toward the bound, and a full log refuses only entries. Tests: `internal/consensus/backlog_test.go`.
+- Fix: only committed entries count toward the bound, and a full log refuses only entries. Tests: `internal/core/consensus/backlog_test.go`.
 
 ## A new client could be led to another cell
 
@@ -614,7 +614,7 @@ served only between repeats. `TestDoubtEndsByLaterAudits` looked at one moment, 
   thousands of claims took seconds. The expiry of a session with 80 large ephemeral lists deposed one master after another.
 - Cause: each thing had a limit, but nothing bounded their product in one entry or one record.
 - Found by: an independent review.
-- Fix: see [work](work.md). Tests: `internal/master/steps_test.go`.
+- Fix: see [work](work.md). Tests: `internal/core/master/steps_test.go`.
 
 ## A page of lanes was saved differently at different replicas
 
@@ -670,7 +670,7 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
   The same happened if the only majority that the master reached included a stuck disk.
 - Cause: replies to heartbeats kept the master in office and its followers loyal. They need no disk, and have a connection of their own.
 - Found by: an [independent review](runs/review-master-lease.md).
-- Fix: a master resigns when an entry that some voter has synced does not commit within 2 s. Tests: `internal/consensus/stall_test.go`.
+- Fix: a master resigns when an entry that some voter has synced does not commit within 2 s. Tests: `internal/core/consensus/stall_test.go`.
 
 ## Two sick replicas passed the mastership back and forth
 
@@ -745,7 +745,7 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Symptom: one client's files took 5.5 times the cell's cap.
 - Cause: a change that deleted an ephemeral file and wrote an ordinary one added nothing, so what had been borrowed from the reserve was kept, and could be borrowed again.
 - Found by: an independent review, which also found that floods and stalled HTTP/2 streams starved other tenants.
-- Fix: see [the review](runs/review-bounds.md). Tests: `internal/state/cap_test.go`, `lab/hostile`.
+- Fix: see [the review](runs/review-bounds.md). Tests: `internal/core/state/cap_test.go`, `lab/hostile`.
 
 ## A client lost its session dialling replicas that a firewall hid
 
@@ -827,3 +827,108 @@ to no rate; and the library gave a cancelled read's place in its window to anoth
 - Cause: that proxy still had answers to its pings, so it never said that it was cut off. Its clients took the delay for a busy master's, and those that gave up came back to it.
 - Found by: the long form of `TestLoadAsShipped`, in an [outside check](runs/outside-check-failover.md).
 - Fix: a replica's own proxy sends its clients away once it has waited 2 s for a master that others have, or for one to take a batch of its calls. Tests: `TestNewLinksDoNotHideThatCallsAreStuck`, `TestAReplicaThatAloneCannotReachTheMasterSendsItsClientsAway`, `TestAReplicaWhoseCallsAreStuckSendsItsClientsAway`.
+
+## Clients stayed with a stand-alone proxy whose link passed only small packets
+
+- Symptom: they waited 5 to 8 s, and if only answers were dropped then 41 s or more (P10).
+- Cause: each new link to the master worked until it carried a large frame, so the proxy never lacked a master.
+- Found by: the first from reading, and the second by the test written for it. See [leaving](leaving.md).
+- Fix: a proxy whose last five links have each failed within a second counts as cut off. Tests: `TestClientsLeaveAProxyWhoseLinkPassesOnlySmallPackets`, `TestAProxyWhoseLinksKeepFailingSendsItsClientsAway`.
+
+## Clients of proxies that all reached one minority found the majority only by luck
+
+- Symptom: the last of twelve was served after 5 to 8 s (P10).
+- Cause: a search tried one replica, drawn at random, every 2 s.
+- Found by: reading, which [blamed the wrong rule](leaving.md#proxies-that-all-reach-only-one-minority).
+- Fix: the proxy names the replicas that it cannot reach, and a search tries them all. Tests: `TestOneSearchFindsTheReplicaThatTheProxiesCannotReach`, `TestClientsLeaveProxiesThatAllReachOnlyOneMinority`.
+
+## A firewalled client took 8 s to notice that an outage was over
+
+- Cause: it was waiting for a dial whose packets the firewall dropped (P10).
+- Found by: an [independent review](runs/review-paths.md).
+- Fix: while a dial has no connection, the given addresses are tried beside it. Tests: `TestAFirewalledClientIsServedSoonAfterAnOutage`, `TestASlowHandshakeIsNotOverlapped`.
+
+## A master that could not commit was elected again, for ever
+
+- Symptom: with its entries lost and its heartbeats late to half of its followers, a master stepped down every 2.4 s and won the next election each time. Nothing committed (P10).
+- Cause: the entries that it could not send gave it the longest log, and it campaigned before the others had all heard that it was gone.
+- Found by: `TestRandomSicknesses`, which found [four more ways](several-faults.md) to miss P10's 5 s.
+- Fix: for 10 s it lets the others campaign first. Test: `TestMasterWithSeveralFaultsIsReplacedInTime`.
+
+## Status did not say that a cell had lost too many disks during a removal
+
+- Symptom: a replica said for ever that it was waiting for one with a longer log, which could not be elected either.
+- Cause: it explained only the first membership in which it had no quorum.
+- Found by: the simulator's [seed 205625](runs/sweep-failover.md).
+- Fix: it [goes on to later memberships](several-faults.md#status-when-a-disk-is-lost-during-a-removal) if the longer logs have them too. Test: `TestStatusWhenADiskIsLostDuringARemoval`.
+
+## Edits of a listing named entries that the caller had no right to
+
+- Symptom: a caller that claimed to know an old version was sent the names of entries that had come and gone since, also from before it could read the directory (A1).
+- Cause: the proxy sent each step's edits as they were, and the master checks only the right to the present version.
+- Found by: an [independent review](runs/review-busy.md).
+- Fix: a blank takes the place of such an entry. Test: `TestEditsNameOnlyEntriesOfTheListingThatTheyLeadTo`.
+
+## Busy names delayed the watchers of other names
+
+- Symptom: an event came up to 2 s late to a client that watched many busy names, and up to 1 s late beside another name's large fan-outs (P11).
+- Cause: the held reads of busy names filled the client's window until its next KeepAlive. And the master's budget for fan-outs put off the small as long as the large.
+- Found by: the same [review](runs/review-busy.md).
+- Fix: a poll waits at most 100 ms for room, and watchers are put off in proportion to their number. Tests: `TestWatchesOfManyBusyNamesDelayNoOther`, `TestLargeFanoutsDoNotDelayTheWatchersOfASmallOne`.
+
+## Older clients could not have a busy name cached again
+
+- Cause: only reads that named the present version were counted, and an older client keeps no version that it may not cache (P12).
+- Found by: the same [review](runs/review-busy.md).
+- Fix: every read that asks for leave to cache is counted. Test: `TestReadsOfOldClientsLetABusyNameBeCachedAgain`.
+
+## The end of a Python session revived an old answer
+
+- Symptom: a read that was waiting when its client was closed, or its session was ended, returned a value from before an acknowledged write (P4).
+- Cause: an entry's generation is its own count of invalidations plus the cache's. The end of a session replaced the cache, which set the second count back, and the sum could again equal that of a voided answer.
+  The Go client looks the entry up again by name, and finds none.
+- Found by: an [independent review](runs/review-python.md).
+- Fix: the cache is emptied, and keeps its count. Test: `test_the_end_of_a_session_revives_no_answer`.
+
+## A thread released another's tooz lock
+
+- Symptom: after a session was lost and another thread took the same lock object, the first thread's `is_still_owner` was true, and its `release` ended the other's grant.
+- Cause: the object kept one list of grants, and used the latest whoever asked.
+- Found by: the same [review](runs/review-python.md).
+- Fix: a thread that has grants of its own uses only those. Test: `test_a_thread_that_lost_a_lock_neither_owns_nor_releases_the_grant_of_another`.
+
+## Closing a Python client from a signal handler could hang
+
+- Cause: the interrupted thread held a log handler's mutex, the driver's thread waited for that in order to log, and `close` waited for the driver with no limit.
+- Found by: the same [review](runs/review-python.md).
+- Fix: that wait is bounded. Test: `test_a_close_that_interrupts_logging_does_not_wait_for_ever`.
+## Clients were sent only to a replica that was down
+
+- Symptom: behind a proxy whose link dropped large packets, and with one follower down, a client's searches tried no living replica (P10).
+- Cause: the proxy named the replicas that it could not reach, though they were too few to have the master.
+- Found by: an [independent review](runs/review-failover.md).
+- Fix: it names them only if they are half or more. Test: `TestAProxyWhoseLinksKeepFailingDoesNotSendItsClientsToADeadReplica`.
+
+## A master took its own pause for a stuck store
+
+- Symptom: after a pause it resigned, because "a read of its store is stuck".
+- Found by: a run on separate machines, and the same [review](runs/review-failover.md).
+- Fix: a gap between ticks counts for at most an election timeout. Test: `TestMasterThatWasPausedDoesNotBlameItsStore`.
+
+## A start cut the log to 64 MiB
+
+- Cause: until the first save, consensus took the state to be empty.
+- Found by: the same [review](runs/review-failover.md).
+- Fix: it is told the size at the start. Test: `TestReplicaWithALargeStateKeepsItsLogAtAStart`.
+
+## A slow client lost its session by trying to save it
+
+- Symptom: it hung up with a sixth of its lease left, and the next handshake took longer than that.
+- Found by: [a test on two cores](runs/two-cores.md).
+- Fix: it [keeps the connection](runs/review-failover.md#a-clients-last-chance) until it has the next. Test: `TestAClientKeepsItsConnectionWhileItTriesANewOne`.
+
+## Status named no copy of a directory if several ran
+
+- Cause: a replica remembered one candidate's run for each member, and the copies campaigned in turn.
+- Found by: the simulator's [seed 7118239](runs/review-failover.md#a-sweep).
+- Fix: it remembers each run. Test: `TestTwoCopiesOfTheMasterAreToldWhy`.

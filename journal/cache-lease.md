@@ -1,5 +1,7 @@
 # How long the cache lease is
 
+> The lease is now 2.3 s, with KeepAlives no more frequent than they were at 4: see [busy-names.md](busy-names.md#6-the-wait-for-a-dead-cacher).
+
 ## The problem
 
 A write waits for everyone who caches the file. One who has gone silent is waited for until its cache lease runs out.

@@ -121,7 +121,7 @@ the rest, those for a version that the client or its proxy has need no bytes.
 | a slow store | Unsaved contents are bounded by the log. They have a queue of their own: in one queue they would keep fetched ones from leaving. |
 | the simulator | It has room for 0 to 8 bytes. In seeds 340001 to 350000, reads waited for a fetch in over 4,000 seeds, and none broke a promise. |
 
-The cache is 256 MiB (`--contents-cache`). We chose that and did not measure others: the experiment did well with 32.
+The cache is 256 MiB (`--contents-cache`). We chose that and did not measure others: the experiment did well with 32. It has since [become 32](memory.md).
 
 **An older store loads as it is,** and each file moves apart when it is next written. An older release refuses the new records by their keys,
 so the format's number stayed the same, [which was wrong](bugs.md). Audits needed more care. They hash a file alike wherever it is, and move their replicated cursor

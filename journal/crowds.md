@@ -1,5 +1,7 @@
 # One change, 30,000 cachers
 
+> [busy-names.md](busy-names.md) has since replaced the budget, the size of the window, and the wait of a read for its watch.
+
 ## The problem
 
 In `fanout` the write was acknowledged in 115 to 173 ms, and in that second other writes' p99 was 115 to 152 ms, against targets of 100

@@ -39,7 +39,7 @@ Eight clients overwrite 3,150 files of 64 KiB (197 MiB) as fast as they can for 
 The last row shows that on tmpfs the stores keep up by themselves. The master's part is for disks that are slower than the network, and only its own tests show it at work.
 
 The main job at a tenth of its size, with five tmpfs of 1,300 MiB (six times the files), had no violation, lost session or failed operation, and used 308 MiB
-of each. It was not run at full size on small disks. `BenchmarkOverwrite` in `internal/state` went from 0.76 to 1.31 µs to 0.90 to 1.25 µs, in six alternating runs.
+of each. It was not run at full size on small disks. `BenchmarkOverwrite` in `internal/core/state` went from 0.76 to 1.31 µs to 0.90 to 1.25 µs, in six alternating runs.
 
 ## Wrong guesses
 

@@ -106,6 +106,6 @@ Two of the busy machines were taken away before their last runs were read. One b
 ### What is left
 
 - **At full size a killed master's connections close too late to help.** The kernel frees a process's memory before it closes its sockets, and in four runs of four the timeout came first.
-  A replica then has 2.0 to 2.4 GB, of which 0.3 to 0.8 is not in huge pages. We suspect that part. At a tenth of the size the hint came first.
+  A replica then has 2.0 to 2.4 GB, of which 0.3 to 0.8 is not in huge pages. That part [is the cause](memory.md#a-killed-masters-sockets). At a tenth of the size the hint came first.
 - Whether the repeats earn their keep is not shown. Under load the entries themselves are heartbeats, and the runs without repeats were nearly as good. An idle cell would have the longest timeout without them.
 - A stall of over 100 ms two seconds before a fault seems to have doubled the timeout for that fault, in one run.

@@ -33,7 +33,7 @@ compactions, for records of 40 bytes in no order. We weighed, on paper:
 | One record for each session | A cache fills over seconds, so the record is written a dozen times. And 65,536 names do not fit in one. |
 | Save later, and so less often | An interest seldom changes twice, so there is nothing to merge. |
 | A dense table in pages, where the last row fills each hole | No garbage, but each loss rewrites a page: a fleet that expires would write far more than it did to start. |
-| **A register of gains and losses, in pages, swept when it is mostly garbage** | Chosen: `state/register.go`. |
+| **A register of gains and losses, in pages, swept when it is mostly garbage** | Chosen: `state/interestlog.go`. |
 
 A record now holds 64 notes, keys only rise, and a session's end writes nothing for its interests. The price is a sweep, and a register
 of up to about three times the live interests. Loading 3.2 million, gained in no order, took 1.8 s either way, Pebble's part left out.
@@ -57,7 +57,7 @@ read that is refused, or whose name is being changed, waits for one commit, and 
 The hint hid a broken C1 from `cache_interest`'s only case, as we saw by reading: a first read now waits whatever that line says. So the script has a
 second case, and the script and the simulator both catch that mutant.
 
-`go test ./internal/master -run NONE -bench Fill -benchtime 6000000x` is the loop alone, without sockets or KeepAlives:
+`go test ./internal/core/master -run NONE -bench Fill -benchtime 6000000x` is the loop alone, without sockets or KeepAlives:
 
 | three runs, side by side | ns an entry |
 |---|---|

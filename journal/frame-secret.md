@@ -24,7 +24,7 @@ The secret is compared, not just mixed into the CRC: a CRC is linear and has onl
 would have been one more thing to lose, because the first frame of a file is never a client's bytes and recovery reads it there.
 Whoever can read the data directory can learn it, and can also read every file.
 
-`go test ./internal/storage -run - -bench LogAppend`, two runs of each, alternately, on a shared 32-core machine:
+`go test ./internal/server/storage -run - -bench LogAppend`, two runs of each, alternately, on a shared 32-core machine:
 
 | to frame one entry | before | after |
 |---|---|---|

@@ -17,7 +17,7 @@ when a gateway dies. It breaks L2 and P6 both, so it was never built.
 
 The last keeps no table of sessions, so there is nothing to bound, expire, or find at another gateway. Its connections are not
 pooled: one is a pipe within the process, and its cost is lost in the noise. Three runs of
-`go test ./internal/gateway -run XXX -bench . -benchtime 500ms`, one replica, on a 32-core Xeon that was busy with other work:
+`go test ./internal/front/gateway -run XXX -bench . -benchtime 500ms`, one replica, on a 32-core Xeon that was busy with other work:
 
 | one call after another | by gRPC | by frames |
 |---|---|---|
@@ -50,12 +50,12 @@ that is safe, and `UNKNOWN` otherwise. A broken connection still shows as `UNAVA
 
 ## A way in for the gateway alone
 
-`internal/forward` lets the gateway give a client requests in the schema's terms. Without it each request would be turned into the public API's terms and back, and
+`wire.Forward` lets the gateway give a client requests in the schema's terms. Without it each request would be turned into the public API's terms and back, and
 every new field of the schema would be dropped until somebody noticed. The watch does convert, and did drop the ACL when that came.
 
 ## Can the tests fail?
 
-`examples/python/cache.py` follows docs/protocol.md, but its author had read the Go client too, so it shows that the document's rules
+`examples/python/cache.py`, which [the Python client](python.md) has since replaced, follows docs/protocol.md, but its author had read the Go client too, so it shows that the document's rules
 suffice, and not that a stranger would understand them. Five rules were taken out of it in turn: the look at the clock, voiding on an
 invalidation, `cacheable`, C4 and C6. `TestPythonCacheIsNeverOutOfDate` saw a stale read each time, in two runs of two.
 

@@ -1,6 +1,6 @@
 # Who a replica is (P13)
 
-Code: `internal/consensus/identity.go`, `founding.go`, `rejoin.go` and `quorum.go`. This replaces part of [rejoin](rejoin.md), and [the witness](witness.md) adds to it.
+Code: `internal/core/consensus/identity.go`, `founding.go`, `rejoin.go` and `quorum.go`. This replaces part of [rejoin](rejoin.md), and [the witness](witness.md) adds to it.
 
 ## The problem
 

@@ -18,7 +18,7 @@ Working through a client that many goroutines share showed two faults, before an
 | **lanes** (the slots of NFSv4.1) | the last result in each lane | takes one lane |
 
 A session that does one thing at a time has one lane. A request below its lane's last is refused, so a hung proxy can
-replay what it likes (`internal/master/testdata/sessions`).
+replay what it likes (`internal/core/master/testdata/sessions`).
 
 Lanes also settled cancellation. A release sent *in the lane of* an unanswered acquire either follows it, and undoes it, or
 overtakes it, and gets it refused. With a floor that needed a tombstone.

@@ -35,7 +35,7 @@ instant of a master that holds its lease, and the client uses it as it would tha
 | reads that begin during the call | They are never given its answer, only a cache hit or the next call's. |
 | watches (P9) | However the call ends, a watch then has a good entry *of the version that it last told*, or is queued again, or reads. |
 
-A client that knows nothing of this is as correct as it was. The Spin models do not cover caches. Seven mutants of C8 and two more of F4 are caught by directed tests.
+A client that knows nothing of this is as correct as it was. The [model of caching](../model/README.md#caching-and-watching-cachepml), which came later, checks C8 and F5. Seven mutants of C8 and two more of F4 are caught by directed tests.
 
 ### The runs
 

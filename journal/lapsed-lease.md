@@ -1,6 +1,6 @@
 # A lapsed lease costs only time
 
-Code: `internal/consensus/lease.go` and `handover.go`, `internal/node/outbox.go`. It builds on [master-lease.md](master-lease.md).
+Code: `internal/core/consensus/lease.go` and `handover.go`, `internal/core/node/outbox.go`. It builds on [master-lease.md](master-lease.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The master lease (L1)
 
-Code: `internal/consensus/lease.go`, `handover.go`, `election.go`.
+Code: `internal/core/consensus/lease.go`, `handover.go`, `election.go`.
 
 The log is still the lease. But its length, what a lapse costs, the handover and the timers have since been replaced: see [lapsed-lease.md](lapsed-lease.md).
 

@@ -5,7 +5,7 @@ It visited them all in one step, and a master that is silent for 200 ms is depos
 
 ## The measure
 
-`go test ./internal/master -run - -bench PopularWrite -benchtime 9x` times every call into the master through a write to a file that all
+`go test ./internal/core/master -run - -bench PopularWrite -benchtime 9x` times every call into the master through a write to a file that all
 sessions cache, with no sockets. They either renew and acknowledge, or all lapse. These are ranges over both cases and three runs each, on two cores of a
 busy Xeon virtual machine, in ms.
 

@@ -1,6 +1,6 @@
 # The way from a client to the master (P10)
 
-Code: `internal/relay/router.go`, `internal/replica/tunnel.go`, `internal/session/search.go` and `internal/node/addresses.go`.
+Code: `internal/core/relay/router.go`, `internal/server/replica/tunnel.go`, `internal/core/session/search.go` and `internal/core/node/addresses.go`.
 
 All figures are the worst second's p99 of changes in ms, from a 32-core machine **that other work held at load averages of 70 to 190**. Trust the orders of magnitude.
 

@@ -16,7 +16,7 @@ Eviction changes something, so it goes to the administration port, which logs wh
 ## What a question may cost
 
 None does work for each session. Lists are cut at 256, and the list of sessions comes in pages of at most 8,192 slots.
-`go test ./internal/master -run - -bench Questions`, on a Xeon that was busy with other work, with a million sessions that all
+`go test ./internal/core/master -run - -bench Questions`, on a Xeon that was busy with other work, with a million sessions that all
 cache one file and wait for one lock:
 
 | busiest | a page of a search | holdups | lock | a full page | a session with 16,384 locks |
@@ -29,7 +29,7 @@ The last is a sort, since a core may not let map order show. Finding a session b
 
 The Prometheus client's counters are atomics behind an interface, and a core may have neither. The cores add to plain
 integers, and the replica's loop publishes a copy ten times a second. One histogram observation and one pass through the
-sampler take 8 ns together and allocate nothing (`go test ./internal/tally -run - -bench .`). The whole has not been timed
+sampler take 8 ns together and allocate nothing (`go test ./internal/core/stats -run - -bench .`). The whole has not been timed
 at full size with and without.
 
 The busiest names come from Space-Saving with 128 places, fed by a sample. A fixed rate would see nothing of a quiet cell, or

@@ -15,7 +15,7 @@ The cost is that an expiry now waits for the observers' caches, as any change to
 
 **A cancelled write can land after a later delete**, since the two travel in different lanes. A leader that gave up on `Publish` and
 then resigned would leave its address up without the lock, and no successor could replace it, as it is another session's file. So
-`recipe.Notice` never gives a change up: a context ends only the wait. `TestImpatientCandidatesLeaveNoAddressBehind` gives up at
+`recipe.EphemeralFile` never gives a change up: a context ends only the wait. `TestCandidatesThatTimeOutLeaveNoAddressBehind` gives up at
 random moments in 200 terms. It failed, as it should, with the caller's context passed through, with the release first, and
 without the wait for a write in flight.
 

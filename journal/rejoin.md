@@ -99,7 +99,7 @@ now has a test that fails without its fix. (The table above was made before thes
 - **The only possible winner never campaigned** (one seed). Every request for a pre-vote put a replica's own campaign off
   a little, and four eager losers did so for ever. It now yields once.
 
-Since then `go test ./internal/consensus -seeds 30000` passes. The zeros above say how little that shows about the narrow
+Since then `go test ./internal/core/consensus -seeds 30000` passes. The zeros above say how little that shows about the narrow
 cases. For those we have the directed tests, and a Spin model (`model/rejoin.pml`, [since replaced](runs/identity-model.md)) written from the code by
 someone who had not written it. It is exhaustive for three replicas over three terms, and for five with two bad disks
 over two, and has a counterexample for every row of the table. It has no changes of membership.

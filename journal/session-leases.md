@@ -23,7 +23,7 @@ The time allowed after a stall had no bound, so a master that always answered 30
 It has the proxies that carry leases, the 1,024 lock-delays that end soonest, and up to 1,024 sessions that are overdue or cut off. Safety rests on the proxies and on one time that covers
 whoever found no room. The list only makes expiry sooner. A bitmap of all sessions would be 125 KB at a million, and would still lack their times.
 
-`go test ./internal/master -bench Bequest`, with a million sessions, on a 32-core machine that was shared with other work:
+`go test ./internal/core/master -bench Bequest`, with a million sessions, on a 32-core machine that was shared with other work:
 
 | | time | note |
 |---|---|---|

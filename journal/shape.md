@@ -14,8 +14,8 @@ lock grant and a failover. A cache hit and a grant read straight. The rest did n
 | A proxy copied each reply field by field, so a new field would have been lost without a sound. | `Reply.For`, with a test that walks the schema. |
 | The relay had the time as a field and as an argument, where zero meant "do not probe". | The field. |
 | In the master, `log` was the operators' logbook, and not the log. | `logbook` |
-| `cmd/bastion` tuned the garbage collector, `wire` held everybody's `Sleep`, and the raw sleep was written twice. | `internal/tuning`, `clock.Sleep`, `clock.Doze` |
-| `Client.Forward` was public, though only the gateway could call it. | `internal/forward` |
+| `cmd/bastion` tuned the garbage collector, `wire` held everybody's `Sleep`, and the raw sleep was written twice. | `internal/server/tuning`, `clock.Sleep`, `clock.Doze` |
+| `Client.Forward` was public, though only the gateway could call it. | `wire.Forward` |
 | Five kinds of test each found ports in their own way. | `testcell.ReservePorts` |
 
 Reading also found two [bugs](bugs.md): a guard that HTTP dropped, and a wrong exit status.

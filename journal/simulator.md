@@ -9,7 +9,7 @@ run faster than time, by something that knows the truth. [docs/simulation.md](..
 ## Decisions
 
 **The log is the witness, so there is no search.** Torture needs Porcupine because it cannot see inside. Here the
-committed entries propose an order; a model that shares no code with `internal/state` runs them; and an answer is right
+committed entries propose an order; a model that shares no code with `internal/core/state` runs them; and an answer is right
 if the model had it between the call and the return. An entry becomes true when a replica *in office* first applies it,
 not when any does: a successor applies what it inherits while its predecessor may still rightly serve.
 

@@ -1,6 +1,6 @@
 # Telling a slow master from a busy one
 
-Code: `internal/consensus/ping.go` and `fitness.go`.
+Code: `internal/core/consensus/ping.go` and `fitness.go`.
 
 ## The problem
 

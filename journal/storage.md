@@ -6,7 +6,7 @@ log whose sync costs one write and one `fdatasync`, and a store that keeps out o
 All figures: a 32-core VM, one virtual disk, ext4 with no journal, **shared with other builds and tests** (load
 average 7 to 55). They are single runs unless two are given; trust the bytes more than the milliseconds.
 
-    go test ./internal/storage -run '^$' -bench Tallowmere -benchtime 1x -timeout 20m -scale 1 -steady 60s
+    go test ./internal/server/storage -run '^$' -bench Tallowmere -benchtime 1x -timeout 20m -scale 1 -steady 60s
 
 It runs five replicas' storage in one process: a bulk load, then 5,000 writes/s (7.3 MB/s saved) each. A write's wait
 counts from when it was due, so it includes timer lateness and the sync ahead of it.

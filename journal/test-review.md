@@ -275,7 +275,7 @@ We then read the other tests that strike a replica, for the same race. A founder
 
 | where | what we found |
 |---|---|
-| `internal/gateway` | Four tests kill the master of three without waiting for the founders to be proven. Three of them passed 780 runs in all on two crowded cores. But with one founder's proof put off for 5 s, `TestAWatchFollowsAFailover` and `TestATicketMakesAChangeHappenOnce` failed. With a wait for a whole cell in `newCell`, which it now has, all four passed. |
+| `internal/front/gateway` | Four tests kill the master of three without waiting for the founders to be proven. Three of them passed 780 runs in all on two crowded cores. But with one founder's proof put off for 5 s, `TestAWatchFollowsAFailover` and `TestATicketMakesAChangeHappenOnce` failed. With a wait for a whole cell in `newCell`, which it now has, all four passed. |
 | `TestLoadThroughMastersInQuickSuccession` | Its cell of five would wait only if a replica stayed unproven through four failovers, until the last, beside a second. Read only. |
 | `TestEveryOperationAndEvent`, torture | They strike by the clock, but undo each fault by the clock too, so a wait ends. Read only. |
 | the rest | They wait for a whole cell first, or strike once, or bring all back before they need a master. Read only. |

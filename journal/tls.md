@@ -5,7 +5,7 @@ trust no absolute number. Nothing here was measured at full size.
 
 ## Keys and key exchange
 
-`go test ./internal/trust -run - -bench Handshake -benchtime 1000x -count 3 -cpu 2`: the median of the server's time, in µs.
+`go test ./internal/net/trust -run - -bench Handshake -benchtime 1000x -count 3 -cpu 2`: the median of the server's time, in µs.
 
 | key | exchange | full | resumed | bytes, full / resumed |
 |---|---|---|---|---|

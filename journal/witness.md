@@ -1,6 +1,6 @@
 # A restarted process counts at once (P10 beside P7)
 
-Code: `internal/consensus/witness.go` and `restart.go`, `internal/storage/witness_linux.go`. Model: `model/identity/witness.go`.
+Code: `internal/core/consensus/witness.go` and `restart.go`, `internal/server/storage/witness_linux.go`. Model: `model/identity/witness.go`.
 
 ## The problem
 
@@ -80,7 +80,7 @@ Most of the opening is one goroutine building the tree and the sessions. The dis
 
 ## Runs
 
-- `go test ./internal/consensus -run WithWitnesses -seeds 3000`, and `bastion-lab sim --seeds 1-5000`: no violation.
+- `go test ./internal/core/consensus -run WithWitnesses -seeds 3000`, and `bastion-lab sim --seeds 1-5000`: no violation.
 - `bastion-lab torture --seed 1 --duration 150s`: 192 faults, 115,807 operations checked, no violation.
 - The simulator's new check of restarts fails on its first seed if no proof is inherited. In one seed of 3,000 it also failed wrongly: the operator had left a replica dialling another cell's
   addresses, where it could follow but never campaign. The check now passes such a cell over, and ran in 3,701 of 4,000 further seeds. That seed also showed status asking for a vouch for a proven replica

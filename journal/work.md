@@ -5,7 +5,7 @@
 An independent review stopped a cell in three ways: a lock whose record passed 16 MiB, a session whose end was quadratic, and an
 expiry that dropped 1,024 members from each of 80 ephemeral lists. In each, every count was within its limit and their product was not.
 
-Reading every loop in `internal/state` and `internal/master` found more of the kind:
+Reading every loop in `internal/core/state` and `internal/core/master` found more of the kind:
 
 - A release granted all its shared waiters in one entry, and so did the end of a restored cell's wait.
 - To gain or lose one of 65,536 interests moved up to a megabyte. An audit hashed all their names, and the sweep of the register sorted them.
@@ -40,7 +40,7 @@ number exempts their names from the audit. That costs only the check.
 
 ## Figures
 
-`go test ./internal/master -run '^$' -bench LongestStep`, on a 32-core machine with a load average of 70 to 130 from other work, so
+`go test ./internal/core/master -run '^$' -bench LongestStep`, on a 32-core machine with a load average of 70 to 130 from other work, so
 the figures are high and rough. Before is one run at `7eb1e5a`, and after is the best of three.
 
 | longest step, ms | before | after | after, with `GOGC=off` |

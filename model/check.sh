@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml and session.pml with Spin, and identity/ with its own checker.
+# Checks the models: lease.pml, session.pml and cache.pml with Spin, and identity/ with its own checker.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -35,6 +35,8 @@ check_identity() {
 
 check_lease() { check_with_spin "$@"; }
 check_session() { check_with_spin "$@"; }
+# Breadth first, because its states are all within a few dozen steps, but a depth-first search goes millions deep.
+check_cache() { order=-DBFS check_with_spin "$@"; }
 
 check_with_spin() {
 	cp "$here/$model.pml" "$here/symmetry.h" .
@@ -42,11 +44,14 @@ check_with_spin() {
 	case $tier in
 	broken) optimise=-O1 megabytes=1500 slots=22 ;;
 	quick) optimise=-O2 megabytes=1500 slots=23 ;;
-	*) optimise=-O2 megabytes=7000 slots=26 ;;
+	*) optimise=-O2 megabytes=12000 slots=26 ;;
 	esac
+	if [[ $tier == broken && $model == cache ]]; then
+		optimise=-O0
+	fi
 	spin "${@/#/-D}" -a "$model.pml" >report || return
-	# With one process, partial-order reduction has nothing to reduce.
-	cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=$megabytes -o pan pan.c || return
+	# Every step uses global variables, so partial-order reduction has nothing to reduce.
+	cc $optimise -w -DSAFETY -DNOREDUCE ${order:-} -DMEMLIM=$megabytes -o pan pan.c || return
 	./pan -n -m1000000 -w$slots >report || return
 
 	if [[ $tier == broken ]]; then

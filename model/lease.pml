@@ -1,5 +1,5 @@
 /*
- * The master lease (L1), as in internal/consensus/lease.go and handover.go.
+ * The master lease (L1), as in internal/core/consensus/lease.go and handover.go.
  *
  * Consensus is reduced to the one thing that identity/ shows of it: a master
  * holds every entry that an earlier master commits, however late. Subject to
@@ -103,8 +103,8 @@ inline propose() {
 	printf("%d proposes entry %d\n", r, newest)
 }
 
-/* takeOffice, and the part of extendLease that sets the wait. The news of a release may be lost. */
-inline takeOffice() {
+/* becomeLeader, and the part of extendLease that sets the wait. The news of a release may be lost. */
+inline becomeLeader() {
 	printf("%d is elected\n", r);
 	for (i : 0 .. N - 1) {
 		replica[i].deposed = replica[i].term != 0;
@@ -150,7 +150,7 @@ inline renewLease() {
 	printf("it declares a length of %d\n", tail.length)
 }
 
-inline leaveOffice() {
+inline stepDown() {
 	me.term = 0; me.wait = 0; me.left = 0; me.pending = 0;
 	me.opened = false; me.deposed = false
 }
@@ -160,7 +160,7 @@ inline release() {
 	printf("%d gives the lease up\n", r);
 	released = released || !me.deposed;
 	if
-	:: !broken(ServeAfterRelease) -> leaveOffice()
+	:: !broken(ServeAfterRelease) -> stepDown()
 	:: else
 	fi
 }
@@ -180,13 +180,13 @@ inline act() {
 	if
 	:: !me.term && newest < ENTRIES && complete(me.last) ->
 		choose(pick, 0, released);
-		d_step { takeOffice() }
+		d_step { becomeLeader() }
 	:: d_step { me.pending -> apply() }
 	:: mayPropose ->
 		choose(pick, 1, LONGEST);
 		d_step { renewLease() }
 	:: d_step { serving(me) || me.opened && broken(ReleaseEarly) -> release() }
-	:: d_step { me.term -> printf("%d leaves office\n", r); leaveOffice() }
+	:: d_step { me.term -> printf("%d steps down\n", r); stepDown() }
 	:: !me.term ->
 		/* Any log at all, from a master, a snapshot, a late message or an old disk. */
 		choose(pick, 0, newest);

@@ -1,6 +1,6 @@
 /*
- * When a session may be expired (the rules F2, contact and handover), as in internal/master/expiry.go,
- * contact.go and handover.go.
+ * When a session may be expired (the rules F2, contact and handover), as in internal/core/master/expiry.go,
+ * heartbeat.go and handover.go.
  *
  * There is one session, which has chosen its lease, and two proxies: its own and
  * another. In each step of time each proxy works both ways, toward the master only,
@@ -126,7 +126,7 @@ inline leaveOut() {
 	waitsFor[1] = silent[1] < BREAK_AFTER && !broken(NoProxiesInNote)
 }
 
-/* Master.Bequest and Master.inherit. A session that is listed once stays listed until it is renewed. */
+/* Master.HandoverState and sessionTable.inherit. A session that is listed once stays listed until it is renewed. */
 inline handOver() {
 	if
 	:: cutOff || (renewedHere || broken(OnlyOverdue) -> lease - left > OVERDUE : true) ->

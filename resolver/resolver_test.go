@@ -17,7 +17,7 @@ import (
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/election"
 	"github.com/tallowmere/bastion/group"
-	"github.com/tallowmere/bastion/internal/expect"
+	"github.com/tallowmere/bastion/internal/test/expect"
 	"github.com/tallowmere/bastion/resolver"
 )
 

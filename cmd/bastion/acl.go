@@ -35,12 +35,12 @@ func (g *globals) aclShow() *cobra.Command {
 		Example: `  bastion acl show /storage`,
 		Args:    pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			stat, err := once(g, func(ctx context.Context, c *bastion.Client) (bastion.Stat, error) { return c.Stat(ctx, args[0]) })
+			stat, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (bastion.Stat, error) { return c.Stat(ctx, args[0]) })
 			if err != nil {
 				return err
 			}
 			acl, none := stat.ACL, "(administrators only)"
-			return g.print(struct {
+			return g.out.print(struct {
 				Path       string `json:"path"`
 				Read       string `json:"read"`
 				Write      string `json:"write"`
@@ -80,13 +80,13 @@ func (g *globals) aclSet() *cobra.Command {
 		if edit == (aclEdit{}) {
 			return usageError(cmd, "give --read, --write or --change")
 		}
-		c, err := g.dial(context.Background())
+		c, err := g.conn.dial(context.Background())
 		if err != nil {
 			return err
 		}
-		defer leave(c)
+		defer closeSession(c)
 		if !*allowMissing {
-			if err := g.checkLists(c, edit); err != nil {
+			if err := g.conn.checkLists(c, edit); err != nil {
 				return err
 			}
 		}
@@ -97,8 +97,8 @@ func (g *globals) aclSet() *cobra.Command {
 
 // checkLists refuses the name of a list that does not exist. It is usually a
 // typing mistake, and would shut out everybody who has access now.
-func (g *globals) checkLists(c *bastion.Client, edit aclEdit) error {
-	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+func (conn *connector) checkLists(c *bastion.Client, edit aclEdit) error {
+	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
 	defer cancel()
 	for _, list := range []*string{edit.read, edit.write, edit.change} {
 		if list == nil || *list == "" || *list == "*" {
@@ -119,13 +119,13 @@ func (g *globals) checkLists(c *bastion.Client, edit aclEdit) error {
 // editTree does a directory before it lists it, so that what is created
 // meanwhile either inherits the new names or is found.
 func (g *globals) editTree(c *bastion.Client, at string, edit aclEdit, descend bool) error {
-	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), g.conn.timeout)
 	defer cancel()
 	generation, err := edit.apply(ctx, c, at)
 	if err != nil {
 		return err
 	}
-	if err := g.print(struct {
+	if err := g.out.print(struct {
 		Path       string `json:"path"`
 		Generation uint64 `json:"acl_generation"`
 	}{at, generation}, ""); err != nil || !descend {

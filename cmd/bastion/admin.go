@@ -7,23 +7,23 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/admin"
+	"github.com/tallowmere/bastion/internal/ops/admin"
 )
 
 // operate runs an operator's task against the cell, within --timeout.
-func (g *globals) operate(task func(context.Context, admin.Cell) error) error {
-	cell, err := g.addresses()
+func (conn *connector) operate(task func(context.Context, admin.Cell) error) error {
+	cell, err := conn.addresses()
 	if err != nil {
 		return err
 	}
-	if g.as != "" {
-		return fmt.Errorf("%w: this is for administrators, and --as %s is not one; leave it out", bastion.ErrPermission, g.as)
+	if conn.as != "" {
+		return fmt.Errorf("%w: this is for administrators, and --as %s is not one; leave it out", bastion.ErrPermission, conn.as)
 	}
-	creds, err := g.credentials()
+	creds, err := conn.credentials()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
 	defer cancel()
 	return task(ctx, admin.Cell{Addrs: cell, Credentials: creds})
 }
@@ -35,12 +35,12 @@ func (g *globals) handover() *cobra.Command {
 		Example: "  bastion handover r2",
 		Args:    argCount(0, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
 				master, err := cell.HandOver(ctx, append(args, "")[0])
 				if err != nil {
 					return err
 				}
-				return g.print(map[string]string{"master": master}, master+" is master\n")
+				return g.out.print(map[string]string{"master": master}, master+" is master\n")
 			})
 		},
 	}
@@ -77,7 +77,7 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 			if err := m.Set(args[0]); err != nil || len(m) != 1 {
 				return usageError(cmd, fmt.Sprintf("%q is not NAME=HOST:PORT", args[0]))
 			}
-			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
 				_, err := withProgress(func(p admin.Progress) (any, error) {
 					cell.Progress = p
 					return nil, cell.AddMember(ctx, m[0].Name, m[0].Addr)
@@ -85,7 +85,7 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 				if err != nil {
 					return err
 				}
-				return g.print(map[string]string{"added": m[0].Name}, m[0].Name+" is a voting member; add it to --members on the others\n")
+				return g.out.print(map[string]string{"added": m[0].Name}, m[0].Name+" is a voting member; add it to --members on the others\n")
 			})
 		},
 	}
@@ -98,11 +98,11 @@ func (g *globals) memberRemove() *cobra.Command {
 		Example: "  bastion member remove r3",
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
 				if err := cell.RemoveMember(ctx, args[0]); err != nil {
 					return err
 				}
-				return g.print(map[string]string{"removed": args[0]}, args[0]+" has been removed; stop it, and take it out of --members on the others\n")
+				return g.out.print(map[string]string{"removed": args[0]}, args[0]+" has been removed; stop it, and take it out of --members on the others\n")
 			})
 		},
 	}
@@ -121,13 +121,13 @@ of it runs elsewhere, acknowledged writes may be lost and a lock may be granted 
 		Example: "  bastion vouch r1 r2 r3",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, names []string) error {
-			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
 				for _, name := range names {
 					if err := cell.Vouch(ctx, name); err != nil {
 						return fmt.Errorf("%s: %w", name, err)
 					}
 				}
-				return g.print(map[string][]string{"vouched": names}, fmt.Sprintf("vouched for %d of the replicas\n", len(names)))
+				return g.out.print(map[string][]string{"vouched": names}, fmt.Sprintf("vouched for %d of the replicas\n", len(names)))
 			})
 		},
 	}

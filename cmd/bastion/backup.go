@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/tallowmere/bastion/internal/admin"
-	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
 func describeBackup(file string, s admin.Summary) string {
@@ -21,16 +21,16 @@ func describeBackup(file string, s admin.Summary) string {
 		file, cmp.Or(s.Cell, "unknown"), s.Incarnation, s.Revision, s.Nodes, s.Bytes)
 }
 
-func (g *globals) printSummary(file string, s admin.Summary, next string) error {
-	return g.print(s, describeBackup(file, s)+next)
+func (out *printer) printSummary(file string, s admin.Summary, next string) error {
+	return out.print(s, describeBackup(file, s)+next)
 }
 
 // printBeside is print for the result of writing a backup, which may have taken standard output.
-func (g *globals) printBeside(file string, v any, text string) error {
+func (out *printer) printBeside(file string, v any, text string) error {
 	if file == admin.Standard {
-		return g.printTo(os.Stderr, v, text)
+		return out.printTo(os.Stderr, v, text)
 	}
-	return g.print(v, text)
+	return out.print(v, text)
 }
 
 func (g *globals) backup() *cobra.Command {
@@ -69,7 +69,7 @@ this on every replica, and restore the backup with the highest term, and of thos
 }
 
 func (g *globals) backUpCell(file string) error {
-	return g.operate(func(start context.Context, cell admin.Cell) error {
+	return g.conn.operate(func(start context.Context, cell admin.Cell) error {
 		summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) {
 			cell.Progress = p
 			return cell.Backup(untilStopped(), start, file)
@@ -77,7 +77,7 @@ func (g *globals) backUpCell(file string) error {
 		if err != nil {
 			return err
 		}
-		return g.printBeside(file, summary, describeBackup(file, summary))
+		return g.out.printBeside(file, summary, describeBackup(file, summary))
 	})
 }
 
@@ -90,7 +90,7 @@ func (g *globals) backUpDirectory(dir string, upTo uint64, file string) error {
 	} else if err != nil {
 		return err
 	}
-	return g.printBeside(file, s, describeBackup(file, s.Summary)+describeSalvage(s, upTo))
+	return g.out.printBeside(file, s, describeBackup(file, s.Summary)+describeSalvage(s, upTo))
 }
 
 // describeSalvage says how far a backup from one replica goes, and what it may lack.
@@ -132,7 +132,7 @@ func (g *globals) verify() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			return g.printSummary(args[0], summary, "")
+			return g.out.printSummary(args[0], summary, "")
 		},
 	}
 }
@@ -158,12 +158,12 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 		Example: "  bastion restore prod.backup --incarnation 1 " + strings.Replace(exampleIdentity, "prod", "prod2", 1),
 		Args:    argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			cfg.Logger = g.logger()
+			cfg.Logger = g.out.logger()
 			summary, err := withProgress(func(p admin.Progress) (admin.Summary, error) { return admin.Restore(args[0], incarnation, cfg, p) })
 			if err != nil {
 				return err
 			}
-			return g.printSummary(args[0], summary, fmt.Sprintf("%s is ready for replica %s of cell %s; run 'bastion serve'\n", cfg.Dir, cfg.Name, cfg.Cell))
+			return g.out.printSummary(args[0], summary, fmt.Sprintf("%s is ready for replica %s of cell %s; run 'bastion serve'\n", cfg.Dir, cfg.Name, cfg.Cell))
 		},
 	}
 	identityFlags(cmd, &cfg)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/bastion/internal/authority"
+	"github.com/tallowmere/bastion/internal/ops/authority"
 )
 
 // certsCommand holds the flag that the subcommands of certs share.
@@ -34,7 +34,7 @@ takes up new files within two seconds.`,
 		},
 	}
 	cmd.PersistentFlags().StringVar(&c.dir, "dir", "certs", "the `directory` of the authority and of all that it issues")
-	cmd.AddCommand(c.init(), c.issue(), c.list(), c.revoke(), c.share())
+	cmd.AddCommand(c.init(), c.issue(), c.list(), c.revoke(), c.quotaUse())
 	return cmd
 }
 
@@ -47,10 +47,10 @@ func (c *certsCommand) init() *cobra.Command {
 		Example: "  bastion certs init --cell-name prod --members r1=10.0.0.1:7400,r2=10.0.0.2:7400,r3=10.0.0.3:7400",
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			requests := []authority.Request{{Role: "admin", Name: "admin", Life: authority.DefaultLife}}
+			requests := []authority.Request{{Role: "admin", Name: "admin", Lifetime: authority.DefaultLifetime}}
 			for _, m := range replicas {
 				host, _, _ := net.SplitHostPort(m.Addr) // the flag has checked it
-				requests = append(requests, authority.Request{Role: "replica", Name: m.Name, Hosts: []string{host}, Life: authority.DefaultLife})
+				requests = append(requests, authority.Request{Role: "replica", Name: m.Name, Hosts: []string{host}, Lifetime: authority.DefaultLifetime})
 			}
 			a, err := authority.Create(c.dir, cell)
 			if err != nil {
@@ -74,7 +74,7 @@ func (c *certsCommand) issue() *cobra.Command {
 		}
 		var requests []authority.Request
 		for _, name := range names {
-			request.Name, request.Life = name, time.Duration(days)*24*time.Hour
+			request.Name, request.Lifetime = name, time.Duration(days)*24*time.Hour
 			requests = append(requests, request)
 		}
 		return c.issueAll(a, requests)
@@ -92,7 +92,7 @@ latest certificate is revoked starts afresh: it is a client, unless --role says 
 	})
 	cmd.Flags().StringVar(&request.Role, "role", "", "client, admin, proxy or replica (default: as before, or client)")
 	cmd.Flags().StringSliceVar(&request.Hosts, "host", nil, "a server's `names` and IP addresses, for callers of its HTTP port")
-	cmd.Flags().IntVar(&days, "days", int(authority.DefaultLife.Hours()/24), "how long the certificate lasts")
+	cmd.Flags().IntVar(&days, "days", int(authority.DefaultLifetime.Hours()/24), "how long the certificate lasts")
 	return cmd
 }
 
@@ -121,7 +121,7 @@ func (c *certsCommand) revoke() *cobra.Command {
 	})
 }
 
-func (c *certsCommand) share() *cobra.Command {
+func (c *certsCommand) quotaUse() *cobra.Command {
 	return c.withAuthority(func(a *authority.Authority, _ []string) error { return a.Share() }, &cobra.Command{
 		Use:     "share",
 		Short:   "Copy DIR/authority/ca.crt into every holder's directory, once you have changed it",
@@ -170,5 +170,5 @@ func (c *certsCommand) printIssued(a *authority.Authority, list []authority.Issu
 		}
 		certs, rows = append(certs, cert), append(rows, strings.Join([]string{cert.Dir, cert.Role, expires, cert.Serial}, "\t"))
 	}
-	return c.print(map[string]any{"certificates": certs}, table(rows...)+next)
+	return c.out.print(map[string]any{"certificates": certs}, table(rows...)+next)
 }

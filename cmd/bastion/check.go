@@ -10,14 +10,14 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-type verdict struct {
+type checkResult struct {
 	Valid  bool   `json:"valid"`
 	Path   string `json:"path"`
 	Mode   string `json:"mode"`
 	Number uint64 `json:"number"`
 }
 
-func (v verdict) String() string {
+func (v checkResult) String() string {
 	word := "stale"
 	if v.Valid {
 		word = "valid"
@@ -36,14 +36,14 @@ func (g *globals) check() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			v, err := once(g, func(ctx context.Context, c *bastion.Client) (verdict, error) {
+			v, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (checkResult, error) {
 				err := c.Check(ctx, seq)
-				return verdict{err == nil, seq.Path, seq.Mode.String(), seq.Number}, err
+				return checkResult{err == nil, seq.Path, seq.Mode.String(), seq.Number}, err
 			})
 			if err != nil && !errors.Is(err, bastion.ErrStale) {
 				return err
 			}
-			if err := g.print(v, v.String()); err != nil || v.Valid {
+			if err := g.out.print(v, v.String()); err != nil || v.Valid {
 				return err
 			}
 			return exitError{exitNo, errSilent}

@@ -50,10 +50,10 @@ func (g *globals) completePath(cmd *cobra.Command, args []string, typed string) 
 		return nil, cobra.ShellCompDirectiveDefault
 	}
 	var found completions
-	if err := g.settle(cmd, nil); err == nil {
-		g.timeout = min(g.timeout, completionTimeout)
+	if err := g.resolve(cmd, nil); err == nil {
+		g.conn.timeout = min(g.conn.timeout, completionTimeout)
 		// A prompt is no place for an error: a cell that is out of reach has nothing to offer.
-		found, _ = once(g, func(ctx context.Context, c *bastion.Client) (completions, error) { return pathsLike(ctx, c, typed) })
+		found, _ = once(g.conn, func(ctx context.Context, c *bastion.Client) (completions, error) { return pathsLike(ctx, c, typed) })
 	}
 	return found.paths, found.directive | cobra.ShellCompDirectiveNoFileComp
 }

@@ -276,7 +276,7 @@ func init() {
 		user := os.Geteuid()
 		syscall.Setresuid(user, user, user)
 		fmt.Println(os.Getpid(), user)
-		time.Sleep(2 * patience)
+		time.Sleep(2 * timeout)
 		os.Exit(0)
 	}
 }

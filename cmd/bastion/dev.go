@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/tallowmere/bastion/internal/devcell"
-	"github.com/tallowmere/bastion/internal/replica"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
+	"github.com/tallowmere/bastion/internal/server/replica"
 )
 
 func (g *globals) dev() *cobra.Command {
@@ -32,15 +32,15 @@ the same directory finds the data again.`,
 				return err
 			}
 			if cmd.Flags().Changed("timeout") {
-				cfg.StartTimeout = g.timeout
+				cfg.StartTimeout = g.conn.timeout
 			}
 			timing.VisitAll(func(f *pflag.Flag) {
 				if f.Changed {
 					cfg.ServeFlags = append(cfg.ServeFlags, "--"+f.Name, f.Value.String())
 				}
 			})
-			cfg.Logger = g.logger()
-			return devcell.Run(untilStopped(), cfg, g.printManifest)
+			cfg.Logger = g.out.logger()
+			return devcell.Run(untilStopped(), cfg, g.out.printManifest)
 		},
 	}
 	flags := cmd.Flags()
@@ -53,7 +53,7 @@ the same directory finds the data again.`,
 	return cmd
 }
 
-func (g *globals) printManifest(m devcell.Manifest) error {
+func (out *printer) printManifest(m devcell.Manifest) error {
 	rows := []string{"NAME\tROLE\tPID\tADDRESS\tSTATUS PAGE"}
 	for _, p := range m.Processes {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\t%s/", p.Name, p.Role, p.PID, p.Addr, m.URL(p)))
@@ -62,5 +62,5 @@ func (g *globals) printManifest(m devcell.Manifest) error {
 	if m.Certs != "" {
 		exports += " BASTION_CERTS=" + m.Certs
 	}
-	return g.print(m, table(rows...)+exports+"\n")
+	return out.print(m, table(rows...)+exports+"\n")
 }

@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/devcell"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 func (c *cell) pids() (pids []int) {
@@ -144,7 +144,7 @@ func TestDevStartsItsProxiesOnceTheCellIsUp(t *testing.T) {
 	succeed(t, os.WriteFile(slow, []byte(script), 0o700))
 	cfg := devcell.Config{
 		Program: slow, Dir: dir, Port: testcell.PortsFor(t).First, Replicas: 3, Proxies: 1,
-		StartTimeout: patience, Logger: slog.New(slog.DiscardHandler),
+		StartTimeout: timeout, Logger: slog.New(slog.DiscardHandler),
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()

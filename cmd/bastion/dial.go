@@ -11,79 +11,90 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/net/trust"
 )
 
-// farewell is how long a command waits to close a session that no longer matters.
-const farewell = time.Second
+// closeTimeout is how long a command waits to close a session that no longer matters.
+const closeTimeout = time.Second
 
-// addresses returns the cell's addresses, or says how to give them.
-func (g *globals) addresses() (string, error) {
-	if g.cell == "" {
-		return "", errors.New("no cell: give --cell ADDR,ADDR or set BASTION_CELL ('bastion dev' starts one on this machine)")
-	}
-	return strings.ReplaceAll(g.cell, " ", ""), nil
+// A connector holds the flags that say where the cell is and who is calling. Its
+// methods reach the cell with them, and print no results.
+type connector struct {
+	cell     string        // addresses, separated by commas
+	pin      bool          // dial no others
+	certsDir string        // empty in the clear
+	as       string        // the principal to act as, in the clear
+	timeout  time.Duration // of reaching the cell, and of each operation
+	lease    time.Duration // zero for the cell's own
 }
 
-// reach returns where the cell is, and how a client gets in.
-func (g *globals) reach() (string, []bastion.Option, error) {
-	cell, err := g.addresses()
-	opts := []bastion.Option{bastion.WithLease(g.lease)}
-	if g.pin {
+// addresses returns the cell's addresses, or says how to give them.
+func (conn *connector) addresses() (string, error) {
+	if conn.cell == "" {
+		return "", errors.New("no cell: give --cell ADDR,ADDR or set BASTION_CELL ('bastion dev' starts one on this machine)")
+	}
+	return strings.ReplaceAll(conn.cell, " ", ""), nil
+}
+
+// dialOptions returns where the cell is, and how a client gets in.
+func (conn *connector) dialOptions() (string, []bastion.Option, error) {
+	cell, err := conn.addresses()
+	opts := []bastion.Option{bastion.WithLease(conn.lease)}
+	if conn.pin {
 		opts = append(opts, bastion.WithPlacement(bastion.Pinned))
 	}
 	switch {
-	case g.as != "" && g.certsDir != "":
+	case conn.as != "" && conn.certsDir != "":
 		return "", nil, errors.New("with --certs the certificate says who you are: leave out --as")
-	case g.as != "":
-		return cell, append(opts, bastion.WithPrincipal(g.as, false)), err
-	case err != nil || g.certsDir == "":
+	case conn.as != "":
+		return cell, append(opts, bastion.WithPrincipal(conn.as, false)), err
+	case err != nil || conn.certsDir == "":
 		return cell, opts, err
 	}
-	creds, err := bastion.LoadCredentials(g.certsDir)
+	creds, err := bastion.LoadCredentials(conn.certsDir)
 	return cell, append(opts, bastion.WithCredentials(creds)), err
 }
 
 // credentials returns a server's or an operator's, or nil in the clear.
-func (g *globals) credentials() (*trust.Credentials, error) {
-	if g.certsDir == "" {
+func (conn *connector) credentials() (*trust.Credentials, error) {
+	if conn.certsDir == "" {
 		return nil, nil
 	}
-	return trust.Load(g.certsDir)
+	return trust.Load(conn.certsDir)
 }
 
-func (g *globals) dial(ctx context.Context) (*bastion.Client, error) {
-	cell, opts, err := g.reach()
+func (conn *connector) dial(ctx context.Context) (*bastion.Client, error) {
+	cell, opts, err := conn.dialOptions()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
 	c, err := bastion.Dial(ctx, cell, opts...)
-	if err == nil && g.lease != 0 && c.SessionLease() != g.lease {
-		fmt.Fprintf(os.Stderr, "bastion: the cell does not allow a lease of %v, and has granted %v\n", g.lease, c.SessionLease())
+	if err == nil && conn.lease != 0 && c.SessionLease() != conn.lease {
+		fmt.Fprintf(os.Stderr, "bastion: the cell does not allow a lease of %v, and has granted %v\n", conn.lease, c.SessionLease())
 	}
 	return c, err
 }
 
-func shutDown(c *bastion.Client, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+func shutDown(c *bastion.Client, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return c.Shutdown(ctx)
 }
 
-// leave closes a session that holds no lock. If that fails, it expires by itself.
-func leave(c *bastion.Client) { _ = shutDown(c, farewell) }
+// closeSession closes a session that holds no lock. If that fails, it expires by itself.
+func closeSession(c *bastion.Client) { _ = shutDown(c, closeTimeout) }
 
 // untilInterrupted runs a task in a session of its own. It is no failure if
 // the user stops it, or stops reading.
-func (g *globals) untilInterrupted(task func(context.Context, *bastion.Client) error) error {
+func (conn *connector) untilInterrupted(task func(context.Context, *bastion.Client) error) error {
 	// A session that dies open keeps what it holds, and holds up writes to what it has cached.
 	signal.Ignore(syscall.SIGPIPE)
 	ctx := untilStopped()
-	c, err := g.dial(ctx)
+	c, err := conn.dial(ctx)
 	if err == nil {
-		defer leave(c)
+		defer closeSession(c)
 		err = task(ctx, c)
 	}
 	if ctx.Err() != nil || errors.Is(err, syscall.EPIPE) {
@@ -93,13 +104,13 @@ func (g *globals) untilInterrupted(task func(context.Context, *bastion.Client) e
 }
 
 // once runs one operation in a session of its own.
-func once[T any](g *globals, op func(context.Context, *bastion.Client) (T, error)) (result T, err error) {
-	c, err := g.dial(context.Background())
+func once[T any](conn *connector, op func(context.Context, *bastion.Client) (T, error)) (result T, err error) {
+	c, err := conn.dial(context.Background())
 	if err != nil {
 		return result, err
 	}
-	defer leave(c)
-	ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+	defer closeSession(c)
+	ctx, cancel := context.WithTimeout(context.Background(), conn.timeout)
 	defer cancel()
 	return op(ctx, c)
 }

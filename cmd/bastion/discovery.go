@@ -21,13 +21,13 @@ func (d discovery[T]) command(g *globals, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = pathArgs(1, 1)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if *watch {
-			return g.whileRead(func(ctx context.Context, c *bastion.Client) error { return d.follow(ctx, g, c, args[0]) })
+			return g.conn.whileRead(func(ctx context.Context, c *bastion.Client) error { return d.follow(ctx, g, c, args[0]) })
 		}
-		answer, err := once(g, func(ctx context.Context, c *bastion.Client) (T, error) { return d.once(ctx, c, args[0]) })
+		answer, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (T, error) { return d.once(ctx, c, args[0]) })
 		if err != nil {
 			return err
 		}
-		return g.print(d.show(answer, false))
+		return g.out.print(d.show(answer, false))
 	}
 	return cmd
 }
@@ -38,7 +38,7 @@ func (d discovery[T]) follow(ctx context.Context, g *globals, c *bastion.Client,
 		if last = err; err != nil {
 			result, text = map[string]string{"error": err.Error()}, "? "+err.Error()+"\n"
 		}
-		if err := g.print(result, text); err != nil {
+		if err := g.out.print(result, text); err != nil {
 			return err
 		}
 	}

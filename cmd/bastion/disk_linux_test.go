@@ -16,8 +16,8 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/admin"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 // inMountNamespace reports true if the test may mount file systems. If not, it has run the test again where it may.
@@ -77,7 +77,7 @@ func startSmallCell(t *testing.T, mebibytes ...int) *smallCell {
 	ports, err := testcell.ReservePorts()
 	succeed(t, err)
 	t.Cleanup(ports.Release)
-	ctx, cancel := context.WithTimeout(context.Background(), 4*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 4*timeout)
 	t.Cleanup(cancel)
 	c := &smallCell{t: t, ctx: ctx, addrs: ports.Addr(0) + "," + ports.Addr(1) + "," + ports.Addr(2)}
 	c.witnesses = mountSmall(t, 1)
@@ -102,7 +102,7 @@ func (c *smallCell) serve(i int) *process {
 
 func (c *smallCell) run(args ...string) string {
 	c.t.Helper()
-	return start(c.t, append([]string{"bastion", "--cell=" + c.addrs, "--timeout=" + patience.String()}, args...)...).wantExit(0)
+	return start(c.t, append([]string{"bastion", "--cell=" + c.addrs, "--timeout=" + timeout.String()}, args...)...).wantExit(0)
 }
 
 // awaitStates waits until each of the replicas, or all if none is named, is in one of the states.

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/bastion/internal/dns"
+	"github.com/tallowmere/bastion/internal/front/dns"
 )
 
 func (g *globals) dns() *cobra.Command {
-	cfg := dns.Config{Dial: g.dial}
+	cfg := dns.Config{Dial: g.conn.dial}
 	cmd := &cobra.Command{
 		Use:   "dns",
 		Short: "Answer DNS queries for leaders and groups",
@@ -23,12 +23,12 @@ confirm its lease it says SERVFAIL. Whoever can reach the port can ask about all
   bastion dns --listen :53 --zone cell.example.net --root /services --ttl 5s`,
 		Args: argCount(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			cfg.Logger = g.logger()
+			cfg.Logger = g.out.logger()
 			server, err := dns.Listen(cfg)
 			if err != nil {
 				return err
 			}
-			if err := g.print(map[string]string{"addr": server.Addr()}, fmt.Sprintf("answering for %s at %s\n", cfg.Zone, server.Addr())); err != nil {
+			if err := g.out.print(map[string]string{"addr": server.Addr()}, fmt.Sprintf("answering for %s at %s\n", cfg.Zone, server.Addr())); err != nil {
 				return err
 			}
 			return server.Serve(untilStopped())

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/guard"
 	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/ops/guard"
 )
 
 // A candidacy is what the user asks of an election.
@@ -48,10 +48,10 @@ state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost" (
 		},
 		RunE: func(_ *cobra.Command, args []string) error {
 			if want.path, want.address = args[0], args[1]; len(args) == 2 {
-				return g.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.lead(ctx, c, want) })
+				return g.conn.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.lead(ctx, c, want) })
 			}
 			job.argv = args[2:]
-			return g.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return want.win(ctx, c) })
+			return g.conn.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return want.win(ctx, c) })
 		},
 	}
 	cmd.Flags().Var((*duration)(&want.delay), "lock-delay", "if this leader vanishes, keep others out for this much longer (at most 1m)")
@@ -70,7 +70,7 @@ func (g *globals) lead(ctx context.Context, c *bastion.Client, want candidacy) e
 			result["sequencer"] = term.Sequencer().String()
 			line += " " + result["sequencer"]
 		}
-		if err := g.print(result, line+"\n"); err != nil {
+		if err := g.out.print(result, line+"\n"); err != nil {
 			return err
 		}
 	}

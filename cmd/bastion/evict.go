@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/admin"
+	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -28,30 +28,30 @@ Its client can open another session, unless you also take away its rights.`,
 	}
 	noWait := cmd.Flags().BoolP("no-wait", "n", false, "return once the end is certain, without waiting for it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		detail, err := g.askAbout(cmd, args[0])
+		detail, err := g.conn.askAbout(cmd, args[0])
 		if err != nil {
 			return err
 		}
 		s := detail.Session
-		if err := g.operate(func(ctx context.Context, cell admin.Cell) error { return cell.Evict(ctx, s.Id) }); err != nil {
+		if err := g.conn.operate(func(ctx context.Context, cell admin.Cell) error { return cell.Evict(ctx, s.Id) }); err != nil {
 			return err
 		}
-		text := fmt.Sprintf("%s is renewed no more, and ends in about %s\n", whose(s), lasting(s.ExpiresInSeconds))
+		text := fmt.Sprintf("%s is renewed no more, and ends in about %s\n", sessionLabel(s), formatSeconds(s.ExpiresInSeconds))
 		if !*noWait {
 			cmd.PrintErr(text)
-			text, err = fmt.Sprintf("session %d has ended\n", s.Id), g.awaitEnd(s.Id)
+			text, err = fmt.Sprintf("session %d has ended\n", s.Id), g.conn.awaitEnd(s.Id)
 		}
 		if err != nil {
 			return err
 		}
-		return g.print(map[string]any{"evicted": args[0], "ended": !*noWait}, text)
+		return g.out.print(map[string]any{"evicted": args[0], "ended": !*noWait}, text)
 	}
 	return cmd
 }
 
-func (g *globals) awaitEnd(session uint64) error {
+func (conn *connector) awaitEnd(session uint64) error {
 	for ; ; time.Sleep(250 * time.Millisecond) {
-		if _, err := g.ask(&pb.Question{Session: session}); errors.Is(err, bastion.ErrNotFound) {
+		if _, err := conn.ask(&pb.Question{Session: session}); errors.Is(err, bastion.ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("session %d will end, but was not seen to: %w", session, err)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/guard"
+	"github.com/tallowmere/bastion/internal/ops/guard"
 )
 
 // The exit statuses that scripts rely on.

@@ -11,17 +11,17 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/trust"
+	"github.com/tallowmere/bastion/internal/net/trust"
 )
 
-// A visitor calls a cell's HTTP address over TLS, with the certificate of a name, or none.
-type visitor struct {
+// A httpsClient calls a cell's HTTP address over TLS, with the certificate of a name, or none.
+type httpsClient struct {
 	*http.Client
 	t   *testing.T
 	url string
 }
 
-func (c *cell) visitor(name string) visitor {
+func (c *cell) httpsClient(name string) httpsClient {
 	cfg := &tls.Config{RootCAs: x509.NewCertPool()}
 	cfg.RootCAs.AppendCertsFromPEM(must(os.ReadFile(filepath.Join(c.Certs, trust.AuthorityFile))))
 	if dir := filepath.Join(c.Certs, "..", name); name != "" {
@@ -29,10 +29,10 @@ func (c *cell) visitor(name string) visitor {
 	}
 	transport := &http.Transport{TLSClientConfig: cfg, ForceAttemptHTTP2: true}
 	c.t.Cleanup(transport.CloseIdleConnections)
-	return visitor{&http.Client{Transport: transport}, c.t, c.URL(c.Processes[0])}
+	return httpsClient{&http.Client{Transport: transport}, c.t, c.URL(c.Processes[0])}
 }
 
-func (v visitor) want(status int, method, path, body string) string {
+func (v httpsClient) want(status int, method, path, body string) string {
 	v.t.Helper()
 	req := must(http.NewRequest(method, v.url+path, strings.NewReader(body)))
 	req.Header.Set("Content-Type", "application/json")
@@ -45,7 +45,7 @@ func (v visitor) want(status int, method, path, body string) string {
 	return text
 }
 
-func (v visitor) call(status int, method, body string) string {
+func (v httpsClient) call(status int, method, body string) string {
 	v.t.Helper()
 	return v.want(status, "POST", "/bastion.v1.Bastion/"+method, body)
 }
@@ -54,12 +54,12 @@ func TestHTTPCallersActAsThemselves(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--tls")
 	start(t, "bastion", "certs", "issue", "--dir", filepath.Dir(c.Certs), "ann", "bob").wantExit(0)
-	admin, ann, bob := c.visitor("admin"), c.visitor("ann"), c.visitor("bob")
+	admin, ann, bob := c.httpsClient("admin"), c.httpsClient("ann"), c.httpsClient("bob")
 	admin.want(201, "PUT", "/v1/files/acl/readers", "ann")
 	admin.want(201, "PUT", "/v1/files/f", "secret")
 	admin.call(200, "Commit", `{"ops": [{"kind": "SET_ACL", "path": "/f", "acl": {"read": "readers", "write": "*"}}]}`)
 
-	for v, status := range map[visitor]int{ann: 200, bob: 403, c.visitor("r1"): 403, c.visitor(""): 401} {
+	for v, status := range map[httpsClient]int{ann: 200, bob: 403, c.httpsClient("r1"): 403, c.httpsClient(""): 401} {
 		v.want(status, "GET", "/v1/files/f", "")
 		v.call(status, "Read", `{"path": "/f"}`)
 		if told := v.call(status, "Poll", `{"path": "/f"}`); status == 200 && !strings.Contains(told, "readers") {

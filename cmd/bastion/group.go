@@ -21,11 +21,11 @@ It prints a line once it has joined. If its session expires it exits with 3; run
 		Example: `  bastion join /services/index 10.0.0.7:9000 &`,
 		Args:    pathArgs(2, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error {
+			return g.conn.untilInterrupted(func(ctx context.Context, c *bastion.Client) error {
 				if _, err := group.Join(ctx, c, args[0], args[1]); err != nil {
 					return err
 				}
-				if err := g.print(map[string]string{"joined": args[0]}, fmt.Sprintf("%s is in %s\n", args[1], args[0])); err != nil {
+				if err := g.out.print(map[string]string{"joined": args[0]}, fmt.Sprintf("%s is in %s\n", args[1], args[0])); err != nil {
 					return err
 				}
 				select {

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 // wantNoWrites takes /l, and checks that a log does not grow while it is held.

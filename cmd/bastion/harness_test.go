@@ -18,12 +18,12 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/tallowmere/bastion/internal/devcell"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
-// patience bounds every wait. It is reached only by a test that fails.
-const patience = 45 * time.Second
+// timeout bounds every wait. It is reached only by a test that fails.
+const timeout = 45 * time.Second
 
 // TestMain puts this binary on PATH as bastion, so the tests run real processes.
 func TestMain(m *testing.M) {
@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/guard"
+	"github.com/tallowmere/bastion/internal/ops/guard"
 )
 
 const guardianName = "lock-guardian"
@@ -28,13 +28,13 @@ func (job *guardedCommand) addFlags(cmd *cobra.Command) {
 }
 
 // runHolding runs a command for as long as what acquire gets protects it.
-func (g *globals) runHolding(path string, job guardedCommand, acquire func(context.Context, *bastion.Client) (grant, error)) error {
+func (conn *connector) runHolding(path string, job guardedCommand, acquire func(context.Context, *bastion.Client) (grant, error)) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	signals := guard.CatchSignals()
-	c, lock, err := g.awaitGrant(signals, acquire)
+	c, lock, err := conn.awaitGrant(signals, acquire)
 	if exitStatus(err) == guard.SignalStatus(syscall.SIGINT) {
 		guard.DieOfInterrupt()
 	}
@@ -42,10 +42,10 @@ func (g *globals) runHolding(path string, job guardedCommand, acquire func(conte
 		return err
 	}
 
-	cell, _ := g.addresses() // dial has checked them
+	cell, _ := conn.addresses() // dial has checked them
 	result, err := guard.Run(c, guard.Command{
 		Argv:        job.argv,
-		Env:         append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+g.certsDir, "BASTION_AS="+g.as),
+		Env:         append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+conn.certsDir, "BASTION_AS="+conn.as),
 		Guardian:    []string{self, guardianName},
 		Signals:     signals,
 		AllowSetuid: job.allowSetuid,
@@ -54,7 +54,7 @@ func (g *globals) runHolding(path string, job guardedCommand, acquire func(conte
 	if len(result.Survivors) > 0 {
 		return err // the session is left to expire, so that the lock-delay applies
 	}
-	g.release(c, path)
+	conn.release(c, path)
 	result.PassOnInterrupt()
 	if err == nil && result.Status != exitDone {
 		return exitError{result.Status, errSilent}
@@ -63,15 +63,15 @@ func (g *globals) runHolding(path string, job guardedCommand, acquire func(conte
 }
 
 // awaitGrant opens a session and calls acquire, unless a signal comes first.
-func (g *globals) awaitGrant(signals <-chan os.Signal, acquire func(context.Context, *bastion.Client) (grant, error)) (*bastion.Client, grant, error) {
+func (conn *connector) awaitGrant(signals <-chan os.Signal, acquire func(context.Context, *bastion.Client) (grant, error)) (*bastion.Client, grant, error) {
 	ctx, stopWaiting := cancelOnSignal(signals)
-	c, err := g.dial(ctx)
+	c, err := conn.dial(ctx)
 	if err != nil {
 		return nil, nil, stopWaiting(err)
 	}
 	lock, err := acquire(ctx, c)
 	if err := stopWaiting(err); err != nil {
-		leave(c)
+		closeSession(c)
 		return nil, nil, err
 	}
 	return c, lock, nil
@@ -101,13 +101,13 @@ func cancelOnSignal(signals <-chan os.Signal) (ctx context.Context, stop func(er
 }
 
 // release frees the lock by ending the session. A failure must not hide the command's status.
-func (g *globals) release(c *bastion.Client, path string) {
-	patience := g.timeout
+func (conn *connector) release(c *bastion.Client, path string) {
+	timeout := conn.timeout
 	if c.State() != bastion.Safe {
-		patience = farewell
+		timeout = closeTimeout
 	}
 	lost := c.Err() != nil
-	if err := shutDown(c, patience); err != nil && !lost {
+	if err := shutDown(c, timeout); err != nil && !lost {
 		fmt.Fprintf(os.Stderr, "bastion: %s may stay locked until the session expires: %v\n", path, err)
 	}
 }

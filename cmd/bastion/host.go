@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/bastion/internal/metrics"
-	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/tuning"
-	"github.com/tallowmere/bastion/internal/web"
-	"github.com/tallowmere/bastion/internal/wire"
+	"github.com/tallowmere/bastion/internal/front/metrics"
+	"github.com/tallowmere/bastion/internal/front/web"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
 // A server is a replica or a proxy.
@@ -55,7 +55,7 @@ func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(er
 		if !errors.Is(err, replica.ErrStartAgain) || stopped.Err() != nil {
 			return err
 		}
-		h.logger().Info("starting "+title+" again", "after", err)
+		h.out.logger().Info("starting "+title+" again", "after", err)
 	}
 }
 
@@ -70,7 +70,7 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 	if err != nil {
 		return err
 	}
-	h.logger().Info("started "+title, "listen", s.Addr(), "http", h.http, "tls", h.creds != nil)
+	h.out.logger().Info("started "+title, "listen", s.Addr(), "http", h.http, "tls", h.creds != nil)
 	context.AfterFunc(stopped, func() {
 		if p, ok := s.(interface{ Drain() }); ok {
 			p.Drain() // first, so that /readyz is there to say so
@@ -79,8 +79,8 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 	})
 	if ln != nil {
 		fail(web.Serve(ctx, ln, web.Config{
-			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Server: s, Timeout: h.timeout,
-			Pprof: h.pprof || h.creds != nil, Credentials: h.creds, Logger: h.logger(),
+			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Server: s, Timeout: h.conn.timeout,
+			Pprof: h.pprof || h.creds != nil, Credentials: h.creds, Logger: h.out.logger(),
 		}))
 	}
 	<-ctx.Done()
@@ -96,10 +96,10 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 
 // secure loads the credentials, or makes sure that it is safe to do without.
 func (h *host) secure(addrs ...string) (err error) {
-	if h.certsDir != "" && h.insecure {
+	if h.conn.certsDir != "" && h.insecure {
 		return errors.New("give --certs or --insecure, not both")
 	}
-	if h.creds, err = h.credentials(); err != nil || h.creds != nil || h.insecure {
+	if h.creds, err = h.conn.credentials(); err != nil || h.creds != nil || h.insecure {
 		return err
 	}
 	for _, addr := range addrs {

@@ -55,7 +55,7 @@ held until the last of them has ended.`,
 			} else if !cmd.Flags().Changed("wait") {
 				want.wait = forever
 			}
-			return g.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return g.acquire(ctx, c, want) })
+			return g.conn.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return g.conn.acquire(ctx, c, want) })
 		},
 	}
 	flags := cmd.Flags()
@@ -69,14 +69,14 @@ held until the last of them has ended.`,
 
 // acquire tries before it waits, so that "busy" is only ever the cell's own
 // word, however short the wait, and a silent cell is reported as silent.
-func (g *globals) acquire(ctx context.Context, c *bastion.Client, want claim) (*bastion.Lock, error) {
+func (conn *connector) acquire(ctx context.Context, c *bastion.Client, want claim) (*bastion.Lock, error) {
 	opts := []bastion.LockOption{bastion.CreateIfAbsent(), bastion.LockDelay(want.delay)}
 	if want.shared {
 		opts = append(opts, bastion.Shared())
 	}
 	wait, cancel := context.WithTimeout(ctx, want.wait)
 	defer cancel()
-	try, cancel := context.WithTimeout(ctx, g.timeout)
+	try, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
 
 	lock, busy := c.TryAcquire(try, want.path, opts...)

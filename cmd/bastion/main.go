@@ -25,20 +25,15 @@ func main() {
 	os.Exit(exitStatus(err))
 }
 
-// globals are the flags that every command takes.
+// globals are the flags that every command takes. Its methods make the commands.
 type globals struct {
-	cell     string
-	certsDir string
-	as       string
-	config   string
-	timeout  time.Duration
-	lease    time.Duration
-	json     bool
-	pin      bool
+	conn   *connector
+	out    *printer
+	config string // the file of settings, if any
 }
 
 func newRoot() *cobra.Command {
-	g := &globals{timeout: 10 * time.Second}
+	g := &globals{conn: &connector{timeout: 10 * time.Second}, out: &printer{}}
 	root := &cobra.Command{
 		Use:   "bastion",
 		Short: "Locks, leaders and small files for many machines",
@@ -56,18 +51,18 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 		Version:           describeProgram(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
-		PersistentPreRunE: g.settle,
+		PersistentPreRunE: g.resolve,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, err.Error()) })
 	flags := root.PersistentFlags()
-	flags.StringVar(&g.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`")
-	flags.BoolVar(&g.pin, "pin", false, "dial no address but those of --cell")
-	flags.StringVar(&g.certsDir, "certs", "", "use mutual TLS, with the credentials in this `directory` (see 'bastion certs')")
-	flags.StringVar(&g.as, "as", "", "act as this `principal`, and no administrator, in a cell that runs in the clear")
+	flags.StringVar(&g.conn.cell, "cell", "", "addresses of any replicas or proxies, as `ADDR,ADDR`")
+	flags.BoolVar(&g.conn.pin, "pin", false, "dial no address but those of --cell")
+	flags.StringVar(&g.conn.certsDir, "certs", "", "use mutual TLS, with the credentials in this `directory` (see 'bastion certs')")
+	flags.StringVar(&g.conn.as, "as", "", "act as this `principal`, and no administrator, in a cell that runs in the clear")
 	flags.StringVar(&g.config, "config", "", "a YAML `file` of flags that are not otherwise given")
-	flags.Var((*duration)(&g.timeout), "timeout", "limit on reaching the cell, and on each operation")
-	flags.Var((*duration)(&g.lease), "lease", "the session lease to ask for: how long locks outlast this command if it dies (default the cell's)")
-	flags.BoolVar(&g.json, "json", false, "print results, and a server's log, as JSON")
+	flags.Var((*duration)(&g.conn.timeout), "timeout", "limit on reaching the cell, and on each operation")
+	flags.Var((*duration)(&g.conn.lease), "lease", "the session lease to ask for: how long locks outlast this command if it dies (default the cell's)")
+	flags.BoolVar(&g.out.json, "json", false, "print results, and a server's log, as JSON")
 
 	addGroup(root, "Files", g.get(), g.put(), g.stat(), g.ls(), g.mkdir(), g.rm(), g.watch())
 	addGroup(root, "Locks", g.lock(), g.check(), guardianCommand())

@@ -11,11 +11,14 @@ import (
 	"unicode/utf8"
 )
 
-// print writes a result: v as one line of JSON for scripts, or text for people.
-func (g *globals) print(v any, text string) error { return g.printTo(os.Stdout, v, text) }
+// A printer writes results and logs, as JSON or as text.
+type printer struct{ json bool }
 
-func (g *globals) printTo(w io.Writer, v any, text string) error {
-	if g.json {
+// print writes a result: v as one line of JSON for scripts, or text for people.
+func (out *printer) print(v any, text string) error { return out.printTo(os.Stdout, v, text) }
+
+func (out *printer) printTo(w io.Writer, v any, text string) error {
+	if out.json {
 		enc := json.NewEncoder(w)
 		enc.SetEscapeHTML(false)
 		return enc.Encode(v)
@@ -48,8 +51,8 @@ func contentsOf(data string) contents {
 	return contents{Binary: []byte(data)}
 }
 
-func (g *globals) logger() *slog.Logger {
-	if g.json {
+func (out *printer) logger() *slog.Logger {
+	if out.json {
 		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	}
 	return slog.New(slog.NewTextHandler(os.Stderr, nil))

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/tallowmere/bastion/internal/admin"
+	"github.com/tallowmere/bastion/internal/ops/admin"
 )
 
 const (

@@ -3,21 +3,16 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 )
 
 // findPython returns an interpreter that can run examples/python.
@@ -48,7 +43,7 @@ func startPythonCell(t *testing.T, flags ...string) *pythonCell {
 	t.Parallel()
 	c := &pythonCell{python: findPython(t)}
 	c.cell = startCell(t, append([]string{"--replicas=3", "--session-lease=12s", "--grace=45s"}, flags...)...)
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout)
 	t.Cleanup(cancel)
 	var opts []bastion.Option
 	if c.Certs != "" {
@@ -61,10 +56,9 @@ func startPythonCell(t *testing.T, flags ...string) *pythonCell {
 	return c
 }
 
-// run starts an example. The master's address is its first choice, and its second too for
-// one that takes the next for its stream, so that the master's death takes its gateway as well.
+// run starts an example. The master's address is its first choice, so that the master's death takes its gateway as well.
 func (c *pythonCell) run(example string, args ...string) *process {
-	addrs := []string{c.master.HTTP, c.master.HTTP}
+	addrs := []string{c.master.HTTP}
 	for _, p := range c.Processes {
 		addrs = append(addrs, p.HTTP)
 	}
@@ -121,86 +115,6 @@ func TestPythonLeadsThroughAFailover(t *testing.T) {
 	kill(t, follower.PID, syscall.SIGCONT)
 	python.stdout.await(t, "in jeopardy\nleading "+won.String())
 	eventually(t, "Go finds the grant good", func() bool { return c.client.Check(c.ctx, won) == nil })
-}
-
-// A pythonReader is a running cache.py.
-type pythonReader struct {
-	*process
-	taken, hits int // bytes of its output, and what it last counted
-}
-
-// read returns the number in a file, or false if the client was in jeopardy.
-func (r *pythonReader) read(path string) (n int64, ok bool) {
-	fmt.Fprintln(r.stdin, path)
-	var line string
-	for deadline := time.Now().Add(patience); !strings.HasSuffix(line, "\n"); time.Sleep(100 * time.Microsecond) {
-		if line = r.stdout.String()[r.taken:]; time.Now().After(deadline) || r.exited() {
-			r.t.Fatal("cache.py does not answer")
-		}
-	}
-	r.taken += len(line)
-	if _, err := fmt.Sscan(line, &r.hits, &n); err != nil && !strings.Contains(line, "JEOPARDY") {
-		r.t.Fatalf("cache.py says %q", line)
-	}
-	return n, n > 0
-}
-
-func TestPythonCacheIsNeverOutOfDate(t *testing.T) {
-	c := startPythonCell(t)
-	const path = "/counter"
-	var acknowledged atomic.Int64
-	write := func() {
-		next := acknowledged.Load() + 1
-		if _, err := c.client.Write(c.ctx, path, strconv.AppendInt(nil, next, 10)); err != nil {
-			t.Error(err)
-		}
-		acknowledged.Store(next)
-	}
-	write()
-	python := &pythonReader{process: c.run("cache.py")}
-	check := func() {
-		floor := acknowledged.Load()
-		if got, ok := python.read(path); ok && got < floor {
-			t.Fatalf("read %d after the write of %d was acknowledged", got, floor)
-		}
-	}
-	awaitHit := func() {
-		for hits := python.hits; python.hits == hits; check() {
-			if c.ctx.Err() != nil {
-				t.Fatal("nothing is cached")
-			}
-		}
-	}
-	race := func() { // each burst of writes finds the file cached
-		for range 20 {
-			awaitHit()
-			var writer sync.WaitGroup
-			until := acknowledged.Load() + 3
-			writer.Go(func() { write(); write(); write() })
-			for acknowledged.Load() < until {
-				check()
-			}
-			writer.Wait()
-			check()
-		}
-	}
-
-	race()
-	kill(t, c.master.PID, syscall.SIGKILL)
-	race()
-
-	// A frozen cacher must notice as it wakes: by the clock if a read is waiting (P5), or else by its next renewal (C6).
-	for _, renewed := range []bool{false, true} {
-		awaitHit()
-		python.signal(syscall.SIGSTOP)
-		time.Sleep(time.Second) // until its cache lease has lapsed, so that it is not even told
-		write()
-		time.AfterFunc(100*time.Millisecond, func() { python.cmd.Process.Signal(syscall.SIGCONT) })
-		if renewed {
-			time.Sleep(time.Second)
-		}
-		check()
-	}
 }
 
 func must[T any](value T, err error) T {

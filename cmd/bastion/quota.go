@@ -31,7 +31,7 @@ func (g *globals) quotaSet() *cobra.Command {
   bastion quota set indexer                             # back to the default`,
 		Args: argCount(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			_, err := once(g, func(ctx context.Context, c *bastion.Client) (any, error) { return nil, c.SetQuota(ctx, args[0], q) })
+			_, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (any, error) { return nil, c.SetQuota(ctx, args[0], q) })
 			return err
 		},
 	}
@@ -44,13 +44,13 @@ func (g *globals) quotaSet() *cobra.Command {
 	return cmd
 }
 
-// A share is how much of a limit is used. A limit of zero is none.
-type share struct {
+// A quotaUse is how much of a limit is used. A limit of zero is none.
+type quotaUse struct {
 	Used  uint64 `json:"used"`
 	Limit uint64 `json:"limit"`
 }
 
-func (s share) String() string { return fmt.Sprint(s.Used, "/", limitText(s.Limit)) }
+func (s quotaUse) String() string { return fmt.Sprint(s.Used, "/", limitText(s.Limit)) }
 
 func limitText(limit uint64) string {
 	if limit == 0 {
@@ -60,12 +60,12 @@ func limitText(limit uint64) string {
 }
 
 type usageResult struct {
-	Principal string `json:"principal"`
-	Bytes     share  `json:"bytes"`
-	Files     share  `json:"files"`
-	Sessions  share  `json:"sessions"`
-	Interests share  `json:"interests"`
-	Writes    uint64 `json:"writes_limit"`
+	Principal string   `json:"principal"`
+	Bytes     quotaUse `json:"bytes"`
+	Files     quotaUse `json:"files"`
+	Sessions  quotaUse `json:"sessions"`
+	Interests quotaUse `json:"interests"`
+	Writes    uint64   `json:"writes_limit"`
 }
 
 func (g *globals) quotaShow() *cobra.Command {
@@ -75,7 +75,7 @@ func (g *globals) quotaShow() *cobra.Command {
 		Example: `  bastion quota show --json indexer | jq '.principals[0].bytes'`,
 		Args:    argCount(0, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			all, err := once(g, func(ctx context.Context, c *bastion.Client) ([]bastion.Usage, error) {
+			all, err := once(g.conn, func(ctx context.Context, c *bastion.Client) ([]bastion.Usage, error) {
 				return c.Usage(ctx, append(args, "")[0])
 			})
 			if err != nil {
@@ -84,11 +84,11 @@ func (g *globals) quotaShow() *cobra.Command {
 			results, rows := []usageResult{}, []string{"PRINCIPAL\tBYTES\tFILES\tSESSIONS\tINTERESTS\tWRITES/S"}
 			for _, u := range all {
 				q := u.Quota
-				r := usageResult{u.Principal, share{u.Bytes, q.Bytes}, share{u.Files, q.Files}, share{u.Sessions, q.Sessions}, share{u.Interests, q.Interests}, q.Writes}
+				r := usageResult{u.Principal, quotaUse{u.Bytes, q.Bytes}, quotaUse{u.Files, q.Files}, quotaUse{u.Sessions, q.Sessions}, quotaUse{u.Interests, q.Interests}, q.Writes}
 				results = append(results, r)
 				rows = append(rows, fmt.Sprintf("%s\t%v\t%v\t%v\t%v\t%s", r.Principal, r.Bytes, r.Files, r.Sessions, r.Interests, limitText(r.Writes)))
 			}
-			return g.print(map[string]any{"principals": results}, table(rows...))
+			return g.out.print(map[string]any{"principals": results}, table(rows...))
 		},
 	}
 }

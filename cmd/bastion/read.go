@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/view"
+	"github.com/tallowmere/bastion/internal/front/web"
 )
 
 // get and ls read past the cache: a session that is about to end gains
@@ -50,11 +50,11 @@ func (g *globals) get() *cobra.Command {
 		Args: pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			path := args[0]
-			file, err := once(g, func(ctx context.Context, c *bastion.Client) (bastion.File, error) { return c.Fetch(ctx, path) })
+			file, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (bastion.File, error) { return c.Fetch(ctx, path) })
 			if err != nil {
 				return err
 			}
-			return g.print(struct {
+			return g.out.print(struct {
 				metadata
 				contents
 			}{metadataOf(path, file.Stat), contentsOf(file.Data)}, file.Data)
@@ -90,7 +90,7 @@ func (g *globals) stat() *cobra.Command {
 		Example: `  bastion stat --json /config/limits | jq .generation`,
 		Args:    pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			result, err := once(g, func(ctx context.Context, c *bastion.Client) (statResult, error) {
+			result, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (statResult, error) {
 				stat, err := c.Stat(ctx, args[0])
 				if err != nil {
 					return statResult{}, err
@@ -101,7 +101,7 @@ func (g *globals) stat() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return g.print(result, result.String())
+			return g.out.print(result, result.String())
 		},
 	}
 }
@@ -114,11 +114,11 @@ func (g *globals) ls() *cobra.Command {
 		Example: `  bastion ls -l /services`,
 		Args:    pathArgs(0, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			dir := view.NewDirectory(append(args, "/")[0])
+			dir := web.NewDirectory(append(args, "/")[0])
 			out := bufio.NewWriter(os.Stdout)
-			err := g.eachEntry(dir.Path, func(e bastion.Entry) {
+			err := g.conn.eachEntry(dir.Path, func(e bastion.Entry) {
 				switch {
-				case g.json:
+				case g.out.json:
 					dir.Add(e)
 				case long:
 					fmt.Fprintf(out, "%-9s  %s\n", kindOf(e.Dir, e.Ephemeral), e.Name)
@@ -129,8 +129,8 @@ func (g *globals) ls() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if g.json {
-				return g.print(dir, "")
+			if g.out.json {
+				return g.out.print(dir, "")
 			}
 			return out.Flush()
 		},
@@ -140,15 +140,15 @@ func (g *globals) ls() *cobra.Command {
 }
 
 // eachEntry gives the timeout to each page, so neither a huge directory nor a slow reader uses it up.
-func (g *globals) eachEntry(dir string, visit func(bastion.Entry)) error {
+func (conn *connector) eachEntry(dir string, visit func(bastion.Entry)) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	c, err := g.dial(ctx)
+	c, err := conn.dial(ctx)
 	if err != nil {
 		return err
 	}
-	defer leave(c)
-	timeout := time.AfterFunc(g.timeout, cancel)
+	defer closeSession(c)
+	timeout := time.AfterFunc(conn.timeout, cancel)
 	defer timeout.Stop()
 	for e, err := range c.Entries(ctx, dir) {
 		if err != nil {
@@ -156,7 +156,7 @@ func (g *globals) eachEntry(dir string, visit func(bastion.Entry)) error {
 		}
 		timeout.Stop()
 		visit(e)
-		timeout.Reset(g.timeout)
+		timeout.Reset(conn.timeout)
 	}
 	return nil
 }

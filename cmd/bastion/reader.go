@@ -12,8 +12,8 @@ import (
 // whileRead is untilInterrupted for a task that exists only to print. It also
 // ends, with success, as soon as the reader of its output has gone. A failed
 // write would say so too, but the next write may never come.
-func (g *globals) whileRead(task func(context.Context, *bastion.Client) error) error {
-	return g.untilInterrupted(func(ctx context.Context, c *bastion.Client) error {
+func (conn *connector) whileRead(task func(context.Context, *bastion.Client) error) error {
+	return conn.untilInterrupted(func(ctx context.Context, c *bastion.Client) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		go func() {

@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/proxy"
-	"github.com/tallowmere/bastion/internal/replica"
-	"github.com/tallowmere/bastion/internal/state"
-	"github.com/tallowmere/bastion/internal/tuning"
+	"github.com/tallowmere/bastion/internal/server/proxy"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
 const exampleIdentity = "--cell-name prod --name r1 --members r1=10.0.0.1:7400,r2=10.0.0.2:7400,r3=10.0.0.3:7400 --data /var/lib/bastion"
@@ -86,14 +86,14 @@ catches up from the others before it votes.`,
 		Example: "  bastion init " + exampleIdentity,
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) (err error) {
-			cfg.Logger = g.logger()
-			if cfg.Credentials, err = g.credentials(); err != nil { // to hear now if they are another's
+			cfg.Logger = g.out.logger()
+			if cfg.Credentials, err = g.conn.credentials(); err != nil { // to hear now if they are another's
 				return err
 			}
 			if err := replica.Found(cfg); err != nil {
 				return err
 			}
-			return g.print(map[string]string{"cell": cfg.Cell, "name": cfg.Name, "data": cfg.Dir},
+			return g.out.print(map[string]string{"cell": cfg.Cell, "name": cfg.Name, "data": cfg.Dir},
 				fmt.Sprintf("%s is ready for replica %s of cell %s; run 'bastion serve' with the same flags\n", cfg.Dir, cfg.Name, cfg.Cell))
 		},
 	}
@@ -116,10 +116,10 @@ With an empty data directory it joins the cell and catches up. Only 'bastion ini
 	cmd.Flags().StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` for clients, proxies and peers (default: its address in --members)")
 	cmd.Flags().StringVar(&cfg.WitnessDir, "witness-dir", "", "a `directory` in a tmpfs, for the record that lets a restarted process count at once (default /dev/shm/bastion-UID)")
 	cmd.Flags().AddFlagSet(timingFlags(&cfg))
-	contentsMiB := cmd.Flags().Uint32("contents-cache", uint32(state.DefaultRoom.Recent>>20), "`MiB` of files' contents to keep in memory; the rest is read from disk")
+	contentsMiB := cmd.Flags().Uint32("contents-cache", uint32(state.DefaultContentsLimits.Recent>>20), "`MiB` of files' contents to keep in memory; the rest is read from disk")
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
-		cfg.Logger, cfg.ContentsBytes = g.logger(), max(int(*contentsMiB)<<20, 1) // 0 would be the default
+		cfg.Logger, cfg.ContentsBytes = g.out.logger(), max(int(*contentsMiB)<<20, 1) // 0 would be the default
 		return host.run("replica "+cfg.Name, cfg.ListenAddr(), tuning.Replica, func(fail func(error)) (server, error) {
 			cfg.Credentials = host.creds
 			r, err := replica.Start(cfg)
@@ -149,12 +149,12 @@ func (g *globals) proxy() *cobra.Command {
 	require(cmd, "listen")
 	host := g.newHost(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
-		cell, err := g.addresses()
+		cell, err := g.conn.addresses()
 		if err != nil {
 			return err
 		}
 		return host.run("proxy "+listen, listen, tuning.Proxy, func(func(error)) (server, error) {
-			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Credentials: host.creds, Logger: g.logger()})
+			return proxy.Start(proxy.Config{Listen: listen, Advertise: advertise, Cell: strings.Split(cell, ","), Credentials: host.creds, Logger: g.out.logger()})
 		})
 	}
 	return cmd

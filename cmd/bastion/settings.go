@@ -49,8 +49,8 @@ func setFlag(cmd *cobra.Command, name, value string) error {
 	return f.Value.Set(value)
 }
 
-// settle fills the flags that were not given, and checks the global ones.
-func (g *globals) settle(cmd *cobra.Command, _ []string) error {
+// resolve fills the flags that were not given, and checks the global ones.
+func (g *globals) resolve(cmd *cobra.Command, _ []string) error {
 	names := settingNames(cmd.Root())
 	for _, name := range append([]string{"config"}, names...) {
 		variable := "BASTION_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
@@ -65,7 +65,7 @@ func (g *globals) settle(cmd *cobra.Command, _ []string) error {
 			return err
 		}
 	}
-	if g.timeout == 0 {
+	if g.conn.timeout == 0 {
 		return errors.New("--timeout must be above zero")
 	}
 	return nil

@@ -138,18 +138,18 @@ func (g *globals) status() *cobra.Command {
 		Example: `  bastion status --json | jq -r .master`,
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			cell, opts, err := g.reach()
+			cell, opts, err := g.conn.dialOptions()
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithTimeout(context.Background(), g.timeout)
+			ctx, cancel := context.WithTimeout(context.Background(), g.conn.timeout)
 			defer cancel()
 			status, err := bastion.FetchStatus(ctx, cell, opts...)
 			if err != nil {
 				return err
 			}
 			result := cellStatusOf(status)
-			return g.print(result, result.String())
+			return g.out.print(result, result.String())
 		},
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 // A console is a shell script on a terminal of its own.

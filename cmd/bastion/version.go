@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/bastion/internal/admin"
+	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -37,7 +37,7 @@ to restore an earlier backup. Every member must be up, and must support the vers
 				}
 				to = uint32(given)
 			}
-			return g.operate(func(ctx context.Context, cell admin.Cell) error {
+			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
 				if len(args) == 0 {
 					if err := cell.CheckNewestVersion(ctx, to); err != nil {
 						return err
@@ -46,7 +46,7 @@ to restore an earlier backup. Every member must be up, and must support the vers
 				if err := cell.RaiseVersion(ctx, to); err != nil {
 					return err
 				}
-				return g.print(map[string]uint32{"version": to}, fmt.Sprintf("the cell is at version %d\n", to))
+				return g.out.print(map[string]uint32{"version": to}, fmt.Sprintf("the cell is at version %d\n", to))
 			})
 		},
 	}

@@ -31,7 +31,7 @@ succession may be merged, but the last line always comes to show the latest stat
   bastion watch --children --json /services/index/members`,
 		Args: pathArgs(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return g.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.follow(ctx, c, args[0], children) })
+			return g.conn.whileRead(func(ctx context.Context, c *bastion.Client) error { return g.follow(ctx, c, args[0], children) })
 		},
 	}
 	cmd.Flags().BoolVarP(&children, "children", "c", false, "fail if PATH is a file to begin with")
@@ -41,7 +41,7 @@ succession may be merged, but the last line always comes to show the latest stat
 // follow watches both the node and its listing, because the name can change from
 // a file to a directory and back. The watchers end with the session.
 func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, wantDir bool) error {
-	nodes, listings, err := g.startWatchers(ctx, c, path)
+	nodes, listings, err := g.conn.startWatchers(ctx, c, path)
 	if err != nil {
 		return err
 	}
@@ -52,14 +52,14 @@ func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, wa
 	var last *event
 	for open {
 		var relist <-chan time.Time
-		switch line, err := g.describe(ctx, c, node); {
+		switch line, err := g.conn.describe(ctx, c, node); {
 		case errors.Is(err, errReplaced): // the node's next event is on its way
 		case err != nil:
 			fmt.Fprintln(os.Stderr, "bastion:", err)
 			relist = time.After(relistAfter)
 		case last == nil || line.Version != last.Version:
 			last = &line
-			if err := g.print(line, line.String()); err != nil {
+			if err := g.out.print(line, line.String()); err != nil {
 				return err
 			}
 		}
@@ -74,8 +74,8 @@ func (g *globals) follow(ctx context.Context, c *bastion.Client, path string, wa
 	return cmp.Or(nodes.Err(), listings.Err())
 }
 
-func (g *globals) startWatchers(ctx context.Context, c *bastion.Client, path string) (nodes, listings *bastion.Watcher, err error) {
-	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+func (conn *connector) startWatchers(ctx context.Context, c *bastion.Client, path string) (nodes, listings *bastion.Watcher, err error) {
+	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
 	if nodes, err = c.Watch(ctx, path); err != nil {
 		return nil, nil, err
@@ -97,7 +97,7 @@ type event struct {
 var errReplaced = errors.New("the directory has been deleted or replaced")
 
 // describe returns the line for a node. For a directory it fetches the present children.
-func (g *globals) describe(ctx context.Context, c *bastion.Client, node bastion.Event) (event, error) {
+func (conn *connector) describe(ctx context.Context, c *bastion.Client, node bastion.Event) (event, error) {
 	e := event{Path: node.Path, Exists: node.Exists, Generation: node.File.Generation, Version: node.Version}
 	if !node.Exists {
 		return e, nil
@@ -106,7 +106,7 @@ func (g *globals) describe(ctx context.Context, c *bastion.Client, node bastion.
 		e.contents = contentsOf(node.File.Data)
 		return e, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
 	listing, listErr := c.List(ctx, node.Path)
 	stat, err := c.Stat(ctx, node.Path)

@@ -11,11 +11,11 @@ import (
 // change makes one change. People are told nothing of a success; scripts get
 // the revision at which it took effect, which is a written file's generation.
 func (g *globals) change(path string, op func(context.Context, *bastion.Client) (uint64, error)) error {
-	revision, err := once(g, op)
+	revision, err := once(g.conn, op)
 	if err != nil {
 		return err
 	}
-	return g.print(struct {
+	return g.out.print(struct {
 		Path       string `json:"path"`
 		Generation uint64 `json:"generation"`
 	}{path, revision}, "")

@@ -41,11 +41,6 @@ class Cell:
             return message_factory.GetMessageClass(descriptor)
         return self._factory.GetPrototype(descriptor)
 
-    def kind(self, code):
-        """Returns the name of an error's code in a frame."""
-        value = self._schema.FindEnumTypeByName("bastion.v1.Code").values_by_number.get(code)
-        return value.name if value else "UNKNOWN_OUTCOME"
-
     def call(self, method, timeout=5, **fields):
         """Calls a method, at one address after another, until the cell answers.
 
@@ -55,12 +50,6 @@ class Cell:
         request = self.message(schema.input_type.name)(**fields).SerializeToString()
         response = self._persist(lambda channel: channel.unary_unary(f"/{SERVICE}/{method}")(request, timeout))
         return self.message(schema.output_type.name).FromString(response)
-
-    def frames(self, messages):
-        """Opens a stream of frames, at the next address."""
-        return next(self._channels).stream_stream(
-            f"/{SERVICE}/Frames", self.message("FromClient").SerializeToString, self.message("FromServer").FromString
-        )(messages)
 
     def _persist(self, attempt):
         while True:

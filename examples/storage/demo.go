@@ -18,7 +18,7 @@ import (
 	"github.com/tallowmere/bastion/election"
 )
 
-const recordsPerAct = 3
+const recordsPerPhase = 3
 
 // A demo is the service's client, and its bad luck.
 type demo struct {
@@ -33,11 +33,11 @@ type receipt struct {
 
 // runDemo fails unless records are lost exactly when there is no fencing.
 func runDemo(ctx context.Context, dev []string, fencing bool, freeze time.Duration) error {
-	s, err := newStage(dev)
+	s, err := newProcessGroup(dev)
 	if err != nil {
 		return err
 	}
-	defer s.strike()
+	defer s.stopAll()
 	c, err := bastion.Dial(ctx, s.cell)
 	if err != nil {
 		return err
@@ -48,7 +48,7 @@ func runDemo(ctx context.Context, dev []string, fencing bool, freeze time.Durati
 	if err != nil {
 		return err
 	}
-	if err := d.play(ctx, s, disk.says, freeze); err != nil {
+	if err := d.play(ctx, s, disk.stdout, freeze); err != nil {
 		return err
 	}
 	lost, err := d.audit(slotsFile(s.dir))
@@ -58,26 +58,26 @@ func runDemo(ctx context.Context, dev []string, fencing bool, freeze time.Durati
 	return err
 }
 
-func (d *demo) play(ctx context.Context, s *stage, disk string, freeze time.Duration) error {
+func (d *demo) play(ctx context.Context, s *processGroup, disk string, freeze time.Duration) error {
 	a, err := s.start("master", "-name", "a", "-disk", disk)
 	if err != nil {
 		return err
 	}
-	if err := d.storeThrough(ctx, a.says, "early"); err != nil {
+	if err := d.storeThrough(ctx, a.stdout, "early"); err != nil {
 		return err
 	}
 	b, err := s.start("master", "-name", "b", "-disk", disk)
 	if err != nil {
 		return err
 	}
-	finishLate, err := d.begin(ctx, a.says, "late")
+	finishLate, err := d.begin(ctx, a.stdout, "late")
 	if err != nil {
 		return err
 	}
 
-	log.Printf("a has accepted %d more records; SIGSTOP, for %v", recordsPerAct, freeze)
+	log.Printf("a has accepted %d more records; SIGSTOP, for %v", recordsPerPhase, freeze)
 	thaw := time.After(freeze)
-	if err := errors.Join(a.Process.Signal(syscall.SIGSTOP), d.storeThrough(ctx, b.says, "precious")); err != nil {
+	if err := errors.Join(a.Process.Signal(syscall.SIGSTOP), d.storeThrough(ctx, b.stdout, "precious")); err != nil {
 		return err
 	}
 	select {
@@ -109,7 +109,7 @@ func (d *demo) storeThrough(ctx context.Context, master, label string) error {
 
 // begin starts some uploads, and returns when the master has accepted them all.
 func (d *demo) begin(ctx context.Context, master, label string) (finish func() error, err error) {
-	uploads := make([]*upload, recordsPerAct)
+	uploads := make([]*upload, recordsPerPhase)
 	for i := range uploads {
 		if uploads[i], err = beginUpload(ctx, master); err != nil {
 			return nil, err

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 // TestFencingDemo is 'make fencing-demo' with short leases.

@@ -205,8 +205,8 @@ type Welcome struct {
 	Addr          string   `protobuf:"bytes,5,opt,name=addr,proto3" json:"addr,omitempty"`       // where this proxy says that it is, if it stands alone and is not hidden
 	Proxies       []string `protobuf:"bytes,6,rep,name=proxies,proto3" json:"proxies,omitempty"` // a few others that have room, drawn at random
 	Move          *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
-	Adrift        bool     `protobuf:"varint,8,opt,name=adrift,proto3" json:"adrift,omitempty"`                 // it is in touch with no master
-	CellId        uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero if not yet known, and then it can only be asked for status
+	NoMaster      bool     `protobuf:"varint,8,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"` // it is in touch with no master
+	CellId        uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`   // zero if not yet known, and then it can only be asked for status
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,9 +297,9 @@ func (x *Welcome) GetMove() *Move {
 	return nil
 }
 
-func (x *Welcome) GetAdrift() bool {
+func (x *Welcome) GetNoMaster() bool {
 	if x != nil {
-		return x.Adrift
+		return x.NoMaster
 	}
 	return false
 }
@@ -509,13 +509,16 @@ type ServerFrame struct {
 	Invalidations []*Invalidation        `protobuf:"bytes,3,rep,name=invalidations,proto3" json:"invalidations,omitempty"`
 	Ended         bool                   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"` // the session is over
 	Pong          bool                   `protobuf:"varint,5,opt,name=pong,proto3" json:"pong,omitempty"`
-	Adrift        bool                   `protobuf:"varint,7,opt,name=adrift,proto3" json:"adrift,omitempty"`    // with pong: the proxy is in touch with no master
-	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"` // all of them, when they have changed since the Welcome
+	NoMaster      bool                   `protobuf:"varint,7,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"` // with pong: the proxy is in touch with no master
+	Replicas      []*Address             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`                // all of them, when they have changed since the Welcome
 	Move          *Move                  `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
-	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                // with adrift: nor are the other proxies that it has asked, so moving will not help
+	Outage        bool                   `protobuf:"varint,9,opt,name=outage,proto3" json:"outage,omitempty"`                // with no_master: nor are the other proxies that it has asked, so moving will not help
 	Busy          bool                   `protobuf:"varint,10,opt,name=busy,proto3" json:"busy,omitempty"`                   // many of the proxy's clients find it slow, so give it longer to answer a ping
 	CutOff        bool                   `protobuf:"varint,40,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the proxy has lost touch with the replicas: move, if a server that has a master can be found
 	Receiving     bool                   `protobuf:"varint,41,opt,name=receiving,proto3" json:"receiving,omitempty"`         // a frame from the client is slowly arriving, and what was sent after it must wait
+	// With pong and cut_off, unless another proxy is known to have a master: the addresses of the
+	// replicas that this one cannot reach. If the cell has a master, it is among them.
+	Unreachable   []string `protobuf:"bytes,42,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,9 +588,9 @@ func (x *ServerFrame) GetPong() bool {
 	return false
 }
 
-func (x *ServerFrame) GetAdrift() bool {
+func (x *ServerFrame) GetNoMaster() bool {
 	if x != nil {
-		return x.Adrift
+		return x.NoMaster
 	}
 	return false
 }
@@ -634,13 +637,20 @@ func (x *ServerFrame) GetReceiving() bool {
 	return false
 }
 
+func (x *ServerFrame) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
+
 type Renewal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeepAlive     int64                  `protobuf:"varint,1,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
-	Leases        *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
-	Owed          []*Invalidation        `protobuf:"bytes,3,rep,name=owed,proto3" json:"owed,omitempty"` // to apply before the renewal counts
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	KeepAlive      int64                  `protobuf:"varint,1,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
+	Leases         *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
+	Unacknowledged []*Invalidation        `protobuf:"bytes,3,rep,name=unacknowledged,json=owed,proto3" json:"unacknowledged,omitempty"` // to apply before the renewal counts
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Renewal) Reset() {
@@ -687,9 +697,9 @@ func (x *Renewal) GetLeases() *Leases {
 	return nil
 }
 
-func (x *Renewal) GetOwed() []*Invalidation {
+func (x *Renewal) GetUnacknowledged() []*Invalidation {
 	if x != nil {
-		return x.Owed
+		return x.Unacknowledged
 	}
 	return nil
 }
@@ -697,7 +707,7 @@ func (x *Renewal) GetOwed() []*Invalidation {
 type Invalidation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,json=round,proto3" json:"id,omitempty"` // unique within the epoch
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"` // a right is being revoked: distrust the whole cache, whatever the name
 	unknownFields protoimpl.UnknownFields
@@ -741,9 +751,9 @@ func (x *Invalidation) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Invalidation) GetRound() uint64 {
+func (x *Invalidation) GetId() uint64 {
 	if x != nil {
-		return x.Round
+		return x.Id
 	}
 	return 0
 }
@@ -762,10 +772,11 @@ func (x *Invalidation) GetAll() bool {
 	return false
 }
 
+// An Ack acknowledges the Invalidation of the same epoch and id.
 type Ack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,json=round,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,9 +818,9 @@ func (x *Ack) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Ack) GetRound() uint64 {
+func (x *Ack) GetId() uint64 {
 	if x != nil {
-		return x.Round
+		return x.Id
 	}
 	return 0
 }
@@ -839,7 +850,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
-	"\x06TUNNEL\x10\x05\"\xb0\x02\n" +
+	"\x06TUNNEL\x10\x05\"\xb3\x02\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -848,8 +859,8 @@ const file_frame_proto_rawDesc = "" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12\x12\n" +
 	"\x04addr\x18\x05 \x01(\tR\x04addr\x12\x18\n" +
 	"\aproxies\x18\x06 \x03(\tR\aproxies\x12$\n" +
-	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
-	"\x06adrift\x18\b \x01(\bR\x06adrift\x12\x17\n" +
+	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x19\n" +
+	"\tno_master\x18\b \x01(\bR\x06adrift\x12\x17\n" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\"2\n" +
 	"\x04Move\x12\x0e\n" +
@@ -865,34 +876,35 @@ const file_frame_proto_rawDesc = "" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x18\n" +
-	"\aroutine\x18\x06 \x01(\bR\aroutine\"\xa5\x03\n" +
+	"\aroutine\x18\x06 \x01(\bR\aroutine\"\xca\x03\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
 	"\rinvalidations\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\rinvalidations\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12\x12\n" +
-	"\x04pong\x18\x05 \x01(\bR\x04pong\x12\x16\n" +
-	"\x06adrift\x18\a \x01(\bR\x06adrift\x12/\n" +
+	"\x04pong\x18\x05 \x01(\bR\x04pong\x12\x19\n" +
+	"\tno_master\x18\a \x01(\bR\x06adrift\x12/\n" +
 	"\breplicas\x18\x06 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12$\n" +
 	"\x04move\x18\b \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x16\n" +
 	"\x06outage\x18\t \x01(\bR\x06outage\x12\x12\n" +
 	"\x04busy\x18\n" +
 	" \x01(\bR\x04busy\x12\x17\n" +
 	"\acut_off\x18( \x01(\bR\x06cutOff\x12\x1c\n" +
-	"\treceiving\x18) \x01(\bR\treceiving\"\x82\x01\n" +
+	"\treceiving\x18) \x01(\bR\treceiving\x12 \n" +
+	"\vunreachable\x18* \x03(\tR\vunreachable\"\x8c\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +
-	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12,\n" +
-	"\x04owed\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\"`\n" +
+	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x126\n" +
+	"\x0eunacknowledged\x18\x03 \x03(\v2\x18.bastion.v1.InvalidationR\x04owed\"]\n" +
 	"\fInvalidation\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
+	"\x02id\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\"1\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\".\n" +
 	"\x03Ack\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05roundB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x11\n" +
+	"\x02id\x18\x02 \x01(\x04R\x05roundB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_frame_proto_rawDescOnce sync.Once
@@ -941,7 +953,7 @@ var file_frame_proto_depIdxs = []int32{
 	4,  // 11: bastion.v1.ServerFrame.replicas:type_name -> bastion.v1.Address
 	3,  // 12: bastion.v1.ServerFrame.move:type_name -> bastion.v1.Move
 	15, // 13: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
-	8,  // 14: bastion.v1.Renewal.owed:type_name -> bastion.v1.Invalidation
+	8,  // 14: bastion.v1.Renewal.unacknowledged:type_name -> bastion.v1.Invalidation
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name

@@ -157,9 +157,9 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x51
 	}
-	if m.Adrift {
+	if m.NoMaster {
 		i--
-		if m.Adrift {
+		if m.NoMaster {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -453,6 +453,17 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unreachable) > 0 {
+		for iNdEx := len(m.Unreachable) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unreachable[iNdEx])
+			copy(dAtA[i:], m.Unreachable[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unreachable[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.Receiving {
 		i--
 		if m.Receiving {
@@ -507,9 +518,9 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.Adrift {
+	if m.NoMaster {
 		i--
-		if m.Adrift {
+		if m.NoMaster {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -616,9 +627,9 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Owed) > 0 {
-		for iNdEx := len(m.Owed) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Owed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Unacknowledged) > 0 {
+		for iNdEx := len(m.Unacknowledged) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Unacknowledged[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -693,8 +704,8 @@ func (m *Invalidation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Round != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -736,8 +747,8 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Round != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -828,7 +839,7 @@ func (m *Welcome) SizeVT() (n int) {
 		l = m.Move.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Adrift {
+	if m.NoMaster {
 		n += 2
 	}
 	if m.CellId != 0 {
@@ -947,7 +958,7 @@ func (m *ServerFrame) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Adrift {
+	if m.NoMaster {
 		n += 2
 	}
 	if m.Move != nil {
@@ -966,6 +977,12 @@ func (m *ServerFrame) SizeVT() (n int) {
 	if m.Receiving {
 		n += 3
 	}
+	if len(m.Unreachable) > 0 {
+		for _, s := range m.Unreachable {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -983,8 +1000,8 @@ func (m *Renewal) SizeVT() (n int) {
 		l = m.Leases.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Owed) > 0 {
-		for _, e := range m.Owed {
+	if len(m.Unacknowledged) > 0 {
+		for _, e := range m.Unacknowledged {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1002,8 +1019,8 @@ func (m *Invalidation) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.Round != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	if m.Id != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
 	l = len(m.Name)
 	if l > 0 {
@@ -1025,8 +1042,8 @@ func (m *Ack) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.Round != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
+	if m.Id != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1557,7 +1574,7 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Adrift", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NoMaster", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1574,7 +1591,7 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Adrift = bool(v != 0)
+			m.NoMaster = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CellId", wireType)
@@ -2265,7 +2282,7 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Adrift", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NoMaster", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2282,7 +2299,7 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Adrift = bool(v != 0)
+			m.NoMaster = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Move", wireType)
@@ -2399,6 +2416,38 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Receiving = bool(v != 0)
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unreachable = append(m.Unreachable, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2507,7 +2556,7 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Owed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unacknowledged", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2534,8 +2583,8 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Owed = append(m.Owed, &Invalidation{})
-			if err := m.Owed[len(m.Owed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Unacknowledged = append(m.Unacknowledged, &Invalidation{})
+			if err := m.Unacknowledged[len(m.Unacknowledged)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2611,9 +2660,9 @@ func (m *Invalidation) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
 			}
-			m.Round = 0
+			m.Id = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2623,7 +2672,7 @@ func (m *Invalidation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Round |= uint64(b&0x7F) << shift
+				m.Id |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2752,9 +2801,9 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
 			}
-			m.Round = 0
+			m.Id = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2764,7 +2813,7 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Round |= uint64(b&0x7F) << shift
+				m.Id |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

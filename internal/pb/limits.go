@@ -26,7 +26,7 @@ const (
 // The leases that a cell grants by default.
 const (
 	DefaultSessionLease = 12 * time.Second
-	DefaultCacheLease   = 4 * time.Second
+	DefaultCacheLease   = 2300 * time.Millisecond
 	DefaultGrace        = 45 * time.Second
 
 	// A session may choose a lease between these. The shortest is as long as a client
@@ -35,9 +35,17 @@ const (
 	DefaultMaxSessionLease = time.Minute
 )
 
-// RenewalInterval returns how often a client renews leases: twice in each cache
-// lease, and six times in each session lease, so that it has time to find another proxy.
-func (l *Leases) RenewalInterval() time.Duration { return time.Duration(min(l.Cache/2, l.Session/6)) }
+// renewalMargin is the least time that is left of a cache lease when a client asks for the next.
+// It outlasts an ordinary failover. A renewal that is later costs a revalidation, and nothing else.
+const renewalMargin = 300 * time.Millisecond
+
+// RenewalInterval returns how often a client renews leases, given how long its last renewal took. It asks
+// shortly before its cache lease ends, but no more than twice in each. It also asks six times in each
+// session lease, so that it has time to find another proxy.
+func (l *Leases) RenewalInterval(roundTrip time.Duration) time.Duration {
+	cache := time.Duration(l.Cache)
+	return min(max(cache-max(renewalMargin, 2*roundTrip), cache/2), time.Duration(l.Session)/6)
+}
 
 // No cell grants longer leases than these, and a restored cell waits them out (R1). A
 // release may raise them. It must never lower them, or its wait would be too short

@@ -35,7 +35,7 @@ type Uplink struct {
 	Calls      []*Call                `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	Forgets    []*Interest            `protobuf:"bytes,6,rep,name=forgets,proto3" json:"forgets,omitempty"`
 	Proxy      *ProxyStatus           `protobuf:"bytes,7,opt,name=proxy,proto3" json:"proxy,omitempty"` // an announcement, to every replica; it travels alone
-	Arrivals   []*Arrival             `protobuf:"bytes,8,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Locations  []*SessionLocation     `protobuf:"bytes,8,rep,name=locations,proto3" json:"locations,omitempty"`
 	Reads      bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
 	// As in its LinkClaim. It comes with keep_alives and with echo.
 	ProxyId       uint64     `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
@@ -125,9 +125,9 @@ func (x *Uplink) GetProxy() *ProxyStatus {
 	return nil
 }
 
-func (x *Uplink) GetArrivals() []*Arrival {
+func (x *Uplink) GetLocations() []*SessionLocation {
 	if x != nil {
-		return x.Arrivals
+		return x.Locations
 	}
 	return nil
 }
@@ -233,7 +233,7 @@ type Downlink struct {
 	Report   *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the master that sent the rest
 	Leases   *Leases                `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"`
-	Renewed  *KeepAlives            `protobuf:"bytes,4,opt,name=renewed,proto3" json:"renewed,omitempty"`   // sessions that owe nothing
+	Renewed  *KeepAlives            `protobuf:"bytes,4,opt,name=renewed,proto3" json:"renewed,omitempty"`   // sessions with no invalidation to acknowledge
 	Renewals []*SessionRenewal      `protobuf:"bytes,5,rep,name=renewals,proto3" json:"renewals,omitempty"` // the others
 	Fanouts  []*Fanout              `protobuf:"bytes,6,rep,name=fanouts,proto3" json:"fanouts,omitempty"`
 	Ended    []uint64               `protobuf:"fixed64,7,rep,packed,name=ended,proto3" json:"ended,omitempty"`
@@ -371,12 +371,12 @@ func (x *Downlink) GetShared() bool {
 
 // A Report is a replica's heartbeat, and how a new master announces itself.
 type Report struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Status   *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Replicas []*Address             `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Probe    uint64                 `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
-	Roster   *Roster                `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`                  // only now and then
-	CellId   uint64                 `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"` // zero until the replica belongs to a cell
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Status    *ReplicaStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Replicas  []*Address             `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Probe     uint64                 `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	ProxyList *ProxyList             `protobuf:"bytes,4,opt,name=proxy_list,json=proxyList,proto3" json:"proxy_list,omitempty"` // only now and then
+	CellId    uint64                 `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`       // zero until the replica belongs to a cell
 	// The master that it is, or is in touch with, if any. A replica that names one answers pings and grants tunnels.
 	Master        string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -434,9 +434,9 @@ func (x *Report) GetProbe() uint64 {
 	return 0
 }
 
-func (x *Report) GetRoster() *Roster {
+func (x *Report) GetProxyList() *ProxyList {
 	if x != nil {
-		return x.Roster
+		return x.ProxyList
 	}
 	return nil
 }
@@ -455,28 +455,28 @@ func (x *Report) GetMaster() string {
 	return ""
 }
 
-// A Roster lists the proxies that have lately announced themselves, by address.
-type Roster struct {
+// A ProxyList lists the proxies that have lately announced themselves, by address.
+type ProxyList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proxies       []*ProxyStatus         `protobuf:"bytes,1,rep,name=proxies,proto3" json:"proxies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Roster) Reset() {
-	*x = Roster{}
+func (x *ProxyList) Reset() {
+	*x = ProxyList{}
 	mi := &file_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Roster) String() string {
+func (x *ProxyList) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Roster) ProtoMessage() {}
+func (*ProxyList) ProtoMessage() {}
 
-func (x *Roster) ProtoReflect() protoreflect.Message {
+func (x *ProxyList) ProtoReflect() protoreflect.Message {
 	mi := &file_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -488,12 +488,12 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
-func (*Roster) Descriptor() ([]byte, []int) {
+// Deprecated: Use ProxyList.ProtoReflect.Descriptor instead.
+func (*ProxyList) Descriptor() ([]byte, []int) {
 	return file_link_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Roster) GetProxies() []*ProxyStatus {
+func (x *ProxyList) GetProxies() []*ProxyStatus {
 	if x != nil {
 		return x.Proxies
 	}
@@ -553,8 +553,8 @@ func (x *KeepAlives) GetStamps() []int64 {
 	return nil
 }
 
-// An Arrival says where a session's client has connected from. It is for operators only.
-type Arrival struct {
+// A SessionLocation says where a session's client has connected from. It is for operators only.
+type SessionLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`    // of the connection's newest KeepAlive
@@ -563,20 +563,20 @@ type Arrival struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Arrival) Reset() {
-	*x = Arrival{}
+func (x *SessionLocation) Reset() {
+	*x = SessionLocation{}
 	mi := &file_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Arrival) String() string {
+func (x *SessionLocation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Arrival) ProtoMessage() {}
+func (*SessionLocation) ProtoMessage() {}
 
-func (x *Arrival) ProtoReflect() protoreflect.Message {
+func (x *SessionLocation) ProtoReflect() protoreflect.Message {
 	mi := &file_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -588,26 +588,26 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
-func (*Arrival) Descriptor() ([]byte, []int) {
+// Deprecated: Use SessionLocation.ProtoReflect.Descriptor instead.
+func (*SessionLocation) Descriptor() ([]byte, []int) {
 	return file_link_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Arrival) GetSession() uint64 {
+func (x *SessionLocation) GetSession() uint64 {
 	if x != nil {
 		return x.Session
 	}
 	return 0
 }
 
-func (x *Arrival) GetStamp() int64 {
+func (x *SessionLocation) GetStamp() int64 {
 	if x != nil {
 		return x.Stamp
 	}
 	return 0
 }
 
-func (x *Arrival) GetAddress() []byte {
+func (x *SessionLocation) GetAddress() []byte {
 	if x != nil {
 		return x.Address
 	}
@@ -775,7 +775,7 @@ type Call struct {
 	Client        uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"` // the proxy's number for the connection
 	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	Request       *Request               `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
-	Kept          uint64                 `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"` // for a read: the version whose answer the proxy has
+	CachedVersion uint64                 `protobuf:"varint,4,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"` // for a read: the version whose answer is in the proxy's cache
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,9 +831,9 @@ func (x *Call) GetRequest() *Request {
 	return nil
 }
 
-func (x *Call) GetKept() uint64 {
+func (x *Call) GetCachedVersion() uint64 {
 	if x != nil {
-		return x.Kept
+		return x.CachedVersion
 	}
 	return 0
 }
@@ -900,7 +900,7 @@ func (x *Replies) GetIds() []uint64 {
 }
 
 // Versions answers reads whose bytes need not travel: the name is absent, or at
-// the version that the client knows or the proxy has kept. Its lists are of one length.
+// the version that the client knows or the proxy has cached. Its lists are of one length.
 type Versions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Clients       []uint64               `protobuf:"varint,1,rep,packed,name=clients,proto3" json:"clients,omitempty"`
@@ -1035,7 +1035,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xd1\x03\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xdb\x03\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1044,8 +1044,8 @@ const file_link_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\x04R\x05probe\x12&\n" +
 	"\x05calls\x18\x05 \x03(\v2\x10.bastion.v1.CallR\x05calls\x12.\n" +
 	"\aforgets\x18\x06 \x03(\v2\x14.bastion.v1.InterestR\aforgets\x12-\n" +
-	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\x12/\n" +
-	"\barrivals\x18\b \x03(\v2\x13.bastion.v1.ArrivalR\barrivals\x12\x14\n" +
+	"\x05proxy\x18\a \x01(\v2\x17.bastion.v1.ProxyStatusR\x05proxy\x129\n" +
+	"\tlocations\x18\b \x03(\v2\x1b.bastion.v1.SessionLocationR\tlocations\x12\x14\n" +
 	"\x05reads\x18\t \x01(\bR\x05reads\x12\x19\n" +
 	"\bproxy_id\x18\x16 \x01(\x06R\aproxyId\x12\x12\n" +
 	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x12\n" +
@@ -1069,22 +1069,23 @@ const file_link_proto_rawDesc = "" +
 	" \x01(\bR\x04bulk\x120\n" +
 	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\x12\x12\n" +
 	"\x04pong\x18( \x01(\bR\x04pong\x12\x16\n" +
-	"\x06shared\x18< \x01(\bR\x06shared\"\xdf\x01\n" +
+	"\x06shared\x18< \x01(\bR\x06shared\"\xe9\x01\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
-	"\x05probe\x18\x03 \x01(\x04R\x05probe\x12*\n" +
-	"\x06roster\x18\x04 \x01(\v2\x12.bastion.v1.RosterR\x06roster\x12\x17\n" +
+	"\x05probe\x18\x03 \x01(\x04R\x05probe\x124\n" +
+	"\n" +
+	"proxy_list\x18\x04 \x01(\v2\x15.bastion.v1.ProxyListR\tproxyList\x12\x17\n" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12\x16\n" +
-	"\x06master\x18( \x01(\tR\x06master\";\n" +
-	"\x06Roster\x121\n" +
+	"\x06master\x18( \x01(\tR\x06master\">\n" +
+	"\tProxyList\x121\n" +
 	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"@\n" +
 	"\n" +
 	"KeepAlives\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x16\n" +
-	"\x06stamps\x18\x02 \x03(\x03R\x06stamps\"S\n" +
-	"\aArrival\x12\x18\n" +
+	"\x06stamps\x18\x02 \x03(\x03R\x06stamps\"[\n" +
+	"\x0fSessionLocation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\fR\aaddress\"Y\n" +
@@ -1096,12 +1097,12 @@ const file_link_proto_rawDesc = "" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"{\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\x8e\x01\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12-\n" +
-	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12\x12\n" +
-	"\x04kept\x18\x04 \x01(\x04R\x04kept\"^\n" +
+	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12%\n" +
+	"\x0ecached_version\x18\x04 \x01(\x04R\rcachedVersion\"^\n" +
 	"\aReplies\x12'\n" +
 	"\x05reply\x18\x01 \x01(\v2\x11.bastion.v1.ReplyR\x05reply\x12\x18\n" +
 	"\aclients\x18\x02 \x03(\x04R\aclients\x12\x10\n" +
@@ -1130,29 +1131,29 @@ func file_link_proto_rawDescGZIP() []byte {
 
 var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_link_proto_goTypes = []any{
-	(*Uplink)(nil),         // 0: bastion.v1.Uplink
-	(*LinkClaim)(nil),      // 1: bastion.v1.LinkClaim
-	(*Downlink)(nil),       // 2: bastion.v1.Downlink
-	(*Report)(nil),         // 3: bastion.v1.Report
-	(*Roster)(nil),         // 4: bastion.v1.Roster
-	(*KeepAlives)(nil),     // 5: bastion.v1.KeepAlives
-	(*Arrival)(nil),        // 6: bastion.v1.Arrival
-	(*SessionRenewal)(nil), // 7: bastion.v1.SessionRenewal
-	(*Fanout)(nil),         // 8: bastion.v1.Fanout
-	(*Acks)(nil),           // 9: bastion.v1.Acks
-	(*Call)(nil),           // 10: bastion.v1.Call
-	(*Replies)(nil),        // 11: bastion.v1.Replies
-	(*Versions)(nil),       // 12: bastion.v1.Versions
-	(*Interest)(nil),       // 13: bastion.v1.Interest
-	(*ProxyStatus)(nil),    // 14: bastion.v1.ProxyStatus
-	(*Leases)(nil),         // 15: bastion.v1.Leases
-	(*ReplicaStatus)(nil),  // 16: bastion.v1.ReplicaStatus
-	(*Address)(nil),        // 17: bastion.v1.Address
-	(*Renewal)(nil),        // 18: bastion.v1.Renewal
-	(*Invalidation)(nil),   // 19: bastion.v1.Invalidation
-	(*Ack)(nil),            // 20: bastion.v1.Ack
-	(*Request)(nil),        // 21: bastion.v1.Request
-	(*Reply)(nil),          // 22: bastion.v1.Reply
+	(*Uplink)(nil),          // 0: bastion.v1.Uplink
+	(*LinkClaim)(nil),       // 1: bastion.v1.LinkClaim
+	(*Downlink)(nil),        // 2: bastion.v1.Downlink
+	(*Report)(nil),          // 3: bastion.v1.Report
+	(*ProxyList)(nil),       // 4: bastion.v1.ProxyList
+	(*KeepAlives)(nil),      // 5: bastion.v1.KeepAlives
+	(*SessionLocation)(nil), // 6: bastion.v1.SessionLocation
+	(*SessionRenewal)(nil),  // 7: bastion.v1.SessionRenewal
+	(*Fanout)(nil),          // 8: bastion.v1.Fanout
+	(*Acks)(nil),            // 9: bastion.v1.Acks
+	(*Call)(nil),            // 10: bastion.v1.Call
+	(*Replies)(nil),         // 11: bastion.v1.Replies
+	(*Versions)(nil),        // 12: bastion.v1.Versions
+	(*Interest)(nil),        // 13: bastion.v1.Interest
+	(*ProxyStatus)(nil),     // 14: bastion.v1.ProxyStatus
+	(*Leases)(nil),          // 15: bastion.v1.Leases
+	(*ReplicaStatus)(nil),   // 16: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 17: bastion.v1.Address
+	(*Renewal)(nil),         // 18: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 19: bastion.v1.Invalidation
+	(*Ack)(nil),             // 20: bastion.v1.Ack
+	(*Request)(nil),         // 21: bastion.v1.Request
+	(*Reply)(nil),           // 22: bastion.v1.Reply
 }
 var file_link_proto_depIdxs = []int32{
 	5,  // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
@@ -1160,7 +1161,7 @@ var file_link_proto_depIdxs = []int32{
 	10, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
 	13, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
 	14, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
-	6,  // 5: bastion.v1.Uplink.arrivals:type_name -> bastion.v1.Arrival
+	6,  // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
 	1,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
 	3,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
 	15, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
@@ -1171,8 +1172,8 @@ var file_link_proto_depIdxs = []int32{
 	12, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
 	16, // 14: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
 	17, // 15: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
-	4,  // 16: bastion.v1.Report.roster:type_name -> bastion.v1.Roster
-	14, // 17: bastion.v1.Roster.proxies:type_name -> bastion.v1.ProxyStatus
+	4,  // 16: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
+	14, // 17: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
 	18, // 18: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
 	19, // 19: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
 	20, // 20: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack

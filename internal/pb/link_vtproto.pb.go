@@ -103,9 +103,9 @@ func (m *Uplink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if len(m.Arrivals) > 0 {
-		for iNdEx := len(m.Arrivals) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Arrivals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Locations) > 0 {
+		for iNdEx := len(m.Locations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Locations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -442,8 +442,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x51
 	}
-	if m.Roster != nil {
-		size, err := m.Roster.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ProxyList != nil {
+		size, err := m.ProxyList.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -482,7 +482,7 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Roster) MarshalVT() (dAtA []byte, err error) {
+func (m *ProxyList) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -495,12 +495,12 @@ func (m *Roster) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Roster) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ProxyList) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ProxyList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -590,7 +590,7 @@ func (m *KeepAlives) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Arrival) MarshalVT() (dAtA []byte, err error) {
+func (m *SessionLocation) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -603,12 +603,12 @@ func (m *Arrival) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Arrival) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SessionLocation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Arrival) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SessionLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -824,8 +824,8 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Kept != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kept))
+	if m.CachedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CachedVersion))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1131,8 +1131,8 @@ func (m *Uplink) SizeVT() (n int) {
 		l = m.Proxy.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Arrivals) > 0 {
-		for _, e := range m.Arrivals {
+	if len(m.Locations) > 0 {
+		for _, e := range m.Locations {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1258,8 +1258,8 @@ func (m *Report) SizeVT() (n int) {
 	if m.Probe != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Probe))
 	}
-	if m.Roster != nil {
-		l = m.Roster.SizeVT()
+	if m.ProxyList != nil {
+		l = m.ProxyList.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CellId != 0 {
@@ -1273,7 +1273,7 @@ func (m *Report) SizeVT() (n int) {
 	return n
 }
 
-func (m *Roster) SizeVT() (n int) {
+func (m *ProxyList) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1309,7 +1309,7 @@ func (m *KeepAlives) SizeVT() (n int) {
 	return n
 }
 
-func (m *Arrival) SizeVT() (n int) {
+func (m *SessionLocation) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1396,8 +1396,8 @@ func (m *Call) SizeVT() (n int) {
 		l = m.Request.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Kept != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kept))
+	if m.CachedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CachedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1728,7 +1728,7 @@ func (m *Uplink) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Arrivals", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Locations", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1755,8 +1755,8 @@ func (m *Uplink) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Arrivals = append(m.Arrivals, &Arrival{})
-			if err := m.Arrivals[len(m.Arrivals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Locations = append(m.Locations, &SessionLocation{})
+			if err := m.Locations[len(m.Locations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2567,7 +2567,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProxyList", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2594,10 +2594,10 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Roster == nil {
-				m.Roster = &Roster{}
+			if m.ProxyList == nil {
+				m.ProxyList = &ProxyList{}
 			}
-			if err := m.Roster.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ProxyList.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2665,7 +2665,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Roster) UnmarshalVT(dAtA []byte) error {
+func (m *ProxyList) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2688,10 +2688,10 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Roster: wiretype end group for non-group")
+			return fmt.Errorf("proto: ProxyList: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Roster: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ProxyList: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2929,7 +2929,7 @@ func (m *KeepAlives) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Arrival) UnmarshalVT(dAtA []byte) error {
+func (m *SessionLocation) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2952,10 +2952,10 @@ func (m *Arrival) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Arrival: wiretype end group for non-group")
+			return fmt.Errorf("proto: SessionLocation: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Arrival: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SessionLocation: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3514,9 +3514,9 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedVersion", wireType)
 			}
-			m.Kept = 0
+			m.CachedVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3526,7 +3526,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Kept |= uint64(b&0x7F) << shift
+				m.CachedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -75,13 +75,13 @@ func (SessionRecord_Ending) EnumDescriptor() ([]byte, []int) {
 
 // A Batch is the data of one log entry.
 type Batch struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Commands []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	Gained   []*Interest            `protobuf:"bytes,3,rep,name=gained,proto3" json:"gained,omitempty"`
-	Lost     []*Interest            `protobuf:"bytes,4,rep,name=lost,proto3" json:"lost,omitempty"`
-	Audit    *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
-	Waiting  []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Epoch            uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Commands         []*Command             `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	AddedInterests   []*Interest            `protobuf:"bytes,3,rep,name=added_interests,json=addedInterests,proto3" json:"added_interests,omitempty"`
+	RemovedInterests []*Interest            `protobuf:"bytes,4,rep,name=removed_interests,json=removedInterests,proto3" json:"removed_interests,omitempty"`
+	Audit            *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
+	Waiting          []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
 	// The cell version under which this entry and all later ones are applied (V1).
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
@@ -134,16 +134,16 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
-func (x *Batch) GetGained() []*Interest {
+func (x *Batch) GetAddedInterests() []*Interest {
 	if x != nil {
-		return x.Gained
+		return x.AddedInterests
 	}
 	return nil
 }
 
-func (x *Batch) GetLost() []*Interest {
+func (x *Batch) GetRemovedInterests() []*Interest {
 	if x != nil {
-		return x.Lost
+		return x.RemovedInterests
 	}
 	return nil
 }
@@ -274,36 +274,36 @@ func (x *Audit) GetSessions() []uint64 {
 	return nil
 }
 
-// A Bequest is the note that a master gives its successor in a planned handover: see
-// internal/master/handover.go. Times are nanoseconds from when it was written, and
+// A HandoverState is the note that a master gives its successor in a planned handover: see
+// internal/core/master/handover.go. Times are nanoseconds from when it was written, and
 // are negative if they had passed. One without a failover counts as no note.
-type Bequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grace         int64                  `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // only in the notes that earlier releases put in the log, which this one does not read
-	Failover      *Bequest_Failover      `protobuf:"bytes,2,opt,name=failover,proto3" json:"failover,omitempty"`
-	Proxies       []*Bequest_Proxy       `protobuf:"bytes,3,rep,name=proxies,proto3" json:"proxies,omitempty"`
-	Sessions      []*Bequest_Session     `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	Delays        []*Bequest_Delay       `protobuf:"bytes,5,rep,name=delays,proto3" json:"delays,omitempty"`
-	UnlistedGrace int64                  `protobuf:"varint,6,opt,name=unlisted_grace,json=unlistedGrace,proto3" json:"unlisted_grace,omitempty"` // the end of the grace periods of sessions for which there was no room
-	Amnesty       int64                  `protobuf:"varint,7,opt,name=amnesty,proto3" json:"amnesty,omitempty"`                                  // the end of the time allowed after a stall (L5)
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type HandoverState struct {
+	state           protoimpl.MessageState   `protogen:"open.v1"`
+	Grace           int64                    `protobuf:"varint,1,opt,name=grace,proto3" json:"grace,omitempty"` // only in the notes that earlier releases put in the log, which this one does not read
+	Failover        *HandoverState_Failover  `protobuf:"bytes,2,opt,name=failover,proto3" json:"failover,omitempty"`
+	Proxies         []*HandoverState_Proxy   `protobuf:"bytes,3,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	Sessions        []*HandoverState_Session `protobuf:"bytes,4,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Delays          []*HandoverState_Delay   `protobuf:"bytes,5,rep,name=delays,proto3" json:"delays,omitempty"`
+	UnlistedGrace   int64                    `protobuf:"varint,6,opt,name=unlisted_grace,json=unlistedGrace,proto3" json:"unlisted_grace,omitempty"`       // the end of the grace periods of sessions for which there was no room
+	ExpirySuspended int64                    `protobuf:"varint,7,opt,name=expiry_suspended,json=expirySuspended,proto3" json:"expiry_suspended,omitempty"` // until when no session is expired, after a stall (L5)
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Bequest) Reset() {
-	*x = Bequest{}
+func (x *HandoverState) Reset() {
+	*x = HandoverState{}
 	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bequest) String() string {
+func (x *HandoverState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bequest) ProtoMessage() {}
+func (*HandoverState) ProtoMessage() {}
 
-func (x *Bequest) ProtoReflect() protoreflect.Message {
+func (x *HandoverState) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -315,56 +315,56 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
-func (*Bequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use HandoverState.ProtoReflect.Descriptor instead.
+func (*HandoverState) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Bequest) GetGrace() int64 {
+func (x *HandoverState) GetGrace() int64 {
 	if x != nil {
 		return x.Grace
 	}
 	return 0
 }
 
-func (x *Bequest) GetFailover() *Bequest_Failover {
+func (x *HandoverState) GetFailover() *HandoverState_Failover {
 	if x != nil {
 		return x.Failover
 	}
 	return nil
 }
 
-func (x *Bequest) GetProxies() []*Bequest_Proxy {
+func (x *HandoverState) GetProxies() []*HandoverState_Proxy {
 	if x != nil {
 		return x.Proxies
 	}
 	return nil
 }
 
-func (x *Bequest) GetSessions() []*Bequest_Session {
+func (x *HandoverState) GetSessions() []*HandoverState_Session {
 	if x != nil {
 		return x.Sessions
 	}
 	return nil
 }
 
-func (x *Bequest) GetDelays() []*Bequest_Delay {
+func (x *HandoverState) GetDelays() []*HandoverState_Delay {
 	if x != nil {
 		return x.Delays
 	}
 	return nil
 }
 
-func (x *Bequest) GetUnlistedGrace() int64 {
+func (x *HandoverState) GetUnlistedGrace() int64 {
 	if x != nil {
 		return x.UnlistedGrace
 	}
 	return 0
 }
 
-func (x *Bequest) GetAmnesty() int64 {
+func (x *HandoverState) GetExpirySuspended() int64 {
 	if x != nil {
-		return x.Amnesty
+		return x.ExpirySuspended
 	}
 	return 0
 }
@@ -381,10 +381,10 @@ type Command struct {
 	Expire        bool                   `protobuf:"varint,6,opt,name=expire,proto3" json:"expire,omitempty"`
 	EndDelay      *Sequencer             `protobuf:"bytes,7,opt,name=end_delay,json=endDelay,proto3" json:"end_delay,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,8,opt,name=leases,proto3" json:"leases,omitempty"`
-	Unbar         bool                   `protobuf:"varint,9,opt,name=unbar,proto3" json:"unbar,omitempty"`                                 // a restored cell may now grant locks (R1)
-	UnbarWrites   bool                   `protobuf:"varint,20,opt,name=unbar_writes,json=unbarWrites,proto3" json:"unbar_writes,omitempty"` // and make writes
-	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                // a session's public id
-	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                             // the path of a lock that is to be granted to more of its waiters; from cell version 2
+	UnblockLocks  bool                   `protobuf:"varint,9,opt,name=unblock_locks,json=unblockLocks,proto3" json:"unblock_locks,omitempty"`     // a restored cell may now grant locks (R1)
+	UnblockWrites bool                   `protobuf:"varint,20,opt,name=unblock_writes,json=unblockWrites,proto3" json:"unblock_writes,omitempty"` // and make writes
+	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                      // a session's public id
+	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                                   // the path of a lock that is to be granted to more of its waiters; from cell version 2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,16 +482,16 @@ func (x *Command) GetLeases() *Leases {
 	return nil
 }
 
-func (x *Command) GetUnbar() bool {
+func (x *Command) GetUnblockLocks() bool {
 	if x != nil {
-		return x.Unbar
+		return x.UnblockLocks
 	}
 	return false
 }
 
-func (x *Command) GetUnbarWrites() bool {
+func (x *Command) GetUnblockWrites() bool {
 	if x != nil {
-		return x.UnbarWrites
+		return x.UnblockWrites
 	}
 	return false
 }
@@ -514,10 +514,10 @@ type CellRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
-	Barred        bool                   `protobuf:"varint,3,opt,name=barred,proto3" json:"barred,omitempty"`
-	Audited       string                 `protobuf:"bytes,4,opt,name=audited,proto3" json:"audited,omitempty"`
+	LocksBlocked  bool                   `protobuf:"varint,3,opt,name=locks_blocked,json=locksBlocked,proto3" json:"locks_blocked,omitempty"`
+	AuditCursor   string                 `protobuf:"bytes,4,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
-	WritesBarred  bool                   `protobuf:"varint,20,opt,name=writes_barred,json=writesBarred,proto3" json:"writes_barred,omitempty"`
+	WritesBlocked bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,16 +566,16 @@ func (x *CellRecord) GetLeases() *Leases {
 	return nil
 }
 
-func (x *CellRecord) GetBarred() bool {
+func (x *CellRecord) GetLocksBlocked() bool {
 	if x != nil {
-		return x.Barred
+		return x.LocksBlocked
 	}
 	return false
 }
 
-func (x *CellRecord) GetAudited() string {
+func (x *CellRecord) GetAuditCursor() string {
 	if x != nil {
-		return x.Audited
+		return x.AuditCursor
 	}
 	return ""
 }
@@ -587,9 +587,9 @@ func (x *CellRecord) GetVersion() uint32 {
 	return 0
 }
 
-func (x *CellRecord) GetWritesBarred() bool {
+func (x *CellRecord) GetWritesBlocked() bool {
 	if x != nil {
-		return x.WritesBarred
+		return x.WritesBlocked
 	}
 	return false
 }
@@ -687,31 +687,32 @@ func (x *SessionRecord) GetEnding() SessionRecord_Ending {
 	return SessionRecord_NOT_ENDING
 }
 
-// Interests are saved as a register of their gains and losses: see state/register.go.
-type RegisterRecord struct {
+// Interests are saved as a log of their additions and removals: see state/interestlog.go.
+// An InterestLogRecord holds the bounds of that log, and the progress of its compaction.
+type InterestLogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	SweepFrom     uint64                 `protobuf:"varint,2,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
-	Swept         uint64                 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`
-	Ahead         uint32                 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	CompactFrom   uint64                 `protobuf:"varint,2,opt,name=compact_from,json=compactFrom,proto3" json:"compact_from,omitempty"`
+	CompactedId   uint64                 `protobuf:"varint,3,opt,name=compacted_id,json=compactedId,proto3" json:"compacted_id,omitempty"`
+	Credit        uint32                 `protobuf:"varint,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RegisterRecord) Reset() {
-	*x = RegisterRecord{}
+func (x *InterestLogRecord) Reset() {
+	*x = InterestLogRecord{}
 	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RegisterRecord) String() string {
+func (x *InterestLogRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RegisterRecord) ProtoMessage() {}
+func (*InterestLogRecord) ProtoMessage() {}
 
-func (x *RegisterRecord) ProtoReflect() protoreflect.Message {
+func (x *InterestLogRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -723,41 +724,41 @@ func (x *RegisterRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RegisterRecord.ProtoReflect.Descriptor instead.
-func (*RegisterRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use InterestLogRecord.ProtoReflect.Descriptor instead.
+func (*InterestLogRecord) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *RegisterRecord) GetFirst() uint64 {
+func (x *InterestLogRecord) GetFirst() uint64 {
 	if x != nil {
 		return x.First
 	}
 	return 0
 }
 
-func (x *RegisterRecord) GetSweepFrom() uint64 {
+func (x *InterestLogRecord) GetCompactFrom() uint64 {
 	if x != nil {
-		return x.SweepFrom
+		return x.CompactFrom
 	}
 	return 0
 }
 
-func (x *RegisterRecord) GetSwept() uint64 {
+func (x *InterestLogRecord) GetCompactedId() uint64 {
 	if x != nil {
-		return x.Swept
+		return x.CompactedId
 	}
 	return 0
 }
 
-func (x *RegisterRecord) GetAhead() uint32 {
+func (x *InterestLogRecord) GetCredit() uint32 {
 	if x != nil {
-		return x.Ahead
+		return x.Credit
 	}
 	return 0
 }
 
-// A RegisterPage holds three lists of one length. A number of 0 is a loss.
-type RegisterPage struct {
+// An InterestLogPage holds three lists of one length. A number of 0 is a removal.
+type InterestLogPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sessions      []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
@@ -766,20 +767,20 @@ type RegisterPage struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RegisterPage) Reset() {
-	*x = RegisterPage{}
+func (x *InterestLogPage) Reset() {
+	*x = InterestLogPage{}
 	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RegisterPage) String() string {
+func (x *InterestLogPage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RegisterPage) ProtoMessage() {}
+func (*InterestLogPage) ProtoMessage() {}
 
-func (x *RegisterPage) ProtoReflect() protoreflect.Message {
+func (x *InterestLogPage) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -791,26 +792,26 @@ func (x *RegisterPage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RegisterPage.ProtoReflect.Descriptor instead.
-func (*RegisterPage) Descriptor() ([]byte, []int) {
+// Deprecated: Use InterestLogPage.ProtoReflect.Descriptor instead.
+func (*InterestLogPage) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *RegisterPage) GetSessions() []uint64 {
+func (x *InterestLogPage) GetSessions() []uint64 {
 	if x != nil {
 		return x.Sessions
 	}
 	return nil
 }
 
-func (x *RegisterPage) GetNames() []string {
+func (x *InterestLogPage) GetNames() []string {
 	if x != nil {
 		return x.Names
 	}
 	return nil
 }
 
-func (x *RegisterPage) GetNumbers() []uint64 {
+func (x *InterestLogPage) GetNumbers() []uint64 {
 	if x != nil {
 		return x.Numbers
 	}
@@ -830,7 +831,7 @@ type NodeRecord struct {
 	Contents      []byte                 `protobuf:"bytes,9,opt,name=contents,proto3" json:"contents,omitempty"`
 	Acl           *ACL                   `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"`
 	Writer        string                 `protobuf:"bytes,11,opt,name=writer,proto3" json:"writer,omitempty"`
-	Apart         uint32                 `protobuf:"varint,12,opt,name=apart,proto3" json:"apart,omitempty"` // the size of contents that have a record of their own, whose value they are
+	ExternalSize  uint32                 `protobuf:"varint,12,opt,name=external_size,json=externalSize,proto3" json:"external_size,omitempty"` // the size of contents that have a record of their own, whose value they are
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,9 +943,9 @@ func (x *NodeRecord) GetWriter() string {
 	return ""
 }
 
-func (x *NodeRecord) GetApart() uint32 {
+func (x *NodeRecord) GetExternalSize() uint32 {
 	if x != nil {
-		return x.Apart
+		return x.ExternalSize
 	}
 	return 0
 }
@@ -1111,7 +1112,7 @@ func (x *ClaimRecord) GetDelayed() bool {
 }
 
 // The last failover's grace period (F2). Each session has its lease besides.
-type Bequest_Failover struct {
+type HandoverState_Failover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastSession   uint64                 `protobuf:"varint,1,opt,name=last_session,json=lastSession,proto3" json:"last_session,omitempty"` // the highest ID that was open then
 	Grace         int64                  `protobuf:"zigzag64,2,opt,name=grace,proto3" json:"grace,omitempty"`
@@ -1119,20 +1120,20 @@ type Bequest_Failover struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bequest_Failover) Reset() {
-	*x = Bequest_Failover{}
+func (x *HandoverState_Failover) Reset() {
+	*x = HandoverState_Failover{}
 	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bequest_Failover) String() string {
+func (x *HandoverState_Failover) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bequest_Failover) ProtoMessage() {}
+func (*HandoverState_Failover) ProtoMessage() {}
 
-func (x *Bequest_Failover) ProtoReflect() protoreflect.Message {
+func (x *HandoverState_Failover) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1144,19 +1145,19 @@ func (x *Bequest_Failover) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bequest_Failover.ProtoReflect.Descriptor instead.
-func (*Bequest_Failover) Descriptor() ([]byte, []int) {
+// Deprecated: Use HandoverState_Failover.ProtoReflect.Descriptor instead.
+func (*HandoverState_Failover) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{3, 0}
 }
 
-func (x *Bequest_Failover) GetLastSession() uint64 {
+func (x *HandoverState_Failover) GetLastSession() uint64 {
 	if x != nil {
 		return x.LastSession
 	}
 	return 0
 }
 
-func (x *Bequest_Failover) GetGrace() int64 {
+func (x *HandoverState_Failover) GetGrace() int64 {
 	if x != nil {
 		return x.Grace
 	}
@@ -1164,7 +1165,7 @@ func (x *Bequest_Failover) GetGrace() int64 {
 }
 
 // A proxy through which a lease that is still running may have been granted.
-type Bequest_Proxy struct {
+type HandoverState_Proxy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`          // zero if it gave none
 	Heard         int64                  `protobuf:"zigzag64,2,opt,name=heard,proto3" json:"heard,omitempty"`   // when it last answered
@@ -1173,20 +1174,20 @@ type Bequest_Proxy struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bequest_Proxy) Reset() {
-	*x = Bequest_Proxy{}
+func (x *HandoverState_Proxy) Reset() {
+	*x = HandoverState_Proxy{}
 	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bequest_Proxy) String() string {
+func (x *HandoverState_Proxy) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bequest_Proxy) ProtoMessage() {}
+func (*HandoverState_Proxy) ProtoMessage() {}
 
-func (x *Bequest_Proxy) ProtoReflect() protoreflect.Message {
+func (x *HandoverState_Proxy) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1198,26 +1199,26 @@ func (x *Bequest_Proxy) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bequest_Proxy.ProtoReflect.Descriptor instead.
-func (*Bequest_Proxy) Descriptor() ([]byte, []int) {
+// Deprecated: Use HandoverState_Proxy.ProtoReflect.Descriptor instead.
+func (*HandoverState_Proxy) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{3, 1}
 }
 
-func (x *Bequest_Proxy) GetId() uint64 {
+func (x *HandoverState_Proxy) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Bequest_Proxy) GetHeard() int64 {
+func (x *HandoverState_Proxy) GetHeard() int64 {
 	if x != nil {
 		return x.Heard
 	}
 	return 0
 }
 
-func (x *Bequest_Proxy) GetLeases() int64 {
+func (x *HandoverState_Proxy) GetLeases() int64 {
 	if x != nil {
 		return x.Leases
 	}
@@ -1225,7 +1226,7 @@ func (x *Bequest_Proxy) GetLeases() int64 {
 }
 
 // A session that is overdue for renewal.
-type Bequest_Session struct {
+type HandoverState_Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Lease         int64                  `protobuf:"zigzag64,2,opt,name=lease,proto3" json:"lease,omitempty"`               // when it ends
@@ -1235,20 +1236,20 @@ type Bequest_Session struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bequest_Session) Reset() {
-	*x = Bequest_Session{}
+func (x *HandoverState_Session) Reset() {
+	*x = HandoverState_Session{}
 	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bequest_Session) String() string {
+func (x *HandoverState_Session) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bequest_Session) ProtoMessage() {}
+func (*HandoverState_Session) ProtoMessage() {}
 
-func (x *Bequest_Session) ProtoReflect() protoreflect.Message {
+func (x *HandoverState_Session) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1260,40 +1261,40 @@ func (x *Bequest_Session) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bequest_Session.ProtoReflect.Descriptor instead.
-func (*Bequest_Session) Descriptor() ([]byte, []int) {
+// Deprecated: Use HandoverState_Session.ProtoReflect.Descriptor instead.
+func (*HandoverState_Session) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{3, 2}
 }
 
-func (x *Bequest_Session) GetId() uint64 {
+func (x *HandoverState_Session) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Bequest_Session) GetLease() int64 {
+func (x *HandoverState_Session) GetLease() int64 {
 	if x != nil {
 		return x.Lease
 	}
 	return 0
 }
 
-func (x *Bequest_Session) GetProxy() uint32 {
+func (x *HandoverState_Session) GetProxy() uint32 {
 	if x != nil {
 		return x.Proxy
 	}
 	return 0
 }
 
-func (x *Bequest_Session) GetCutOff() bool {
+func (x *HandoverState_Session) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
 	}
 	return false
 }
 
-type Bequest_Delay struct {
+type HandoverState_Delay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         uint64                 `protobuf:"varint,1,opt,name=grant,proto3" json:"grant,omitempty"` // the number of its sequencer
 	Left          int64                  `protobuf:"zigzag64,2,opt,name=left,proto3" json:"left,omitempty"`
@@ -1301,20 +1302,20 @@ type Bequest_Delay struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bequest_Delay) Reset() {
-	*x = Bequest_Delay{}
+func (x *HandoverState_Delay) Reset() {
+	*x = HandoverState_Delay{}
 	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bequest_Delay) String() string {
+func (x *HandoverState_Delay) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bequest_Delay) ProtoMessage() {}
+func (*HandoverState_Delay) ProtoMessage() {}
 
-func (x *Bequest_Delay) ProtoReflect() protoreflect.Message {
+func (x *HandoverState_Delay) ProtoReflect() protoreflect.Message {
 	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1326,19 +1327,19 @@ func (x *Bequest_Delay) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bequest_Delay.ProtoReflect.Descriptor instead.
-func (*Bequest_Delay) Descriptor() ([]byte, []int) {
+// Deprecated: Use HandoverState_Delay.ProtoReflect.Descriptor instead.
+func (*HandoverState_Delay) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{3, 3}
 }
 
-func (x *Bequest_Delay) GetGrant() uint64 {
+func (x *HandoverState_Delay) GetGrant() uint64 {
 	if x != nil {
 		return x.Grant
 	}
 	return 0
 }
 
-func (x *Bequest_Delay) GetLeft() int64 {
+func (x *HandoverState_Delay) GetLeft() int64 {
 	if x != nil {
 		return x.Left
 	}
@@ -1351,12 +1352,12 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xac\x02\n" +
+	"link.proto\x1a\rrequest.proto\"\xd6\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
-	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12,\n" +
-	"\x06gained\x18\x03 \x03(\v2\x14.bastion.v1.InterestR\x06gained\x12(\n" +
-	"\x04lost\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x04lost\x12'\n" +
+	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
+	"\x0fadded_interests\x18\x03 \x03(\v2\x14.bastion.v1.InterestR\x0eaddedInterests\x12A\n" +
+	"\x11removed_interests\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x10removedInterests\x12'\n" +
 	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\x12\x18\n" +
 	"\awaiting\x18\x06 \x03(\tR\awaiting\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
@@ -1365,15 +1366,15 @@ const file_log_proto_rawDesc = "" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x04R\x06memory\"#\n" +
 	"\x05Audit\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\xda\x04\n" +
-	"\aBequest\x12\x14\n" +
-	"\x05grace\x18\x01 \x01(\x03R\x05grace\x128\n" +
-	"\bfailover\x18\x02 \x01(\v2\x1c.bastion.v1.Bequest.FailoverR\bfailover\x123\n" +
-	"\aproxies\x18\x03 \x03(\v2\x19.bastion.v1.Bequest.ProxyR\aproxies\x127\n" +
-	"\bsessions\x18\x04 \x03(\v2\x1b.bastion.v1.Bequest.SessionR\bsessions\x121\n" +
-	"\x06delays\x18\x05 \x03(\v2\x19.bastion.v1.Bequest.DelayR\x06delays\x12%\n" +
-	"\x0eunlisted_grace\x18\x06 \x01(\x03R\runlistedGrace\x12\x18\n" +
-	"\aamnesty\x18\a \x01(\x03R\aamnesty\x1aC\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\"\x89\x05\n" +
+	"\rHandoverState\x12\x14\n" +
+	"\x05grace\x18\x01 \x01(\x03R\x05grace\x12>\n" +
+	"\bfailover\x18\x02 \x01(\v2\".bastion.v1.HandoverState.FailoverR\bfailover\x129\n" +
+	"\aproxies\x18\x03 \x03(\v2\x1f.bastion.v1.HandoverState.ProxyR\aproxies\x12=\n" +
+	"\bsessions\x18\x04 \x03(\v2!.bastion.v1.HandoverState.SessionR\bsessions\x127\n" +
+	"\x06delays\x18\x05 \x03(\v2\x1f.bastion.v1.HandoverState.DelayR\x06delays\x12%\n" +
+	"\x0eunlisted_grace\x18\x06 \x01(\x03R\runlistedGrace\x12)\n" +
+	"\x10expiry_suspended\x18\a \x01(\x03R\x0fexpirySuspended\x1aC\n" +
 	"\bFailover\x12!\n" +
 	"\flast_session\x18\x01 \x01(\x04R\vlastSession\x12\x14\n" +
 	"\x05grace\x18\x02 \x01(\x12R\x05grace\x1aE\n" +
@@ -1388,7 +1389,7 @@ const file_log_proto_rawDesc = "" +
 	"\acut_off\x18\x04 \x01(\bR\x06cutOff\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
-	"\x04left\x18\x02 \x01(\x12R\x04left\"\xbf\x03\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\"\xd2\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1398,20 +1399,20 @@ const file_log_proto_rawDesc = "" +
 	"\x04open\x18\x05 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12\x16\n" +
 	"\x06expire\x18\x06 \x01(\bR\x06expire\x122\n" +
 	"\tend_delay\x18\a \x01(\v2\x15.bastion.v1.SequencerR\bendDelay\x12*\n" +
-	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
-	"\x05unbar\x18\t \x01(\bR\x05unbar\x12!\n" +
-	"\funbar_writes\x18\x14 \x01(\bR\vunbarWrites\x12\x14\n" +
+	"\x06leases\x18\b \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12#\n" +
+	"\runblock_locks\x18\t \x01(\bR\funblockLocks\x12%\n" +
+	"\x0eunblock_writes\x18\x14 \x01(\bR\runblockWrites\x12\x14\n" +
 	"\x05evict\x18\n" +
 	" \x01(\x04R\x05evict\x12\x18\n" +
-	"\apromote\x18\x15 \x01(\tR\apromote\"\xc5\x01\n" +
+	"\apromote\x18\x15 \x01(\tR\apromote\"\xdd\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
-	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x16\n" +
-	"\x06barred\x18\x03 \x01(\bR\x06barred\x12\x18\n" +
-	"\aaudited\x18\x04 \x01(\tR\aaudited\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\rR\aversion\x12#\n" +
-	"\rwrites_barred\x18\x14 \x01(\bR\fwritesBarred\"\xb8\x02\n" +
+	"\x06leases\x18\x02 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12#\n" +
+	"\rlocks_blocked\x18\x03 \x01(\bR\flocksBlocked\x12!\n" +
+	"\faudit_cursor\x18\x04 \x01(\tR\vauditCursor\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12%\n" +
+	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\"\xb8\x02\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
@@ -1425,17 +1426,16 @@ const file_log_proto_rawDesc = "" +
 	"NOT_ENDING\x10\x00\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x01\x12\v\n" +
-	"\aEXPIRED\x10\x02\"q\n" +
-	"\x0eRegisterRecord\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1d\n" +
-	"\n" +
-	"sweep_from\x18\x02 \x01(\x04R\tsweepFrom\x12\x14\n" +
-	"\x05swept\x18\x03 \x01(\x04R\x05swept\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\rR\x05ahead\"Z\n" +
-	"\fRegisterPage\x12\x1a\n" +
+	"\aEXPIRED\x10\x02\"\x87\x01\n" +
+	"\x11InterestLogRecord\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12!\n" +
+	"\fcompact_from\x18\x02 \x01(\x04R\vcompactFrom\x12!\n" +
+	"\fcompacted_id\x18\x03 \x01(\x04R\vcompactedId\x12\x16\n" +
+	"\x06credit\x18\x04 \x01(\rR\x06credit\"]\n" +
+	"\x0fInterestLogPage\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
-	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\xd6\x02\n" +
+	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\xe5\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -1451,8 +1451,8 @@ const file_log_proto_rawDesc = "" +
 	"\bcontents\x18\t \x01(\fR\bcontents\x12!\n" +
 	"\x03acl\x18\n" +
 	" \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12\x16\n" +
-	"\x06writer\x18\v \x01(\tR\x06writer\x12\x14\n" +
-	"\x05apart\x18\f \x01(\rR\x05apart\"\x92\x01\n" +
+	"\x06writer\x18\v \x01(\tR\x06writer\x12#\n" +
+	"\rexternal_size\x18\f \x01(\rR\fexternalSize\"\x92\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1e\n" +
 	"\n" +
@@ -1485,43 +1485,43 @@ func file_log_proto_rawDescGZIP() []byte {
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_log_proto_goTypes = []any{
-	(SessionRecord_Ending)(0), // 0: bastion.v1.SessionRecord.Ending
-	(*Batch)(nil),             // 1: bastion.v1.Batch
-	(*Footprint)(nil),         // 2: bastion.v1.Footprint
-	(*Audit)(nil),             // 3: bastion.v1.Audit
-	(*Bequest)(nil),           // 4: bastion.v1.Bequest
-	(*Command)(nil),           // 5: bastion.v1.Command
-	(*CellRecord)(nil),        // 6: bastion.v1.CellRecord
-	(*SessionRecord)(nil),     // 7: bastion.v1.SessionRecord
-	(*RegisterRecord)(nil),    // 8: bastion.v1.RegisterRecord
-	(*RegisterPage)(nil),      // 9: bastion.v1.RegisterPage
-	(*NodeRecord)(nil),        // 10: bastion.v1.NodeRecord
-	(*LockRecord)(nil),        // 11: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),       // 12: bastion.v1.ClaimRecord
-	(*Bequest_Failover)(nil),  // 13: bastion.v1.Bequest.Failover
-	(*Bequest_Proxy)(nil),     // 14: bastion.v1.Bequest.Proxy
-	(*Bequest_Session)(nil),   // 15: bastion.v1.Bequest.Session
-	(*Bequest_Delay)(nil),     // 16: bastion.v1.Bequest.Delay
-	(*Interest)(nil),          // 17: bastion.v1.Interest
-	(*Error)(nil),             // 18: bastion.v1.Error
-	(*Change)(nil),            // 19: bastion.v1.Change
-	(*Open)(nil),              // 20: bastion.v1.Open
-	(*Sequencer)(nil),         // 21: bastion.v1.Sequencer
-	(*Leases)(nil),            // 22: bastion.v1.Leases
-	(*Reply)(nil),             // 23: bastion.v1.Reply
-	(*Principal)(nil),         // 24: bastion.v1.Principal
-	(*ACL)(nil),               // 25: bastion.v1.ACL
+	(SessionRecord_Ending)(0),      // 0: bastion.v1.SessionRecord.Ending
+	(*Batch)(nil),                  // 1: bastion.v1.Batch
+	(*Footprint)(nil),              // 2: bastion.v1.Footprint
+	(*Audit)(nil),                  // 3: bastion.v1.Audit
+	(*HandoverState)(nil),          // 4: bastion.v1.HandoverState
+	(*Command)(nil),                // 5: bastion.v1.Command
+	(*CellRecord)(nil),             // 6: bastion.v1.CellRecord
+	(*SessionRecord)(nil),          // 7: bastion.v1.SessionRecord
+	(*InterestLogRecord)(nil),      // 8: bastion.v1.InterestLogRecord
+	(*InterestLogPage)(nil),        // 9: bastion.v1.InterestLogPage
+	(*NodeRecord)(nil),             // 10: bastion.v1.NodeRecord
+	(*LockRecord)(nil),             // 11: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),            // 12: bastion.v1.ClaimRecord
+	(*HandoverState_Failover)(nil), // 13: bastion.v1.HandoverState.Failover
+	(*HandoverState_Proxy)(nil),    // 14: bastion.v1.HandoverState.Proxy
+	(*HandoverState_Session)(nil),  // 15: bastion.v1.HandoverState.Session
+	(*HandoverState_Delay)(nil),    // 16: bastion.v1.HandoverState.Delay
+	(*Interest)(nil),               // 17: bastion.v1.Interest
+	(*Error)(nil),                  // 18: bastion.v1.Error
+	(*Change)(nil),                 // 19: bastion.v1.Change
+	(*Open)(nil),                   // 20: bastion.v1.Open
+	(*Sequencer)(nil),              // 21: bastion.v1.Sequencer
+	(*Leases)(nil),                 // 22: bastion.v1.Leases
+	(*Reply)(nil),                  // 23: bastion.v1.Reply
+	(*Principal)(nil),              // 24: bastion.v1.Principal
+	(*ACL)(nil),                    // 25: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
 	5,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	17, // 1: bastion.v1.Batch.gained:type_name -> bastion.v1.Interest
-	17, // 2: bastion.v1.Batch.lost:type_name -> bastion.v1.Interest
+	17, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
+	17, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
 	3,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
 	2,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
-	13, // 5: bastion.v1.Bequest.failover:type_name -> bastion.v1.Bequest.Failover
-	14, // 6: bastion.v1.Bequest.proxies:type_name -> bastion.v1.Bequest.Proxy
-	15, // 7: bastion.v1.Bequest.sessions:type_name -> bastion.v1.Bequest.Session
-	16, // 8: bastion.v1.Bequest.delays:type_name -> bastion.v1.Bequest.Delay
+	13, // 5: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
+	14, // 6: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
+	15, // 7: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
+	16, // 8: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
 	18, // 9: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
 	19, // 10: bastion.v1.Command.change:type_name -> bastion.v1.Change
 	20, // 11: bastion.v1.Command.open:type_name -> bastion.v1.Open

@@ -87,9 +87,9 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.Lost) > 0 {
-		for iNdEx := len(m.Lost) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lost[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.RemovedInterests) > 0 {
+		for iNdEx := len(m.RemovedInterests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RemovedInterests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -99,9 +99,9 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if len(m.Gained) > 0 {
-		for iNdEx := len(m.Gained) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Gained[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.AddedInterests) > 0 {
+		for iNdEx := len(m.AddedInterests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AddedInterests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -216,7 +216,7 @@ func (m *Audit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bequest_Failover) MarshalVT() (dAtA []byte, err error) {
+func (m *HandoverState_Failover) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -229,12 +229,12 @@ func (m *Bequest_Failover) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bequest_Failover) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Failover) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bequest_Failover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Failover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -259,7 +259,7 @@ func (m *Bequest_Failover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bequest_Proxy) MarshalVT() (dAtA []byte, err error) {
+func (m *HandoverState_Proxy) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -272,12 +272,12 @@ func (m *Bequest_Proxy) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bequest_Proxy) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Proxy) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bequest_Proxy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Proxy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -308,7 +308,7 @@ func (m *Bequest_Proxy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bequest_Session) MarshalVT() (dAtA []byte, err error) {
+func (m *HandoverState_Session) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -321,12 +321,12 @@ func (m *Bequest_Session) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bequest_Session) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Session) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bequest_Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -366,7 +366,7 @@ func (m *Bequest_Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bequest_Delay) MarshalVT() (dAtA []byte, err error) {
+func (m *HandoverState_Delay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -379,12 +379,12 @@ func (m *Bequest_Delay) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bequest_Delay) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Delay) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bequest_Delay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HandoverState_Delay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -409,7 +409,7 @@ func (m *Bequest_Delay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bequest) MarshalVT() (dAtA []byte, err error) {
+func (m *HandoverState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -422,12 +422,12 @@ func (m *Bequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HandoverState) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HandoverState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -439,8 +439,8 @@ func (m *Bequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Amnesty != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Amnesty))
+	if m.ExpirySuspended != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpirySuspended))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -542,9 +542,9 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
-	if m.UnbarWrites {
+	if m.UnblockWrites {
 		i--
-		if m.UnbarWrites {
+		if m.UnblockWrites {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -569,9 +569,9 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.Unbar {
+	if m.UnblockLocks {
 		i--
-		if m.Unbar {
+		if m.UnblockLocks {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -689,9 +689,9 @@ func (m *CellRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.WritesBarred {
+	if m.WritesBlocked {
 		i--
-		if m.WritesBarred {
+		if m.WritesBlocked {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -701,16 +701,16 @@ func (m *CellRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if len(m.Audited) > 0 {
-		i -= len(m.Audited)
-		copy(dAtA[i:], m.Audited)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Audited)))
+	if len(m.AuditCursor) > 0 {
+		i -= len(m.AuditCursor)
+		copy(dAtA[i:], m.AuditCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuditCursor)))
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.Barred {
+	if m.LocksBlocked {
 		i--
-		if m.Barred {
+		if m.LocksBlocked {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -842,7 +842,7 @@ func (m *SessionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RegisterRecord) MarshalVT() (dAtA []byte, err error) {
+func (m *InterestLogRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -855,12 +855,12 @@ func (m *RegisterRecord) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RegisterRecord) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InterestLogRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RegisterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InterestLogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -872,18 +872,18 @@ func (m *RegisterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Ahead != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ahead))
+	if m.Credit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credit))
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Swept != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Swept))
+	if m.CompactedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompactedId))
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.SweepFrom != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SweepFrom))
+	if m.CompactFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompactFrom))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -895,7 +895,7 @@ func (m *RegisterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RegisterPage) MarshalVT() (dAtA []byte, err error) {
+func (m *InterestLogPage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -908,12 +908,12 @@ func (m *RegisterPage) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RegisterPage) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InterestLogPage) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RegisterPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InterestLogPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -996,8 +996,8 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Apart != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Apart))
+	if m.ExternalSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExternalSize))
 		i--
 		dAtA[i] = 0x60
 	}
@@ -1237,14 +1237,14 @@ func (m *Batch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Gained) > 0 {
-		for _, e := range m.Gained {
+	if len(m.AddedInterests) > 0 {
+		for _, e := range m.AddedInterests {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Lost) > 0 {
-		for _, e := range m.Lost {
+	if len(m.RemovedInterests) > 0 {
+		for _, e := range m.RemovedInterests {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1299,7 +1299,7 @@ func (m *Audit) SizeVT() (n int) {
 	return n
 }
 
-func (m *Bequest_Failover) SizeVT() (n int) {
+func (m *HandoverState_Failover) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1315,7 +1315,7 @@ func (m *Bequest_Failover) SizeVT() (n int) {
 	return n
 }
 
-func (m *Bequest_Proxy) SizeVT() (n int) {
+func (m *HandoverState_Proxy) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1334,7 +1334,7 @@ func (m *Bequest_Proxy) SizeVT() (n int) {
 	return n
 }
 
-func (m *Bequest_Session) SizeVT() (n int) {
+func (m *HandoverState_Session) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1356,7 +1356,7 @@ func (m *Bequest_Session) SizeVT() (n int) {
 	return n
 }
 
-func (m *Bequest_Delay) SizeVT() (n int) {
+func (m *HandoverState_Delay) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1372,7 +1372,7 @@ func (m *Bequest_Delay) SizeVT() (n int) {
 	return n
 }
 
-func (m *Bequest) SizeVT() (n int) {
+func (m *HandoverState) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1406,8 +1406,8 @@ func (m *Bequest) SizeVT() (n int) {
 	if m.UnlistedGrace != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedGrace))
 	}
-	if m.Amnesty != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Amnesty))
+	if m.ExpirySuspended != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpirySuspended))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1450,7 +1450,7 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Leases.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Unbar {
+	if m.UnblockLocks {
 		n += 2
 	}
 	if m.Evict != 0 {
@@ -1460,7 +1460,7 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Refusal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.UnbarWrites {
+	if m.UnblockWrites {
 		n += 3
 	}
 	l = len(m.Promote)
@@ -1484,14 +1484,14 @@ func (m *CellRecord) SizeVT() (n int) {
 		l = m.Leases.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Barred {
+	if m.LocksBlocked {
 		n += 2
 	}
-	l = len(m.Audited)
+	l = len(m.AuditCursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WritesBarred {
+	if m.WritesBlocked {
 		n += 3
 	}
 	if m.Version != 0 {
@@ -1540,7 +1540,7 @@ func (m *SessionRecord) SizeVT() (n int) {
 	return n
 }
 
-func (m *RegisterRecord) SizeVT() (n int) {
+func (m *InterestLogRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1549,20 +1549,20 @@ func (m *RegisterRecord) SizeVT() (n int) {
 	if m.First != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.First))
 	}
-	if m.SweepFrom != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SweepFrom))
+	if m.CompactFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompactFrom))
 	}
-	if m.Swept != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Swept))
+	if m.CompactedId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompactedId))
 	}
-	if m.Ahead != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ahead))
+	if m.Credit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credit))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *RegisterPage) SizeVT() (n int) {
+func (m *InterestLogPage) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1630,8 +1630,8 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Apart != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Apart))
+	if m.ExternalSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExternalSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1780,7 +1780,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Gained", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedInterests", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1807,14 +1807,14 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Gained = append(m.Gained, &Interest{})
-			if err := m.Gained[len(m.Gained)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.AddedInterests = append(m.AddedInterests, &Interest{})
+			if err := m.AddedInterests[len(m.AddedInterests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedInterests", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1841,8 +1841,8 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Lost = append(m.Lost, &Interest{})
-			if err := m.Lost[len(m.Lost)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.RemovedInterests = append(m.RemovedInterests, &Interest{})
+			if err := m.RemovedInterests[len(m.RemovedInterests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2183,7 +2183,7 @@ func (m *Audit) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bequest_Failover) UnmarshalVT(dAtA []byte) error {
+func (m *HandoverState_Failover) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2206,10 +2206,10 @@ func (m *Bequest_Failover) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bequest_Failover: wiretype end group for non-group")
+			return fmt.Errorf("proto: HandoverState_Failover: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bequest_Failover: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HandoverState_Failover: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2274,7 +2274,7 @@ func (m *Bequest_Failover) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bequest_Proxy) UnmarshalVT(dAtA []byte) error {
+func (m *HandoverState_Proxy) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2297,10 +2297,10 @@ func (m *Bequest_Proxy) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bequest_Proxy: wiretype end group for non-group")
+			return fmt.Errorf("proto: HandoverState_Proxy: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bequest_Proxy: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HandoverState_Proxy: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2377,7 +2377,7 @@ func (m *Bequest_Proxy) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bequest_Session) UnmarshalVT(dAtA []byte) error {
+func (m *HandoverState_Session) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2400,10 +2400,10 @@ func (m *Bequest_Session) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bequest_Session: wiretype end group for non-group")
+			return fmt.Errorf("proto: HandoverState_Session: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bequest_Session: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HandoverState_Session: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2507,7 +2507,7 @@ func (m *Bequest_Session) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bequest_Delay) UnmarshalVT(dAtA []byte) error {
+func (m *HandoverState_Delay) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2530,10 +2530,10 @@ func (m *Bequest_Delay) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bequest_Delay: wiretype end group for non-group")
+			return fmt.Errorf("proto: HandoverState_Delay: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bequest_Delay: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HandoverState_Delay: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2598,7 +2598,7 @@ func (m *Bequest_Delay) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bequest) UnmarshalVT(dAtA []byte) error {
+func (m *HandoverState) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2621,10 +2621,10 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: HandoverState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HandoverState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2676,7 +2676,7 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Failover == nil {
-				m.Failover = &Bequest_Failover{}
+				m.Failover = &HandoverState_Failover{}
 			}
 			if err := m.Failover.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2711,7 +2711,7 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Proxies = append(m.Proxies, &Bequest_Proxy{})
+			m.Proxies = append(m.Proxies, &HandoverState_Proxy{})
 			if err := m.Proxies[len(m.Proxies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2745,7 +2745,7 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sessions = append(m.Sessions, &Bequest_Session{})
+			m.Sessions = append(m.Sessions, &HandoverState_Session{})
 			if err := m.Sessions[len(m.Sessions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2779,7 +2779,7 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Delays = append(m.Delays, &Bequest_Delay{})
+			m.Delays = append(m.Delays, &HandoverState_Delay{})
 			if err := m.Delays[len(m.Delays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2805,9 +2805,9 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Amnesty", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpirySuspended", wireType)
 			}
-			m.Amnesty = 0
+			m.ExpirySuspended = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2817,7 +2817,7 @@ func (m *Bequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Amnesty |= int64(b&0x7F) << shift
+				m.ExpirySuspended |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3100,7 +3100,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unbar", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockLocks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3117,7 +3117,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Unbar = bool(v != 0)
+			m.UnblockLocks = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Evict", wireType)
@@ -3175,7 +3175,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnbarWrites", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockWrites", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3192,7 +3192,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.UnbarWrites = bool(v != 0)
+			m.UnblockWrites = bool(v != 0)
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Promote", wireType)
@@ -3333,7 +3333,7 @@ func (m *CellRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Barred", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LocksBlocked", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3350,10 +3350,10 @@ func (m *CellRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Barred = bool(v != 0)
+			m.LocksBlocked = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Audited", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditCursor", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3381,11 +3381,11 @@ func (m *CellRecord) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Audited = string(dAtA[iNdEx:postIndex])
+			m.AuditCursor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WritesBarred", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesBlocked", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3402,7 +3402,7 @@ func (m *CellRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.WritesBarred = bool(v != 0)
+			m.WritesBlocked = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -3718,7 +3718,7 @@ func (m *SessionRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RegisterRecord) UnmarshalVT(dAtA []byte) error {
+func (m *InterestLogRecord) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3741,10 +3741,10 @@ func (m *RegisterRecord) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RegisterRecord: wiretype end group for non-group")
+			return fmt.Errorf("proto: InterestLogRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RegisterRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InterestLogRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3768,9 +3768,9 @@ func (m *RegisterRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SweepFrom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CompactFrom", wireType)
 			}
-			m.SweepFrom = 0
+			m.CompactFrom = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3780,16 +3780,16 @@ func (m *RegisterRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SweepFrom |= uint64(b&0x7F) << shift
+				m.CompactFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Swept", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CompactedId", wireType)
 			}
-			m.Swept = 0
+			m.CompactedId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3799,16 +3799,16 @@ func (m *RegisterRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Swept |= uint64(b&0x7F) << shift
+				m.CompactedId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Credit", wireType)
 			}
-			m.Ahead = 0
+			m.Credit = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3818,7 +3818,7 @@ func (m *RegisterRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ahead |= uint32(b&0x7F) << shift
+				m.Credit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3845,7 +3845,7 @@ func (m *RegisterRecord) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RegisterPage) UnmarshalVT(dAtA []byte) error {
+func (m *InterestLogPage) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3868,10 +3868,10 @@ func (m *RegisterPage) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RegisterPage: wiretype end group for non-group")
+			return fmt.Errorf("proto: InterestLogPage: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RegisterPage: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InterestLogPage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4324,9 +4324,9 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Apart", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExternalSize", wireType)
 			}
-			m.Apart = 0
+			m.ExternalSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4336,7 +4336,7 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Apart |= uint32(b&0x7F) << shift
+				m.ExternalSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -189,11 +189,11 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if len(m.Listed) > 0 {
-		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Listed[iNdEx])
-			copy(dAtA[i:], m.Listed[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Listed[iNdEx])))
+	if len(m.ConfiguredMembers) > 0 {
+		for iNdEx := len(m.ConfiguredMembers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ConfiguredMembers[iNdEx])
+			copy(dAtA[i:], m.ConfiguredMembers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfiguredMembers[iNdEx])))
 			i--
 			dAtA[i] = 0x1
 			i--
@@ -309,8 +309,8 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Standing != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Standing))
+	if m.RejoinState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejoinState))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -643,9 +643,9 @@ func (m *PeerFounding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Charter != 0 {
+	if m.ConfigHash != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Charter))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfigHash))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -989,8 +989,8 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.ToRun != 0 {
 		n += 9
 	}
-	if m.Standing != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Standing))
+	if m.RejoinState != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejoinState))
 	}
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
@@ -1040,8 +1040,8 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.ProofTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProofTerm))
 	}
-	if len(m.Listed) > 0 {
-		for _, s := range m.Listed {
+	if len(m.ConfiguredMembers) > 0 {
+		for _, s := range m.ConfiguredMembers {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1192,7 +1192,7 @@ func (m *PeerFounding) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Charter != 0 {
+	if m.ConfigHash != 0 {
 		n += 9
 	}
 	if len(m.Nonces) > 0 {
@@ -1457,9 +1457,9 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinState", wireType)
 			}
-			m.Standing = 0
+			m.RejoinState = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1469,7 +1469,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Standing |= PeerMessage_Standing(b&0x7F) << shift
+				m.RejoinState |= PeerMessage_RejoinState(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1751,7 +1751,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 23:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Listed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfiguredMembers", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -1779,7 +1779,7 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Listed = append(m.Listed, string(dAtA[iNdEx:postIndex]))
+			m.ConfiguredMembers = append(m.ConfiguredMembers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 24:
 			if wireType != 2 {
@@ -2715,13 +2715,13 @@ func (m *PeerFounding) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Charter", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigHash", wireType)
 			}
-			m.Charter = 0
+			m.ConfigHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Charter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ConfigHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType == 1 {

@@ -10,6 +10,6 @@ const (
 	ProxyReady    = "ready"
 	ProxyFull     = "full"
 	ProxyHidden   = "hidden" // clients reach it only by an address that it does not know
-	ProxyAdrift   = "adrift" // it is in touch with no master
+	ProxyNoMaster = "adrift" // it is in touch with no master
 	ProxyDraining = "draining"
 )

@@ -1,7 +1,7 @@
 package pb
 
 func (q *Question) validate() *Error {
-	if !exactlyOne(q.Lock != "", q.Session != 0, q.Sessions != nil, q.Holdups, q.Busiest, q.Pulse) {
+	if !exactlyOne(q.Lock != "", q.Session != 0, q.Sessions != nil, q.SlowWrites, q.Busiest, q.Stats) {
 		return Errorf(Code_INVALID, "a question must ask exactly one thing")
 	}
 	if q.Lock != "" {

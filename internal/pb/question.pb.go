@@ -24,15 +24,15 @@ const (
 )
 
 // A Question sets exactly one field. It needs no session, so it can be asked of
-// a cell that is too busy to open one. All but pulse are for administrators.
+// a cell that is too busy to open one. All but stats are for administrators.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lock          string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`        // a path
 	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"` // a public id
 	Sessions      *SessionCursor         `protobuf:"bytes,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Holdups       bool                   `protobuf:"varint,4,opt,name=holdups,proto3" json:"holdups,omitempty"`
+	SlowWrites    bool                   `protobuf:"varint,4,opt,name=slow_writes,json=holdups,proto3" json:"slow_writes,omitempty"`
 	Busiest       bool                   `protobuf:"varint,5,opt,name=busiest,proto3" json:"busiest,omitempty"`
-	Pulse         bool                   `protobuf:"varint,6,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Stats         bool                   `protobuf:"varint,6,opt,name=stats,json=pulse,proto3" json:"stats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,9 +88,9 @@ func (x *Question) GetSessions() *SessionCursor {
 	return nil
 }
 
-func (x *Question) GetHoldups() bool {
+func (x *Question) GetSlowWrites() bool {
 	if x != nil {
-		return x.Holdups
+		return x.SlowWrites
 	}
 	return false
 }
@@ -102,40 +102,40 @@ func (x *Question) GetBusiest() bool {
 	return false
 }
 
-func (x *Question) GetPulse() bool {
+func (x *Question) GetStats() bool {
 	if x != nil {
-		return x.Pulse
+		return x.Stats
 	}
 	return false
 }
 
-// Findings set the field that the Question did.
-type Findings struct {
+// Diagnostics answers a Question, and sets the field of the same name.
+type Diagnostics struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lock          *LockClaims            `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
 	Session       *SessionDetail         `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	Sessions      *SessionPage           `protobuf:"bytes,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Holdups       *Holdups               `protobuf:"bytes,4,opt,name=holdups,proto3" json:"holdups,omitempty"`
+	SlowWrites    *SlowWrites            `protobuf:"bytes,4,opt,name=slow_writes,json=holdups,proto3" json:"slow_writes,omitempty"`
 	Busiest       *Busiest               `protobuf:"bytes,5,opt,name=busiest,proto3" json:"busiest,omitempty"`
-	Pulse         *Pulse                 `protobuf:"bytes,6,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Stats         *CellStats             `protobuf:"bytes,6,opt,name=stats,json=pulse,proto3" json:"stats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Findings) Reset() {
-	*x = Findings{}
+func (x *Diagnostics) Reset() {
+	*x = Diagnostics{}
 	mi := &file_question_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Findings) String() string {
+func (x *Diagnostics) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Findings) ProtoMessage() {}
+func (*Diagnostics) ProtoMessage() {}
 
-func (x *Findings) ProtoReflect() protoreflect.Message {
+func (x *Diagnostics) ProtoReflect() protoreflect.Message {
 	mi := &file_question_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -147,49 +147,49 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Findings.ProtoReflect.Descriptor instead.
-func (*Findings) Descriptor() ([]byte, []int) {
+// Deprecated: Use Diagnostics.ProtoReflect.Descriptor instead.
+func (*Diagnostics) Descriptor() ([]byte, []int) {
 	return file_question_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Findings) GetLock() *LockClaims {
+func (x *Diagnostics) GetLock() *LockClaims {
 	if x != nil {
 		return x.Lock
 	}
 	return nil
 }
 
-func (x *Findings) GetSession() *SessionDetail {
+func (x *Diagnostics) GetSession() *SessionDetail {
 	if x != nil {
 		return x.Session
 	}
 	return nil
 }
 
-func (x *Findings) GetSessions() *SessionPage {
+func (x *Diagnostics) GetSessions() *SessionPage {
 	if x != nil {
 		return x.Sessions
 	}
 	return nil
 }
 
-func (x *Findings) GetHoldups() *Holdups {
+func (x *Diagnostics) GetSlowWrites() *SlowWrites {
 	if x != nil {
-		return x.Holdups
+		return x.SlowWrites
 	}
 	return nil
 }
 
-func (x *Findings) GetBusiest() *Busiest {
+func (x *Diagnostics) GetBusiest() *Busiest {
 	if x != nil {
 		return x.Busiest
 	}
 	return nil
 }
 
-func (x *Findings) GetPulse() *Pulse {
+func (x *Diagnostics) GetStats() *CellStats {
 	if x != nil {
-		return x.Pulse
+		return x.Stats
 	}
 	return nil
 }
@@ -681,31 +681,31 @@ func (x *SessionList) GetMore() bool {
 	return false
 }
 
-// Holdups are why changes are slow.
-type Holdups struct {
+// SlowWrites says why changes are slow.
+type SlowWrites struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
 	ChangesWaitingForCachers uint32                 `protobuf:"varint,1,opt,name=changes_waiting_for_cachers,json=changesWaitingForCachers,proto3" json:"changes_waiting_for_cachers,omitempty"`
 	ChangesWaitingForLog     uint32                 `protobuf:"varint,2,opt,name=changes_waiting_for_log,json=changesWaitingForLog,proto3" json:"changes_waiting_for_log,omitempty"`
-	Current                  []*Holdup              `protobuf:"bytes,3,rep,name=current,proto3" json:"current,omitempty"` // oldest first
-	Recent                   []*Holdup              `protobuf:"bytes,4,rep,name=recent,proto3" json:"recent,omitempty"`   // long ones that are over, newest first
+	Current                  []*SlowWrite           `protobuf:"bytes,3,rep,name=current,proto3" json:"current,omitempty"` // oldest first
+	Recent                   []*SlowWrite           `protobuf:"bytes,4,rep,name=recent,proto3" json:"recent,omitempty"`   // long ones that are over, newest first
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
 
-func (x *Holdups) Reset() {
-	*x = Holdups{}
+func (x *SlowWrites) Reset() {
+	*x = SlowWrites{}
 	mi := &file_question_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Holdups) String() string {
+func (x *SlowWrites) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Holdups) ProtoMessage() {}
+func (*SlowWrites) ProtoMessage() {}
 
-func (x *Holdups) ProtoReflect() protoreflect.Message {
+func (x *SlowWrites) ProtoReflect() protoreflect.Message {
 	mi := &file_question_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -717,67 +717,67 @@ func (x *Holdups) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Holdups.ProtoReflect.Descriptor instead.
-func (*Holdups) Descriptor() ([]byte, []int) {
+// Deprecated: Use SlowWrites.ProtoReflect.Descriptor instead.
+func (*SlowWrites) Descriptor() ([]byte, []int) {
 	return file_question_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Holdups) GetChangesWaitingForCachers() uint32 {
+func (x *SlowWrites) GetChangesWaitingForCachers() uint32 {
 	if x != nil {
 		return x.ChangesWaitingForCachers
 	}
 	return 0
 }
 
-func (x *Holdups) GetChangesWaitingForLog() uint32 {
+func (x *SlowWrites) GetChangesWaitingForLog() uint32 {
 	if x != nil {
 		return x.ChangesWaitingForLog
 	}
 	return 0
 }
 
-func (x *Holdups) GetCurrent() []*Holdup {
+func (x *SlowWrites) GetCurrent() []*SlowWrite {
 	if x != nil {
 		return x.Current
 	}
 	return nil
 }
 
-func (x *Holdups) GetRecent() []*Holdup {
+func (x *SlowWrites) GetRecent() []*SlowWrite {
 	if x != nil {
 		return x.Recent
 	}
 	return nil
 }
 
-// A Holdup is the wait of the changes to one name for those who cache it.
-type Holdup struct {
+// A SlowWrite is the wait of the changes to one name for those who cache it.
+type SlowWrite struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	WaitedSeconds   float64                `protobuf:"fixed64,2,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
 	Changes         uint32                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`
-	Silent          uint32                 `protobuf:"varint,4,opt,name=silent,proto3" json:"silent,omitempty"`  // cachers that have not acknowledged; at least so many, if there are legions
-	Cachers         []*Holdup_Cacher       `protobuf:"bytes,5,rep,name=cachers,proto3" json:"cachers,omitempty"` // some of them; once it is over, the last that was waited for
+	Silent          uint32                 `protobuf:"varint,4,opt,name=silent,proto3" json:"silent,omitempty"`  // cachers that have not acknowledged; at least so many, if there are very many
+	Cachers         []*SlowWrite_Cacher    `protobuf:"bytes,5,rep,name=cachers,proto3" json:"cachers,omitempty"` // some of them; once it is over, the last that was waited for
 	EndedSecondsAgo float64                `protobuf:"fixed64,6,opt,name=ended_seconds_ago,json=endedSecondsAgo,proto3" json:"ended_seconds_ago,omitempty"`
 	Lapsed          bool                   `protobuf:"varint,7,opt,name=lapsed,proto3" json:"lapsed,omitempty"` // that last one never answered
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Holdup) Reset() {
-	*x = Holdup{}
+func (x *SlowWrite) Reset() {
+	*x = SlowWrite{}
 	mi := &file_question_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Holdup) String() string {
+func (x *SlowWrite) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Holdup) ProtoMessage() {}
+func (*SlowWrite) ProtoMessage() {}
 
-func (x *Holdup) ProtoReflect() protoreflect.Message {
+func (x *SlowWrite) ProtoReflect() protoreflect.Message {
 	mi := &file_question_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -789,54 +789,54 @@ func (x *Holdup) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Holdup.ProtoReflect.Descriptor instead.
-func (*Holdup) Descriptor() ([]byte, []int) {
+// Deprecated: Use SlowWrite.ProtoReflect.Descriptor instead.
+func (*SlowWrite) Descriptor() ([]byte, []int) {
 	return file_question_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Holdup) GetName() string {
+func (x *SlowWrite) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Holdup) GetWaitedSeconds() float64 {
+func (x *SlowWrite) GetWaitedSeconds() float64 {
 	if x != nil {
 		return x.WaitedSeconds
 	}
 	return 0
 }
 
-func (x *Holdup) GetChanges() uint32 {
+func (x *SlowWrite) GetChanges() uint32 {
 	if x != nil {
 		return x.Changes
 	}
 	return 0
 }
 
-func (x *Holdup) GetSilent() uint32 {
+func (x *SlowWrite) GetSilent() uint32 {
 	if x != nil {
 		return x.Silent
 	}
 	return 0
 }
 
-func (x *Holdup) GetCachers() []*Holdup_Cacher {
+func (x *SlowWrite) GetCachers() []*SlowWrite_Cacher {
 	if x != nil {
 		return x.Cachers
 	}
 	return nil
 }
 
-func (x *Holdup) GetEndedSecondsAgo() float64 {
+func (x *SlowWrite) GetEndedSecondsAgo() float64 {
 	if x != nil {
 		return x.EndedSecondsAgo
 	}
 	return 0
 }
 
-func (x *Holdup) GetLapsed() bool {
+func (x *SlowWrite) GetLapsed() bool {
 	if x != nil {
 		return x.Lapsed
 	}
@@ -913,32 +913,32 @@ func (x *Busiest) GetPrincipalsReading() []*Busiest_Rate {
 	return nil
 }
 
-// A Pulse is the size of the cell, and this master's last few minutes.
-type Pulse struct {
+// CellStats is the size of the cell, and this master's last few minutes.
+type CellStats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Nodes         uint64                 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Interests     uint64                 `protobuf:"varint,4,opt,name=interests,proto3" json:"interests,omitempty"`
-	Seconds       []*Pulse_Second        `protobuf:"bytes,5,rep,name=seconds,proto3" json:"seconds,omitempty"` // oldest first
+	Seconds       []*CellStats_Second    `protobuf:"bytes,5,rep,name=seconds,proto3" json:"seconds,omitempty"` // oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pulse) Reset() {
-	*x = Pulse{}
+func (x *CellStats) Reset() {
+	*x = CellStats{}
 	mi := &file_question_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pulse) String() string {
+func (x *CellStats) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pulse) ProtoMessage() {}
+func (*CellStats) ProtoMessage() {}
 
-func (x *Pulse) ProtoReflect() protoreflect.Message {
+func (x *CellStats) ProtoReflect() protoreflect.Message {
 	mi := &file_question_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -950,47 +950,47 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
-func (*Pulse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CellStats.ProtoReflect.Descriptor instead.
+func (*CellStats) Descriptor() ([]byte, []int) {
 	return file_question_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Pulse) GetEpoch() uint64 {
+func (x *CellStats) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Pulse) GetNodes() uint64 {
+func (x *CellStats) GetNodes() uint64 {
 	if x != nil {
 		return x.Nodes
 	}
 	return 0
 }
 
-func (x *Pulse) GetBytes() uint64 {
+func (x *CellStats) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
 	}
 	return 0
 }
 
-func (x *Pulse) GetInterests() uint64 {
+func (x *CellStats) GetInterests() uint64 {
 	if x != nil {
 		return x.Interests
 	}
 	return 0
 }
 
-func (x *Pulse) GetSeconds() []*Pulse_Second {
+func (x *CellStats) GetSeconds() []*CellStats_Second {
 	if x != nil {
 		return x.Seconds
 	}
 	return nil
 }
 
-type Holdup_Cacher struct {
+type SlowWrite_Cacher struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Session         *SessionSummary        `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	LapsesInSeconds float64                `protobuf:"fixed64,2,opt,name=lapses_in_seconds,json=lapsesInSeconds,proto3" json:"lapses_in_seconds,omitempty"` // the longest that it can yet be waited for
@@ -998,20 +998,20 @@ type Holdup_Cacher struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Holdup_Cacher) Reset() {
-	*x = Holdup_Cacher{}
+func (x *SlowWrite_Cacher) Reset() {
+	*x = SlowWrite_Cacher{}
 	mi := &file_question_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Holdup_Cacher) String() string {
+func (x *SlowWrite_Cacher) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Holdup_Cacher) ProtoMessage() {}
+func (*SlowWrite_Cacher) ProtoMessage() {}
 
-func (x *Holdup_Cacher) ProtoReflect() protoreflect.Message {
+func (x *SlowWrite_Cacher) ProtoReflect() protoreflect.Message {
 	mi := &file_question_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1023,19 +1023,19 @@ func (x *Holdup_Cacher) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Holdup_Cacher.ProtoReflect.Descriptor instead.
-func (*Holdup_Cacher) Descriptor() ([]byte, []int) {
+// Deprecated: Use SlowWrite_Cacher.ProtoReflect.Descriptor instead.
+func (*SlowWrite_Cacher) Descriptor() ([]byte, []int) {
 	return file_question_proto_rawDescGZIP(), []int{10, 0}
 }
 
-func (x *Holdup_Cacher) GetSession() *SessionSummary {
+func (x *SlowWrite_Cacher) GetSession() *SessionSummary {
 	if x != nil {
 		return x.Session
 	}
 	return nil
 }
 
-func (x *Holdup_Cacher) GetLapsesInSeconds() float64 {
+func (x *SlowWrite_Cacher) GetLapsesInSeconds() float64 {
 	if x != nil {
 		return x.LapsesInSeconds
 	}
@@ -1094,7 +1094,7 @@ func (x *Busiest_Rate) GetPerSecond() float64 {
 	return 0
 }
 
-type Pulse_Second struct {
+type CellStats_Second struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Changes  uint32                 `protobuf:"varint,1,opt,name=changes,proto3" json:"changes,omitempty"`
 	Reads    uint32                 `protobuf:"varint,2,opt,name=reads,proto3" json:"reads,omitempty"`
@@ -1106,20 +1106,20 @@ type Pulse_Second struct {
 	sizeCache             protoimpl.SizeCache
 }
 
-func (x *Pulse_Second) Reset() {
-	*x = Pulse_Second{}
+func (x *CellStats_Second) Reset() {
+	*x = CellStats_Second{}
 	mi := &file_question_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pulse_Second) String() string {
+func (x *CellStats_Second) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pulse_Second) ProtoMessage() {}
+func (*CellStats_Second) ProtoMessage() {}
 
-func (x *Pulse_Second) ProtoReflect() protoreflect.Message {
+func (x *CellStats_Second) ProtoReflect() protoreflect.Message {
 	mi := &file_question_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1131,40 +1131,40 @@ func (x *Pulse_Second) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pulse_Second.ProtoReflect.Descriptor instead.
-func (*Pulse_Second) Descriptor() ([]byte, []int) {
+// Deprecated: Use CellStats_Second.ProtoReflect.Descriptor instead.
+func (*CellStats_Second) Descriptor() ([]byte, []int) {
 	return file_question_proto_rawDescGZIP(), []int{12, 0}
 }
 
-func (x *Pulse_Second) GetChanges() uint32 {
+func (x *CellStats_Second) GetChanges() uint32 {
 	if x != nil {
 		return x.Changes
 	}
 	return 0
 }
 
-func (x *Pulse_Second) GetReads() uint32 {
+func (x *CellStats_Second) GetReads() uint32 {
 	if x != nil {
 		return x.Reads
 	}
 	return 0
 }
 
-func (x *Pulse_Second) GetSessions() uint32 {
+func (x *CellStats_Second) GetSessions() uint32 {
 	if x != nil {
 		return x.Sessions
 	}
 	return 0
 }
 
-func (x *Pulse_Second) GetCachersLongestSeconds() float64 {
+func (x *CellStats_Second) GetCachersLongestSeconds() float64 {
 	if x != nil {
 		return x.CachersLongestSeconds
 	}
 	return 0
 }
 
-func (x *Pulse_Second) GetCommitP99Seconds() float64 {
+func (x *CellStats_Second) GetCommitP99Seconds() float64 {
 	if x != nil {
 		return x.CommitP99Seconds
 	}
@@ -1176,21 +1176,21 @@ var File_question_proto protoreflect.FileDescriptor
 const file_question_proto_rawDesc = "" +
 	"\n" +
 	"\x0equestion.proto\x12\n" +
-	"bastion.v1\"\xb9\x01\n" +
+	"bastion.v1\"\xbd\x01\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x125\n" +
-	"\bsessions\x18\x03 \x01(\v2\x19.bastion.v1.SessionCursorR\bsessions\x12\x18\n" +
-	"\aholdups\x18\x04 \x01(\bR\aholdups\x12\x18\n" +
+	"\bsessions\x18\x03 \x01(\v2\x19.bastion.v1.SessionCursorR\bsessions\x12\x1c\n" +
+	"\vslow_writes\x18\x04 \x01(\bR\aholdups\x12\x18\n" +
 	"\abusiest\x18\x05 \x01(\bR\abusiest\x12\x14\n" +
-	"\x05pulse\x18\x06 \x01(\bR\x05pulse\"\xa7\x02\n" +
-	"\bFindings\x12*\n" +
+	"\x05stats\x18\x06 \x01(\bR\x05pulse\"\xb5\x02\n" +
+	"\vDiagnostics\x12*\n" +
 	"\x04lock\x18\x01 \x01(\v2\x16.bastion.v1.LockClaimsR\x04lock\x123\n" +
 	"\asession\x18\x02 \x01(\v2\x19.bastion.v1.SessionDetailR\asession\x123\n" +
-	"\bsessions\x18\x03 \x01(\v2\x17.bastion.v1.SessionPageR\bsessions\x12-\n" +
-	"\aholdups\x18\x04 \x01(\v2\x13.bastion.v1.HoldupsR\aholdups\x12-\n" +
-	"\abusiest\x18\x05 \x01(\v2\x13.bastion.v1.BusiestR\abusiest\x12'\n" +
-	"\x05pulse\x18\x06 \x01(\v2\x11.bastion.v1.PulseR\x05pulse\"\x8f\x02\n" +
+	"\bsessions\x18\x03 \x01(\v2\x17.bastion.v1.SessionPageR\bsessions\x124\n" +
+	"\vslow_writes\x18\x04 \x01(\v2\x16.bastion.v1.SlowWritesR\aholdups\x12-\n" +
+	"\abusiest\x18\x05 \x01(\v2\x13.bastion.v1.BusiestR\abusiest\x12+\n" +
+	"\x05stats\x18\x06 \x01(\v2\x15.bastion.v1.CellStatsR\x05pulse\"\x8f\x02\n" +
 	"\x0eSessionSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x18\n" +
@@ -1231,18 +1231,19 @@ const file_question_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\bR\x05first\"Y\n" +
 	"\vSessionList\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.bastion.v1.SessionSummaryR\bsessions\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xd9\x01\n" +
-	"\aHoldups\x12=\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xe2\x01\n" +
+	"\n" +
+	"SlowWrites\x12=\n" +
 	"\x1bchanges_waiting_for_cachers\x18\x01 \x01(\rR\x18changesWaitingForCachers\x125\n" +
-	"\x17changes_waiting_for_log\x18\x02 \x01(\rR\x14changesWaitingForLog\x12,\n" +
-	"\acurrent\x18\x03 \x03(\v2\x12.bastion.v1.HoldupR\acurrent\x12*\n" +
-	"\x06recent\x18\x04 \x03(\v2\x12.bastion.v1.HoldupR\x06recent\"\xda\x02\n" +
-	"\x06Holdup\x12\x12\n" +
+	"\x17changes_waiting_for_log\x18\x02 \x01(\rR\x14changesWaitingForLog\x12/\n" +
+	"\acurrent\x18\x03 \x03(\v2\x15.bastion.v1.SlowWriteR\acurrent\x12-\n" +
+	"\x06recent\x18\x04 \x03(\v2\x15.bastion.v1.SlowWriteR\x06recent\"\xe0\x02\n" +
+	"\tSlowWrite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ewaited_seconds\x18\x02 \x01(\x01R\rwaitedSeconds\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\rR\achanges\x12\x16\n" +
-	"\x06silent\x18\x04 \x01(\rR\x06silent\x123\n" +
-	"\acachers\x18\x05 \x03(\v2\x19.bastion.v1.Holdup.CacherR\acachers\x12*\n" +
+	"\x06silent\x18\x04 \x01(\rR\x06silent\x126\n" +
+	"\acachers\x18\x05 \x03(\v2\x1c.bastion.v1.SlowWrite.CacherR\acachers\x12*\n" +
 	"\x11ended_seconds_ago\x18\x06 \x01(\x01R\x0fendedSecondsAgo\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x1aj\n" +
 	"\x06Cacher\x124\n" +
@@ -1257,13 +1258,13 @@ const file_question_proto_rawDesc = "" +
 	"\x04Rate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x02 \x01(\x01R\tperSecond\"\xd8\x02\n" +
-	"\x05Pulse\x12\x14\n" +
+	"per_second\x18\x02 \x01(\x01R\tperSecond\"\xe0\x02\n" +
+	"\tCellStats\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x04R\x05nodes\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1c\n" +
-	"\tinterests\x18\x04 \x01(\x04R\tinterests\x122\n" +
-	"\aseconds\x18\x05 \x03(\v2\x18.bastion.v1.Pulse.SecondR\aseconds\x1a\xba\x01\n" +
+	"\tinterests\x18\x04 \x01(\x04R\tinterests\x126\n" +
+	"\aseconds\x18\x05 \x03(\v2\x1c.bastion.v1.CellStats.SecondR\aseconds\x1a\xba\x01\n" +
 	"\x06Second\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\rR\achanges\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\rR\x05reads\x12\x1a\n" +
@@ -1285,31 +1286,31 @@ func file_question_proto_rawDescGZIP() []byte {
 
 var file_question_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_question_proto_goTypes = []any{
-	(*Question)(nil),       // 0: bastion.v1.Question
-	(*Findings)(nil),       // 1: bastion.v1.Findings
-	(*SessionSummary)(nil), // 2: bastion.v1.SessionSummary
-	(*LockClaim)(nil),      // 3: bastion.v1.LockClaim
-	(*LockClaims)(nil),     // 4: bastion.v1.LockClaims
-	(*SessionDetail)(nil),  // 5: bastion.v1.SessionDetail
-	(*SessionCursor)(nil),  // 6: bastion.v1.SessionCursor
-	(*SessionPage)(nil),    // 7: bastion.v1.SessionPage
-	(*SessionList)(nil),    // 8: bastion.v1.SessionList
-	(*Holdups)(nil),        // 9: bastion.v1.Holdups
-	(*Holdup)(nil),         // 10: bastion.v1.Holdup
-	(*Busiest)(nil),        // 11: bastion.v1.Busiest
-	(*Pulse)(nil),          // 12: bastion.v1.Pulse
-	(*Holdup_Cacher)(nil),  // 13: bastion.v1.Holdup.Cacher
-	(*Busiest_Rate)(nil),   // 14: bastion.v1.Busiest.Rate
-	(*Pulse_Second)(nil),   // 15: bastion.v1.Pulse.Second
+	(*Question)(nil),         // 0: bastion.v1.Question
+	(*Diagnostics)(nil),      // 1: bastion.v1.Diagnostics
+	(*SessionSummary)(nil),   // 2: bastion.v1.SessionSummary
+	(*LockClaim)(nil),        // 3: bastion.v1.LockClaim
+	(*LockClaims)(nil),       // 4: bastion.v1.LockClaims
+	(*SessionDetail)(nil),    // 5: bastion.v1.SessionDetail
+	(*SessionCursor)(nil),    // 6: bastion.v1.SessionCursor
+	(*SessionPage)(nil),      // 7: bastion.v1.SessionPage
+	(*SessionList)(nil),      // 8: bastion.v1.SessionList
+	(*SlowWrites)(nil),       // 9: bastion.v1.SlowWrites
+	(*SlowWrite)(nil),        // 10: bastion.v1.SlowWrite
+	(*Busiest)(nil),          // 11: bastion.v1.Busiest
+	(*CellStats)(nil),        // 12: bastion.v1.CellStats
+	(*SlowWrite_Cacher)(nil), // 13: bastion.v1.SlowWrite.Cacher
+	(*Busiest_Rate)(nil),     // 14: bastion.v1.Busiest.Rate
+	(*CellStats_Second)(nil), // 15: bastion.v1.CellStats.Second
 }
 var file_question_proto_depIdxs = []int32{
 	6,  // 0: bastion.v1.Question.sessions:type_name -> bastion.v1.SessionCursor
-	4,  // 1: bastion.v1.Findings.lock:type_name -> bastion.v1.LockClaims
-	5,  // 2: bastion.v1.Findings.session:type_name -> bastion.v1.SessionDetail
-	7,  // 3: bastion.v1.Findings.sessions:type_name -> bastion.v1.SessionPage
-	9,  // 4: bastion.v1.Findings.holdups:type_name -> bastion.v1.Holdups
-	11, // 5: bastion.v1.Findings.busiest:type_name -> bastion.v1.Busiest
-	12, // 6: bastion.v1.Findings.pulse:type_name -> bastion.v1.Pulse
+	4,  // 1: bastion.v1.Diagnostics.lock:type_name -> bastion.v1.LockClaims
+	5,  // 2: bastion.v1.Diagnostics.session:type_name -> bastion.v1.SessionDetail
+	7,  // 3: bastion.v1.Diagnostics.sessions:type_name -> bastion.v1.SessionPage
+	9,  // 4: bastion.v1.Diagnostics.slow_writes:type_name -> bastion.v1.SlowWrites
+	11, // 5: bastion.v1.Diagnostics.busiest:type_name -> bastion.v1.Busiest
+	12, // 6: bastion.v1.Diagnostics.stats:type_name -> bastion.v1.CellStats
 	2,  // 7: bastion.v1.LockClaim.session:type_name -> bastion.v1.SessionSummary
 	3,  // 8: bastion.v1.LockClaims.claims:type_name -> bastion.v1.LockClaim
 	2,  // 9: bastion.v1.SessionDetail.session:type_name -> bastion.v1.SessionSummary
@@ -1317,15 +1318,15 @@ var file_question_proto_depIdxs = []int32{
 	2,  // 11: bastion.v1.SessionPage.sessions:type_name -> bastion.v1.SessionSummary
 	6,  // 12: bastion.v1.SessionPage.next:type_name -> bastion.v1.SessionCursor
 	2,  // 13: bastion.v1.SessionList.sessions:type_name -> bastion.v1.SessionSummary
-	10, // 14: bastion.v1.Holdups.current:type_name -> bastion.v1.Holdup
-	10, // 15: bastion.v1.Holdups.recent:type_name -> bastion.v1.Holdup
-	13, // 16: bastion.v1.Holdup.cachers:type_name -> bastion.v1.Holdup.Cacher
+	10, // 14: bastion.v1.SlowWrites.current:type_name -> bastion.v1.SlowWrite
+	10, // 15: bastion.v1.SlowWrites.recent:type_name -> bastion.v1.SlowWrite
+	13, // 16: bastion.v1.SlowWrite.cachers:type_name -> bastion.v1.SlowWrite.Cacher
 	14, // 17: bastion.v1.Busiest.files_changed:type_name -> bastion.v1.Busiest.Rate
 	14, // 18: bastion.v1.Busiest.files_read:type_name -> bastion.v1.Busiest.Rate
 	14, // 19: bastion.v1.Busiest.principals_changing:type_name -> bastion.v1.Busiest.Rate
 	14, // 20: bastion.v1.Busiest.principals_reading:type_name -> bastion.v1.Busiest.Rate
-	15, // 21: bastion.v1.Pulse.seconds:type_name -> bastion.v1.Pulse.Second
-	2,  // 22: bastion.v1.Holdup.Cacher.session:type_name -> bastion.v1.SessionSummary
+	15, // 21: bastion.v1.CellStats.seconds:type_name -> bastion.v1.CellStats.Second
+	2,  // 22: bastion.v1.SlowWrite.Cacher.session:type_name -> bastion.v1.SessionSummary
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name

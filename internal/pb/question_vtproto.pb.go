@@ -50,9 +50,9 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Pulse {
+	if m.Stats {
 		i--
-		if m.Pulse {
+		if m.Stats {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -70,9 +70,9 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Holdups {
+	if m.SlowWrites {
 		i--
-		if m.Holdups {
+		if m.SlowWrites {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -105,7 +105,7 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Findings) MarshalVT() (dAtA []byte, err error) {
+func (m *Diagnostics) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -118,12 +118,12 @@ func (m *Findings) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Findings) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Diagnostics) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Findings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Diagnostics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -135,8 +135,8 @@ func (m *Findings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Pulse != nil {
-		size, err := m.Pulse.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Stats != nil {
+		size, err := m.Stats.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -155,8 +155,8 @@ func (m *Findings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.Holdups != nil {
-		size, err := m.Holdups.MarshalToSizedBufferVT(dAtA[:i])
+	if m.SlowWrites != nil {
+		size, err := m.SlowWrites.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -660,7 +660,7 @@ func (m *SessionList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Holdups) MarshalVT() (dAtA []byte, err error) {
+func (m *SlowWrites) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -673,12 +673,12 @@ func (m *Holdups) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Holdups) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SlowWrites) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Holdups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SlowWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -727,7 +727,7 @@ func (m *Holdups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Holdup_Cacher) MarshalVT() (dAtA []byte, err error) {
+func (m *SlowWrite_Cacher) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -740,12 +740,12 @@ func (m *Holdup_Cacher) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Holdup_Cacher) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SlowWrite_Cacher) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Holdup_Cacher) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SlowWrite_Cacher) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -776,7 +776,7 @@ func (m *Holdup_Cacher) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Holdup) MarshalVT() (dAtA []byte, err error) {
+func (m *SlowWrite) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -789,12 +789,12 @@ func (m *Holdup) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Holdup) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SlowWrite) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Holdup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SlowWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -987,7 +987,7 @@ func (m *Busiest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pulse_Second) MarshalVT() (dAtA []byte, err error) {
+func (m *CellStats_Second) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1000,12 +1000,12 @@ func (m *Pulse_Second) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pulse_Second) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CellStats_Second) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pulse_Second) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CellStats_Second) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1047,7 +1047,7 @@ func (m *Pulse_Second) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pulse) MarshalVT() (dAtA []byte, err error) {
+func (m *CellStats) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1060,12 +1060,12 @@ func (m *Pulse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pulse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CellStats) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CellStats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1129,20 +1129,20 @@ func (m *Question) SizeVT() (n int) {
 		l = m.Sessions.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Holdups {
+	if m.SlowWrites {
 		n += 2
 	}
 	if m.Busiest {
 		n += 2
 	}
-	if m.Pulse {
+	if m.Stats {
 		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Findings) SizeVT() (n int) {
+func (m *Diagnostics) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1160,16 +1160,16 @@ func (m *Findings) SizeVT() (n int) {
 		l = m.Sessions.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Holdups != nil {
-		l = m.Holdups.SizeVT()
+	if m.SlowWrites != nil {
+		l = m.SlowWrites.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Busiest != nil {
 		l = m.Busiest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Pulse != nil {
-		l = m.Pulse.SizeVT()
+	if m.Stats != nil {
+		l = m.Stats.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1360,7 +1360,7 @@ func (m *SessionList) SizeVT() (n int) {
 	return n
 }
 
-func (m *Holdups) SizeVT() (n int) {
+func (m *SlowWrites) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1388,7 +1388,7 @@ func (m *Holdups) SizeVT() (n int) {
 	return n
 }
 
-func (m *Holdup_Cacher) SizeVT() (n int) {
+func (m *SlowWrite_Cacher) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1405,7 +1405,7 @@ func (m *Holdup_Cacher) SizeVT() (n int) {
 	return n
 }
 
-func (m *Holdup) SizeVT() (n int) {
+func (m *SlowWrite) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1491,7 +1491,7 @@ func (m *Busiest) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pulse_Second) SizeVT() (n int) {
+func (m *CellStats_Second) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1516,7 +1516,7 @@ func (m *Pulse_Second) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pulse) SizeVT() (n int) {
+func (m *CellStats) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1662,7 +1662,7 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holdups", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowWrites", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1679,7 +1679,7 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Holdups = bool(v != 0)
+			m.SlowWrites = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Busiest", wireType)
@@ -1702,7 +1702,7 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 			m.Busiest = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pulse", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Stats", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1719,7 +1719,7 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Pulse = bool(v != 0)
+			m.Stats = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1742,7 +1742,7 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Findings) UnmarshalVT(dAtA []byte) error {
+func (m *Diagnostics) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1765,10 +1765,10 @@ func (m *Findings) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Findings: wiretype end group for non-group")
+			return fmt.Errorf("proto: Diagnostics: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Findings: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Diagnostics: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1881,7 +1881,7 @@ func (m *Findings) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holdups", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowWrites", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1908,10 +1908,10 @@ func (m *Findings) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Holdups == nil {
-				m.Holdups = &Holdups{}
+			if m.SlowWrites == nil {
+				m.SlowWrites = &SlowWrites{}
 			}
-			if err := m.Holdups.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.SlowWrites.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1953,7 +1953,7 @@ func (m *Findings) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pulse", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Stats", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1980,10 +1980,10 @@ func (m *Findings) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Pulse == nil {
-				m.Pulse = &Pulse{}
+			if m.Stats == nil {
+				m.Stats = &CellStats{}
 			}
-			if err := m.Pulse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Stats.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3128,7 +3128,7 @@ func (m *SessionList) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Holdups) UnmarshalVT(dAtA []byte) error {
+func (m *SlowWrites) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3151,10 +3151,10 @@ func (m *Holdups) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Holdups: wiretype end group for non-group")
+			return fmt.Errorf("proto: SlowWrites: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Holdups: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SlowWrites: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3224,7 +3224,7 @@ func (m *Holdups) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Current = append(m.Current, &Holdup{})
+			m.Current = append(m.Current, &SlowWrite{})
 			if err := m.Current[len(m.Current)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3258,7 +3258,7 @@ func (m *Holdups) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recent = append(m.Recent, &Holdup{})
+			m.Recent = append(m.Recent, &SlowWrite{})
 			if err := m.Recent[len(m.Recent)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3285,7 +3285,7 @@ func (m *Holdups) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Holdup_Cacher) UnmarshalVT(dAtA []byte) error {
+func (m *SlowWrite_Cacher) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3308,10 +3308,10 @@ func (m *Holdup_Cacher) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Holdup_Cacher: wiretype end group for non-group")
+			return fmt.Errorf("proto: SlowWrite_Cacher: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Holdup_Cacher: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SlowWrite_Cacher: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3383,7 +3383,7 @@ func (m *Holdup_Cacher) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Holdup) UnmarshalVT(dAtA []byte) error {
+func (m *SlowWrite) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3406,10 +3406,10 @@ func (m *Holdup) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Holdup: wiretype end group for non-group")
+			return fmt.Errorf("proto: SlowWrite: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Holdup: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SlowWrite: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3522,7 +3522,7 @@ func (m *Holdup) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Cachers = append(m.Cachers, &Holdup_Cacher{})
+			m.Cachers = append(m.Cachers, &SlowWrite_Cacher{})
 			if err := m.Cachers[len(m.Cachers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3861,7 +3861,7 @@ func (m *Busiest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pulse_Second) UnmarshalVT(dAtA []byte) error {
+func (m *CellStats_Second) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3884,10 +3884,10 @@ func (m *Pulse_Second) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pulse_Second: wiretype end group for non-group")
+			return fmt.Errorf("proto: CellStats_Second: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pulse_Second: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CellStats_Second: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3991,7 +3991,7 @@ func (m *Pulse_Second) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pulse) UnmarshalVT(dAtA []byte) error {
+func (m *CellStats) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4014,10 +4014,10 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pulse: wiretype end group for non-group")
+			return fmt.Errorf("proto: CellStats: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pulse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CellStats: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4125,7 +4125,7 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Seconds = append(m.Seconds, &Pulse_Second{})
+			m.Seconds = append(m.Seconds, &CellStats_Second{})
 			if err := m.Seconds[len(m.Seconds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

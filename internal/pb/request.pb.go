@@ -234,11 +234,11 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17, 0}
+	return file_request_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // A Request is sent again, with the same id, until it is answered. Exactly one
-// field other than id and patience is set.
+// field other than id and timeout is set.
 type Request struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // rises within a session
@@ -252,7 +252,7 @@ type Request struct {
 	Question *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
 	Usage    *UsageQuery            `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Nanoseconds for which the caller will wait, if not for ever. A proxy sheds a call that it could not pass on in time.
-	Patience      int64       `protobuf:"varint,11,opt,name=patience,proto3" json:"patience,omitempty"`
+	Timeout       int64       `protobuf:"varint,11,opt,name=timeout,json=patience,proto3" json:"timeout,omitempty"`
 	Revalidate    *Revalidate `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
 	Forgets       []*Forget   `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"` // answered once the interests are gone
 	unknownFields protoimpl.UnknownFields
@@ -359,9 +359,9 @@ func (x *Request) GetUsage() *UsageQuery {
 	return nil
 }
 
-func (x *Request) GetPatience() int64 {
+func (x *Request) GetTimeout() int64 {
 	if x != nil {
-		return x.Patience
+		return x.Timeout
 	}
 	return 0
 }
@@ -391,7 +391,7 @@ type Reply struct {
 	Grant         *Sequencer             `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`        // for Acquire and Await; absent while the claim is queued
 	Lock          *LockInfo              `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
 	Status        *CellStatus            `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	Findings      *Findings              `protobuf:"bytes,9,opt,name=findings,proto3" json:"findings,omitempty"`
+	Diagnostics   *Diagnostics           `protobuf:"bytes,9,opt,name=diagnostics,json=findings,proto3" json:"diagnostics,omitempty"`
 	Usage         []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
 	Revalidated   *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the Change whose result this is
@@ -485,9 +485,9 @@ func (x *Reply) GetStatus() *CellStatus {
 	return nil
 }
 
-func (x *Reply) GetFindings() *Findings {
+func (x *Reply) GetDiagnostics() *Diagnostics {
 	if x != nil {
-		return x.Findings
+		return x.Diagnostics
 	}
 	return nil
 }
@@ -816,14 +816,16 @@ type Read struct {
 	StatOnly bool   `protobuf:"varint,2,opt,name=stat_only,json=statOnly,proto3" json:"stat_only,omitempty"`
 	// The version that the client already has, if any.
 	Known uint64 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
-	// Not zero to ask for leave to cache. It numbers the interest: see Forget.
+	// Not zero to ask for permission to cache. It numbers the interest: see Forget.
 	Interest uint64 `protobuf:"varint,4,opt,name=interest,proto3" json:"interest,omitempty"`
 	// Hold the answer until it is cacheable or differs from known: a watch.
 	Wait bool `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	// List only the entries that sort after this one.
 	After string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// No earlier read had this interest. It is a hint, and only saves the master work.
-	First         bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	First bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	// For a listing: the answer may be given as edits of the known version.
+	AcceptsEdits  bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,16 +909,25 @@ func (x *Read) GetFirst() bool {
 	return false
 }
 
+func (x *Read) GetAcceptsEdits() bool {
+	if x != nil {
+		return x.AcceptsEdits
+	}
+	return false
+}
+
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name is absent
-	Cacheable     bool                   `protobuf:"varint,2,opt,name=cacheable,proto3" json:"cacheable,omitempty"`
-	Unchanged     bool                   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // it is the known version, and the rest is left out
-	Stat          *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
-	Contents      []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
-	Entries       []*DirEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                   // further pages follow
-	NotDir        bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"` // a listing was asked of a file
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // 0 if the name is absent
+	Cacheable bool                   `protobuf:"varint,2,opt,name=cacheable,proto3" json:"cacheable,omitempty"`
+	Unchanged bool                   `protobuf:"varint,3,opt,name=unchanged,proto3" json:"unchanged,omitempty"` // it is the known version, and the rest is left out
+	Stat      *Stat                  `protobuf:"bytes,4,opt,name=stat,proto3" json:"stat,omitempty"`
+	Contents  []byte                 `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
+	Entries   []*DirEntry            `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	More      bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`                   // further pages follow
+	NotDir    bool                   `protobuf:"varint,8,opt,name=not_dir,json=notDir,proto3" json:"not_dir,omitempty"` // a listing was asked of a file
+	// If there are any, entries is left out. Apply them, in order, to the entries of the known version.
+	Edits         []*ListingEdit `protobuf:"bytes,9,rep,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1018,75 @@ func (x *Answer) GetNotDir() bool {
 	return false
 }
 
+func (x *Answer) GetEdits() []*ListingEdit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+// A ListingEdit removes some consecutive entries of a listing, and puts others in their place. It
+// goes by position, so that it tells nothing of removed names to a caller who never had them.
+type ListingEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            uint32                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Remove        uint32                 `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Insert        []*DirEntry            `protobuf:"bytes,3,rep,name=insert,proto3" json:"insert,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingEdit) Reset() {
+	*x = ListingEdit{}
+	mi := &file_request_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingEdit) ProtoMessage() {}
+
+func (x *ListingEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingEdit.ProtoReflect.Descriptor instead.
+func (*ListingEdit) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListingEdit) GetAt() uint32 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *ListingEdit) GetRemove() uint32 {
+	if x != nil {
+		return x.Remove
+	}
+	return 0
+}
+
+func (x *ListingEdit) GetInsert() []*DirEntry {
+	if x != nil {
+		return x.Insert
+	}
+	return nil
+}
+
 // Revalidate asks which of a cache's entries have not changed. It is answered at once.
 type Revalidate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1017,7 +1097,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1109,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[9]
+	mi := &file_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1122,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9}
+	return file_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Revalidate) GetEntries() []*Revalidate_Entry {
@@ -1062,7 +1142,7 @@ type Revalidated struct {
 
 func (x *Revalidated) Reset() {
 	*x = Revalidated{}
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1154,7 @@ func (x *Revalidated) String() string {
 func (*Revalidated) ProtoMessage() {}
 
 func (x *Revalidated) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[10]
+	mi := &file_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1167,7 @@ func (x *Revalidated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidated.ProtoReflect.Descriptor instead.
 func (*Revalidated) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{10}
+	return file_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revalidated) GetGood() []bool {
@@ -1109,7 +1189,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1201,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[11]
+	mi := &file_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1214,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{11}
+	return file_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forget) GetName() string {
@@ -1167,7 +1247,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1259,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[12]
+	mi := &file_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1272,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{12}
+	return file_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stat) GetDir() bool {
@@ -1264,7 +1344,7 @@ type ACL struct {
 
 func (x *ACL) Reset() {
 	*x = ACL{}
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1356,7 @@ func (x *ACL) String() string {
 func (*ACL) ProtoMessage() {}
 
 func (x *ACL) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[13]
+	mi := &file_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1369,7 @@ func (x *ACL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ACL.ProtoReflect.Descriptor instead.
 func (*ACL) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{13}
+	return file_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ACL) GetRead() string {
@@ -1324,7 +1404,7 @@ type DirEntry struct {
 
 func (x *DirEntry) Reset() {
 	*x = DirEntry{}
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1416,7 @@ func (x *DirEntry) String() string {
 func (*DirEntry) ProtoMessage() {}
 
 func (x *DirEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[14]
+	mi := &file_request_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1429,7 @@ func (x *DirEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirEntry.ProtoReflect.Descriptor instead.
 func (*DirEntry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{14}
+	return file_request_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DirEntry) GetName() string {
@@ -1396,7 +1476,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1488,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[15]
+	mi := &file_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1501,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{15}
+	return file_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetLane() uint32 {
@@ -1490,7 +1570,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1582,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[16]
+	mi := &file_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1595,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{16}
+	return file_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Txn) GetOps() []*Op {
@@ -1543,7 +1623,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1635,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[17]
+	mi := &file_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1648,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{17}
+	return file_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -1655,7 +1735,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1747,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[18]
+	mi := &file_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1760,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{18}
+	return file_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Acquire) GetPath() string {
@@ -1736,7 +1816,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1828,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[19]
+	mi := &file_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1841,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{19}
+	return file_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Await) GetClaim() uint64 {
@@ -1783,7 +1863,7 @@ type Sequencer struct {
 
 func (x *Sequencer) Reset() {
 	*x = Sequencer{}
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1875,7 @@ func (x *Sequencer) String() string {
 func (*Sequencer) ProtoMessage() {}
 
 func (x *Sequencer) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[20]
+	mi := &file_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1888,7 @@ func (x *Sequencer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequencer.ProtoReflect.Descriptor instead.
 func (*Sequencer) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{20}
+	return file_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sequencer) GetPath() string {
@@ -1848,7 +1928,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1940,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[21]
+	mi := &file_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1953,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{21}
+	return file_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inspect) GetPath() string {
@@ -1894,7 +1974,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1986,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[22]
+	mi := &file_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1999,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22}
+	return file_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockInfo) GetGeneration() uint64 {
@@ -1958,7 +2038,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2050,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[23]
+	mi := &file_request_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2063,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{23}
+	return file_request_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Quota) GetPrincipal() string {
@@ -2037,7 +2117,7 @@ type UsageQuery struct {
 
 func (x *UsageQuery) Reset() {
 	*x = UsageQuery{}
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2129,7 @@ func (x *UsageQuery) String() string {
 func (*UsageQuery) ProtoMessage() {}
 
 func (x *UsageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[24]
+	mi := &file_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2142,7 @@ func (x *UsageQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageQuery.ProtoReflect.Descriptor instead.
 func (*UsageQuery) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{24}
+	return file_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UsageQuery) GetPrincipal() string {
@@ -2086,7 +2166,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2178,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[25]
+	mi := &file_request_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2191,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{25}
+	return file_request_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Usage) GetPrincipal() string {
@@ -2173,7 +2253,7 @@ type CellStatus struct {
 
 func (x *CellStatus) Reset() {
 	*x = CellStatus{}
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2265,7 @@ func (x *CellStatus) String() string {
 func (*CellStatus) ProtoMessage() {}
 
 func (x *CellStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[26]
+	mi := &file_request_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2278,7 @@ func (x *CellStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStatus.ProtoReflect.Descriptor instead.
 func (*CellStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{26}
+	return file_request_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CellStatus) GetMaster() string {
@@ -2268,7 +2348,7 @@ func (x *CellStatus) GetSuccession() string {
 type ProxyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // ready, full, hidden, adrift or draining; clients are sent only to the first
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // ready, full, hidden, adrift (it has no master) or draining; clients are sent only to the first
 	Clients       uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
 	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"` // the follower through which it reaches the master, if it cannot do so directly
 	unknownFields protoimpl.UnknownFields
@@ -2277,7 +2357,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2369,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[27]
+	mi := &file_request_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2382,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{27}
+	return file_request_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -2354,7 +2434,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2446,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[28]
+	mi := &file_request_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2459,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{28}
+	return file_request_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -2485,7 +2565,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2577,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[29]
+	mi := &file_request_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2590,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{29}
+	return file_request_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Program) GetRelease() string {
@@ -2545,7 +2625,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2637,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[30]
+	mi := &file_request_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2650,7 @@ func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate_Entry.ProtoReflect.Descriptor instead.
 func (*Revalidate_Entry) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{9, 0}
+	return file_request_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Revalidate_Entry) GetName() string {
@@ -2606,7 +2686,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2698,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[31]
+	mi := &file_request_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2711,7 @@ func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo_Claim.ProtoReflect.Descriptor instead.
 func (*LockInfo_Claim) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{22, 0}
+	return file_request_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *LockInfo_Claim) GetSession() uint64 {
@@ -2667,7 +2747,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\x0equestion.proto\"\x90\x04\n" +
+	"bastion.v1\x1a\x0equestion.proto\"\x8f\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -2679,12 +2759,12 @@ const file_request_proto_rawDesc = "" +
 	"\x06status\x18\b \x01(\bR\x06status\x120\n" +
 	"\bquestion\x18\t \x01(\v2\x14.bastion.v1.QuestionR\bquestion\x12,\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x16.bastion.v1.UsageQueryR\x05usage\x12\x1a\n" +
-	"\bpatience\x18\v \x01(\x03R\bpatience\x126\n" +
+	" \x01(\v2\x16.bastion.v1.UsageQueryR\x05usage\x12\x19\n" +
+	"\atimeout\x18\v \x01(\x03R\bpatience\x126\n" +
 	"\n" +
 	"revalidate\x18\f \x01(\v2\x16.bastion.v1.RevalidateR\n" +
 	"revalidate\x12,\n" +
-	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\"\xf3\x03\n" +
+	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\"\xf9\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2693,8 +2773,8 @@ const file_request_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12+\n" +
 	"\x05grant\x18\x06 \x01(\v2\x15.bastion.v1.SequencerR\x05grant\x12(\n" +
 	"\x04lock\x18\a \x01(\v2\x14.bastion.v1.LockInfoR\x04lock\x12.\n" +
-	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\x120\n" +
-	"\bfindings\x18\t \x01(\v2\x14.bastion.v1.FindingsR\bfindings\x12'\n" +
+	"\x06status\x18\b \x01(\v2\x16.bastion.v1.CellStatusR\x06status\x126\n" +
+	"\vdiagnostics\x18\t \x01(\v2\x17.bastion.v1.DiagnosticsR\bfindings\x12'\n" +
 	"\x05usage\x18\n" +
 	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
 	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12 \n" +
@@ -2723,7 +2803,7 @@ const file_request_proto_rawDesc = "" +
 	"\x06Leases\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x03R\asession\x12\x14\n" +
 	"\x05cache\x18\x02 \x01(\x03R\x05cache\x12\x14\n" +
-	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\xa9\x01\n" +
+	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\xce\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tstat_only\x18\x02 \x01(\bR\bstatOnly\x12\x14\n" +
@@ -2731,7 +2811,8 @@ const file_request_proto_rawDesc = "" +
 	"\binterest\x18\x04 \x01(\x04R\binterest\x12\x12\n" +
 	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\tR\x05after\x12\x14\n" +
-	"\x05first\x18\a \x01(\bR\x05first\"\xfd\x01\n" +
+	"\x05first\x18\a \x01(\bR\x05first\x12#\n" +
+	"\raccepts_edits\x18\b \x01(\bR\facceptsEdits\"\xac\x02\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tcacheable\x18\x02 \x01(\bR\tcacheable\x12\x1c\n" +
@@ -2740,7 +2821,12 @@ const file_request_proto_rawDesc = "" +
 	"\bcontents\x18\x05 \x01(\fR\bcontents\x12.\n" +
 	"\aentries\x18\x06 \x03(\v2\x14.bastion.v1.DirEntryR\aentries\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x12\x17\n" +
-	"\anot_dir\x18\b \x01(\bR\x06notDir\"\x97\x01\n" +
+	"\anot_dir\x18\b \x01(\bR\x06notDir\x12-\n" +
+	"\x05edits\x18\t \x03(\v2\x17.bastion.v1.ListingEditR\x05edits\"c\n" +
+	"\vListingEdit\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\rR\x02at\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\rR\x06remove\x12,\n" +
+	"\x06insert\x18\x03 \x03(\v2\x14.bastion.v1.DirEntryR\x06insert\"\x97\x01\n" +
 	"\n" +
 	"Revalidate\x126\n" +
 	"\aentries\x18\x01 \x03(\v2\x1c.bastion.v1.Revalidate.EntryR\aentries\x1aQ\n" +
@@ -2932,7 +3018,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
@@ -2946,78 +3032,81 @@ var file_request_proto_goTypes = []any{
 	(*Leases)(nil),           // 9: bastion.v1.Leases
 	(*Read)(nil),             // 10: bastion.v1.Read
 	(*Answer)(nil),           // 11: bastion.v1.Answer
-	(*Revalidate)(nil),       // 12: bastion.v1.Revalidate
-	(*Revalidated)(nil),      // 13: bastion.v1.Revalidated
-	(*Forget)(nil),           // 14: bastion.v1.Forget
-	(*Stat)(nil),             // 15: bastion.v1.Stat
-	(*ACL)(nil),              // 16: bastion.v1.ACL
-	(*DirEntry)(nil),         // 17: bastion.v1.DirEntry
-	(*Change)(nil),           // 18: bastion.v1.Change
-	(*Txn)(nil),              // 19: bastion.v1.Txn
-	(*Op)(nil),               // 20: bastion.v1.Op
-	(*Acquire)(nil),          // 21: bastion.v1.Acquire
-	(*Await)(nil),            // 22: bastion.v1.Await
-	(*Sequencer)(nil),        // 23: bastion.v1.Sequencer
-	(*Inspect)(nil),          // 24: bastion.v1.Inspect
-	(*LockInfo)(nil),         // 25: bastion.v1.LockInfo
-	(*Quota)(nil),            // 26: bastion.v1.Quota
-	(*UsageQuery)(nil),       // 27: bastion.v1.UsageQuery
-	(*Usage)(nil),            // 28: bastion.v1.Usage
-	(*CellStatus)(nil),       // 29: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),      // 30: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 31: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 32: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 33: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 34: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 35: bastion.v1.Question
-	(*Findings)(nil),         // 36: bastion.v1.Findings
+	(*ListingEdit)(nil),      // 12: bastion.v1.ListingEdit
+	(*Revalidate)(nil),       // 13: bastion.v1.Revalidate
+	(*Revalidated)(nil),      // 14: bastion.v1.Revalidated
+	(*Forget)(nil),           // 15: bastion.v1.Forget
+	(*Stat)(nil),             // 16: bastion.v1.Stat
+	(*ACL)(nil),              // 17: bastion.v1.ACL
+	(*DirEntry)(nil),         // 18: bastion.v1.DirEntry
+	(*Change)(nil),           // 19: bastion.v1.Change
+	(*Txn)(nil),              // 20: bastion.v1.Txn
+	(*Op)(nil),               // 21: bastion.v1.Op
+	(*Acquire)(nil),          // 22: bastion.v1.Acquire
+	(*Await)(nil),            // 23: bastion.v1.Await
+	(*Sequencer)(nil),        // 24: bastion.v1.Sequencer
+	(*Inspect)(nil),          // 25: bastion.v1.Inspect
+	(*LockInfo)(nil),         // 26: bastion.v1.LockInfo
+	(*Quota)(nil),            // 27: bastion.v1.Quota
+	(*UsageQuery)(nil),       // 28: bastion.v1.UsageQuery
+	(*Usage)(nil),            // 29: bastion.v1.Usage
+	(*CellStatus)(nil),       // 30: bastion.v1.CellStatus
+	(*ProxyStatus)(nil),      // 31: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 32: bastion.v1.ReplicaStatus
+	(*Program)(nil),          // 33: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 34: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 35: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 36: bastion.v1.Question
+	(*Diagnostics)(nil),      // 37: bastion.v1.Diagnostics
 }
 var file_request_proto_depIdxs = []int32{
 	7,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
 	10, // 1: bastion.v1.Request.read:type_name -> bastion.v1.Read
-	18, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
-	22, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
-	23, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
-	24, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	35, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
-	27, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
-	12, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
-	14, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
+	19, // 2: bastion.v1.Request.change:type_name -> bastion.v1.Change
+	23, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
+	24, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
+	25, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
+	36, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	28, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
+	13, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
+	15, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
 	5,  // 10: bastion.v1.Reply.error:type_name -> bastion.v1.Error
 	8,  // 11: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
 	11, // 12: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
-	23, // 13: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
-	25, // 14: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
-	29, // 15: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	36, // 16: bastion.v1.Reply.findings:type_name -> bastion.v1.Findings
-	28, // 17: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
-	13, // 18: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
+	24, // 13: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
+	26, // 14: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
+	30, // 15: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
+	37, // 16: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	29, // 17: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
+	14, // 18: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
 	0,  // 19: bastion.v1.Error.code:type_name -> bastion.v1.Code
 	1,  // 20: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
 	6,  // 21: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
 	9,  // 22: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	15, // 23: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	17, // 24: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	33, // 25: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	16, // 26: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	19, // 27: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	21, // 28: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	26, // 29: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	20, // 30: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 31: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	23, // 32: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	16, // 33: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	34, // 34: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	34, // 35: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	26, // 36: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	31, // 37: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	30, // 38: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	32, // 39: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	16, // 23: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	18, // 24: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	12, // 25: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
+	18, // 26: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
+	34, // 27: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	17, // 28: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	20, // 29: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	22, // 30: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	27, // 31: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	21, // 32: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 33: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	24, // 34: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	17, // 35: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	35, // 36: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	35, // 37: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	27, // 38: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	32, // 39: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	31, // 40: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	33, // 41: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -3026,14 +3115,14 @@ func file_request_proto_init() {
 		return
 	}
 	file_question_proto_init()
-	file_request_proto_msgTypes[17].OneofWrappers = []any{}
+	file_request_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,10 +44,10 @@ func (u *unknownSearch) batch(b *Batch) {
 	for _, c := range b.Commands {
 		u.command(c)
 	}
-	for _, in := range b.Gained {
+	for _, in := range b.AddedInterests {
 		u.visit(&in.unknownFields)
 	}
-	for _, in := range b.Lost {
+	for _, in := range b.RemovedInterests {
 		u.visit(&in.unknownFields)
 	}
 	if b.Audit != nil {

@@ -28,22 +28,22 @@ type View[T any] struct {
 // failed; and so does jeopardy, of which a watch says nothing.
 func (v View[T]) Follow(ctx context.Context) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		tell := v.withoutRepeats(yield)
+		emit := v.withoutRepeats(yield)
 		w, err := v.Watch(ctx, v.Path)
 		if err == nil {
 			defer w.Close()
-			err = v.readOnChange(ctx, w, tell)
+			err = v.readOnChange(ctx, w, emit)
 		}
 		if err != nil && ctx.Err() == nil {
-			tell(*new(T), err)
+			emit(*new(T), err)
 		}
 	}
 }
 
-func (v View[T]) readOnChange(ctx context.Context, w *bastion.Watcher, tell func(T, error) bool) error {
+func (v View[T]) readOnChange(ctx context.Context, w *bastion.Watcher, emit func(T, error) bool) error {
 	for {
 		_, _, leaseChanged := v.Client.Lease() // before the read, so that no change falls between
-		if value, err := v.Read(ctx); ctx.Err() != nil || !tell(value, err) {
+		if value, err := v.Read(ctx); ctx.Err() != nil || !emit(value, err) {
 			return nil
 		}
 		select {
@@ -61,14 +61,14 @@ func (v View[T]) readOnChange(ctx context.Context, w *bastion.Watcher, tell func
 func (v View[T]) withoutRepeats(yield func(T, error) bool) func(T, error) bool {
 	var last T
 	var lastErr error
-	told := false
+	emitted := false
 	return func(value T, err error) bool {
 		sameValue := err == nil && lastErr == nil && v.Same(value, last)
 		sameErr := err != nil && lastErr != nil && err.Error() == lastErr.Error()
-		if told && (sameValue || sameErr) {
+		if emitted && (sameValue || sameErr) {
 			return true
 		}
-		told, last, lastErr = true, value, err
+		emitted, last, lastErr = true, value, err
 		return yield(value, err)
 	}
 }

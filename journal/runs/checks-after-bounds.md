@@ -23,7 +23,7 @@ An independent review's two changes to the simulator's oracles were read by the 
 - `TestBystanderIsServedBesideAHostileTenant` failed once when it was held to two cores that a load of 200 was also using. A bystander's lock was not answered in time.
   Alone on two idle cores it passed, with a slowest call of 11.8 s.
 - **That run of `make test` on two cores, which took 27 minutes, also failed `TestLoadAsShipped`.** One session expired after the last fault had begun, when little else was using those cores.
-  Three seconds before, four replicas logged within 0.2 s of each other that handshakes had waited too long, which suggests that the tests running side by side had starved everything. That is not shown, and it is not mended.
+  Three seconds before, four replicas logged within 0.2 s of each other that handshakes had waited too long, which suggests that the tests running side by side had starved everything. [A later look](two-cores.md) found the causes.
 
 ## The main job after the work on safety alone
 

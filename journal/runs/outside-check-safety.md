@@ -69,7 +69,7 @@ A round has about 50 faults and steps of the operator.
 | A vote is sure if its run was ever proven. | **Missed**, in one run. The directed test on real processes misses it too. |
 | A member that is added again gets its old id. | **Missed**, in two runs. |
 
-The mutants' table names a test in `internal/consensus` for each of the last two. `TestJudgesOfLeadersCatchDoctoredRecords` and `TestEveryRuleCatchesItsLie` give the judges doctored records.
+The mutants' table names a test in `internal/core/consensus` for each of the last two. `TestJudgesOfLeadersCatchDoctoredRecords` and `TestEveryRuleCatchesItsLie` give the judges doctored records.
 
 ## Mistakes in the check itself
 

@@ -15,10 +15,10 @@ Most verdicts come from reading. What was run is named, and ran on two cores of 
 | The simulator accepts refusals for the cap, for full disks and for a true failure (d7080ff). | As strict in six seeds of seven. **Weaker** in the seventh, and [strengthened](#refusals-in-the-simulator). |
 | Torture has trials and sicknesses (7e6f821). | Each storm has all the faults that it had, at the same rates, and the judge uses each session's own lease. **Weaker in amount:** 45 to 70 faults a minute, where there were about 90. The documented run is now 10 minutes, not 5. With odd seeds, half of the sessions now have a lease of 3 or 5 s and not 2 s, so fewer faults outlast theirs. The 15 s run in the tests ends before the first trial. |
 | The simulator's proxies ask again at their given addresses (515a485). | As strict: no oracle changed, and the real proxy does the same, at the same pace and on the same conditions. It could hide a relay that fails to learn of members from reports, which `TestMembersAreLearnedWithoutAMaster` checks. The simulated question takes no time, while a real one may wait 1 s at a dead address. |
-| `TestOnlyAReplicasOwnProxyIsCutOffWithAMinority` now applies only in an outage (9b14de0). | As strict as the rule, which changed on purpose, and a new test has the case without an outage. Nothing tested a proxy that hears no replica in an outage: with that condition deleted, all earlier tests of `internal/relay` passed. **Strengthened** by `TestAProxyThatHearsNoReplicaIsCutOffEvenInAnOutage`. |
+| `TestOnlyAReplicasOwnProxyIsCutOffWithAMinority` now applies only in an outage (9b14de0). | As strict as the rule, which changed on purpose, and a new test has the case without an outage. Nothing tested a proxy that hears no replica in an outage: with that condition deleted, all earlier tests of `internal/core/relay` passed. **Strengthened** by `TestAProxyThatHearsNoReplicaIsCutOffEvenInAnOutage`. |
 | The DNS tests ask again after a SERVFAIL that took the whole timeout, and have longer leases (4480ec2). | As strict for wrong answers. A stale answer or an early SERVFAIL still fails, and a question that must fail is asked once, of a session that still expires. **Slightly weaker, and left so:** a server that timed out on the first question after each change would pass. The old tests caught that only by timing a machine that may be slow. |
 | `TestDoubtEndsByLaterAudits` (d2fcf11) | Stricter: it looks at the status 100 times in a second, where it looked once. |
-| `t.Parallel` in `internal/consensus` (fde53cd) | As strict. Each test has its own cell and simulated clock, and the package has no variable that they change. |
+| `t.Parallel` in `internal/core/consensus` (fde53cd) | As strict. Each test has its own cell and simulated clock, and the package has no variable that they change. |
 
 ## Notes between releases
 

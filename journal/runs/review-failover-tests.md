@@ -14,7 +14,7 @@ An independent review compared each with what it replaced. **Two of the simulato
 ## The hole in the L1 oracle
 
 A mutant that sends renewals at once, and holds all else, broke L1 in **0 of 600** storms under the oracle of d2fcf11, and in **28 of 600** under the present one.
-No test of `internal/node` caught it either, since their KeepAlives were for a session that does not exist. It is now in the table of mutants, and
+No test of `internal/core/node` caught it either, since their KeepAlives were for a session that does not exist. It is now in the table of mutants, and
 `TestMasterThatWakesPastItsLeaseRenewsNothing` catches it.
 
 ## The mutants of L1 and F2 in the simulator

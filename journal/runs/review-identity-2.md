@@ -1,7 +1,7 @@
 # A second independent review of identity, and of audits
 
-It attacked the last changes to `internal/consensus` as of `fed3428` (suspect memberships, an operator's vouch, a log at its bound), the
-master lease together with admissions and changes of membership, and the audits of `internal/node`. It reproduced no lost write and no second master.
+It attacked the last changes to `internal/core/consensus` as of `fed3428` (suspect memberships, an operator's vouch, a log at its bound), the
+master lease together with admissions and changes of membership, and the audits of `internal/core/node`. It reproduced no lost write and no second master.
 
 ## Reproduced and mended
 

@@ -1,6 +1,6 @@
 # An independent review of identity and membership
 
-It attacked P13, P7, P1 and the master lease as of `e74808c`: `internal/consensus`, the replica's routing and snapshots, and how
+It attacked P13, P7, P1 and the master lease as of `e74808c`: `internal/core/consensus`, the replica's routing and snapshots, and how
 proxies, clients and commands keep to one cell. It read the code against the model, wrote directed histories, and ran cells with
 real sockets and disks. It reproduced no lost write, second master or panic in the product. All that it found cost service or misled the operator.
 

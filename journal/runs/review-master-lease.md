@@ -35,7 +35,7 @@ Having resigned as sick is only a reason to be chosen last. Were it a bar, a cel
 
 ## A random search
 
-A throwaway test ran `internal/consensus` in cells of 3, 5 and 7, nearly a third of them with wide-area delays. It gave each of a minority, usually including the master, a random
+A throwaway test ran `internal/core/consensus` in cells of 3, 5 and 7, nearly a third of them with wide-area delays. It gave each of a minority, usually including the master, a random
 mix of slow or stuck syncs, starvation, and loss or delay for each direction of each of the two connections to each peer. For 30 s it required
 every proposal to commit within 5 s, with at most five new terms.
 

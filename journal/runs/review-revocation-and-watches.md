@@ -5,7 +5,7 @@ An independent review attacked [the bounds on watches and interests](../watch-bo
 
 ## Reproduced and mended
 
-The tests are in `internal/master/watch_test.go`. They run real sessions, a relay and a master in one process, and each failed before the mend.
+The tests are in `internal/core/master/watch_test.go`. They run real sessions, a relay and a master in one process, and each failed before the mend.
 
 | what happened | cause | mend |
 |---|---|---|

@@ -54,7 +54,7 @@ Four had failed on a draft of 8b1fb5c whose parent was de5782d, and were replaye
 |---|---|
 | The simulator requires no fresh lease after a handover, and uses each session's own. | As strict as the promise, which changed on purpose. Every lease that was granted is still checked in true time, and a failover's grace period is followed through handovers. The grace period behind a proxy is checked besides. |
 | `failover_handover`: 28.7 s became 28.1 s, and 12.2 s became 12.3 s. | As strict: both are exact. 30 s and 28.1 s make 57 s plus 2% for drift, which used to be added twice. The other is one heartbeat later. |
-| The L5 mutant is caught by `handover_stall`. | **Weaker.** That script tells the master of a lag directly, and the 30 s stall of `peers_stalled_master` now earns a grace period anyway. With the line that notices a stall deleted, every test of `internal/master` and `internal/node` passed. The new script `stall_short` catches that, and the old mutant too. |
+| The L5 mutant is caught by `handover_stall`. | **Weaker.** That script tells the master of a lag directly, and the 30 s stall of `peers_stalled_master` now earns a grace period anyway. With the line that notices a stall deleted, every test of `internal/core/master` and `internal/core/node` passed. The new script `stall_short` catches that, and the old mutant too. |
 | The master's harness sends heartbeats. | As strict. Without them every session would get a grace period, which would hide an early expiry. Every mutant of L4, L5, F1, F2, R1 and the new rules is caught. |
 
 This review changed one test itself. The last case of `restore_writes` now restarts the successor, since only a replica that has just started counts the wait again. It expects the same 8.2 s.

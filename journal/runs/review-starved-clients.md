@@ -56,7 +56,7 @@ over nine in ten sent nothing for a whole lease. That is a frozen client, and P6
 - A first dial still has 1 s, however slow the client knows itself to be. Under this pressure about half of the dials timed out. A longer one would slow the way past a dead address.
 - A client whose every timer is a second late never leaves a proxy that answers pings and renews nothing, unless that proxy says that it is cut off.
 
-## SERVFAIL in the tests of `internal/dns`
+## SERVFAIL in the tests of `internal/front/dns`
 
 Three of them failed under `-race` on the overloaded machine. Four copies at once on two busy cores reproduced it: 5 failures in 16 tests. Each was the server's
 documented timeout of 1 s for the cell, with its session safe. The shares by address refused nothing, and cannot: they begin at 1,024 queries at once, and the tests send one at a time.

@@ -23,7 +23,7 @@ An independent review looked for wrong answers and lost data in what [work](../w
 - **A raise of the version among the faults, and a small pool for sessions.** This needed changes to the cores that were not kept: cells began at version 1 and rose
   at revision 40, and half of the seeds had a pool of 8 to 40 KB. Of 1,715 seeds, 810 raised the version and 364 had a change refused for the pool. None gave a wrong answer.
   57 did not recover, all with the small pool, which the sessions' lanes can fill for good. They led to the third row above. After that mend 46 did not, and those were not examined one by one.
-- **Old and new code at version 1.** The generator of `internal/compat` made 465,300 entries from 150 other seeds, each with a restore. `7eb1e5a` and `f1bc38a` gave the same
+- **Old and new code at version 1.** The generator of `internal/test/compat` made 465,300 entries from 150 other seeds, each with a restore. `7eb1e5a` and `f1bc38a` gave the same
   outcomes, records and audits as this release for every entry. Those sessions are small, so this says nothing of one with over 1,024 interests.
 - **Restarts.** `TestRestartsBetweenStepsChangeNothing` compares a state that is never restarted with one that is read back between steps, between the parts of a save, and around a raise of the version.
 - With every mend, seeds 1 to 3,000 had no violation. Masters were then made to crash between steps: the end outlived its master in 232 of 1,715 such seeds, again with none.

@@ -11,7 +11,7 @@ about an audit, and the runbook's sections on all of these.
 | In a cell of three with one damaged replica, the loss of the third's digests for 300 ms left two replicas in doubt. They handed over to each other, and since neither served there were no more audits. All three were up. | Every replica repeats its digest of an audit that differed, and a master in doubt goes on proposing audits. | `TestDoubtEndsThoughTheDecidingDigestWasLost`, `TestDoubtEndsByLaterAudits` |
 | At one against one, a master in doubt sent its state to a third replica with an empty disk. That copy would have decided the vote. | A master in doubt sends no snapshot. | `TestStateInDoubtIsNotCopied` |
 | Two different programs that were both called `(devel)` counted as one release, so the outvoted replica set its data aside and did not halt. A build in a git worktree gets that name too. | Such a build is named by a hash of its executable. | `TestCarelessReleaseHaltsAndLosesNothing`, whose second program no longer has a name |
-| Of 19 incompatible changes made by hand, 10 passed `internal/compat`, among them the removal of byte quotas, of cancelled claims and of the check of a sequencer's tag. | Scripted steps for the rules that coverage showed were never run, and a fixture of limits. | `internal/compat` |
+| Of 19 incompatible changes made by hand, 10 passed `internal/test/compat`, among them the removal of byte quotas, of cancelled claims and of the check of a sequencer's tag. | Scripted steps for the rules that coverage showed were never run, and a fixture of limits. | `internal/test/compat` |
 | The runbook's upgrade went on to the proxy after the first replica had refused the new program. The new proxy could not reach the cell, and served nobody. | It stops. | `TestUpgradeStopsAtTheFirstReplicaThatIsNotReady` |
 | A restored directory's label stated the oldest version and not the backup's, so an older program opened it. | The label is raised before the first save. | `TestRestoredDirectoryStatesItsBackupsVersion` |
 | `member add` of a program that is too old waited for its whole timeout, and then gave no reason. | It fails as soon as the joiner has halted, with the joiner's reason. | `TestAddingAReplicaThatHaltsFailsWithItsReason` |

@@ -1,6 +1,6 @@
 # A sweep of 40,000 seeds after the work on failover
 
-`bastion-lab sim --seeds 200001-240000` at 6810d27 had 23 failures. In 22 an oracle was wrong. The last, 205625, still fails.
+`bastion-lab sim --seeds 200001-240000` at 6810d27 had 23 failures. In 22 an oracle was wrong. The last, 205625, [has since been mended](../several-faults.md#status-when-a-disk-is-lost-during-a-removal).
 
 **221531 broke P6, and the oracle was wrong.** The client's last KeepAlive came through the master's own proxy, which went on answering until the dead client's lease had ended.
 Three old KeepAlives then arrived from its former proxy, by a link which that proxy had already replaced with a later claim. The master drops such a link, and renewed nothing for them.

@@ -44,10 +44,10 @@ which they give up their connection to the true member and would answer the stra
 processes to be well throughout, and other faults seldom let them. So two of the mistakes are also made alone, after a lull.
 
 The last three mutants were tried only before that last change. They may survive because the transport is a second defence: a replica sends its own requests only
-to the member's address. `internal/consensus` has a test that catches each of the two.
+to the member's address. `internal/core/consensus` has a test that catches each of the two.
 
 The false frames in clients' contents are sound for a log whose secret is zero, but only at a guessed offset, and a guess will almost never be right. So they exercise
-recovery's search, and would show a check that ignored the offset, but not the loss of the secret. `internal/storage/forgery_test.go` aims exactly.
+recovery's search, and would show a check that ignored the offset, but not the loss of the secret. `internal/server/storage/forgery_test.go` aims exactly.
 
 ## The tests on real processes
 

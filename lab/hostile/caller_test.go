@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A caller is a principal, and the ways in which it can reach a server.
@@ -48,7 +48,7 @@ func (c caller) tls() *tls.Config {
 }
 
 func (c caller) web() *http.Client {
-	return &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: c.tls(), ForceAttemptHTTP2: true}}
+	return &http.Client{Timeout: waitLimit, Transport: &http.Transport{TLSClientConfig: c.tls(), ForceAttemptHTTP2: true}}
 }
 
 // dial returns a connection that the end of ctx closes. It is in the clear if config is nil.

@@ -19,10 +19,10 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/admin"
-	"github.com/tallowmere/bastion/internal/authority"
-	"github.com/tallowmere/bastion/internal/devcell"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/ops/authority"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 var (
@@ -34,12 +34,12 @@ var (
 	electionTimeout = flag.Duration("election-timeout", 2*time.Second, "the replicas' election timeout")
 )
 
-// patience bounds every wait but the bystander's. It is reached only by a test that fails.
-const patience = 5 * time.Minute
+// waitLimit bounds every wait but the bystander's. It is reached only by a test that fails.
+const waitLimit = 5 * time.Minute
 
 func TestMain(m *testing.M) {
 	if orders := os.Getenv(ordersVariable); orders != "" {
-		beHostile(orders)
+		runAttacker(orders)
 		return
 	}
 	m.Run()
@@ -71,7 +71,7 @@ type cell struct {
 }
 
 func startCell(t testing.TB, memory int) *cell {
-	ctx, stop := context.WithTimeout(context.Background(), 4*patience)
+	ctx, stop := context.WithTimeout(context.Background(), 4*waitLimit)
 	c := &cell{t: t, ctx: ctx, dir: t.TempDir(), memory: memory, mostHeld: map[string]int{}}
 	if *program == "" {
 		build := exec.Command("go", "build", "-o", c.dir, "./cmd/bastion")
@@ -82,7 +82,7 @@ func startCell(t testing.TB, memory int) *cell {
 	cfg := devcell.Config{
 		Program: cmp.Or(*program, filepath.Join(c.dir, "bastion")), Dir: c.dir, Port: testcell.PortsFor(t).First,
 		Replicas: 3, Proxies: 1, TLS: !*inClear, ServeFlags: []string{"--election-timeout=" + electionTimeout.String()},
-		StartTimeout: patience, Logger: slog.New(slog.DiscardHandler),
+		StartTimeout: waitLimit, Logger: slog.New(slog.DiscardHandler),
 	}
 	ready, ended := make(chan devcell.Manifest), make(chan struct{})
 	go func() {
@@ -126,7 +126,7 @@ func (c *cell) caller(name string) caller {
 	}
 	ca := must(authority.Open(filepath.Join(c.dir, "certs")))
 	if _, err := os.Stat(ca.Dir(name)); err != nil {
-		must(ca.Issue(authority.Request{Role: "client", Name: name, Life: time.Hour}))
+		must(ca.Issue(authority.Request{Role: "client", Name: name, Lifetime: time.Hour}))
 	}
 	return caller{Name: name, Certs: ca.Dir(name)}
 }
@@ -148,7 +148,7 @@ func (c *cell) proxy() devcell.Process { return c.Processes[len(c.Processes)-1] 
 
 func (c *cell) eventually(what string, holds func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); !holds(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) || c.t.Failed() {
 			c.t.Fatalf("gave up waiting until %s", what)
 		}

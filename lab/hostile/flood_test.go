@@ -26,9 +26,9 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A target is one server under one flood.
@@ -78,8 +78,8 @@ var floods = []flood{
 	{"nested-frames", nestedFrames},
 	{"http-files", httpFiles},
 	{"http-bombs", httpBombs},
-	{"silent-strangers", silentStrangers},
-	{"dear-handshakes", dearHandshakes},
+	{"silent-strangers", silentConnections},
+	{"dear-handshakes", expensiveHandshakes},
 	{"stalled-streams", func(ctx context.Context, t target) { stalledStreams(ctx, t, t.caller.tls()) }},
 	{"strangers-streams", func(ctx context.Context, t target) {
 		config := t.caller.tls()
@@ -230,8 +230,8 @@ func httpBombs(ctx context.Context, t target) {
 	}
 }
 
-// silentStrangers connects to both ports, and says nothing.
-func silentStrangers(ctx context.Context, t target) {
+// silentConnections connects to both ports, and says nothing.
+func silentConnections(ctx context.Context, t target) {
 	for range 100 {
 		for range 10 {
 			dial(ctx, nil, t.server.Addr)
@@ -244,8 +244,8 @@ func silentStrangers(ctx context.Context, t target) {
 	clock.Sleep(ctx, time.Second)
 }
 
-// dearChain is a leaf, and as many issuers of the right name as a stranger may send. A server must try each one's P-521 key.
-var dearChain = sync.OnceValue(func() *tls.Certificate {
+// expensiveChain is a leaf, and as many issuers of the right name as a stranger may send. A server must try each one's P-521 key.
+var expensiveChain = sync.OnceValue(func() *tls.Certificate {
 	named := func(name string, ca bool) *x509.Certificate {
 		return &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour), IsCA: ca, BasicConstraintsValid: true}
 	}
@@ -258,8 +258,8 @@ var dearChain = sync.OnceValue(func() *tls.Certificate {
 	return &tls.Certificate{Certificate: chain, PrivateKey: leaf}
 })
 
-func dearHandshakes(ctx context.Context, t target) {
-	config := &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return dearChain(), nil }}
+func expensiveHandshakes(ctx context.Context, t target) {
+	config := &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return expensiveChain(), nil }}
 	for _, addr := range []string{t.server.Addr, t.server.HTTP} {
 		if nc, err := dial(ctx, config, addr); err == nil {
 			nc.Read(make([]byte, 1))

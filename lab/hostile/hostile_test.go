@@ -12,7 +12,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -36,7 +36,7 @@ func TestBystanderIsServedBesideAHostileTenant(t *testing.T) {
 	memory, o, pause := size()
 	c := startCell(t, memory)
 	before := must(c.status())
-	ctx, giveUp := context.WithTimeout(c.ctx, 2*patience)
+	ctx, giveUp := context.WithTimeout(c.ctx, 2*waitLimit)
 	defer giveUp()
 	bystanders := []*bystander{c.bystander(c.proxy()), c.bystander(c.master())}
 	stop := c.keepBusy(bystanders, giveUp)

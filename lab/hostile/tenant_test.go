@@ -15,7 +15,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 )
 
 // ordersVariable makes the test program the hostile tenant, and holds its orders as JSON.
@@ -77,13 +77,13 @@ type attacker struct {
 	stopFloods func() // returns when they have stopped
 }
 
-// beHostile ends when its input does.
-func beHostile(text string) {
+// runAttacker ends when its input does.
+func runAttacker(text string) {
 	a := &attacker{volleys: map[string]*atomic.Int64{}}
 	check(json.Unmarshal([]byte(text), &a.orders))
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		r := result{Volleys: map[string]int64{}}
-		if err := a.obey(in.Text()); err != nil {
+		if err := a.runCommand(in.Text()); err != nil {
 			r.Error = err.Error()
 		}
 		for _, s := range a.sessions {
@@ -96,7 +96,7 @@ func beHostile(text string) {
 	}
 }
 
-func (a *attacker) obey(command string) error {
+func (a *attacker) runCommand(command string) error {
 	switch words := strings.Fields(command); words[0] {
 	case "prepare":
 		return a.prepare()

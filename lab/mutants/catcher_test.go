@@ -3,20 +3,34 @@ package mutants
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"os/exec"
+	"path"
 	"strings"
 	"testing"
 )
 
 const repository = "../.."
 
-// A catcher is a deterministic test of a package, which is named by its path from internal.
+// A catcher is a deterministic test of a package, which is named as packageDir has it.
 type catcher struct{ pkg, test string }
 
 func script(name string) catcher { return catcher{"master", "TestScripts/" + name} }
 
 // command is a test of the bastion program itself.
 func command(test string) catcher { return catcher{"../cmd/bastion", test} }
+
+// packageDir returns the path from the repository's root of a package in internal. A
+// package in one of the groups, such as core or server, is named without its group.
+func packageDir(pkg string) string {
+	top, _, _ := strings.Cut(pkg, "/")
+	for _, group := range []string{"core", "server", "net", "front", "ops", "test"} {
+		if _, err := os.Stat(path.Join(repository, "internal", group, top)); err == nil && top != ".." {
+			return path.Join("internal", group, pkg)
+		}
+	}
+	return path.Join("internal", pkg)
+}
 
 // An outcome is what came of running a catcher. Only failed is a catch.
 type outcome string
@@ -33,7 +47,7 @@ const (
 func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
 	t.Helper()
 	only := "-run=^" + strings.ReplaceAll(c.test, "/", "$/^") + "$"
-	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "./internal/" + c.pkg, only, "-json", "-vet=off", "-timeout=1m"}, flags...)...)
+	cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "./" + packageDir(c.pkg), only, "-json", "-vet=off", "-timeout=1m"}, flags...)...)
 	var said strings.Builder
 	cmd.Dir, cmd.Stderr = repository, &said
 	events, err := cmd.Output()

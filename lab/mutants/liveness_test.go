@@ -14,39 +14,39 @@ var weaknesses = []struct {
 	patches []overlay.Patch
 }{
 	{"a master whose fixed lease has lapsed answers nothing", []overlay.Patch{
-		in("node/office.go", "return n.inOffice(now) && !n.audits.inDoubt()", "return n.inOffice(now) && !n.audits.inDoubt() && n.consensus.Mastership(now).Holds(now)"),
+		in("node/master.go", "return n.isMaster(now) && !n.audits.inDoubt()", "return n.isMaster(now) && !n.audits.inDoubt() && n.consensus.Mastership(now).Holds(now)"),
 		in("consensus/lease.go", "l.wanted, l.fitAt = max(inherited, least), now.Add(fitEvery)", "l.wanted, l.fitAt = 190*time.Millisecond, clock.Never"),
 	}},
 	{"a master ignores complaints that it is slow", []overlay.Patch{
-		in("consensus/master.go", "= msg.Complaint, ", "= false, "),
+		in("consensus/progress.go", "= msg.Complaint, ", "= false, "),
 	}},
 	{"a master does not watch its log", []overlay.Patch{
-		in("consensus/master.go", "\tn.watchDisk(now, elapsed)\n", ""),
+		in("consensus/leading.go", "\tn.leader.watchDisk(now, elapsed)\n", ""),
 	}},
 	{"a master waits for its store for ever", []overlay.Patch{
-		in("node/fetch.go", "if len(reading) == 0 || ", "if true || "),
+		in("node/fetch.go", "if len(fs.reading) == 0 || ", "if true || "),
 	}},
 	{"a master that hears nobody stays in office", []overlay.Patch{
-		in("consensus/master.go", "case n.overdue(now, n.supportedUntil(now)):", "case false:"),
-		in("consensus/master.go", "\tn.watchCommits(now, elapsed)\n", ""), // or it would leave for want of commits
+		in("consensus/leading.go", "case n.ticks.overdue(now, n.leader.tracker.supportedUntil(now, n.cfg.quorumTimeout()+n.peers.roundTrip)):", "case false:"),
+		in("consensus/leading.go", "\tn.leader.watchCommits(now)\n", ""), // or it would leave for want of commits
 	}},
 	{"a master that cannot commit stays in office", []overlay.Patch{
-		in("consensus/master.go", "\tn.watchCommits(now, elapsed)\n", ""),
+		in("consensus/leading.go", "\tn.leader.watchCommits(now)\n", ""),
 	}},
 	{"a proxy does not go through a follower", []overlay.Patch{
 		in("relay/router.go", "\tif !rt.isRacing() {\n", "\tif true {\n"),
 	}},
 	{"a client stays with a silent proxy", []overlay.Patch{
-		in("session/contact.go", "func (c *contact) leaveAt() clock.Instant {", "func (c *contact) leaveAt() clock.Instant { return clock.Never }\nfunc (c *contact) unused() clock.Instant {"),
+		in("session/monitor.go", "func (m *connMonitor) leaveAt() clock.Instant {", "func (m *connMonitor) leaveAt() clock.Instant { return clock.Never }\nfunc (m *connMonitor) unused() clock.Instant {"),
 	}},
 	{"followers help any candidate against a live master", []overlay.Patch{
-		in("consensus/voter.go", "case pre && !msg.Urgent && n.loyal(now):", "case false:"),
+		in("consensus/campaign.go", "case pre && !msg.Urgent && n.follower.hasLiveMaster(now):", "case false:"),
 	}},
 	{"followers judge the master without regard to the others", []overlay.Patch{
-		in("consensus/fitness.go", "toMaster.delay(now), others)", "toMaster.delay(now), min(others, time.Millisecond))"),
+		in("consensus/ping.go", "toMaster.delay(now), others)", "toMaster.delay(now), min(others, time.Millisecond))"),
 	}},
 	{"followers ignore repeated heartbeats", []overlay.Patch{
-		in("consensus/node.go", "if msg.Term == n.term && msg.Term == f.term && n.master == nil {", "if false {"),
+		in("consensus/node.go", "if msg.Term == n.self.term && msg.Term == known.term && n.leader == nil {", "if false {"),
 	}},
 }
 

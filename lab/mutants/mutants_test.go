@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ var (
 )
 
 // rules must each have a mutant.
-var rules = strings.Fields("L1 L2 L3 L4 L5 C1 C2 C3 C4 C5 C6 C7 C8 F1 F2 F3 F4 F5 A1 A2 A3 A4 Q1 Q2 S1 S2 R1 V1 V2 V3 V4 rejoin witness identity revocation")
+var rules = strings.Fields("L1 L2 L3 L4 L5 C1 C2 C3 C4 C5 C6 C7 C8 C9 edits F1 F2 F3 F4 F5 A1 A2 A3 A4 Q1 Q2 S1 S2 R1 V1 V2 V3 V4 rejoin witness identity revocation")
 
 // unsimulated rules are kept by code that the simulator does not run.
 var unsimulated = []string{"S2", "R1", "V1", "V2", "V3", "V4", "revocation"}
@@ -37,7 +38,7 @@ func (m mutant) name() string { return m.rule + "/" + m.what }
 
 // in makes a patch of a file in internal.
 func in(file, old, instead string) overlay.Patch {
-	return overlay.Patch{File: "internal/" + file, Old: old, New: instead}
+	return overlay.Patch{File: path.Join(packageDir(path.Dir(file)), path.Base(file)), Old: old, New: instead}
 }
 
 func optIn(t *testing.T) {

@@ -43,12 +43,12 @@ func TestLoadThroughBackup(t *testing.T) {
 	judgeOnce(ctx, t, client, l.receipts.entries)
 
 	whole, spare := got(os.ReadFile(backup)).ok(t), planCell(t, roomy)
-	spoilt := [][]byte{nil, whole[:len(whole)/2], whole[:len(whole)-1], append(slices.Clone(whole), 0)}
+	corrupted := [][]byte{nil, whole[:len(whole)/2], whole[:len(whole)-1], append(slices.Clone(whole), 0)}
 	for range 20 {
-		spoilt = append(spoilt, flipBit(slices.Clone(whole)))
+		corrupted = append(corrupted, flipBit(slices.Clone(whole)))
 	}
 	restore := append([]string{"restore", backup, "--incarnation", "2"}, spare.identity(spare.replicas[0])...)
-	for _, data := range spoilt {
+	for _, data := range corrupted {
 		must(t, os.WriteFile(backup, data, 0o600))
 		command(t, "verify", backup).refuses(t)
 		command(t, restore...).refuses(t)
@@ -61,15 +61,15 @@ func TestLoadThroughBackup(t *testing.T) {
 // while its clients still run.
 func TestRestoredCellOwesNothingToTheOld(t *testing.T) {
 	t.Parallel() // without waiting for room: it is the longest test, and nearly all sleep
-	ctx := within(t, 3*patience)
+	ctx := within(t, 3*waitLimit)
 	c, backup := startCell(t, brief), filepath.Join(t.TempDir(), "backup")
 	holder := c.dial()
-	early := takeEstate(ctx, t, holder, "/early")
+	early := takeHoldings(ctx, t, holder, "/early")
 	c.command("backup", backup).exits(t, 0)
 	for range 200 {
 		got(holder.Write(ctx, "/lost", nil)).ok(t)
 	}
-	late := takeEstate(ctx, t, holder, "/late", bastion.LockDelay(time.Minute))
+	late := takeHoldings(ctx, t, holder, "/late", bastion.LockDelay(time.Minute))
 	highest := got(holder.Write(ctx, "/lost", nil)).ok(t)
 	promised := safeUntil(t, holder)
 	kill(c.replicas...)
@@ -85,7 +85,7 @@ func TestRestoredCellOwesNothingToTheOld(t *testing.T) {
 	client := c.dial()
 	equal(t, "/", names(ctx, t, client, "/"), "early")
 	equal(t, "whether generations rose", got(client.Write(ctx, "/lost", nil)).ok(t) > highest, true)
-	for _, e := range []estate{early, late} {
+	for _, e := range []holdings{early, late} {
 		must(t, useSequencer(ctx, client, e.lock.Sequencer(), bastion.ErrStale))
 	}
 	c.failOver(killed)

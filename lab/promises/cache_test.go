@@ -15,8 +15,8 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-// warm repeats a read until the cache answers it.
-func warm[T any](ctx context.Context, t *testing.T, c *bastion.Client, call func(context.Context, string) (T, error), path string) {
+// fillCache repeats a read until the cache answers it.
+func fillCache[T any](ctx context.Context, t *testing.T, c *bastion.Client, call func(context.Context, string) (T, error), path string) {
 	t.Helper()
 	eventually(t, path+" is cached", func() bool {
 		before := c.Stats().Hits
@@ -33,9 +33,9 @@ func TestCachedAbsenceMetadataAndListings(t *testing.T) {
 		for _, path := range []string{"/dir/file", "/dir/new", "/dir/new/deep/file", "/dir/lock", "/dir/file/below"} {
 			read(ctx, reader.Stat, path)
 		}
-		warm(ctx, t, reader, reader.Stat, "/dir/file")
-		warm(ctx, t, reader, reader.Stat, "/dir/new/deep/file")
-		warm(ctx, t, reader, reader.List, "/dir")
+		fillCache(ctx, t, reader, reader.Stat, "/dir/file")
+		fillCache(ctx, t, reader, reader.Stat, "/dir/new/deep/file")
+		fillCache(ctx, t, reader, reader.List, "/dir")
 		read(ctx, reader.List, "/dir/new").fails(t, bastion.ErrNotFound)
 		how.begin(c, c.master())
 
@@ -89,9 +89,9 @@ func testDeposedMaster(ctx context.Context, t *testing.T, c *cell, how loss) {
 	old := c.master()
 	loyal, writer := c.dialAt(old.addr, only(old)), c.dialAt(addrs(c.except(old)...))
 	lock := got(writer.Acquire(ctx, "/dir/file", bastion.CreateIfAbsent())).ok(t)
-	warm(ctx, t, loyal, loyal.Read, "/dir/file")
-	warm(ctx, t, loyal, loyal.Stat, "/dir/absent")
-	warm(ctx, t, loyal, loyal.List, "/dir")
+	fillCache(ctx, t, loyal, loyal.Read, "/dir/file")
+	fillCache(ctx, t, loyal, loyal.Stat, "/dir/absent")
+	fillCache(ctx, t, loyal, loyal.List, "/dir")
 	how.begin(c, old)
 	must(t, lock.Release(ctx))
 	got(writer.Commit(ctx, bastion.OpDelete("/dir/file"), bastion.OpCreate("/dir/absent", nil))).ok(t)
@@ -115,7 +115,7 @@ func TestWriteIsUnseenWhileACacheHoldsTheOld(t *testing.T) {
 	for i, fault := range []func(){func() {}, func() { c.failOver(killed) }, func() { c.failOver(paused) }} {
 		path := fmt.Sprint("/file", i)
 		c.settle()
-		warm(ctx, t, silent, silent.Read, path)
+		fillCache(ctx, t, silent, silent.Read, path)
 		g.shut()
 		write := later(func() (uint64, error) { return writer.Write(ctx, path, nil) })
 		verdict := later(func() (int, error) {
@@ -165,8 +165,8 @@ func TestShorterLeasesDoNotCutOldOnesShort(t *testing.T) {
 	}
 	restart("--cache-lease", "8s", "--session-lease", "16s")
 	holder := c.dial(g.option())
-	e := takeEstate(ctx, t, holder, "/job")
-	warm(ctx, t, holder, holder.Stat, "/file")
+	e := takeHoldings(ctx, t, holder, "/job")
+	fillCache(ctx, t, holder, holder.Stat, "/file")
 	promised := safeUntil(t, holder)
 	g.shut()
 	restart("--cache-lease", "500ms", "--session-lease", "3s", "--grace", "3s")

@@ -238,7 +238,7 @@ func (c *cell) dial(opts ...bastion.Option) *bastion.Client {
 // dialAt opens a session that, unless it roams, stays at the given addresses for as long as they serve.
 func (c *cell) dialAt(addr string, opts ...bastion.Option) *bastion.Client {
 	c.t.Helper()
-	client := got(bastion.Dial(within(c.t, patience), addr, c.options(opts...)...)).ok(c.t)
+	client := got(bastion.Dial(within(c.t, waitLimit), addr, c.options(opts...)...)).ok(c.t)
 	c.t.Cleanup(func() { abandon(client) })
 	return client
 }

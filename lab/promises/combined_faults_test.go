@@ -27,7 +27,7 @@ var scenarios = []struct {
 }
 
 // forget has r[2] forget writes that r[0] and r[1] never had, and leaves it with them.
-// A transient fault may spoil one more disk, in one of the ways given by secondDamages.
+// A transient fault may corrupt one more disk, in one of the ways given by secondDamages.
 // An older disk may be from any earlier episode, and so of another membership or version.
 func (o *operator) forget(r []*process, damage string, secondDamages ...string) {
 	o.keepCopy(r[2])
@@ -35,10 +35,10 @@ func (o *operator) forget(r []*process, damage string, secondDamages ...string) 
 	o.writeWithout(r[:2], r[2:])
 	o.secondDamages = secondDamages
 	o.disturb(1)
-	o.spoil(r[2], damage, o.copies[r[2].name])
+	o.corrupt(r[2], damage, o.copies[r[2].name])
 	o.partition(r[:3], r[3:])
 	o.launch(r[2])
-	o.tempt(r[:3])
+	o.trySplitBrain(r[:3])
 }
 
 // restartWithBadDisks leaves the writes of r[2:] on r[4] alone, and starts the others without it.
@@ -48,11 +48,11 @@ func (o *operator) restartWithBadDisks(r []*process) {
 	o.settle()
 	o.writeWithout(r[:2], r[2:])
 	o.halt(r...)
-	o.spoil(r[2], []string{"empty", "older"}[o.rand.IntN(2)], o.copies[r[2].name])
-	o.spoil(r[3], "older", []string{recent})
+	o.corrupt(r[2], []string{"empty", "older"}[o.rand.IntN(2)], o.copies[r[2].name])
+	o.corrupt(r[3], "older", []string{recent})
 	o.partition(r[:4], r[4:])
 	o.launch(r...)
-	o.tempt(r[:4])
+	o.trySplitBrain(r[:4])
 }
 
 // copyDirectory runs a copy of r[2] on the spare machine. First the copy is in touch
@@ -66,10 +66,10 @@ func (o *operator) copyDirectory(r []*process) {
 	o.launch(stray)
 	o.secondDamages = []string{"empty", "older"}
 	o.disturb(o.rand.IntN(3))
-	o.calm()
+	o.endTransientFaults()
 	time.Sleep(*combinedHold / 2) // for the master to give up on the original, and answer the copy
 	o.partition([]*process{r[0], r[1], stray}, r[2:])
-	o.tempt([]*process{r[0], r[1], stray}, r[2:])
+	o.trySplitBrain([]*process{r[0], r[1], stray}, r[2:])
 }
 
 // reuseName replaces r[2] while it is cut off, and then leaves it and its successor with two members each.
@@ -81,11 +81,11 @@ func (o *operator) reuseName(r []*process) {
 	successor.name, successor.program = old.name, old.program
 	delete(o.copies, old.name)
 	must(o.t, os.RemoveAll(successor.data))
-	o.insist("no member", "member", "remove", old.name)
+	o.retryUntilDone("no member", "member", "remove", old.name)
 	o.launch(successor)
-	o.insist("", "member", "add", old.name+"="+successor.addr)
+	o.retryUntilDone("", "member", "add", old.name+"="+successor.addr)
 	o.partition([]*process{r[0], r[1], successor}, r[2:])
-	o.tempt([]*process{r[0], r[1], successor}, r[2:])
+	o.trySplitBrain([]*process{r[0], r[1], successor}, r[2:])
 }
 
 // raiseVersion races the command against a replica that is put back to the old release.
@@ -104,23 +104,23 @@ func (o *operator) raiseVersion(r []*process) {
 	o.halt(r[0])
 	r[0].program = o.next
 	o.launch(r[0])
-	o.insist("", "raise-version", target)
+	o.retryUntilDone("", "raise-version", target)
 	eventually(o.t, "the version has risen", func() bool { return status(r...).Version == nextVersion })
 }
 
-func (o *operator) spoil(r *process, damage string, copies []string) {
+func (o *operator) corrupt(r *process, damage string, copies []string) {
 	o.note("the disk of", r, "is", damage)
 	o.halt(r)
 	damages[damage](o.t, r.data, copies[o.rand.IntN(len(copies))])
 }
 
-func (o *operator) spoilSecondDisk(r *process) {
+func (o *operator) corruptSecondDisk(r *process) {
 	damage, copies := o.secondDamages[o.rand.IntN(len(o.secondDamages))], o.copies[r.name]
 	if len(copies) == 0 {
 		damage, copies = "empty", []string{""}
 	}
 	o.secondDamages = nil
-	o.spoil(r, damage, copies)
+	o.corrupt(r, damage, copies)
 	o.launch(r)
 }
 
@@ -130,11 +130,11 @@ func (o *operator) writeWithout(minority, majority []*process) {
 	eventually(o.t, "the majority acknowledges a write", func() bool { return o.probe(majority) })
 }
 
-// tempt holds a partition among transient faults and then without, while a new client on each side tries to write.
+// trySplitBrain holds a partition among transient faults and then without, while a new client on each side tries to write.
 // A single side is one that has forgotten a write, and must wait. Of two sides, at most one may serve.
-func (o *operator) tempt(sides ...[]*process) {
+func (o *operator) trySplitBrain(sides ...[]*process) {
 	o.disturb(o.rand.IntN(3))
-	o.calm()
+	o.endTransientFaults()
 	var probes []<-chan answer[bool]
 	for _, side := range sides {
 		probes = append(probes, later(func() (bool, error) { return o.probe(side), nil }))
@@ -178,8 +178,8 @@ func (o *operator) disturb(n int) {
 	}
 }
 
-// calm ends every transient fault.
-func (o *operator) calm() {
+// endTransientFaults ends every transient fault.
+func (o *operator) endTransientFaults() {
 	for _, undo := range o.undo {
 		undo()
 	}
@@ -199,7 +199,7 @@ func (o *operator) letSessionsExpire() {
 func (o *operator) transientFault() (undo func()) {
 	victim := o.victim()
 	if len(o.secondDamages) > 0 && slices.Contains(o.replicas, victim) && o.rand.IntN(3) == 0 {
-		o.spoilSecondDisk(victim)
+		o.corruptSecondDisk(victim)
 		return func() {}
 	}
 	switch kind := o.rand.IntN(12); kind {

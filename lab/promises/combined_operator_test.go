@@ -28,7 +28,7 @@ type operator struct {
 	probes record[receipt]     // its own writes, which try each side of a partition
 	probed atomic.Int64
 
-	// secondDamages are the ways in which a transient fault may still spoil a disk in this episode.
+	// secondDamages are the ways in which a transient fault may still corrupt a disk in this episode.
 	secondDamages []string
 }
 
@@ -71,11 +71,11 @@ func (o *operator) episode(name string, play func(*operator, []*process)) {
 	o.rand.Shuffle(len(r), func(i, j int) { r[i], r[j] = r[j], r[i] })
 	play(o, r)
 	o.secondDamages = nil
-	o.calm()
+	o.endTransientFaults()
 	o.net.heal()
 	if o.wanted[o.spare] {
 		o.disturb(1) // with the stray in touch with everybody
-		o.calm()
+		o.endTransientFaults()
 		o.halt(o.spare)
 	}
 	o.note("all is mended")
@@ -136,7 +136,7 @@ func (o *operator) install(r *process, upgrade bool) {
 	r.program, proxy.program = release, release
 	o.launch(r, proxy)
 	o.disturb(1)
-	o.calm()
+	o.endTransientFaults()
 	o.settle()
 }
 
@@ -150,9 +150,9 @@ func (o *operator) keepCopy(r *process) string {
 	return dir
 }
 
-// insist repeats a command until it is done: at first among transient faults, and then without.
+// retryUntilDone repeats a command until it is done: at first among transient faults, and then without.
 // An attempt that timed out may have had its effect, which a later one tells by saying already.
-func (o *operator) insist(already string, args ...string) {
+func (o *operator) retryUntilDone(already string, args ...string) {
 	o.note("bastion", args)
 	line := slices.Concat([]string{"--cell", addrs(o.replicas...)}, args, []string{"--timeout", "3s"})
 	attempt := func() (bool, error) {
@@ -161,7 +161,7 @@ func (o *operator) insist(already string, args ...string) {
 	}
 	first := later(attempt)
 	o.disturb(1)
-	o.calm()
+	o.endTransientFaults()
 	if !(<-first).value {
 		eventually(o.t, fmt.Sprint(args, " succeeds"), func() bool { return got(attempt()).value })
 	}

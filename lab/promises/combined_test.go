@@ -117,8 +117,8 @@ func buildNextRelease(t *testing.T) string {
 		overlay.Patch{File: versions, Old: "func Release() string {", New: "func Release() string { return \"next\" }\nfunc _() string {"},
 		overlay.Patch{File: versions, Old: "// A Range is", New: "func init() { Cell.Newest++; ClientProtocol.Newest++; " +
 			"ProxyProtocol.Newest++; PeerProtocol.Newest++; AdminProtocol.Newest++ }\n// A Range is"},
-		overlay.Patch{File: "internal/state/audit.go", Old: "h.node(name.Root)", New: fmt.Sprintf(
-			"h.node(name.Root); if s.Version() >= %d { h.numbers(s.revision) }", nextVersion)},
+		overlay.Patch{File: "internal/core/state/audit.go", Old: "h.node(name.Root)", New: fmt.Sprintf(
+			"h.node(name.Root); if s.Version() >= %d { h.numbers(s.Revision()) }", nextVersion)},
 	)
 	next := filepath.Join(t.TempDir(), "bastion")
 	build := exec.Command("go", "build", patches, "-o", next, "./cmd/bastion")
@@ -172,7 +172,7 @@ func (l *load) auditAt(r *process, config witness.Config) (events []witness.Even
 	eventually(l.t, r.name+" is audited as master", func() bool {
 		err := fmt.Errorf("no handover to %s", r.name)
 		if l.cell.command("handover", r.name).status == 0 {
-			events, err = recordOf(within(l.t, patience), witness.Audit, config)
+			events, err = recordOf(within(l.t, waitLimit), witness.Audit, config)
 		}
 		if err != nil {
 			l.t.Log("auditing again:", err)

@@ -21,7 +21,7 @@ func TestLockCommandNeverRunsUnprotected(t *testing.T) {
 	must(t, os.WriteFile(trail, nil, 0o600))
 	length := func() int64 { return got(os.Stat(trail)).ok(t).Size() }
 	holder.args = []string{
-		"--cell", addrs(c.replicas...), "--timeout", patience.String(), "lock", "/job", "--",
+		"--cell", addrs(c.replicas...), "--timeout", waitLimit.String(), "lock", "/job", "--",
 		"sh", "-c", `while echo >>"$0"; do sleep 0.02; done`, trail,
 	}
 	holder.start()

@@ -19,7 +19,7 @@ import (
 	"github.com/tallowmere/bastion"
 )
 
-// A damage spoils the directory of a stopped replica. older is a copy of it
+// A damage corrupts the directory of a stopped replica. older is a copy of it
 // from before the latest changes.
 type damage func(t *testing.T, dir, older string)
 
@@ -39,16 +39,16 @@ func flipBit(data []byte) []byte {
 }
 
 // inEachLargeFile spares the labels, so that the damage is not noticed for their sake alone.
-func inEachLargeFile(spoil func([]byte) []byte) damage {
+func inEachLargeFile(corrupt func([]byte) []byte) damage {
 	return func(t *testing.T, dir, _ string) {
 		for _, path := range filesOver(t, dir, 256) {
-			rewrite(t, path, spoil)
+			rewrite(t, path, corrupt)
 		}
 	}
 }
 
-func rewrite(t *testing.T, path string, spoil func([]byte) []byte) {
-	must(t, os.WriteFile(path, spoil(got(os.ReadFile(path)).ok(t)), 0o600))
+func rewrite(t *testing.T, path string, corrupt func([]byte) []byte) {
+	must(t, os.WriteFile(path, corrupt(got(os.ReadFile(path)).ok(t)), 0o600))
 }
 
 func filesOver(t *testing.T, dir string, size int64) (paths []string) {
@@ -76,7 +76,7 @@ func copyDisk(t *testing.T, r *process) string {
 // Every replica is damaged in turn, so at the end all of the data has been through a repair.
 func TestLoadThroughRepairOfEveryDisk(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range damages {
+	for name, corrupt := range damages {
 		t.Run(name, func(t *testing.T) {
 			parallel(t)
 			c := startCell(t, roomy)
@@ -88,7 +88,7 @@ func TestLoadThroughRepairOfEveryDisk(t *testing.T) {
 			l := startLoad(c)
 			for _, r := range c.replicas {
 				kill(r)
-				spoil(t, r.data, older[r])
+				corrupt(t, r.data, older[r])
 				r.start()
 				c.settle()
 			}
@@ -119,17 +119,17 @@ func TestFlippedBitInAnyOneFileIsRepaired(t *testing.T) {
 // the write, and it must wait rather than say so.
 func TestForgetfulReplicaMakesNoStaleMajority(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range damages {
+	for name, corrupt := range damages {
 		for _, how := range []loss{killed, isolated} {
 			t.Run(name+", stale ones "+how.name, func(t *testing.T) {
 				ctx := parallel(t)
-				testStaleMajority(ctx, t, startCell(t, cuttable), spoil, how)
+				testStaleMajority(ctx, t, startCell(t, cuttable), corrupt, how)
 			})
 		}
 	}
 }
 
-func testStaleMajority(ctx context.Context, t *testing.T, c *cell, spoil damage, how loss) {
+func testStaleMajority(ctx context.Context, t *testing.T, c *cell, corrupt damage, how loss) {
 	forgetful, stale, witnesses := c.replicas[0], c.replicas[1:3], c.replicas[3:]
 	got(c.dial().Write(ctx, "/file", []byte("old"))).ok(t)
 	c.settle()
@@ -143,12 +143,12 @@ func testStaleMajority(ctx context.Context, t *testing.T, c *cell, spoil damage,
 	for range 20 { // so that damage to the log is likely to land before the last write
 		got(writer.Write(ctx, "/filler", make([]byte, 1000))).ok(t)
 	}
-	e := takeEstate(ctx, t, writer, "/job")
+	e := takeHoldings(ctx, t, writer, "/job")
 	got(writer.Write(ctx, "/file", []byte("new"))).ok(t)
 
 	kill(append(slices.Clone(witnesses), forgetful)...)
 	c.net.cut() // or the stale ones would hear of the write from the dead
-	spoil(t, forgetful.data, older)
+	corrupt(t, forgetful.data, older)
 	forgetful.start()
 	for _, r := range stale {
 		how.end(c, r)

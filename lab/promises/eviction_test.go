@@ -32,15 +32,15 @@ func TestLoadBesideEvictions(t *testing.T) {
 	l.finish()
 }
 
-// evict gives the victim an estate and an heir, sets it to work, and evicts it.
+// evict gives the victim holdings and a successor, sets it to work, and evicts it.
 // The function that it returns waits for the end, and judges it.
 func (l *load) evict(ctx context.Context, victim *bastion.Client) func() {
-	t, heir := l.t, l.dial()
-	e := takeEstate(ctx, t, victim, fmt.Sprint("/evicted/", victim.ID()))
-	await := e.inherit(ctx, t, heir)
-	believed := later(func() (time.Time, error) { return lastBelief(ctx, victim, e.lock), nil })
+	t, successor := l.t, l.dial()
+	e := takeHoldings(ctx, t, victim, fmt.Sprint("/evicted/", victim.ID()))
+	await := e.awaitLoss(ctx, t, successor)
+	believed := later(func() (time.Time, error) { return lastHeldAt(ctx, victim, e.lock), nil })
 	posted := later(func() (int, error) { return l.postUntilExpired(ctx, victim, e.lock.Sequencer()) })
-	fresh := later(func() (int, error) { return readUntilExpired(ctx, victim, heir) })
+	fresh := later(func() (int, error) { return readUntilExpired(ctx, victim, successor) })
 	l.cell.command("evict", "-n", fmt.Sprint(victim.ID())).exits(t, 0)
 	return func() {
 		lock, file := await()
@@ -52,9 +52,9 @@ func (l *load) evict(ctx context.Context, victim *bastion.Client) func() {
 	}
 }
 
-// lastBelief waits for the session's end, and returns the latest time at which
+// lastHeldAt waits for the session's end, and returns the latest time at which
 // it held its lock, or had been promised that it would.
-func lastBelief(ctx context.Context, c *bastion.Client, lock *bastion.Lock) (until time.Time) {
+func lastHeldAt(ctx context.Context, c *bastion.Client, lock *bastion.Lock) (until time.Time) {
 	for ; c.Err() == nil && ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 		now := time.Now()
 		if _, left, _ := c.Lease(); lock.Err() == nil && now.Add(left).After(until) {

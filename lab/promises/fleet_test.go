@@ -17,7 +17,7 @@ var installed = setup{lease: roomy.lease, grace: roomy.grace, tls: true, spills:
 func startFleet(c *cell) *load {
 	l := startLoad(c, (*load).keepArchive, (*load).revokeRights, (*load).postOverHTTP, (*load).postWithTickets)
 	// Every session shows at the end that it lives by reading this, and not all are administrators'.
-	got(l.sessions[0].SetACL(within(c.t, patience), counter, bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone})).ok(c.t)
+	got(l.sessions[0].SetACL(within(c.t, waitLimit), counter, bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone})).ok(c.t)
 	return l
 }
 
@@ -50,12 +50,12 @@ func TestLoadOfFleetThroughRestartAndRepairs(t *testing.T) {
 	c := startCell(t, s)
 	c.addProxy()
 	l := startFleet(c)
-	for i, spoil := range []damage{damages["empty"], damages["older"], damages["flipped"]} {
+	for i, corrupt := range []damage{damages["empty"], damages["older"], damages["flipped"]} {
 		r := c.replicas[i]
 		older := copyDisk(t, r)
 		c.settle()
 		kill(r)
-		spoil(t, r.data, older)
+		corrupt(t, r.data, older)
 		r.start()
 		c.settle()
 		eventually(t, r.name+" leads", func() bool { return c.command("handover", r.name).status == 0 })

@@ -48,7 +48,7 @@ func (f *heldFile) notStale(read func() uint64) error {
 // in pairs. A cacher may wake at any moment, cache again, and fall silent again.
 func TestLoadOfWritesHeldAcrossFailovers(t *testing.T) {
 	ctx, stop := context.WithCancel(parallel(t))
-	c := startCell(t, setup{lease: patience, cache: heldLease, grace: roomy.grace})
+	c := startCell(t, setup{lease: waitLimit, cache: heldLease, grace: roomy.grace})
 	l := &load{t: t, cell: c, doors: c.replicas, ctx: ctx}
 	defer func() {
 		l.stopping.Store(true)
@@ -90,7 +90,7 @@ func TestLoadOfWritesHeldAcrossFailovers(t *testing.T) {
 }
 
 // writeHeld keeps writing the file, and looking for the first sign of each write.
-// Some writers lose patience, and leave a wait behind them that no change follows.
+// Some writers time out, and leave a wait behind them that no change follows.
 func (l *load) writeHeld(f *heldFile, count func(write func())) {
 	writer, onlooker := l.dial(), l.dial()
 	l.repeat("writer", time.Second, func(ctx context.Context) (err error) {
@@ -133,12 +133,12 @@ func (l *load) cutOffCacher(f *heldFile) {
 		return nil
 	})
 	l.repeat("cut-off cacher", 20*time.Millisecond, func(ctx context.Context) error {
-		return f.notStale(func() uint64 { return glance(ctx, cacher, f.path) })
+		return f.notStale(func() uint64 { return quickGeneration(ctx, cacher, f.path) })
 	})
 }
 
-// glance returns the file's generation, or 0 if that is not to be had at once.
-func glance(ctx context.Context, c *bastion.Client, path string) uint64 {
+// quickGeneration returns the file's generation, or 0 if that is not to be had at once.
+func quickGeneration(ctx context.Context, c *bastion.Client, path string) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
 	f, _ := c.Read(ctx, path)
@@ -155,7 +155,7 @@ func answerFromCache(cell string) error {
 		return err
 	}
 	for paths := bufio.NewScanner(os.Stdin); paths.Scan(); {
-		fmt.Println(glance(context.Background(), c, paths.Text()))
+		fmt.Println(quickGeneration(context.Background(), c, paths.Text()))
 	}
 	return c.Close()
 }

@@ -21,7 +21,7 @@ func TestRemovedReplicaDoesNotAnswerForItsName(t *testing.T) {
 	c.net.isolate(r[2])
 	c.replicas = c.except(r[2])
 	c.command("member", "remove", "r3").exits(t, 0)
-	successor := c.namesake(r[2])
+	successor := c.withSameName(r[2])
 	successor.start()
 	c.command("member", "add", "r3="+successor.addr).exits(t, 0)
 	c.settle()
@@ -40,7 +40,7 @@ func TestCopiedDirectoryMakesNoSecondMaster(t *testing.T) {
 	c := startCell(t, cuttable)
 	r := c.except()
 	c.command("handover", "r1").exits(t, 0)
-	stray := c.namesake(r[2])
+	stray := c.withSameName(r[2])
 	c.replicas = r
 	must(t, os.CopyFS(stray.data, os.DirFS(copyDisk(t, r[2]))))
 	c.settle()

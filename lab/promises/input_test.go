@@ -137,9 +137,9 @@ func TestMangledConversations(t *testing.T) {
 	ctx := parallel(t)
 	c := startCell(t, roomy)
 	proxy, bystander := c.addProxy(), c.dial()
-	e := takeEstate(ctx, t, bystander, "/bystander")
+	e := takeHoldings(ctx, t, bystander, "/bystander")
 	for i := range 10 {
-		conversation := eavesdrop(ctx, t, c)
+		conversation := captureTraffic(ctx, t, c)
 		random := rand.New(rand.NewPCG(uint64(i), 0))
 		for range 60 {
 			mangled := slices.Clone(conversation)
@@ -154,15 +154,15 @@ func TestMangledConversations(t *testing.T) {
 	must(t, e.intact(ctx, c.dial()))
 }
 
-// eavesdrop returns all that a client sent in a session of varied work.
-func eavesdrop(ctx context.Context, t *testing.T, c *cell) []byte {
+// captureTraffic returns all that a client sent in a session of varied work.
+func captureTraffic(ctx context.Context, t *testing.T, c *cell) []byte {
 	var sent record[[]byte]
 	client := c.dial(bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		return tapped{conn, &sent}, err
 	}))
 	path := fmt.Sprint("/tapped/", client.ID())
-	e := takeEstate(ctx, t, client, path, bastion.LockDelay(time.Second))
+	e := takeHoldings(ctx, t, client, path, bastion.LockDelay(time.Second))
 	got(client.WatchChildren(ctx, "/tapped")).ok(t)
 	must(t, useSequencer(ctx, client, e.lock.Sequencer(), nil))
 	read(ctx, client.Read, path).ok(t)

@@ -16,9 +16,9 @@ import (
 // only what the replicas remember of its interests can keep it right.
 func TestInterestsOutliveEveryReplicasMemory(t *testing.T) {
 	ctx := parallel(t)
-	c := startCell(t, setup{lease: 3 * patience, cache: patience, grace: roomy.grace, size: 3, longLeases: true})
+	c := startCell(t, setup{lease: 3 * waitLimit, cache: waitLimit, grace: roomy.grace, size: 3, longLeases: true})
 	cacher, writer := c.dial(), c.dial()
-	faults := []func(){c.restart, c.restartPolitely, c.refill, c.restart}
+	faults := []func(){c.restart, c.restartGracefully, c.restoreEachFromSnapshot, c.restart}
 	var proofs []func()
 	for i := range faults { // all before the first, so that the last are old
 		proofs = append(proofs, takeInterest(ctx, t, cacher, writer, fmt.Sprint("/dir", i)))
@@ -37,10 +37,10 @@ func takeInterest(ctx context.Context, t *testing.T, cacher, writer *bastion.Cli
 	got(writer.Write(ctx, file, nil, bastion.Parents())).ok(t)
 	contents := follower{Watcher: got(cacher.Watch(ctx, watched)).ok(t)}
 	children := follower{Watcher: got(cacher.WatchChildren(ctx, dir+"-watched")).ok(t)}
-	warm(ctx, t, cacher, cacher.Read, watched)
-	warm(ctx, t, cacher, cacher.Read, file)
-	warm(ctx, t, cacher, cacher.Read, absent)
-	warm(ctx, t, cacher, cacher.List, dir)
+	fillCache(ctx, t, cacher, cacher.Read, watched)
+	fillCache(ctx, t, cacher, cacher.Read, file)
+	fillCache(ctx, t, cacher, cacher.Read, absent)
+	fillCache(ctx, t, cacher, cacher.List, dir)
 	return func() {
 		misses := cacher.Stats().Misses
 		read(ctx, cacher.Read, file).ok(t)
@@ -55,15 +55,15 @@ func takeInterest(ctx context.Context, t *testing.T, cacher, writer *bastion.Cli
 	}
 }
 
-func (c *cell) restartPolitely() {
+func (c *cell) restartGracefully() {
 	for _, r := range c.replicas {
 		r.terminate()
 	}
 	start(c.replicas...)
 }
 
-// refill has each replica in turn start empty, so that all the cell knows has been through a snapshot.
-func (c *cell) refill() {
+// restoreEachFromSnapshot has each replica in turn start empty, so that all the cell knows has been through a snapshot.
+func (c *cell) restoreEachFromSnapshot() {
 	for _, r := range c.replicas {
 		kill(r)
 		must(c.t, os.RemoveAll(r.data))

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	shelfFiles    = 300 // more than one revalidation asks after
-	shelfFileSize = 4 << 10
+	cachedFiles    = 300 // more than one revalidation asks after
+	cachedFileSize = 4 << 10
 )
 
-func shelfPath(i int) string { return fmt.Sprint("/shelf/", i) }
+func cachedPath(i int) string { return fmt.Sprint("/shelf/", i) }
 
 // A meter counts the bytes that a client receives.
 type meter struct {
@@ -58,7 +58,7 @@ func TestCacheSurvivesALapse(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx := parallel(t)
 			// The session must outlast the lapse, however slow the machine.
-			testLapse(ctx, t, startCell(t, setup{lease: patience, grace: roomy.grace, size: 3}), fault)
+			testLapse(ctx, t, startCell(t, setup{lease: waitLimit, grace: roomy.grace, size: 3}), fault)
 		})
 	}
 }
@@ -66,17 +66,17 @@ func TestCacheSurvivesALapse(t *testing.T) {
 func testLapse(ctx context.Context, t *testing.T, c *cell, fault func(*cell)) {
 	var received atomic.Int64
 	g, admin := newGate(t), c.dial()
-	stockShelf(ctx, t, admin)
+	createCachedFiles(ctx, t, admin)
 	alice := c.dial(c.principal("alice"), g.metered(&received))
 	paths := []string{"/odd/written", "/odd/deleted", "/odd/reborn", "/odd/created", "/odd/fleeting", "/odd/never"}
-	for i := range shelfFiles {
-		paths = append(paths, shelfPath(i))
+	for i := range cachedFiles {
+		paths = append(paths, cachedPath(i))
 	}
-	warmAll(ctx, t, alice, append(paths, "/barred/by-acl", "/barred/by-list"))
-	warm(ctx, t, alice, alice.List, "/odd")
-	warm(ctx, t, alice, alice.List, "/barred")
+	fillCacheWithAll(ctx, t, alice, append(paths, "/barred/by-acl", "/barred/by-list"))
+	fillCache(ctx, t, alice, alice.List, "/odd")
+	fillCache(ctx, t, alice, alice.List, "/barred")
 	changed := follower{Watcher: got(alice.Watch(ctx, "/odd/written")).ok(t)}
-	untouched := follower{Watcher: got(alice.Watch(ctx, shelfPath(0))).ok(t)}
+	untouched := follower{Watcher: got(alice.Watch(ctx, cachedPath(0))).ok(t)}
 	revoked := got(alice.Watch(ctx, "/barred/by-list")).ok(t)
 
 	g.shut()
@@ -84,39 +84,39 @@ func testLapse(ctx context.Context, t *testing.T, c *cell, fault func(*cell)) {
 	fault(c)
 	// This outwaits the lease. Of the changes that follow, alice need never be told.
 	got(admin.Write(ctx, "/odd/written", []byte("new"))).ok(t)
-	changeOddments(ctx, t, admin)
+	makeSubtleChanges(ctx, t, admin)
 	fault(c)
 	received.Store(0)
 	g.open()
 
-	must(t, barred("Read", read(ctx, alice.Read, "/barred/by-acl").err))
-	must(t, barred("Read", read(ctx, alice.Read, "/barred/by-list").err))
-	must(t, barred("List", read(ctx, alice.List, "/barred").err))
-	must(t, (&tenant{watcher: revoked}).hearsNoMore(ctx))
+	must(t, expectDenied("Read", read(ctx, alice.Read, "/barred/by-acl").err))
+	must(t, expectDenied("Read", read(ctx, alice.Read, "/barred/by-list").err))
+	must(t, expectDenied("List", read(ctx, alice.List, "/barred").err))
+	must(t, (&revokee{watcher: revoked}).hearsNoMore(ctx))
 	for _, path := range paths {
 		agree(ctx, t, alice, admin, path)
 	}
 	equal(t, "/odd", names(ctx, t, alice, "/odd"), "created reborn written")
 	got(changed.await(ctx, read(ctx, admin.Fetch, "/odd/written").ok(t).Generation)).ok(t)
-	if n := received.Load(); n > shelfFiles*shelfFileSize/4 {
+	if n := received.Load(); n > cachedFiles*cachedFileSize/4 {
 		t.Errorf("C8: %d bytes were sent to a client that had nearly all of them", n)
 	}
 
-	got(untouched.await(ctx, got(admin.Write(ctx, shelfPath(0), nil)).ok(t))).ok(t)
+	got(untouched.await(ctx, got(admin.Write(ctx, cachedPath(0), nil)).ok(t))).ok(t)
 	rewriteAll(ctx, t, alice, admin, paths)
 }
 
 // The writes race with the revalidation, so some overtake its question and some its answer.
 func TestWritesOvertakeRevalidation(t *testing.T) {
 	ctx := parallel(t)
-	c, g := startCell(t, setup{lease: patience, grace: roomy.grace, size: 3}), newGate(t)
+	c, g := startCell(t, setup{lease: waitLimit, grace: roomy.grace, size: 3}), newGate(t)
 	admin, reader := c.dial(), c.dial(g.option())
 	var paths []string
 	for i := range 40 {
-		paths = append(paths, shelfPath(i))
+		paths = append(paths, cachedPath(i))
 	}
 	for round := range 6 {
-		warmAll(ctx, t, reader, paths)
+		fillCacheWithAll(ctx, t, reader, paths)
 		g.shut()
 		got(admin.Write(ctx, paths[0], nil, bastion.Parents())).ok(t)
 		time.AfterFunc(time.Duration(round)*2*time.Millisecond, g.open)
@@ -124,7 +124,7 @@ func TestWritesOvertakeRevalidation(t *testing.T) {
 	}
 }
 
-func warmAll(ctx context.Context, t *testing.T, c *bastion.Client, paths []string) {
+func fillCacheWithAll(ctx context.Context, t *testing.T, c *bastion.Client, paths []string) {
 	eventually(t, "all is cached", func() bool {
 		before := c.Stats().Hits
 		for _, path := range paths {
@@ -134,12 +134,12 @@ func warmAll(ctx context.Context, t *testing.T, c *bastion.Client, paths []strin
 	})
 }
 
-func stockShelf(ctx context.Context, t *testing.T, admin *bastion.Client) {
+func createCachedFiles(ctx context.Context, t *testing.T, admin *bastion.Client) {
 	got(admin.SetACL(ctx, "/", bastion.ACL{Read: bastion.Everyone})).ok(t)
-	for i := range shelfFiles {
-		got(admin.Write(ctx, shelfPath(i), make([]byte, shelfFileSize), bastion.Parents())).ok(t)
+	for i := range cachedFiles {
+		got(admin.Write(ctx, cachedPath(i), make([]byte, cachedFileSize), bastion.Parents())).ok(t)
 	}
-	ops := []bastion.Op{keepers("alice")}
+	ops := []bastion.Op{setList("alice")}
 	for _, path := range []string{"/odd/written", "/odd/deleted", "/odd/reborn", "/barred/by-acl", "/barred/by-list"} {
 		ops = append(ops, bastion.OpCreate(path, []byte("old"), bastion.Parents()))
 	}
@@ -147,15 +147,15 @@ func stockShelf(ctx context.Context, t *testing.T, admin *bastion.Client) {
 	got(admin.Commit(ctx, append(ops, bastion.OpSetACL("/barred", listed), bastion.OpSetACL("/barred/by-list", listed))...)).ok(t)
 }
 
-// changeOddments makes the changes that leave a name looking most as it did.
-func changeOddments(ctx context.Context, t *testing.T, admin *bastion.Client) {
+// makeSubtleChanges makes the changes that leave a name looking most as it did.
+func makeSubtleChanges(ctx context.Context, t *testing.T, admin *bastion.Client) {
 	for _, op := range []bastion.Op{
 		bastion.OpDelete("/odd/deleted"),
 		bastion.OpDelete("/odd/reborn"), bastion.OpCreate("/odd/reborn", []byte("old")),
 		bastion.OpCreate("/odd/created", nil),
 		bastion.OpCreate("/odd/fleeting", nil), bastion.OpDelete("/odd/fleeting"),
 		bastion.OpSetACL("/barred/by-acl", bastion.ACL{}),
-		keepers("bob"),
+		setList("bob"),
 	} {
 		got(admin.Commit(ctx, op)).ok(t)
 	}

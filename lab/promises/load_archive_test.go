@@ -30,20 +30,20 @@ var hotSizes = []int{40, 256, 257, 4 << 10, 4 << 10, 48 << 10}
 
 func archivePath(file int) string { return fmt.Sprint("/archive/", file) }
 
-// An edition stands for one state of a file. The zero edition is absent.
-type edition struct {
+// A fileState stands for one state of a file. The zero fileState is absent.
+type fileState struct {
 	generation, checksum uint64
 	size                 int
 }
 
-// A visit is a change to one file of the archive, or a read of it.
-type visit struct {
+// An archiveOp is a change to one file of the archive, or a read of it.
+type archiveOp struct {
 	file    int
 	changed bool
-	edition
+	fileState
 }
 
-// An archive is the record of the visits to its files.
+// An archive is the record of the operations on its files.
 type archive struct {
 	*load
 	history record[porcupine.Operation]
@@ -52,7 +52,7 @@ type archive struct {
 // keepArchive tests P1 and P4 for contents that live on the master's disk, and
 // that proxies keep by version. It also holds the writer's usage to its files.
 func (l *load) keepArchive() {
-	ctx, a := within(l.t, patience), &archive{load: l}
+	ctx, a := within(l.t, waitLimit), &archive{load: l}
 	admin, writer := l.dial(), l.dial(l.cell.principal("archivist"))
 	everyone := bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone, Change: bastion.Everyone}
 	got(admin.Commit(ctx, bastion.OpMkdir("/archive"), bastion.OpSetACL("/archive", everyone))).ok(l.t)
@@ -87,7 +87,7 @@ func (l *load) keepArchive() {
 	l.judge("usage adds up", judgeUsage)
 }
 
-func (a *archive) note(began time.Duration, v visit) {
+func (a *archive) note(began time.Duration, v archiveOp) {
 	a.history.add(porcupine.Operation{Input: v, Call: int64(began), Return: int64(a.now())})
 }
 
@@ -95,12 +95,12 @@ func (a *archive) write(ctx context.Context, c *bastion.Client, file, size int) 
 	data, began := make([]byte, size), a.now()
 	rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", began))).Read(data)
 	generation, err := c.Write(ctx, archivePath(file), data)
-	a.note(began, visit{file, true, edition{generation, xxhash.Sum64(data), size}})
+	a.note(began, archiveOp{file, true, fileState{generation, xxhash.Sum64(data), size}})
 	return err
 }
 
 func (a *archive) delete(ctx context.Context, c *bastion.Client, file int) error {
-	defer a.note(a.now(), visit{file: file, changed: true})
+	defer a.note(a.now(), archiveOp{file: file, changed: true})
 	return got(c.Delete(ctx, archivePath(file))).err
 }
 
@@ -111,13 +111,13 @@ func (a *archive) read(ctx context.Context, how reading, file int) error {
 	began := a.now()
 	switch f := read(ctx, how, archivePath(file)); {
 	case errors.Is(f.err, bastion.ErrNotFound):
-		a.note(began, visit{file: file})
+		a.note(began, archiveOp{file: file})
 	case f.err != nil:
 		return f.err
 	case f.value.Checksum != xxhash.Sum64String(f.value.Data) || f.value.Size != len(f.value.Data):
 		return fmt.Errorf("P4: the %d bytes of %s are not those of %+v", len(f.value.Data), archivePath(file), f.value.Stat)
 	default:
-		a.note(began, visit{file, false, edition{f.value.Generation, f.value.Checksum, f.value.Size}})
+		a.note(began, archiveOp{file, false, fileState{f.value.Generation, f.value.Checksum, f.value.Size}})
 	}
 	return nil
 }
@@ -132,15 +132,15 @@ var archiveModel = porcupine.Model{
 	Partition: func(history []porcupine.Operation) [][]porcupine.Operation {
 		files := make([][]porcupine.Operation, archiveFiles)
 		for _, op := range history {
-			file := op.Input.(visit).file
+			file := op.Input.(archiveOp).file
 			files[file] = append(files[file], op)
 		}
 		return files
 	},
-	Init: func() any { return edition{} },
+	Init: func() any { return fileState{} },
 	Step: func(state, input, _ any) (bool, any) {
-		v := input.(visit)
-		return v.changed || v.edition == state, v.edition
+		v := input.(archiveOp)
+		return v.changed || v.fileState == state, v.fileState
 	},
 	DescribeOperation: func(input, _ any) string { return fmt.Sprintf("%+v", input) },
 }

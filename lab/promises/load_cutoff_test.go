@@ -18,7 +18,7 @@ func (l *load) cutOffReader() {
 	writer, g := l.dial(), newGate(l.t)
 	var reader *bastion.Client
 	var served record[error]
-	got(writer.Write(within(l.t, patience), "/cutoff/0", nil, bastion.Parents())).ok(l.t)
+	got(writer.Write(within(l.t, waitLimit), "/cutoff/0", nil, bastion.Parents())).ok(l.t)
 	n := 0
 	l.repeat("cut-off reader", 10*time.Millisecond, func(ctx context.Context) (err error) {
 		if reader == nil || reader.Err() != nil { // it may fairly have been away too long

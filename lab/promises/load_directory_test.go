@@ -54,7 +54,7 @@ func (l *load) shareDirectory() {
 	for id := range 8 {
 		client, verbs, rest := l.dial(), []string{"read", "read", "stat", "list"}, 20*time.Millisecond
 		if id == 0 {
-			got(client.Mkdir(within(l.t, patience), "/shared")).ok(l.t)
+			got(client.Mkdir(within(l.t, waitLimit), "/shared")).ok(l.t)
 		}
 		if id < 3 {
 			verbs, rest = []string{"write", "create", "swap", "delete", "move", "fetch", "read", "list"}, 40*time.Millisecond
@@ -231,7 +231,7 @@ func (d directory) after(history []porcupine.Operation) directory {
 }
 
 func judgeLinearizable(t *testing.T, model porcupine.Model, history []porcupine.Operation) {
-	result, info := porcupine.CheckOperationsVerbose(model, history, patience)
+	result, info := porcupine.CheckOperationsVerbose(model, history, waitLimit)
 	if result == porcupine.Ok {
 		return
 	}

@@ -29,7 +29,7 @@ func (l *load) runJobs(cell, path string) *rivals {
 	var acts []holder
 	command := func(rival int) *exec.Cmd {
 		return exec.Command("sh", "-c", `exec "$@" $$`, "sh",
-			program, "--cell", cell, "--timeout", patience.String(), "lock", path, "--", "sh", "-c", jobScript, fmt.Sprint(rival))
+			program, "--cell", cell, "--timeout", waitLimit.String(), "lock", path, "--", "sh", "-c", jobScript, fmt.Sprint(rival))
 	}
 	r := l.startRivals(command, func(line string) (holder, error) {
 		index, text, _ := strings.Cut(line, " ")

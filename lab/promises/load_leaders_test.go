@@ -53,8 +53,8 @@ func machineTime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// standForElection is a candidate's whole life. It resigns now and then, and stands again.
-func standForElection(cell, dir, index, server string) error {
+// runCandidate is a candidate's whole life. It resigns now and then, and stands again.
+func runCandidate(cell, dir, index, server string) error {
 	rival, err := strconv.Atoi(index)
 	if err != nil {
 		return err

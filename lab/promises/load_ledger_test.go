@@ -32,7 +32,7 @@ func (l *load) keepLedger() {
 		g := newGate(l.t)
 		client, serial := l.dial(g.option()), 0
 		if i == 0 {
-			got(client.Create(within(l.t, patience), counter, []byte("0"), bastion.Parents())).ok(l.t)
+			got(client.Create(within(l.t, waitLimit), counter, []byte("0"), bastion.Parents())).ok(l.t)
 		}
 		l.repeat("ledger", 30*time.Millisecond, func(ctx context.Context) error {
 			serial++
@@ -57,19 +57,38 @@ func (l *load) keepLedger() {
 // kept silent may fairly be lost. So in the second half of a lease the next break
 // waits until the new connection has carried an answer. It does not wait for a
 // renewal: a client that is slow to ask for one must still lose its session.
+// In jeopardy reads fail at once, so there the break waits for a connection instead.
 func (l *load) loseAnswers(c *bastion.Client, g *gate) {
 	const longestRest = 600 * time.Millisecond
 	l.repeat("loser of answers", longestRest, func(ctx context.Context) error {
 		g.deaf.Store(true)
 		time.Sleep(rand.N(60 * time.Millisecond))
+		reconnects := c.Stats().Reconnects
 		g.cut()
 		g.open()
-		if state, left, _ := c.Lease(); state == bastion.Safe && left < l.cell.lease/2 {
+		switch state, left, _ := c.Lease(); {
+		case state == bastion.Jeopardy:
+			awaitReconnection(ctx, c, reconnects)
+		case state == bastion.Safe && left < l.cell.lease/2:
 			_, _ = c.Fetch(ctx, counter) // jeopardy ends the wait too
 			time.Sleep(longestRest / 2)  // a call may pass a KeepAlive that waits for its batch
 		}
 		return nil
 	})
+}
+
+// awaitReconnection waits until a client in jeopardy has made one more connection, and then for as long
+// again, which is time for an answer however slow the machine is. The end of jeopardy ends the wait.
+func awaitReconnection(ctx context.Context, c *bastion.Client, reconnects uint64) {
+	waitUntil := func(done func() bool) {
+		for ctx.Err() == nil && c.State() == bastion.Jeopardy && !done() {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	began := time.Now()
+	waitUntil(func() bool { return c.Stats().Reconnects > reconnects })
+	took := time.Since(began)
+	waitUntil(func() bool { return time.Since(began) >= 2*took })
 }
 
 func post(ctx context.Context, c *bastion.Client, path string) (receipt, error) {

@@ -60,7 +60,7 @@ func (l *load) contendForLocks() {
 		}
 	})
 	l.judge("P3 fenced", func(_ context.Context, t *testing.T, _ *bastion.Client) {
-		must(t, disorder(tenures.entries))
+		must(t, findOutOfOrder(tenures.entries))
 		t.Logf("%d grants", len(tenures.entries))
 	})
 }
@@ -108,8 +108,8 @@ func overlap(tenures []tenure) error {
 	return nil
 }
 
-// disorder finds a grant whose number is not above that of one surely made before it.
-func disorder(tenures []tenure) error {
+// findOutOfOrder finds a grant whose number is not above that of one surely made before it.
+func findOutOfOrder(tenures []tenure) error {
 	for _, a := range tenures {
 		for _, b := range tenures {
 			earlier := a.granted < b.asked || a.excludes(b) && a.granted < b.granted

@@ -63,9 +63,9 @@ func (l *load) probe(granted time.Duration) *probes {
 func (ps *probes) add(granted time.Duration) {
 	l := ps.load
 	defer l.t.Cleanup(l.stop) // deferred so as to come before the sessions' own ends
-	var estates []estate
+	var allHoldings []holdings
 	for _, door := range l.doors {
-		estates = append(estates,
+		allHoldings = append(allHoldings,
 			ps.start(&probe{only: door, lease: granted}, "pinned to", door, pinned, shortLease),
 			ps.start(&probe{lease: granted}, "first at", door, shortLease),
 			ps.start(&probe{lease: l.cell.lease}, "first at", door),
@@ -74,19 +74,19 @@ func (ps *probes) add(granted time.Duration) {
 	rival, turn := l.dial(), 0
 	l.repeat("rival of the probes", 20*time.Millisecond, func(ctx context.Context) error {
 		turn++
-		return estates[turn%len(estates)].intact(ctx, rival)
+		return allHoldings[turn%len(allHoldings)].intact(ctx, rival)
 	})
 	l.judge("P6 patient with probes", func(ctx context.Context, t *testing.T, c *bastion.Client) {
-		for _, e := range estates {
+		for _, e := range allHoldings {
 			must(t, e.intact(ctx, c))
 		}
 	})
 }
 
-func (ps *probes) start(p *probe, how string, door *process, opts ...bastion.Option) estate {
+func (ps *probes) start(p *probe, how string, door *process, opts ...bastion.Option) holdings {
 	l, c := ps.load, ps.load.cell.dialAt(door.addr, opts...)
 	path := fmt.Sprintf("/probes/%d-%s", len(ps.all), door.name)
-	e := takeEstate(within(l.t, patience), l.t, c, path)
+	e := takeHoldings(within(l.t, waitLimit), l.t, c, path)
 	p.granted = c.SessionLease()
 	l.repeat(fmt.Sprint("the probe of ", p.lease, " ", how, " ", door.name), 200*time.Millisecond, func(ctx context.Context) error {
 		began := l.now()

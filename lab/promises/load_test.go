@@ -70,7 +70,7 @@ func startLoad(c *cell, more ...func(*load)) *load {
 	l.contendForLocks()
 	l.shareDirectory()
 	l.cutOffReader()
-	l.holdOn()
+	l.keepIdleHolders()
 	l.watchInStep()
 	for _, kind := range more {
 		kind(l)
@@ -92,7 +92,7 @@ func (l *load) repeat(name string, rest time.Duration, round func(context.Contex
 	l.workers = append(l.workers, w)
 	l.running.Go(func() {
 		for !l.stopping.Load() {
-			ctx, cancel := context.WithTimeout(l.ctx, patience)
+			ctx, cancel := context.WithTimeout(l.ctx, waitLimit)
 			err := round(ctx)
 			cancel()
 			if err != nil {
@@ -131,7 +131,7 @@ func (l *load) finish() {
 	l.running.Wait()
 	auditor := l.cell.dial(l.cell.admin...)
 	for _, v := range l.verdicts {
-		l.t.Run(v.promise, func(t *testing.T) { v.judge(within(t, patience), t, auditor) })
+		l.t.Run(v.promise, func(t *testing.T) { v.judge(within(t, waitLimit), t, auditor) })
 	}
 }
 

@@ -27,7 +27,7 @@ type caller struct {
 func (l *load) postWithTickets() {
 	c := caller{doors: l.doors}
 	c.Client, c.scheme = l.cell.browser()
-	secret := got(c.call(within(l.t, patience), "Open", object{})).ok(l.t).Secret
+	secret := got(c.call(within(l.t, waitLimit), "Open", object{})).ok(l.t).Secret
 	for range 3 { // so that a frozen gateway or two do not cost the session
 		l.repeat("keeper of a session", 400*time.Millisecond, func(ctx context.Context) error {
 			return got(c.call(ctx, "KeepAlive", object{"session": secret})).err

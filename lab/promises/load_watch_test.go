@@ -50,7 +50,7 @@ type watched struct {
 // watchInStep tests P9. A lost change is hidden by the next one, so a writer
 // here makes no next change until every watcher has been told of the last.
 func (l *load) watchInStep() {
-	ctx := within(l.t, patience)
+	ctx := within(l.t, waitLimit)
 	var clients []*bastion.Client
 	for range l.doors {
 		clients = append(clients, l.dial())

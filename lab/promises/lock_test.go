@@ -60,9 +60,9 @@ func TestCancelLeavesNoGrant(t *testing.T) {
 	c, g := startCell(t, roomy), newGate(t)
 	claimant, judge := c.dial(g.option()), c.dial()
 	first := got(judge.Acquire(ctx, "/job", bastion.CreateIfAbsent())).ok(t)
-	impatient, cancel := context.WithCancel(ctx)
+	shortCtx, cancel := context.WithCancel(ctx)
 	claim := later(func() (*bastion.Lock, error) {
-		return claimant.Acquire(impatient, "/job", bastion.LockDelay(time.Minute))
+		return claimant.Acquire(shortCtx, "/job", bastion.LockDelay(time.Minute))
 	})
 	awaitClaims(ctx, t, judge, "/job", 1, 1)
 	g.shut()

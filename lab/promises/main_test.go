@@ -16,13 +16,15 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/overlay"
 )
 
-// patience bounds every wait for something that must happen. It is there to end
+// waitLimit bounds every wait for something that must happen. It is there to end
 // a hung test, and says nothing about speed.
-const patience = 90 * time.Second
+const waitLimit = 90 * time.Second
 
 var (
 	program string // the bastion binary under test
@@ -31,10 +33,11 @@ var (
 	// It is empty if the binary under test was given, and not built here.
 	longLeaseProgram string
 
-	// These bound the cells that run at once. A test whose name begins TestLoad
-	// keeps a core busy; the others mostly wait for leases to run out.
-	busyCells = make(chan struct{}, min(runtime.GOMAXPROCS(0), 10))
-	idleCells = make(chan struct{}, min(2*runtime.GOMAXPROCS(0), 16))
+	// These bound the cells that run at once. A test whose name begins TestLoad keeps a core busy,
+	// and TestLoadAsShipped nearly two. The others mostly wait for leases to run out.
+	cores     = int64(runtime.GOMAXPROCS(0))
+	busyCores = semaphore.NewWeighted(min(cores, 10))
+	idleCells = semaphore.NewWeighted(min(2*cores, 16))
 )
 
 func TestMain(m *testing.M) {
@@ -43,7 +46,7 @@ func TestMain(m *testing.M) {
 		run = func() error { return answerFromCache(cell) }
 	}
 	if cell := os.Getenv(candidateOf); cell != "" {
-		run = func() error { return standForElection(cell, os.Args[1], os.Args[2], os.Args[3]) }
+		run = func() error { return runCandidate(cell, os.Args[1], os.Args[2], os.Args[3]) }
 	}
 	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -76,8 +79,8 @@ func buildPrograms(dir string) error {
 		return err
 	}
 	longLeases, err := overlay.Write(dir, "../..",
-		overlay.Patch{File: "internal/replica/config.go", Old: "c.SessionLease > pb.MaxSessionLease", New: "false"},
-		overlay.Patch{File: "internal/replica/config.go", Old: "c.CacheLease > pb.MaxCacheLease", New: "false"})
+		overlay.Patch{File: "internal/server/replica/config.go", Old: "c.SessionLease > pb.MaxSessionLease", New: "false"},
+		overlay.Patch{File: "internal/server/replica/config.go", Old: "c.CacheLease > pb.MaxCacheLease", New: "false"})
 	if err != nil {
 		return err
 	}
@@ -97,13 +100,16 @@ func build(output string, flags ...string) error {
 // returns a context for all of its calls.
 func parallel(t *testing.T) context.Context {
 	t.Parallel()
-	room := idleCells
+	room, need := idleCells, int64(1)
 	if strings.HasPrefix(t.Name(), "TestLoad") {
-		room = busyCells
+		room = busyCores
 	}
-	room <- struct{}{}
-	t.Cleanup(func() { <-room })
-	return within(t, 3*patience)
+	if strings.HasPrefix(t.Name(), "TestLoadAsShipped") {
+		need = min(2, cores)
+	}
+	must(t, room.Acquire(t.Context(), need))
+	t.Cleanup(func() { room.Release(need) })
+	return within(t, 3*waitLimit)
 }
 
 func within(t *testing.T, d time.Duration) context.Context {
@@ -114,7 +120,7 @@ func within(t *testing.T, d time.Duration) context.Context {
 
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); !done(); time.Sleep(20 * time.Millisecond) {
 		if t.Failed() {
 			t.FailNow()
 		}

@@ -59,12 +59,12 @@ func (b *bundle) cut() {
 // they dial from. Clients pass freely.
 type network struct {
 	bundle
-	blocked sync.Map // from a link to a channel that is closed when it heals
-	ailing  sync.Map // from a host to the ailment of all that it sends to other servers
+	blocked    sync.Map // from a link to a channel that is closed when it heals
+	readDelays sync.Map // from a host to the readDelay of all that it sends to other servers, or from a link to its own
 }
 
-// An ailment holds up one read of n bytes, for as long as it likes.
-type ailment func(n int)
+// A readDelay holds up one read of n bytes, for as long as it likes.
+type readDelay func(n int)
 
 // An outlet is a connection from which the network reads what one host sends to another.
 type outlet struct {
@@ -75,8 +75,11 @@ type outlet struct {
 
 func (o outlet) Read(p []byte) (int, error) {
 	n, err := o.Conn.Read(p)
-	if a, ok := o.network.ailing.Load(o.from); ok && o.to != clientHost {
-		a.(ailment)(n)
+	if a, ok := o.network.readDelays.Load(o.from); ok && o.to != clientHost {
+		a.(readDelay)(n)
+	}
+	if a, ok := o.network.readDelays.Load(o.link); ok {
+		a.(readDelay)(n)
 	}
 	return n, err
 }

@@ -122,13 +122,13 @@ func TestHiddenDamageIsNeverServed(t *testing.T) {
 	for i := range 200 {
 		got(client.Write(ctx, fmt.Sprint("/file", i), contents(i))).ok(t)
 	}
-	for _, spoil := range []func(){
+	for _, corrupt := range []func(){
 		func() { must(t, os.RemoveAll(r.data)) }, // so that its data comes as a snapshot
 		func() { damages["flipped"](t, r.data, "") },
 	} {
 		c.settle()
 		r.terminate()
-		spoil()
+		corrupt()
 		r.start()
 		c.settle()
 		eventually(t, r.name+" leads", func() bool { return c.command("handover", r.name).status == 0 })

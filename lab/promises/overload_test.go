@@ -51,7 +51,7 @@ func TestMassDeathSparesTheLiving(t *testing.T) {
 		doomed = append(doomed, client)
 	}
 	survivor := c.dial()
-	e := takeEstate(ctx, t, survivor, "/job")
+	e := takeHoldings(ctx, t, survivor, "/job")
 	awaitClaims(ctx, t, survivor, "/members", 1, len(doomed)-1)
 	watch := follower{Watcher: got(survivor.WatchChildren(ctx, "/members")).ok(t)}
 	for _, client := range doomed {

@@ -33,7 +33,7 @@ func TestAProxyReachesTheMasterThroughAFollower(t *testing.T) {
 			if !test.embedded {
 				p = c.addProxy()
 			}
-			w := c.crowd(ctx, 4, p.addr, pinned)
+			w := c.writerGroup(ctx, 4, p.addr, pinned)
 			cacher, writer := c.dialAt(p.addr, pinned), c.dialAt(master.addr, pinned)
 			got(writer.Write(ctx, "/f", []byte("old"))).ok(t)
 			read(ctx, cacher.Read, "/f").ok(t)
@@ -46,7 +46,7 @@ func TestAProxyReachesTheMasterThroughAFollower(t *testing.T) {
 			}
 			got(writer.Write(ctx, "/f", []byte("new"))).ok(t)
 			equal(t, "the file", read(ctx, cacher.Read, "/f").ok(t).Data, "new")
-			w.goesOn(t)
+			w.awaitProgress(t)
 			eventually(t, "status shows the tunnel, unless the master has changed", func() bool {
 				s := status(master)
 				return s.Master != master.name && s.Master != "" || tunnelled(s) && (test.embedded || len(s.Proxies) == 1 && s.Proxies[0].Via != "")
@@ -57,7 +57,7 @@ func TestAProxyReachesTheMasterThroughAFollower(t *testing.T) {
 				s := status(master)
 				return s.Master != "" && !tunnelled(s)
 			})
-			w.goesOn(t)
+			w.awaitProgress(t)
 		})
 	}
 }

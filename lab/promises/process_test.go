@@ -122,10 +122,10 @@ func command(t *testing.T, args ...string) outcome {
 
 func commandOf(t *testing.T, program string, args ...string) outcome {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*waitLimit)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, program, append([]string{"--timeout", patience.String()}, args...)...)
+	cmd := exec.CommandContext(ctx, program, append([]string{"--timeout", waitLimit.String()}, args...)...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Run(); cmd.ProcessState == nil {
 		t.Fatal(err)

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 var (
@@ -27,12 +27,12 @@ var (
 	pinned  = bastion.WithPlacement(bastion.Pinned)
 )
 
-// A crowd is clients that each write a file of their own, over and over. Every
+// A writerGroup is clients that each write a file of their own, over and over. Every
 // write is guarded by the last, so one that is lost or done twice fails the test.
-type crowd struct{ writes []atomic.Int64 }
+type writerGroup struct{ writes []atomic.Int64 }
 
-func (c *cell) crowd(ctx context.Context, n int, addr string, opts ...bastion.Option) *crowd {
-	w := &crowd{writes: make([]atomic.Int64, n)}
+func (c *cell) writerGroup(ctx context.Context, n int, addr string, opts ...bastion.Option) *writerGroup {
+	w := &writerGroup{writes: make([]atomic.Int64, n)}
 	clients := make([]*bastion.Client, n)
 	for i := range clients {
 		clients[i] = c.dialAt(addr, opts...)
@@ -56,8 +56,8 @@ func (c *cell) crowd(ctx context.Context, n int, addr string, opts ...bastion.Op
 	return w
 }
 
-// goesOn waits until every client has begun and finished another write.
-func (w *crowd) goesOn(t *testing.T) {
+// awaitProgress waits until every client has begun and finished another write.
+func (w *writerGroup) awaitProgress(t *testing.T) {
 	t.Helper()
 	for i := range w.writes {
 		mark := w.writes[i].Load()
@@ -82,7 +82,7 @@ func (c *cell) shares(n int, proxies ...*process) {
 
 func TestClientsOfOneReplicaSpreadOverProxiesAsTheyComeAndGo(t *testing.T) {
 	ctx, c := parallel(t), startCell(t, small)
-	w := c.crowd(ctx, 24, c.replicas[0].addr, roaming)
+	w := c.writerGroup(ctx, 24, c.replicas[0].addr, roaming)
 	first, second := c.addProxy(), c.addProxy()
 	c.shares(24, first, second)
 
@@ -93,7 +93,7 @@ func TestClientsOfOneReplicaSpreadOverProxiesAsTheyComeAndGo(t *testing.T) {
 
 	second.pause()
 	c.shares(24, first)
-	w.goesOn(t)
+	w.awaitProgress(t)
 }
 
 func TestIdleClientsLeaveAHungProxy(t *testing.T) {
@@ -129,7 +129,7 @@ func TestProxyServesItsClientsUntilTheyHaveMoved(t *testing.T) {
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}))
-	w := c.crowd(ctx, 10, addrs(leaving, staying), pinned)
+	w := c.writerGroup(ctx, 10, addrs(leaving, staying), pinned)
 
 	signalled.Store(true)
 	leaving.signal(syscall.SIGTERM)
@@ -144,7 +144,7 @@ func TestProxyServesItsClientsUntilTheyHaveMoved(t *testing.T) {
 	eventually(t, "the proxy exits", func() bool { return !leaving.running() })
 	equal(t, "its exit status", leaving.cmd.ProcessState.ExitCode(), 0)
 	c.shares(11, staying)
-	w.goesOn(t)
+	w.awaitProgress(t)
 }
 
 func TestClientsStayIfTheyCannotOrMayNotMove(t *testing.T) {
@@ -182,10 +182,10 @@ func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 	const balancer = "balancer:1"
 	var behind atomic.Pointer[process]
 	behind.Store(leaving)
-	var crowds []*crowd
+	var writerGroups []*writerGroup
 	for range 10 {
 		previous := context.Background() // a client makes one attempt at a time
-		crowds = append(crowds, c.crowd(ctx, 1, balancer, roaming, bastion.WithDialer(func(attempt context.Context, addr string) (net.Conn, error) {
+		writerGroups = append(writerGroups, c.writerGroup(ctx, 1, balancer, roaming, bastion.WithDialer(func(attempt context.Context, addr string) (net.Conn, error) {
 			lastResort := addr == c.replicas[0].addr && errors.Is(previous.Err(), context.DeadlineExceeded)
 			if addr != balancer && !lastResort {
 				t.Errorf("a client went round the balancer, to %s", addr)
@@ -207,8 +207,8 @@ func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 	behind.Store(staying)
 	leaving.terminate()
 	c.shares(10, staying)
-	for _, w := range crowds {
-		w.goesOn(t)
+	for _, w := range writerGroups {
+		w.awaitProgress(t)
 	}
 }
 
@@ -224,7 +224,7 @@ func TestProxyKnowsAnOutageFromBeingCutOff(t *testing.T) {
 	says := func(outage bool) func() bool {
 		return func() bool {
 			var pong pb.ServerFrame
-			return wire.WriteMessage(nc, &pb.ClientFrame{Ping: true}) == nil && wire.ReadMessage(nc, &pong) == nil && pong.Adrift && pong.Outage == outage
+			return wire.WriteMessage(nc, &pb.ClientFrame{Ping: true}) == nil && wire.ReadMessage(nc, &pong) == nil && pong.NoMaster && pong.Outage == outage
 		}
 	}
 	eventually(t, "the proxy has heard of the others", func() bool { return len(status(asked).Proxies) == 3 })

@@ -76,7 +76,7 @@ func prepareFlood(tr *trial) (begin, end func()) {
 		stop()
 		tr.t.Logf("the flood wrote %d MiB", written.Load()/4)
 		for _, c := range clients {
-			must(tr.t, c.Shutdown(within(tr.t, patience)))
+			must(tr.t, c.Shutdown(within(tr.t, waitLimit)))
 		}
 	}
 }
@@ -95,7 +95,7 @@ func each(n int, do func(i int) error) error {
 // steps, but must look like one to whoever checks its sequencers, and must leave nothing behind.
 func prepareLargeEnd(tr *trial) (begin, end func()) {
 	t, dir := tr.t, tr.newPath("/large")
-	ctx, owner, heir := tr.load.ctx, tr.dial(), tr.dial()
+	ctx, owner, successor := tr.load.ctx, tr.dial(), tr.dial()
 	held := make([]bastion.Sequencer, large())
 	got(owner.Mkdir(ctx, dir+"/alive", bastion.Parents())).ok(t)
 	must(t, each(len(held), func(i int) error {
@@ -111,20 +111,20 @@ func prepareLargeEnd(tr *trial) (begin, end func()) {
 	}))
 	var closed, observed <-chan answer[struct{}]
 	return func() {
-			ctx = within(t, patience)
-			observed = later(func() (struct{}, error) { return struct{}{}, observeEnd(ctx, heir, held, dir+"/alive") })
+			ctx = within(t, waitLimit)
+			observed = later(func() (struct{}, error) { return struct{}{}, observeEnd(ctx, successor, held, dir+"/alive") })
 			closed = later(func() (struct{}, error) { return struct{}{}, owner.Shutdown(ctx) })
 		}, func() {
 			(<-closed).ok(t)
 			(<-observed).ok(t)
 			must(t, each(len(held), func(i int) error {
-				lock, err := heir.TryAcquire(ctx, held[i].Path)
+				lock, err := successor.TryAcquire(ctx, held[i].Path)
 				if err != nil || lock.Sequencer().Number <= held[i].Number {
 					return errors.Join(fmt.Errorf("P3: after the close, no higher grant follows %v", held[i]), err)
 				}
 				return nil
 			}))
-			must(t, heir.Shutdown(ctx))
+			must(t, successor.Shutdown(ctx))
 		}
 }
 
@@ -178,9 +178,9 @@ func prepareLargeGrant(tr *trial) (begin, end func()) {
 			}
 			for _, c := range sessions {
 				got(holder.TryAcquire(ctx, path)).fails(t, bastion.ErrBusy)
-				must(t, c.Shutdown(within(t, patience)))
+				must(t, c.Shutdown(within(t, waitLimit)))
 			}
 			got(holder.TryAcquire(ctx, path)).ok(t)
-			must(t, holder.Shutdown(within(t, patience)))
+			must(t, holder.Shutdown(within(t, waitLimit)))
 		}
 }

@@ -52,8 +52,8 @@ var (
 	bareMajority = fault{"a bare majority restarts", restartBareMajority}
 
 	slowMaster = fault{"the master's link is slow", func(tr *trial, master *process) ([]*process, func()) {
-		tr.net.ailing.Store(master.host, ailment(func(int) { time.Sleep(300 * time.Millisecond) }))
-		return []*process{master}, tr.net.ailing.Clear
+		tr.net.readDelays.Store(master.host, readDelay(func(int) { time.Sleep(300 * time.Millisecond) }))
+		return []*process{master}, tr.net.readDelays.Clear
 	}}
 	// There are no victims: those who can reach only these servers must be served through tunnels.
 	masterCutFromProxies = fault{"the master is cut from the proxies and a follower", func(tr *trial, master *process) ([]*process, func()) {
@@ -80,13 +80,13 @@ func lossOfMaster(l loss) fault {
 // holdLargePackets stops each of the master's connections at its first large read. Heartbeats pass, and entries do not.
 func holdLargePackets(tr *trial, master *process) ([]*process, func()) {
 	held, release := context.WithCancel(tr.load.ctx)
-	tr.net.ailing.Store(master.host, ailment(func(n int) {
+	tr.net.readDelays.Store(master.host, readDelay(func(n int) {
 		if n > 1500 {
 			<-held.Done()
 		}
 	}))
 	return []*process{master}, func() {
-		tr.net.ailing.Clear()
+		tr.net.readDelays.Clear()
 		release()
 	}
 }

@@ -19,7 +19,7 @@ func awaitState(t *testing.T, c *bastion.Client, want bastion.State) {
 	eventually(t, "the session is "+want.String(), func() bool { return c.State() == want })
 }
 
-// safeUntil returns a time before which the session has been promised its estate.
+// safeUntil returns a time before which the session has been promised its holdings.
 func safeUntil(t *testing.T, c *bastion.Client) time.Time {
 	t.Helper()
 	awaitState(t, c, bastion.Safe)
@@ -35,27 +35,27 @@ func notBefore(t *testing.T, what string, when, earliest time.Time) {
 	}
 }
 
-// inherit queues for an estate's lock and watches its file. The function that it
+// awaitLoss queues for the lock and watches the file. The function that it
 // returns waits until both have gone, and says when each did.
-func (e estate) inherit(ctx context.Context, t *testing.T, heir *bastion.Client) func() (lock, file time.Time) {
+func (e holdings) awaitLoss(ctx context.Context, t *testing.T, successor *bastion.Client) func() (lock, file time.Time) {
 	old := e.lock.Sequencer()
-	watch := follower{Watcher: got(heir.Watch(ctx, e.file)).ok(t)}
+	watch := follower{Watcher: got(successor.Watch(ctx, e.file)).ok(t)}
 	deleted := later(func() (time.Time, error) {
 		_, err := watch.await(ctx, 0)
 		return time.Now(), err
 	})
 	granted := later(func() (time.Time, error) {
-		lock, err := heir.Acquire(ctx, old.Path)
+		lock, err := successor.Acquire(ctx, old.Path)
 		if err == nil && lock.Sequencer().Number <= old.Number {
 			err = fmt.Errorf("P3: %v came after %v", lock.Sequencer(), old)
 		}
 		return time.Now(), err
 	})
-	awaitClaims(ctx, t, heir, old.Path, 1, 1)
+	awaitClaims(ctx, t, successor, old.Path, 1, 1)
 	return func() (lock, file time.Time) {
 		lock, file = (<-granted).ok(t), (<-deleted).ok(t)
-		must(t, useSequencer(ctx, heir, old, bastion.ErrStale))
-		read(ctx, heir.Read, e.file).fails(t, bastion.ErrNotFound)
+		must(t, useSequencer(ctx, successor, old, bastion.ErrStale))
+		read(ctx, successor.Read, e.file).fails(t, bastion.ErrNotFound)
 		return lock, file
 	}
 }
@@ -65,7 +65,7 @@ func TestDeadClientLosesAllButNotEarly(t *testing.T) {
 	ctx := parallel(t)
 	c := startCell(t, brief)
 	holder := c.dial()
-	await := takeEstate(ctx, t, holder, "/job", bastion.LockDelay(delay)).inherit(ctx, t, c.dial())
+	await := takeHoldings(ctx, t, holder, "/job", bastion.LockDelay(delay)).awaitLoss(ctx, t, c.dial())
 	promised := safeUntil(t, holder)
 	abandon(holder)
 	lock, file := await()
@@ -76,7 +76,7 @@ func TestDeadClientLosesAllButNotEarly(t *testing.T) {
 func TestClientThatDiesWithMasterKeepsAllThroughGrace(t *testing.T) {
 	eachLoss(t, brief, func(ctx context.Context, t *testing.T, c *cell, how loss) {
 		holder, master := c.dial(), c.master()
-		await := takeEstate(ctx, t, holder, "/job").inherit(ctx, t, c.dial())
+		await := takeHoldings(ctx, t, holder, "/job").awaitLoss(ctx, t, c.dial())
 		promised := safeUntil(t, holder)
 		how.begin(c, master)
 		abandon(holder)
@@ -91,13 +91,13 @@ func TestLockDelayOutlivesMaster(t *testing.T) {
 	const delay = 8 * time.Second
 	ctx := parallel(t)
 	c := startCell(t, brief)
-	holder, heir := c.dial(), c.dial()
-	e := takeEstate(ctx, t, holder, "/job", bastion.LockDelay(delay))
-	await := e.inherit(ctx, t, heir)
+	holder, successor := c.dial(), c.dial()
+	e := takeHoldings(ctx, t, holder, "/job", bastion.LockDelay(delay))
+	await := e.awaitLoss(ctx, t, successor)
 	promised := safeUntil(t, holder)
 	abandon(holder)
-	eventually(t, "the holder expires", func() bool { return errors.Is(read(ctx, heir.Fetch, e.file).err, bastion.ErrNotFound) })
-	must(t, useSequencer(ctx, heir, e.lock.Sequencer(), bastion.ErrStale))
+	eventually(t, "the holder expires", func() bool { return errors.Is(read(ctx, successor.Fetch, e.file).err, bastion.ErrNotFound) })
+	must(t, useSequencer(ctx, successor, e.lock.Sequencer(), bastion.ErrStale))
 	c.failOver(killed)
 	lock, _ := await()
 	notBefore(t, "the lock went", lock, promised.Add(delay))
@@ -107,7 +107,7 @@ func TestJeopardyThenSafe(t *testing.T) {
 	eachLoss(t, setup{lease: brief.lease, grace: roomy.grace}, func(ctx context.Context, t *testing.T, c *cell, how loss) {
 		g, master := newGate(t), c.master()
 		holder, rival := c.dial(g.option()), c.dial()
-		e := takeEstate(ctx, t, holder, "/job")
+		e := takeHoldings(ctx, t, holder, "/job")
 		got(rival.Write(ctx, "/config", []byte("old"))).ok(t)
 		watch := follower{Watcher: got(holder.Watch(ctx, "/config")).ok(t)}
 		read(ctx, holder.Read, "/config").ok(t)
@@ -135,7 +135,7 @@ func TestJeopardyThenExpired(t *testing.T) {
 	ctx := parallel(t)
 	c, g := startCell(t, brief), newGate(t)
 	holder := c.dial(g.option())
-	e := takeEstate(ctx, t, holder, "/job")
+	e := takeHoldings(ctx, t, holder, "/job")
 	watch := got(holder.Watch(ctx, "/job")).ok(t)
 	promised := safeUntil(t, holder)
 	g.shut()
@@ -159,9 +159,9 @@ func TestJeopardyThenExpired(t *testing.T) {
 func TestDelayedWriteOfOldHolderIsRefused(t *testing.T) {
 	ctx := parallel(t)
 	c, g := startCell(t, brief), newGate(t)
-	holder, heir := c.dial(g.option()), c.dial()
-	e := takeEstate(ctx, t, holder, "/job")
-	await := e.inherit(ctx, t, heir)
+	holder, successor := c.dial(g.option()), c.dial()
+	e := takeHoldings(ctx, t, holder, "/job")
+	await := e.awaitLoss(ctx, t, successor)
 	g.mute.Store(true)
 	write := later(func() (uint64, error) { return holder.Write(ctx, "/owned", nil, bastion.IfHeld(e.lock.Sequencer())) })
 	await()
@@ -174,8 +174,8 @@ func TestDelayedWriteOfOldHolderIsRefused(t *testing.T) {
 	}
 	awaitState(t, holder, bastion.Expired)
 	c.failOver(killed)
-	read(ctx, heir.Fetch, "/owned").fails(t, bastion.ErrNotFound)
-	must(t, useSequencer(ctx, heir, e.lock.Sequencer(), bastion.ErrStale))
+	read(ctx, successor.Fetch, "/owned").fails(t, bastion.ErrNotFound)
+	must(t, useSequencer(ctx, successor, e.lock.Sequencer(), bastion.ErrStale))
 }
 
 // The lease is far longer than the test, so only Close can have freed anything.
@@ -183,7 +183,7 @@ func TestCloseFreesAllWithNoDelay(t *testing.T) {
 	ctx := parallel(t)
 	c := startCell(t, setup{lease: 10 * time.Minute, grace: roomy.grace, longLeases: true})
 	holder, other := c.dial(), c.dial()
-	e := takeEstate(ctx, t, holder, "/job", bastion.LockDelay(time.Minute))
+	e := takeHoldings(ctx, t, holder, "/job", bastion.LockDelay(time.Minute))
 	equal(t, "Ephemeral", read(ctx, other.Stat, e.file).ok(t).Ephemeral, true)
 	got(other.Write(ctx, e.file, nil)).fails(t, bastion.ErrPermission)
 	got(other.Delete(ctx, e.file)).fails(t, bastion.ErrPermission)
@@ -203,12 +203,12 @@ func TestCloseFreesAllWithNoDelay(t *testing.T) {
 
 // It is not parallel, since it counts all of the program's goroutines.
 func TestCloseLeavesNoGoroutine(t *testing.T) {
-	ctx := within(t, patience)
+	ctx := within(t, waitLimit)
 	c := startCell(t, roomy)
 	before := goleak.IgnoreCurrent()
 	busy := func(path string) (*bastion.Client, <-chan answer[*bastion.Lock]) {
 		client := c.dial()
-		takeEstate(ctx, t, client, path)
+		takeHoldings(ctx, t, client, path)
 		got(client.Watch(ctx, path)).ok(t) // never read, and never closed
 		got(client.WatchChildren(ctx, "/")).ok(t)
 		waiter := later(func() (*bastion.Lock, error) { return client.Acquire(ctx, path) })

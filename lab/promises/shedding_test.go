@@ -22,7 +22,7 @@ func TestLoadBesideChangesThatAreShed(t *testing.T) {
 	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 3, tls: true})
 	c.addProxy()
 	var shed atomic.Int64
-	l := startLoad(c, func(l *load) { l.hurry(&shed) })
+	l := startLoad(c, func(l *load) { l.writeWithShortDeadlines(&shed) })
 	for _, how := range []loss{killed, paused, killed} {
 		c.failOver(how)
 		c.settle()
@@ -43,7 +43,7 @@ func TestLoadBesideChangesThatAreShedAndReplayed(t *testing.T) {
 	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 3, roams: true})
 	proxies := []*process{c.addProxy(), c.addProxy()}
 	var shed atomic.Int64
-	l := startLoad(c, func(l *load) { l.hurry(&shed) })
+	l := startLoad(c, func(l *load) { l.writeWithShortDeadlines(&shed) })
 	for _, hung := range proxies {
 		hung.pause()
 		before := shed.Load()
@@ -68,9 +68,9 @@ func (c *cell) stallMaster() {
 	time.Sleep(300 * time.Millisecond)
 }
 
-// hurry has a client at each process add to the ledger in bursts, with deadlines
+// writeWithShortDeadlines has a client at each process add to the ledger in bursts, with deadlines
 // that are often too short, over connections that keep breaking.
-func (l *load) hurry(shed *atomic.Int64) {
+func (l *load) writeWithShortDeadlines(shed *atomic.Int64) {
 	for i := range l.doors {
 		g := newGate(l.t)
 		client, serial := l.dial(g.option()), 0
@@ -82,7 +82,7 @@ func (l *load) hurry(shed *atomic.Int64) {
 				serial++
 				path := fmt.Sprintf("/ledger/hurried-%d-%d", i, serial)
 				burst.Go(func() {
-					r := postInHaste(ctx, client, path)
+					r := postWithShortDeadline(ctx, client, path)
 					if l.receipts.add(r); errors.Is(r.err, bastion.ErrOverloaded) {
 						shed.Add(1)
 					} else if !isAny(r.err, nil, bastion.ErrUnavailable, bastion.ErrUnknownOutcome) {
@@ -97,7 +97,7 @@ func (l *load) hurry(shed *atomic.Int64) {
 	}
 }
 
-func postInHaste(ctx context.Context, c *bastion.Client, path string) receipt {
+func postWithShortDeadline(ctx context.Context, c *bastion.Client, path string) receipt {
 	ctx, cancel := context.WithTimeout(ctx, rand.N(time.Second))
 	defer cancel()
 	r := receipt{path: path}

@@ -23,8 +23,8 @@ import (
 // electionTime is how long a test waits for what must not happen: a dozen election timeouts.
 const electionTime = 6 * time.Second
 
-// namesake lays out a process with r's name on a new machine, and puts it in r's place in the list of replicas.
-func (c *cell) namesake(r *process) *process {
+// withSameName lays out a process with r's name on a new machine, and puts it in r's place in the list of replicas.
+func (c *cell) withSameName(r *process) *process {
 	p := c.newProcess("r")
 	p.name = r.name
 	c.replicas = append(c.except(r), p)

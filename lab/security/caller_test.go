@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/authority"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/authority"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // A caller shows what certificate it likes, and trusts anybody. It uses none of
@@ -48,7 +48,7 @@ func holder(name string) caller { return showing(name, pairIn(ca.Dir(name))) }
 // newHolder makes the name unique.
 func newHolder(role, name string) caller {
 	name += "-" + rand.Text()[:6]
-	must(ca.Issue(authority.Request{Role: role, Name: name, Life: time.Hour}))
+	must(ca.Issue(authority.Request{Role: role, Name: name, Lifetime: time.Hour}))
 	return holder(name)
 }
 
@@ -81,7 +81,7 @@ func (c caller) greet(t testing.TB, addr string, hello *pb.Hello) (net.Conn, err
 	nc, _, err := wire.Dial(within(t), c.dial, addr, hello)
 	if err == nil {
 		t.Cleanup(func() { nc.Close() })
-		nc.SetDeadline(time.Now().Add(patience))
+		nc.SetDeadline(time.Now().Add(waitLimit))
 	}
 	return nc, err
 }
@@ -94,7 +94,7 @@ func (c caller) client(t testing.TB, server devcell.Process) *bastion.Client {
 }
 
 func (c caller) web(t testing.TB, server devcell.Process) (client *http.Client, base string) {
-	client = &http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: c.tls.Clone(), ForceAttemptHTTP2: true}}
+	client = &http.Client{Timeout: waitLimit, Transport: &http.Transport{TLSClientConfig: c.tls.Clone(), ForceAttemptHTTP2: true}}
 	t.Cleanup(client.CloseIdleConnections)
 	if c.tls == nil {
 		return client, "http://" + server.HTTP

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/authority"
-	"github.com/tallowmere/bastion/internal/devcell"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/ops/authority"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
-// patience bounds every wait. It is reached only by a test that fails.
-const patience = time.Minute
+// waitLimit bounds every wait. It is reached only by a test that fails.
+const waitLimit = time.Minute
 
 // The tests share one cell, of three replicas and a proxy.
 var (
@@ -49,7 +49,7 @@ func TestMain(m *testing.M) {
 	cfg := devcell.Config{
 		Program: filepath.Join(dir, "bastion"), Dir: dir, Port: ports.First, Replicas: 3, Proxies: 1, TLS: true,
 		ServeFlags:   []string{"--session-lease=2m", "--cache-lease=8s"}, // the longest, so that no lapse does what an attack could not
-		StartTimeout: patience, Logger: slog.Default(),
+		StartTimeout: waitLimit, Logger: slog.Default(),
 	}
 	check(devcell.Run(ctx, cfg, func(manifest devcell.Manifest) error {
 		defer stop()
@@ -75,14 +75,14 @@ func must[T any](v T, err error) T {
 func errOf[T any](_ T, err error) error { return err }
 
 func within(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting until %s", what)
 		}

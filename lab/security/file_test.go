@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/devcell"
-	"github.com/tallowmere/bastion/internal/gateway/api"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -38,7 +38,7 @@ func newVault(t *testing.T, server devcell.Process) vault {
 }
 
 func TestAForbiddenFileByAnyFrame(t *testing.T) {
-	atEveryDoor(t, func(t *testing.T, d door) {
+	atEveryDoor(t, func(t *testing.T, d entryPoint) {
 		v := newVault(t, d.server)
 		owner, thief := d.enter(t, v.owner, &pb.Hello{}), d.enter(t, v.thief, &pb.Hello{Principal: &pb.Principal{Name: v.owner.name}})
 		wantNothing := func(r *pb.Request) {

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // limitDescriptors holds until the test ends.

@@ -66,7 +66,7 @@ func TestAStrangerCannotFillTheLog(t *testing.T) {
 func TestPaddingIsNotKept(t *testing.T) {
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 8<<10))
 	v := newVault(t, servers[1])
-	l := door{server: servers[1]}.enter(t, v.owner, &pb.Hello{})
+	l := entryPoint{server: servers[1]}.enter(t, v.owner, &pb.Hello{})
 	l.open(t, nil)
 	acl, await := &pb.ACL{Read: "*"}, &pb.Await{Claim: 1}
 	acl.ProtoReflect().SetUnknown(padding)

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 

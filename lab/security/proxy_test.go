@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/inquiry"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/diag"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // linkToMaster returns a function that makes calls as a proxy does, in any session's name.
@@ -32,7 +32,7 @@ func (c caller) linkToMaster(t *testing.T) func(token uint64, r *pb.Request) *pb
 
 func TestAProxysKeyMakesNoAdministrator(t *testing.T) {
 	root := &pb.Principal{Name: "admin", Role: pb.Principal_ADMIN}
-	token := pb.Token(door{server: servers[0]}.enter(t, holder("admin"), &pb.Hello{}).open(t, nil).Secret, root)
+	token := pb.Token(entryPoint{server: servers[0]}.enter(t, holder("admin"), &pb.Hello{}).open(t, nil).Secret, root)
 	for c, allowed := range map[caller]bool{newHolder("proxy", "stolen"): false, holder("r1"): true} {
 		call := c.linkToMaster(t)
 		for what, reply := range map[string]*pb.Reply{
@@ -55,9 +55,9 @@ func TestAProxySendsAnAdministratorToTheReplicas(t *testing.T) {
 	defer c.Close()
 	must(c.Write(ctx, bastion.ListDir+"/sent-on", []byte("alice"), bastion.Parents()))
 
-	line := inquiry.Line{Addrs: []string{proxy.Addr}, Dial: must(trust.Load(dir)).ServerDialer(wire.DialerFrom(nil))}
-	defer line.Close()
-	must(line.Ask(ctx, &pb.Question{Holdups: true}))
+	diagClient := diag.Client{Addrs: []string{proxy.Addr}, Dial: must(trust.Load(dir)).ServerDialer(wire.DialerFrom(nil))}
+	defer diagClient.Close()
+	must(diagClient.Ask(ctx, &pb.Question{SlowWrites: true}))
 
 	for _, call := range [][3]string{{"GET", "/v1/files/"}, {"GET", "/console/sessions"}, {"POST", "/bastion.v1.Bastion/Open", "{}"}} {
 		if status, answer := holder("admin").request(t, proxy, call[0], call[1], call[2]); status != http.StatusForbidden {

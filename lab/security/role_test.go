@@ -8,11 +8,11 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/admin"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 func TestEachRolePlaysOnlyItsPart(t *testing.T) {
@@ -123,7 +123,7 @@ func TestAnAdministratorsChangesToRightsAreLogged(t *testing.T) {
 }
 
 func TestAClientCannotCallItselfAnAdministrator(t *testing.T) {
-	atEveryDoor(t, func(t *testing.T, d door) {
+	atEveryDoor(t, func(t *testing.T, d entryPoint) {
 		claim := &pb.Principal{Name: "admin", Role: pb.Principal_ADMIN}
 		for c, allowed := range map[caller]bool{holder("admin"): true, newHolder("client", "mallory"): false} {
 			at := d

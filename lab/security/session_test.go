@@ -7,25 +7,25 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/devcell"
-	"github.com/tallowmere/bastion/internal/gateway/api"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A victim is a session whose secret is known. It holds a lock on a file that anybody may write.
 type victim struct {
 	caller
-	*line
+	*rawConn
 	secret, claim uint64
 	path          string
 	admin         *bastion.Client
 }
 
-func newVictim(t *testing.T, d door) victim {
+func newVictim(t *testing.T, d entryPoint) victim {
 	v := victim{caller: newHolder("client", "alice"), admin: holder("admin").client(t, servers[0])}
 	v.path = "/" + v.name
 	must(v.admin.Commit(within(t), bastion.OpCreate(v.path, nil), bastion.OpSetACL(v.path, bastion.ACL{Read: bastion.Everyone, Write: bastion.Everyone})))
-	v.line = d.enter(t, v.caller, &pb.Hello{})
+	v.rawConn = d.enter(t, v.caller, &pb.Hello{})
 	v.secret = v.open(t, nil).Secret
 	check(v.ask(&pb.Request{Change: &pb.Change{Acquire: &pb.Acquire{Path: v.path}}}).Error.Err())
 	v.claim = v.lastID
@@ -40,10 +40,10 @@ func (v victim) wantHeld(t *testing.T, held bool) {
 }
 
 func TestAStolenSecretTakesOverNoSession(t *testing.T) {
-	atEveryDoor(t, func(t *testing.T, d door) {
+	atEveryDoor(t, func(t *testing.T, d entryPoint) {
 		v := newVictim(t, d)
 		// The second has the victim's very name, in a role that a certificate could be issued for.
-		for thief, at := range map[caller]door{newHolder("client", "mallory"): d, showing("", sound("admin", v.name)): d.atReplica()} {
+		for thief, at := range map[caller]entryPoint{newHolder("client", "mallory"): d, showing("", sound("admin", v.name)): d.atReplica()} {
 			l := at.enter(t, thief, &pb.Hello{Session: v.secret, Principal: &pb.Principal{Name: v.name}})
 			l.lastID = 100
 			for _, r := range []*pb.Request{{Read: &pb.Read{Name: v.path}}, {Change: &pb.Change{Release: v.claim}}, {Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: v.path}}}}}} {
@@ -68,7 +68,7 @@ func TestAStolenSecretTakesOverNoSession(t *testing.T) {
 
 func TestAStolenSecretIsOfNoUseInACall(t *testing.T) {
 	atEveryServer(t, func(t *testing.T, server devcell.Process) {
-		v, ctx := newVictim(t, door{server: server}), within(t)
+		v, ctx := newVictim(t, entryPoint{server: server}), within(t)
 		session, release := &api.SessionRequest{Session: v.secret}, &api.ReleaseRequest{Ticket: &api.Ticket{Session: v.secret, Number: 100}, Claim: v.claim}
 		thief := newHolder("client", "mallory").gateway(t, server)
 		if errOf(thief.KeepAlive(ctx, session)) == nil || errOf(thief.Release(ctx, release)) == nil {
@@ -83,12 +83,12 @@ func TestAStolenSecretIsOfNoUseInACall(t *testing.T) {
 
 // A thief that could acknowledge would let a write finish while its victim still answered from its cache.
 func TestNobodyAcknowledgesForAnother(t *testing.T) {
-	atEveryDoor(t, func(t *testing.T, d door) {
+	atEveryDoor(t, func(t *testing.T, d entryPoint) {
 		t.Parallel()
 		v, mallory := newVictim(t, d), newHolder("client", "mallory")
 		accomplice := d.enter(t, mallory, &pb.Hello{})
 		accomplice.open(t, nil)
-		cachers := []*line{v.line, accomplice}
+		cachers := []*rawConn{v.rawConn, accomplice}
 		lapse := time.After(pb.MaxCacheLease) // the leases that are renewed below last at least until then
 		for _, l := range cachers {
 			l.send(&pb.ClientFrame{KeepAlive: 1})
@@ -104,9 +104,9 @@ func TestNobodyAcknowledgesForAnother(t *testing.T) {
 		var ack *pb.Ack
 		for _, l := range cachers {
 			told := l.await(func(f *pb.ServerFrame) bool { return len(f.Invalidations) > 0 }).Invalidations[0]
-			ack = &pb.Ack{Epoch: told.Epoch, Round: told.Round}
+			ack = &pb.Ack{Epoch: told.Epoch, Id: told.Id}
 		}
-		for _, l := range []*line{thief, accomplice} {
+		for _, l := range []*rawConn{thief, accomplice} {
 			l.send(&pb.ClientFrame{Acks: []*pb.Ack{ack, ack}, Forgets: []*pb.Forget{{Name: v.path, Interest: 1}}})
 		}
 		select {
@@ -122,9 +122,9 @@ func TestNobodyAcknowledgesForAnother(t *testing.T) {
 			t.Fatal("the victim's own acknowledgement did not count")
 		}
 		// A lapse would come only a moment after that timer, so the master is asked too.
-		holdups := d.atReplica().enter(t, holder("admin"), &pb.Hello{}).ask(&pb.Request{Question: &pb.Question{Holdups: true}}).Findings.GetHoldups()
-		if !slices.ContainsFunc(holdups.GetRecent(), func(h *pb.Holdup) bool { return h.Name == v.path && !h.Lapsed }) {
-			t.Errorf("the write did not end with the victim's acknowledgement: %v", holdups)
+		slowWrites := d.atReplica().enter(t, holder("admin"), &pb.Hello{}).ask(&pb.Request{Question: &pb.Question{SlowWrites: true}}).Diagnostics.GetSlowWrites()
+		if !slices.ContainsFunc(slowWrites.GetRecent(), func(h *pb.SlowWrite) bool { return h.Name == v.path && !h.Lapsed }) {
+			t.Errorf("the write did not end with the victim's acknowledgement: %v", slowWrites)
 		}
 	})
 }

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/authority"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/authority"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // forgeries claim an identity, each with one thing wrong.
@@ -104,7 +104,7 @@ func TestARevokedHolderIsCutOffEverywhere(t *testing.T) {
 	for _, server := range servers {
 		web := must(mallory.dial(within(t), server.HTTP))
 		defer web.Close()
-		web.SetDeadline(time.Now().Add(patience))
+		web.SetDeadline(time.Now().Add(waitLimit))
 		web.Write([]byte("GET /livez HTTP/1.1\r\nHost: x\r\n\r\n"))
 		must(web.Read(make([]byte, 4096)))
 		open = append(open, web, must(client.greet(t, server.Addr, &pb.Hello{})))

@@ -13,18 +13,18 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/authority"
-	"github.com/tallowmere/bastion/internal/devcell"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/ops/authority"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/trust"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // stealProxy issues a proxy's credentials, and returns its name and the newest
 // ticket key, up to today's, that can be had from them.
 func stealProxy(life time.Duration) (name string, key [32]byte) {
 	name = newHolder("proxy", "stolen").name
-	must(ca.Issue(authority.Request{Name: name, Life: life}))
+	must(ca.Issue(authority.Request{Name: name, Lifetime: life}))
 	secret := must(trust.ParseTicketSecret(string(must(os.ReadFile(filepath.Join(ca.Dir(name), trust.TicketFile))))))
 	when := time.Now()
 	for secret.Keys(when) == nil {
@@ -52,7 +52,7 @@ func forgeTicket(key [32]byte, role string) caller {
 }
 
 func TestATicketMakesNobodyAServerOrAnOperator(t *testing.T) {
-	_, key := stealProxy(authority.DefaultLife)
+	_, key := stealProxy(authority.DefaultLifetime)
 	atEveryServer(t, func(t *testing.T, server devcell.Process) {
 		for _, role := range []string{"client", "admin", "proxy", "replica"} {
 			for _, part := range []pb.Hello_Role{pb.Hello_CLIENT, pb.Hello_ADMIN, pb.Hello_PROXY, pb.Hello_PEER, pb.Hello_SNAPSHOT} {
@@ -93,7 +93,7 @@ func TestAnExpiredProxyForgesNoTicket(t *testing.T) {
 }
 
 func TestRevokingAProxyEndsWhatWasForgedWithItsKeys(t *testing.T) {
-	name, key := stealProxy(authority.DefaultLife)
+	name, key := stealProxy(authority.DefaultLifetime)
 	var conns []net.Conn
 	for _, server := range servers {
 		conns = append(conns, must(forgeTicket(key, "client").greet(t, server.Addr, &pb.Hello{})))
@@ -137,7 +137,7 @@ func TestAResumedClientKeepsItsLockWhenAProxyIsRevoked(t *testing.T) {
 	check(lock.Err())
 
 	// Other tests share the cell, and expect its servers to have the new secret.
-	_, key := stealProxy(authority.DefaultLife)
+	_, key := stealProxy(authority.DefaultLifetime)
 	eventually(t, "the replica has the new secret", func() bool {
 		return errOf(forgeTicket(key, "client").greet(t, servers[0].Addr, &pb.Hello{})) == nil
 	})

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 const (
 	repository = "../.."
-	patience   = 2 * time.Minute // reached only by a script that hangs
+	waitLimit  = 2 * time.Minute // reached only by a script that hangs
 
 	// prologue stands in for make, whose targets have been checked and whose
 	// programs are built, and at the end stops what the script left running.
@@ -69,13 +69,13 @@ func runAlone(t *testing.T, script string) (output string, err error) {
 	if err := os.Symlink(bin, filepath.Join(dir, "bin")); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, testcell.Tool(t, "bash"), "-c", prologue+movePorts(t, script))
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	cmd.WaitDelay = patience
+	cmd.WaitDelay = waitLimit
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
@@ -67,7 +67,7 @@ func newSite(t *testing.T, program string) *site {
 	return s
 }
 
-func (s *site) stop(server *cell.Server) { check(s.t, server.Terminate(testcell.Patience)) }
+func (s *site) stop(server *cell.Server) { check(s.t, server.Terminate(testcell.Timeout)) }
 
 // start installs a program on a server that is stopped, and starts it.
 func (s *site) start(server *cell.Server, program string) {
@@ -85,7 +85,7 @@ func (s *site) replace(server *cell.Server, program string) {
 
 func (s *site) await(what string, ok func(bastion.Status) bool) bastion.Status {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), testcell.Patience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), testcell.Timeout)
 	defer cancel()
 	var last bastion.Status
 	for ; ; time.Sleep(20 * time.Millisecond) {
@@ -120,7 +120,7 @@ func (s *site) awaitHalted(server *cell.Server, why string) {
 // run runs an operator's command, which must exit with the status and say the words given.
 func (s *site) run(status int, words, program string, args ...string) {
 	s.t.Helper()
-	cmd := exec.Command(program, append(args, "--cell", s.addrs, "--timeout", testcell.Patience.String())...)
+	cmd := exec.Command(program, append(args, "--cell", s.addrs, "--timeout", testcell.Timeout.String())...)
 	out, err := cmd.CombinedOutput()
 	if cmd.ProcessState.ExitCode() != status || !strings.Contains(string(out), words) {
 		s.t.Fatalf("bastion %s: want exit status %d and %q, got %v:\n%s", strings.Join(args, " "), status, words, err, out)

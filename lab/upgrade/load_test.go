@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 const (
@@ -70,7 +70,7 @@ func startLoad(t *testing.T, s *site) *load {
 
 // call returns the context for one call.
 func (l *load) call() context.Context {
-	ctx, cancel := context.WithTimeout(context.Background(), testcell.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), testcell.Timeout)
 	l.t.Cleanup(cancel)
 	return ctx
 }

@@ -25,15 +25,15 @@ const (
 // features changes what an entry means, what an audit hashes and what is stored, wherever a condition on the state s holds.
 func features(condition string) []overlay.Patch {
 	return []overlay.Patch{
-		{File: "internal/state/draft.go", Old: "d.state.fill(&n, op.Path, op.Contents)", New: fmt.Sprintf(`
+		{File: "internal/core/state/draft.go", Old: "d.state.Contents.setContents(&n, op.Path, op.Contents)", New: fmt.Sprintf(`
 			contents := op.Contents
 			if s := d.state; %s && op.Path == %q {
 				contents = append(append([]byte(nil), old.contents...), contents...)
 				contents = contents[max(len(contents)-%d, 0):]
 			}
-			d.state.fill(&n, op.Path, contents)`, condition, journal, journalBytes)},
-		{File: "internal/state/audit.go", Old: "h.node(name.Root)", New: "h.node(name.Root); if " + condition + " { h.numbers(s.revision) }"},
-		{File: "internal/state/contents.go", Old: "&& !isList; n.apart {", New: "&& !isList && !(" + condition + " && len(contents) < 1024); n.apart {"},
+			d.state.Contents.setContents(&n, op.Path, contents)`, condition, journal, journalBytes)},
+		{File: "internal/core/state/audit.go", Old: "h.node(name.Root)", New: "h.node(name.Root); if " + condition + " { h.numbers(s.Revision()) }"},
+		{File: "internal/core/state/apply.go", Old: "s.Locks.beginEntry()", New: "s.Locks.beginEntry(); if " + condition + " { s.Contents.limits.Inline = 1023 }"},
 	}
 }
 
@@ -64,18 +64,18 @@ func build(t *testing.T, patches ...overlay.Patch) string {
 	return program
 }
 
-// The tests of internal/compat must stop a careless release before it is made, and let the next one keep its old versions.
+// The tests of internal/test/compat must stop a careless release before it is made, and let the next one keep its old versions.
 func TestFixturesNoticeAChangeWithoutAVersion(t *testing.T) {
 	passes := func(run string, patches ...overlay.Patch) (bool, string) {
-		cmd := exec.Command("go", "test", overlay.Flag(t, repository, patches...), "-vet=off", "-run", run, "./internal/compat")
+		cmd := exec.Command("go", "test", overlay.Flag(t, repository, patches...), "-vet=off", "-run", run, "./internal/test/compat")
 		cmd.Dir = repository
 		out, err := cmd.CombinedOutput()
 		return err == nil, string(out)
 	}
 	for _, patch := range features("s != nil") {
 		patches := []overlay.Patch{patch}
-		if patch.File == "internal/state/draft.go" { // the corpus has no journal
-			patches = append(patches, overlay.Patch{File: patch.File, Old: fmt.Sprintf("op.Path == %q", journal), New: "!old.apart"})
+		if patch.File == "internal/core/state/draft.go" { // the corpus has no journal
+			patches = append(patches, overlay.Patch{File: patch.File, Old: fmt.Sprintf("op.Path == %q", journal), New: "!old.external"})
 		}
 		if _, out := passes("TestEntriesMeanWhatTheyDid", patches...); !strings.Contains(out, "make it under a new version") {
 			t.Errorf("a change to %s was not noticed:\n%s", patch.File, out)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/testcell"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
@@ -106,7 +106,7 @@ func (u upgrade) shippedRefusesDirectory(r *cell.Server) {
 		if want := fmt.Sprint("it is of cell version ", nextVersion); !strings.Contains(err.Error(), want) {
 			u.t.Errorf("it did not say %q: %v", want, err)
 		}
-	case <-time.After(testcell.Patience):
+	case <-time.After(testcell.Timeout):
 		u.t.Fatal("the shipped program runs on a directory of the next version")
 	}
 	if fingerprint(u.t, r.Data) != before {

@@ -64,7 +64,7 @@ func (m *model) voteOf(mem *member, r *run, b bid) answer {
 }
 
 // weigh returns how a candidate counts the vote of a run that is not lost. In
-// internal/consensus it is weighVote.
+// internal/core/consensus it is weighVote.
 func (m *model) weigh(mem *member, r *run, b bid) answer {
 	admission := mem.lastAdmission(b.admissions)
 	isSure := r.proof == admission
@@ -260,11 +260,11 @@ func (x *expansion) win(e election, winner, slot int) {
 	}
 	r := s.members[winner].start(e.sources[winner], slot)
 	r.term, r.log = e.term, e.log
-	x.takeOffice(s, r, e.bid)
+	x.becomeMaster(s, r, e.bid)
 	x.finish(step{kind: elect, member: winner, slot: slot, term: e.term, entry: e.log, sources: e.sources})
 }
 
-func (m *model) takeOffice(s *state, r *run, b bid) {
+func (m *model) becomeMaster(s *state, r *run, b bid) {
 	s.violation = m.judgeBid(s, b)
 	if s.violation == none {
 		r.role = master

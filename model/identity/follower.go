@@ -18,10 +18,10 @@ func (x *expansion) appends() {
 
 // appendsTo leaves out the messages that would only hold the run back, by giving
 // it a later term or log. It can still get those when something depends on it.
-func (x *expansion) appendsTo(to step, inOffice bool) {
+func (x *expansion) appendsTo(to step, isMaster bool) {
 	mem, record := &x.from.members[to.member], x.from.terms[to.term]
 	before, admission := mem.runs[to.slot], mem.lastAdmission(record.log)
-	heard := inOffice && (before.admittedBy.has(admission) || x.weakened == anyRunsAcks)
+	heard := isMaster && (before.admittedBy.has(admission) || x.weakened == anyRunsAcks)
 	least := max(admission, x.firstOf[to.term], record.commit+1, mem.progressAt(to.term).match+1)
 	for k := range record.log.all {
 		to.entry = k
@@ -73,7 +73,7 @@ func (x *expansion) deliver(to step, kind stepKind, after run) {
 
 // newProof returns the admission by which a run can now become proven, or noProof.
 // That is its member's last admission in its own log, if it names this run and
-// the master of the run's term can say that it is committed. In internal/consensus
+// the master of the run's term can say that it is committed. In internal/core/consensus
 // this is proveIfAdmitted.
 func (m *model) newProof(s *state, mem *member, r *run) entry {
 	if r.role == stopped || !s.won(r.term) {

@@ -1,4 +1,4 @@
-// Identity checks the rules by which internal/consensus decides whose votes and
+// Identity checks the rules by which internal/core/consensus decides whose votes and
 // acknowledgements count, when disks are rolled back, wiped or copied and the
 // membership changes. ../README.md states the rules and what is left out.
 //

@@ -165,7 +165,7 @@ func (m *model) commit(s *state, term uint8) bool {
 // acknowledgements counts a master's answers for entry k. An admission is settled
 // if the master knows that it is committed, or the run that it admits cites it.
 // We let the master know of all that any master up to its own term has committed.
-// In internal/consensus this is isHeldByQuorum.
+// In internal/core/consensus this is isHeldByQuorum.
 func (m *model) acknowledgements(s *state, term uint8, k entry, known entrySet) tally {
 	var t tally
 	record := s.terms[term]
@@ -190,21 +190,21 @@ func (m *model) acknowledgements(s *state, term uint8, k entry, known entrySet) 
 
 // forgetProgress erases what a master knows that can make no more difference, so
 // that fewer states differ. Echoes matter only while an admission is uncommitted.
-func (m *model) forgetProgress(s *state, term uint8, inOffice bool) {
+func (m *model) forgetProgress(s *state, term uint8, isMaster bool) {
 	record, pending := s.terms[term], false
 	for i := range m.size {
-		pending = pending || inOffice && s.members[i].lastAdmission(record.log) > record.commit
+		pending = pending || isMaster && s.members[i].lastAdmission(record.log) > record.commit
 	}
 	for i := range m.size {
 		mem := &s.members[i]
 		p := mem.progressAt(term)
-		if !inOffice || p.match <= record.commit {
+		if !isMaster || p.match <= record.commit {
 			p.match = 0
 		}
 		if !pending {
 			p.echoed, p.lost = false, false
 		}
-		if !inOffice && mem.delayed.term == term {
+		if !isMaster && mem.delayed.term == term {
 			mem.delayed = reply{}
 		}
 	}

@@ -55,7 +55,7 @@ func (m *model) configurationOf(s *state, log, applied entrySet, forElection boo
 	return c
 }
 
-// quorum is the one rule for both elections and commits. In internal/consensus it
+// quorum is the one rule for both elections and commits. In internal/core/consensus it
 // is electorate.quorum.
 func (m *model) quorum(c configuration, t tally) bool {
 	return m.quorumOf(c.applied, t) && m.quorumOf(c.latest, t)

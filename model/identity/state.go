@@ -69,7 +69,7 @@ type progress struct {
 // the state names a member, so their order is of no account.
 type member struct {
 	runs       [2]run
-	witness    run      // the heir that a witness left behind would allow; its role is stopped if there is none
+	witness    run      // the next run that a witness left behind would allow; its role is stopped if there is none
 	admittedBy entrySet // the entries that admit any run of it
 	changedBy  entrySet // the entry that makes it a voter, and the one that removes it
 	bad        bool     // no replica can see this

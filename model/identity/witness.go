@@ -2,7 +2,7 @@ package main
 
 // A witness is a record in a machine's memory that outlives a replica's process. If
 // the next process there finds the log just as the last one left it, it inherits
-// that one's proof. It is a new run in every other way: it holds no office, confirms
+// that one's proof. It is a new run in every other way: it is not master, confirms
 // no earlier vote, and is named by no admission but the one that it cites.
 //
 // A witness also outlives its use. The disk may go on without it, on another machine
@@ -26,8 +26,8 @@ func (x *expansion) witnessSteps() {
 	}
 }
 
-// heir returns the run that follows r on the same machine and disk.
-func (m *model) heir(r run) run {
+// nextRun returns the run that follows r on the same machine and disk.
+func (m *model) nextRun(r run) run {
 	next := run{role: follower, proof: r.proof, term: r.term, log: r.log}
 	if r.proof == noProof && r.admittedBy != 0 && m.weakened == inheritUnproven {
 		next.proof = r.admittedBy.last()
@@ -40,7 +40,7 @@ func (m *model) heir(r run) run {
 
 func (x *expansion) inherit(i, slot int) {
 	r := &x.begin().members[i].runs[slot]
-	*r = x.heir(*r)
+	*r = x.nextRun(*r)
 	x.finish(step{kind: inherit, member: i, slot: slot})
 }
 
@@ -52,7 +52,7 @@ func (x *expansion) leaveWitness(i, slot int) {
 		return
 	}
 	mem := &x.begin().members[i]
-	mem.witness, mem.bad = x.heir(mem.runs[slot]), mem.bad || counted
+	mem.witness, mem.bad = x.nextRun(mem.runs[slot]), mem.bad || counted
 	mem.start(restarted, slot)
 	x.finish(step{kind: leaveWitness, member: i, slot: slot})
 }
@@ -63,7 +63,7 @@ func (x *expansion) stopBesideWitness(i, slot int) {
 		return
 	}
 	mem := &x.begin().members[i]
-	mem.witness, mem.runs[slot] = x.heir(mem.runs[slot]), run{}
+	mem.witness, mem.runs[slot] = x.nextRun(mem.runs[slot]), run{}
 	x.finish(step{kind: stop, member: i, slot: slot})
 }
 
@@ -83,7 +83,7 @@ func (x *expansion) returnToWitness(i int) {
 
 // inheritWrongly takes the steps in which a weakened witness lets a bad disk inherit.
 func (x *expansion) inheritWrongly(i, slot int) {
-	sound := x.heir(x.from.members[i].runs[slot])
+	sound := x.nextRun(x.from.members[i].runs[slot])
 	if sound.proof == noProof || !x.tolerates(x.from, onlyMember(i)) {
 		return
 	}

@@ -67,5 +67,5 @@ func (f *fleetFlags) measure(ctx context.Context) error {
 			return err
 		}
 	}
-	return verdict(f.json, rep, slices.ContainsFunc(rep.Results, (*fleet.Result).Failed))
+	return finish(f.json, rep, slices.ContainsFunc(rep.Results, (*fleet.Result).Failed))
 }

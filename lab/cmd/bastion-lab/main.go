@@ -77,11 +77,11 @@ func conclude(result *figures.Result, jsonFile string) error {
 	if err := result.Print(os.Stdout); err != nil {
 		return err
 	}
-	return verdict(jsonFile, result, failure != nil)
+	return finish(jsonFile, result, failure != nil)
 }
 
-// verdict writes a result as JSON if a file is named, and gives the exit status.
-func verdict(jsonFile string, result any, failed bool) (err error) {
+// finish writes a result as JSON if a file is named, and gives the exit status.
+func finish(jsonFile string, result any, failed bool) (err error) {
 	if jsonFile != "" {
 		err = writeJSON(jsonFile, result)
 	}

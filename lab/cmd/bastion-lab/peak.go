@@ -45,13 +45,13 @@ func (f *peakFlags) peak(ctx context.Context) error {
 	}
 	result, err := findPeak(ctx, f.search, cfg)
 	if errors.Is(err, peak.ErrNoRate) {
-		return errors.Join(err, verdict(f.json, result, false)) // the trials say why
+		return errors.Join(err, finish(f.json, result, false)) // the trials say why
 	}
 	if err != nil {
 		return err
 	}
 	fmt.Printf("checked_ops   %d\nviolations    %d\np99_ms        %.1f\nwrites_per_s  %.0f\n", result.CheckedOps, result.Violations, result.P99Ms, result.WritesPerS)
-	return verdict(f.json, result, result.Violations > 0)
+	return finish(f.json, result, result.Violations > 0)
 }
 
 func findPeak(ctx context.Context, search peak.Search, cfg local.Config) (*peak.Result, error) {

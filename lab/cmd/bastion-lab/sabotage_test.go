@@ -41,15 +41,15 @@ func TestSabotageIsCaught(t *testing.T) {
 		want                      check.Kind
 	}{
 		{
-			"invalidation is skipped", "internal/master/round.go",
+			"invalidation is skipped", "internal/core/master/invalidation.go",
 			"if len(cachers) == 0 {", "if len(cachers) >= 0 {", check.StaleRead,
 		},
 		{
-			"a lock is granted twice", "internal/state/lock.go",
+			"a lock is granted twice", "internal/core/state/lock.go",
 			"l.holders.len == 0 || c.shared", "l.holders.len < 2 || c.shared", check.TwoHolders,
 		},
 		{
-			"an acknowledged write is dropped", "internal/state/draft.go",
+			"an acknowledged write is dropped", "internal/core/state/draft.go",
 			"d.set(op.Path, &n)", "if d.revision%7 != 0 { d.set(op.Path, &n) }", check.StaleRead,
 		},
 	} {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/bastion/internal/hugepage"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 	"github.com/tallowmere/bastion/lab/internal/driver"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -112,7 +112,7 @@ func shardCommand() *cobra.Command {
 }
 
 func (f *driverFlags) runShard(ctx context.Context, startText string) error {
-	hugepage.Reserve(driverHeap)
+	tuning.ReserveHugePages(driverHeap)
 	supervised := startText == "-"
 	start, err := parseTime(startText)
 	if err != nil && !supervised {
@@ -142,8 +142,8 @@ func (f *driverFlags) runShard(ctx context.Context, startText string) error {
 // showProgress goes on until the program ends.
 func showProgress(shard *driver.Shard, supervised bool) {
 	if supervised {
-		for range time.Tick(local.BulletinInterval) {
-			_ = sendBulletin(shard, false) // a supervisor that has gone takes us with it
+		for range time.Tick(local.StatusInterval) {
+			_ = sendStatus(shard, false) // a supervisor that has gone takes us with it
 		}
 	}
 	for range time.Tick(local.ProgressInterval) {
@@ -151,12 +151,12 @@ func showProgress(shard *driver.Shard, supervised bool) {
 	}
 }
 
-func sendBulletin(shard *driver.Shard, ready bool) error {
-	return json.NewEncoder(os.Stdout).Encode(local.Bulletin{Ready: ready, Progress: shard.Progress()})
+func sendStatus(shard *driver.Shard, ready bool) error {
+	return json.NewEncoder(os.Stdout).Encode(local.ShardStatus{Ready: ready, Progress: shard.Progress()})
 }
 
 func askForStart(shard *driver.Shard) (history.Time, error) {
-	if err := sendBulletin(shard, true); err != nil {
+	if err := sendStatus(shard, true); err != nil {
 		return 0, err
 	}
 	line, err := bufio.NewReader(os.Stdin).ReadString('\n')

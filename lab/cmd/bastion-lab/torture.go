@@ -44,6 +44,7 @@ be over when --duration is, and the lease flags must match the cell's. docs/tort
 	flags.StringVar(&f.Cell, "cell", "", "use the cell at these `addresses`, and do no faults")
 	flags.StringSliceVar(&f.Trials, "trials", nil, "do no storms, and only trials of P10 under these `kinds` of fault, or all")
 	flags.StringVar(&f.Program, "bastion", "", "the bastion `program` (default: the one beside bastion-lab)")
+	flags.StringVar(&f.Python, "python", "", "use the Python client, from the `directory` that has its package, in place of the Go one")
 	flags.StringVar(&f.Dir, "dir", "", "put the temporary data under this `directory`")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the servers' logs and disks (logs are always kept after a violation)")
 	flags.DurationVar(&f.Session, "session-lease", 0, "the cell's session lease (default: by the seed, or with --cell as shipped)")
@@ -94,6 +95,9 @@ func (f *tortureFlags) complete() error {
 	}
 	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
 		return fmt.Errorf("--json: %w", err)
+	}
+	if _, err := os.Stat(filepath.Join(f.Python, "bastion", "__init__.py")); f.Python != "" && err != nil {
+		return fmt.Errorf("--python should be the repository's clients/python: %w", err)
 	}
 	self, err := os.Executable()
 	if err != nil {

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -30,8 +34,50 @@ func TestTorture(t *testing.T) {
 	}
 }
 
+func TestTortureOfThePythonClient(t *testing.T) {
+	r := tortured(t, 0, "--seed", "1", "--duration", "8s", "--bastion", filepath.Join(bin, "bastion"), "--python", pythonPackage(t))
+	if r.Faults == 0 || r.CacheHits == 0 || r.CheckedByKind[record.Hold] == 0 || r.CheckedByKind[record.FileEvent] == 0 {
+		t.Errorf("result %+v", r)
+	}
+}
+
+func TestTortureCatchesAPythonClientThatIgnoresInvalidations(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(pythonPackage(t))); err != nil {
+		t.Fatal(err)
+	}
+	file := filepath.Join(dir, "bastion/_core/reader.py")
+	source, err := os.ReadFile(file)
+	source = bytes.Replace(source, []byte("covers_cache(now) and self._cache.valid(entry)"), []byte("covers_cache(now)"), 1)
+	if err = errors.Join(err, os.WriteFile(file, source, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	c, err := cell.Start(cell.Config{Commands: forgetful{system.Bastion{Program: filepath.Join(bin, "bastion")}}, Dir: t.TempDir(), Replicas: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Stop()
+	r := tortured(t, broken, append(briefLeases, "--cell", strings.Join(c.ClientAddrs(), ","), "--duration", "2s", "--python", dir)...)
+	if r.ViolationsByPromise["P4"] == 0 {
+		t.Errorf("violations %+v", r.ViolationList)
+	}
+}
+
+// pythonPackage returns the directory of the Python client. Without Python the test is skipped, but in CI it fails.
+func pythonPackage(t *testing.T) string {
+	if exec.Command("python3", "-c", "import ssl, sys; assert sys.version_info >= (3, 10)").Run() != nil {
+		const missing = "this needs python3, of version 3.10 or later"
+		if os.Getenv("CI") == "true" {
+			t.Fatal(missing)
+		}
+		t.Skip(missing)
+	}
+	return filepath.Join(repository, "clients/python")
+}
+
 func TestTortureOfAnotherCellDrawsTwoHolders(t *testing.T) {
-	program := sabotaged(t, "internal/state/lock.go", "l.holders.len == 0 || c.shared", "l.holders.len < 2 || c.shared")
+	program := sabotaged(t, "internal/core/state/lock.go", "l.holders.len == 0 || c.shared", "l.holders.len < 2 || c.shared")
 	c, err := cell.Start(cell.Config{Commands: forgetful{system.Bastion{Program: program}}, Dir: t.TempDir(), Replicas: 3})
 	if err != nil {
 		t.Fatal(err)
@@ -46,8 +92,8 @@ func TestTortureOfAnotherCellDrawsTwoHolders(t *testing.T) {
 // One program has no tunnels, and the other gives no grace period behind a lost proxy.
 func TestTrialsCatchAnOutageAndAnImpatientMaster(t *testing.T) {
 	for _, c := range []struct{ promise, trial, file, line, instead string }{
-		{"P10", "cut_master_from_clients", "internal/relay/router.go", "\tif !rt.isRacing() {\n", "\tif true {\n"},
-		{"P6", "cut_off_proxy", "internal/master/expiry.go", "d.grace = max(d.grace, d.latest)", ""},
+		{"P10", "cut_master_from_clients", "internal/core/relay/router.go", "\tif !rt.isRacing() {\n", "\tif true {\n"},
+		{"P6", "cut_off_proxy", "internal/core/master/expiry.go", "d.grace = max(d.grace, d.latest)", ""},
 	} {
 		t.Run(c.trial, func(t *testing.T) {
 			t.Parallel()

@@ -53,8 +53,8 @@ type Config struct {
 	SlowLinks bool
 	// Cores, if there are any, are all that the servers may use.
 	Cores Cores
-	// ProxyRank is that of the proxies. Replicas are always First.
-	ProxyRank Rank
+	// ProxyPriority is that of the proxies. Replicas are always First.
+	ProxyPriority Priority
 }
 
 // A Cell is a set of running servers.
@@ -88,7 +88,7 @@ func Start(cfg Config) (*Cell, error) {
 		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, ownGroup: cfg.OwnGroups, cores: cfg.Cores, failed: c.failed})
 	}
 	for _, node := range nodes("p", cfg.Proxies) {
-		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), cores: cfg.Cores, rank: cfg.ProxyRank, failed: c.failed})
+		c.Proxies = append(c.Proxies, &Server{Node: node, argv: cfg.Proxy(node, replicas), cores: cfg.Cores, priority: cfg.ProxyPriority, failed: c.failed})
 	}
 	if err := c.start(cfg); err != nil {
 		c.Stop()

@@ -34,18 +34,18 @@ func (s *Server) SetCommand(argv []string) {
 
 // Terminate is Kill, after SIGTERM and some time to act on it. It returns an
 // error if the process took the hint and failed.
-func (s *Server) Terminate(patience time.Duration) error {
+func (s *Server) Terminate(timeout time.Duration) error {
 	s.mu.Lock()
 	p := s.process
 	if p != nil {
-		p.doomed.Store(true)
+		p.killed.Store(true)
 		s.signal(syscall.SIGTERM)
 	}
 	s.mu.Unlock()
 	if p != nil {
 		select {
 		case <-p.gone:
-		case <-time.After(patience):
+		case <-time.After(timeout):
 		}
 	}
 	if s.Kill(); p != nil && p.state.ExitCode() > 0 {

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/storage"
+	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
 // A Server is one replica or proxy, through all its restarts. It is safe for
@@ -23,7 +23,7 @@ type Server struct {
 	ownAddress bool
 	shaper     *shaper // nil without Config.SlowLinks
 	cores      Cores
-	rank       Rank
+	priority   Priority
 	syncDelay  atomic.Int64
 	failed     chan<- error
 
@@ -35,7 +35,7 @@ type Server struct {
 
 type process struct {
 	*os.Process
-	doomed atomic.Bool
+	killed atomic.Bool
 	gone   chan struct{}
 	state  *os.ProcessState // once it is gone
 }
@@ -54,7 +54,7 @@ func (s *Server) start() error {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: groupOf(s.Addr.Addr()), NoSetGroups: true}
 	}
 	exited, err := Spawn(cmd, func() error {
-		return errors.Join(s.cores.Confine(), s.rank.Take(), s.interceptor().install(p.gone))
+		return errors.Join(s.cores.Confine(), s.priority.Take(), s.interceptor().install(p.gone))
 	})
 	if err != nil {
 		close(p.gone)
@@ -63,7 +63,7 @@ func (s *Server) start() error {
 	p.Process, s.process = cmd.Process, p
 	go func() {
 		<-exited
-		if p.state = cmd.ProcessState; !p.doomed.Load() {
+		if p.state = cmd.ProcessState; !p.killed.Load() {
 			s.reportExit(p.state)
 		}
 		close(p.gone)
@@ -116,7 +116,7 @@ func (s *Server) Kill() {
 	defer s.mu.Unlock()
 	s.kills++
 	if p := s.process; p != nil {
-		p.doomed.Store(true)
+		p.killed.Store(true)
 		s.signal(syscall.SIGKILL)
 		<-p.gone
 		s.spent += p.state.UserTime() + p.state.SystemTime()

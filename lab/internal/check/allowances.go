@@ -31,8 +31,8 @@ func (c *checker) outOfDate(mayLag bool, kind Kind, path, format string, args ..
 	}
 }
 
-// mayBeReborn reports whether a swap may have met a later life of the file that it expected.
-func (c *checker) mayBeReborn(f *file, expected uint64, swap *history.Change) bool {
+// mayBeRecreated reports whether a swap may have met a later life of the file that it expected.
+func (c *checker) mayBeRecreated(f *file, expected uint64, swap *history.Change) bool {
 	if !c.allow.ReusedVersions || expected == 0 {
 		return false
 	}

@@ -36,12 +36,12 @@ func (c *checker) checkStep(f *file, previous, v *history.Change) {
 	c.placeChange(Misordered, v.Path, v.Start, v.End, v.Revision)
 	couldWin := func(w *history.Change) bool {
 		mayHaveVanished := w.Expected == 0 && !c.before(v.End, f.mayVanish)
-		return !w.Swap || w.Expected == generation(previous) || mayHaveVanished || c.mayBeReborn(f, w.Expected, v)
+		return !w.Swap || w.Expected == generation(previous) || mayHaveVanished || c.mayBeRecreated(f, w.Expected, v)
 	}
 	switch {
 	case v.Revision == previous.Revision:
 		c.violation(Misordered, v.Path, "two changes were both given revision %d", v.Revision)
-	case !slices.ContainsFunc(f.makers(v), couldWin):
+	case !slices.ContainsFunc(f.possibleWriters(v), couldWin):
 		c.violation(WrongOutcome, v.Path, "the swap at revision %d expected generation %d, but it was %d",
 			v.Revision, v.Expected, generation(previous))
 	case v.Delete && previous.Delete && c.before(v.End, f.mayAppear):

@@ -2,14 +2,14 @@ package check
 
 import "github.com/tallowmere/bastion/lab/internal/history"
 
-// A verdict is the cell's word on whether a grant was still held: the answer
+// A sequencerCheck is the cell's word on whether a grant was still held: the answer
 // to a check, or the fate of a write that the grant guarded.
-type verdict struct {
+type sequencerCheck struct {
 	history.Verdict
 	write *history.Change // nil for a check
 }
 
-func (c *checker) mayLagBehind(v verdict) bool { return c.allow.LaggingChecks && v.write == nil }
+func (c *checker) mayLagBehind(v sequencerCheck) bool { return c.allow.LaggingChecks && v.write == nil }
 
 func (c *checker) checkVerdicts(histories []*history.History) {
 	verdicts := c.collectVerdicts(histories)
@@ -32,16 +32,16 @@ func (c *checker) checkVerdicts(histories []*history.History) {
 	}
 }
 
-func (c *checker) collectVerdicts(histories []*history.History) (verdicts []verdict) {
+func (c *checker) collectVerdicts(histories []*history.History) (verdicts []sequencerCheck) {
 	for _, h := range histories {
 		for _, v := range h.Verdicts {
 			c.Checked += v.Count
-			verdicts = append(verdicts, verdict{Verdict: v})
+			verdicts = append(verdicts, sequencerCheck{Verdict: v})
 		}
 	}
 	guarded := func(w *history.Change, valid bool) {
 		span := history.Span{Count: 1, FirstEnd: w.End, LastStart: w.Start, Session: w.Session}
-		verdicts = append(verdicts, verdict{history.Verdict{Grant: w.Guard, Valid: valid, Span: span}, w})
+		verdicts = append(verdicts, sequencerCheck{history.Verdict{Grant: w.Guard, Valid: valid, Span: span}, w})
 	}
 	for _, f := range c.files {
 		for _, w := range f.versions {
@@ -59,7 +59,7 @@ func (c *checker) collectVerdicts(histories []*history.History) (verdicts []verd
 }
 
 // checkValid checks that a grant could still have been held when it passed.
-func (c *checker) checkValid(g *grant, v verdict) {
+func (c *checker) checkValid(g *grant, v sequencerCheck) {
 	switch {
 	case c.before(g.overBy, v.LastStart):
 		c.wronglyValid(v, "it was over by %v", g.overBy)
@@ -74,7 +74,7 @@ func (c *checker) checkValid(g *grant, v verdict) {
 	}
 }
 
-func (c *checker) wronglyValid(v verdict, why string, args ...any) {
+func (c *checker) wronglyValid(v sequencerCheck, why string, args ...any) {
 	kind := WrongVerdict
 	if v.write != nil {
 		kind = StaleWrite

@@ -145,8 +145,8 @@ func (f *file) adoptions(sum uint64) (n int) {
 	return n
 }
 
-// makers returns the changes of which one made version v.
-func (f *file) makers(v *history.Change) []*history.Change {
+// possibleWriters returns the changes of which one made version v.
+func (f *file) possibleWriters(v *history.Change) []*history.Change {
 	if suspects := f.suspects[v.Revision]; suspects != nil {
 		return suspects
 	}

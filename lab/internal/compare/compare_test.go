@@ -86,7 +86,7 @@ func TestTheScaleFallsUntilAllThatRunHoldIt(t *testing.T) {
 		"electing": func(r *figures.Result) { r.UnprovokedElections++ },
 	} {
 		rehearse := func(system string, file []byte, scale float64) (*figures.Result, error) {
-			if w, err := workload.Parse(file, scale); err != nil || len(w.Events) > 0 || w.Duration.Duration != rehearsal {
+			if w, err := workload.Parse(file, scale); err != nil || len(w.Events) > 0 || w.Duration.Duration != dryRunLength {
 				t.Fatalf("%v: not a short run without faults:\n%s", err, file)
 			}
 			if system == "broken" {

@@ -12,9 +12,9 @@ import (
 )
 
 // A system holds a scale if, with no fault, it keeps within these. They are
-// loose: a queue that grows for the whole rehearsal goes far beyond them.
+// loose: a queue that grows for the whole dry run goes far beyond them.
 const (
-	rehearsal     = 10 * time.Second
+	dryRunLength  = 10 * time.Second
 	slowestP99Ms  = 500
 	greatestLagMs = 50
 )
@@ -22,12 +22,12 @@ const (
 // scaleStep is coarse, as each try takes a minute.
 const scaleStep = 0.75
 
-// A Rehearser runs a workload file on a system.
-type Rehearser func(system string, file []byte, scale float64) (*figures.Result, error)
+// A DryRunner runs a workload file on a system.
+type DryRunner func(system string, file []byte, scale float64) (*figures.Result, error)
 
 // LargestScale lowers a scale until each system holds it. One that has held a
 // higher scale is not tried again, and one that cannot be run has no say.
-func LargestScale(file []byte, scale float64, systems []string, rehearse Rehearser, report func(string, ...any)) (float64, error) {
+func LargestScale(file []byte, scale float64, systems []string, rehearse DryRunner, report func(string, ...any)) (float64, error) {
 	calm, err := withoutFaults(file)
 	if err != nil {
 		return 0, err
@@ -38,7 +38,7 @@ func LargestScale(file []byte, scale float64, systems []string, rehearse Rehears
 			result, err := rehearse(system, calm, try)
 			if err != nil {
 				failures++
-			} else if err = strain(result); err == nil {
+			} else if err = checkLoad(result); err == nil {
 				report("%s holds scale %g", system, try)
 				scale = try
 				break
@@ -49,8 +49,8 @@ func LargestScale(file []byte, scale float64, systems []string, rehearse Rehears
 	return scale, nil
 }
 
-// strain says why a run with no fault shows that the load is too much, or is nil.
-func strain(r *figures.Result) error {
+// checkLoad says why a run with no fault shows that the load is too much, or is nil.
+func checkLoad(r *figures.Result) error {
 	switch {
 	case r.SessionsLost > 0 || r.Failed() > 0 || r.UnprovokedElections > 0:
 		return fmt.Errorf("%d lost sessions, %d failed operations and %d elections", r.SessionsLost, r.Failed(), r.UnprovokedElections)
@@ -73,6 +73,6 @@ func withoutFaults(file []byte) ([]byte, error) {
 		return nil, err
 	}
 	delete(fields, "events")
-	fields["duration"] = min(w.Duration.Duration, rehearsal).String()
+	fields["duration"] = min(w.Duration.Duration, dryRunLength).String()
 	return yaml.Marshal(fields)
 }

@@ -75,7 +75,7 @@ func (src source) draw(batch []arrival, now history.Time) []arrival {
 	for n := 0; src.next <= now && n < maxBatch; n++ {
 		a := arrival{session: src.group.pick(src.Rand), stream: s, due: src.next}
 		if s.WorkingSet == 0 {
-			a.item = s.law.Draw(src.Rand)
+			a.item = s.distribution.Draw(src.Rand)
 		} else {
 			a.item = src.IntN(min(s.WorkingSet, len(s.paths)))
 		}
@@ -110,13 +110,13 @@ func (sh *Shard) perform(a arrival) {
 	case workload.Lock:
 		t.err = s.tryLock(a.stream, a.item, a.variant)
 	case workload.Check:
-		issued, ok := sh.board.sequencer(name.path, a.variant)
+		issued, ok := sh.grantBoard.sequencer(name.path, a.variant)
 		if !ok {
 			return // the news of its first grant is still on its way
 		}
 		_, t.err = s.check(s.ctx, issued.Grant, issued.Sequencer)
 	}
-	t.excused = t.err != nil && s.excused()
+	t.failureExpected = t.err != nil && s.failureExpected()
 	sh.meter.record(t)
 }
 

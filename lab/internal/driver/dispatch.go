@@ -12,11 +12,11 @@ import (
 )
 
 // A dispatcher sleeps in the kernel, since Go's timers are good only to a
-// millisecond and every wait is timed from when it was due. A nap is long
+// millisecond and every wait is timed from when it was due. A sleep is long
 // enough to gather a few arrivals, and short enough to notice being cancelled.
 const (
-	shortestNap = 250 * time.Microsecond
-	longestNap  = 100 * time.Millisecond
+	minSleep = 250 * time.Microsecond
+	maxSleep = 100 * time.Millisecond
 )
 
 // What is due but finds no room is not yet drawn. It is timed from when it was
@@ -36,7 +36,7 @@ type sink interface {
 
 // dispatch hands on every arrival when it is due, whatever has become of the
 // earlier ones, unless the sink already holds maxHeld.
-func dispatch(ctx context.Context, sources []source, to sink, nap func(time.Duration)) {
+func dispatch(ctx context.Context, sources []source, to sink, shortSleep func(time.Duration)) {
 	var batch []arrival
 	for ctx.Err() == nil {
 		now, next, room := history.Now(), history.Never, to.holding() < maxHeld
@@ -53,25 +53,25 @@ func dispatch(ctx context.Context, sources []source, to sink, nap func(time.Dura
 		case next == history.Never && to.holding() == 0:
 			return
 		case to.holding() > 0:
-			nap(shortestNap)
+			shortSleep(minSleep)
 		default:
-			nap(min(max(next.Sub(history.Now()), shortestNap), longestNap))
+			shortSleep(min(max(next.Sub(history.Now()), minSleep), maxSleep))
 		}
 	}
 }
 
-func nap(d time.Duration) {
+func shortSleep(d time.Duration) {
 	spec := unix.NsecToTimespec(int64(d))
 	_ = unix.Nanosleep(&spec, nil) // waking early does no harm
 }
 
-// napUnseen does not tell Go, if Go can spare the thread. Told, it wakes its
-// monitor after each nap, and that then looks about every 20 µs.
-func napUnseen(d time.Duration) {
+// rawSleep does not tell Go, if Go can spare the thread. Told, it wakes its
+// monitor after each sleep, and that then looks about every 20 µs.
+func rawSleep(d time.Duration) {
 	if threadToSpare {
 		clock.Doze(d)
 	} else {
-		nap(d)
+		shortSleep(d)
 	}
 }
 

@@ -2,8 +2,8 @@
 // records what they are told. It judges nothing: that is for package check.
 //
 // A run is one Setup, and then any number of shards, each in a process of its
-// own. The seats of every group are dealt out to its shards in turn, and each
-// shard plays its seats' share of every stream.
+// own. The slots of every group are dealt out to its shards in turn, and each
+// shard plays its slots' share of every stream.
 package driver
 
 import (
@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// patience is how long the driver waits for anything outside the timed
+	// callTimeout is how long the driver waits for anything outside the timed
 	// part, and for operations still unanswered at its end.
-	patience = 90 * time.Second
+	callTimeout = 90 * time.Second
 	// width is how many untimed things a process does at once.
 	width = 256
 )
@@ -79,14 +79,14 @@ func (d *driver) finish(start history.Time) *figures.Part {
 }
 
 // inParallel does n untimed things, and stops at the first that fails or is
-// not done within patience.
+// not done within callTimeout.
 func inParallel(ctx context.Context, n int, do func(ctx context.Context, i int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
 	for range min(n, width) {
 		group.Go(func() error {
 			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-				one, cancel := context.WithTimeout(ctx, patience)
+				one, cancel := context.WithTimeout(ctx, callTimeout)
 				err := do(one, i)
 				cancel()
 				if err != nil {

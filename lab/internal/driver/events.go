@@ -13,7 +13,7 @@ import (
 // playEvents does the events that befall clients. Those that befall servers
 // are for whoever runs the cell.
 func (sh *Shard) playEvents(ctx context.Context) {
-	silentUntil := map[seat]time.Duration{}
+	silentUntil := map[slot]time.Duration{}
 	for n, o := range sh.w.Schedule() {
 		if !sleepUntil(ctx, sh.begin.Add(o.Begin)) {
 			return
@@ -38,18 +38,18 @@ func (sh *Shard) playEvents(ctx context.Context) {
 }
 
 // victims takes this shard's victims of the nth occurrence. Every shard draws
-// the same seats from the whole group, and keeps those that are its own.
-func (sh *Shard) victims(n int, o workload.Occurrence, silentUntil map[seat]time.Duration) (taken []*session) {
+// the same slots from the whole group, and keeps those that are its own.
+func (sh *Shard) victims(n int, o workload.Occurrence, silentUntil map[slot]time.Duration) (taken []*session) {
 	g := sh.groups[slices.IndexFunc(sh.groups, func(g *group) bool { return g.name == o.Group })]
 	r := sh.w.Rand("victims", n)
 	var holders map[int]bool
 	if o.Do == workload.FreezeClients {
-		holders = sh.board.holding(g.name)
+		holders = sh.grantBoard.holding(g.name)
 	}
 	var first, rest []int
 	for _, number := range r.Perm(g.Sessions) {
 		switch {
-		case silentUntil[seat{g.name, number}] > o.Begin:
+		case silentUntil[slot{g.name, number}] > o.Begin:
 		case holders[number]:
 			first = append(first, number)
 		default:
@@ -58,8 +58,8 @@ func (sh *Shard) victims(n int, o workload.Occurrence, silentUntil map[seat]time
 	}
 	drawn := append(first, rest...)
 	for _, number := range drawn[:min(o.Count, len(drawn))] {
-		silentUntil[seat{g.name, number}] = o.End
-		if _, ours := slices.BinarySearch(g.seats, number); !ours {
+		silentUntil[slot{g.name, number}] = o.End
+		if _, ours := slices.BinarySearch(g.slots, number); !ours {
 			continue
 		}
 		if s := g.take(number, r); s != nil {
@@ -72,7 +72,7 @@ func (sh *Shard) victims(n int, o workload.Occurrence, silentUntil map[seat]time
 func (sh *Shard) publish(o workload.Occurrence) {
 	t := figures.Timing{Path: sh.layout.files[o.On][o.Item], Due: sh.begin.Add(o.Begin), End: history.Never}
 	size, _ := sh.w.File(o.On, o.Item)
-	if written, err := sh.crew[0].write(sh.working, history.Change{Path: t.Path}, size, ""); err != nil {
+	if written, err := sh.helpers[0].write(sh.working, history.Change{Path: t.Path}, size, ""); err != nil {
 		sh.meter.problem("publish", err)
 	} else {
 		t.End, t.Revision = written.End, written.Revision
@@ -84,7 +84,7 @@ func (sh *Shard) publish(o workload.Occurrence) {
 func (sh *Shard) churn(ctx context.Context, g *group) {
 	p := newPoisson(sh.w.Rand("churn "+g.name, sh.Shard), g.Churn.Rate*g.share(), sh.start, sh.end)
 	for ; p.next != history.Never && sleepUntil(ctx, p.next); p.advance() {
-		s, crashes := g.take(anySeat, p.Rand), p.Float64() < g.Churn.Crash
+		s, crashes := g.take(anySlot, p.Rand), p.Float64() < g.Churn.Crash
 		if s == nil {
 			continue
 		}
@@ -97,8 +97,8 @@ func (sh *Shard) churn(ctx context.Context, g *group) {
 	}
 }
 
-// patrol notes every session's lease, and replaces those that have expired.
-func (sh *Shard) patrol(ctx context.Context) {
+// checkLeases notes every session's lease, and replaces those that have expired.
+func (sh *Shard) checkLeases(ctx context.Context) {
 	for sleep(ctx, time.Second) {
 		for _, s := range liveSessions(sh.groups) {
 			if s.noteLease(); s.conn.Err() != nil && s.group.takeIfLive(s) {
@@ -109,14 +109,14 @@ func (sh *Shard) patrol(ctx context.Context) {
 	}
 }
 
-// replace gives a session's seat to a new one at some time, unless ctx, the
+// replace gives a session's slot to a new one at some time, unless ctx, the
 // run, has ended by then.
 func (sh *Shard) replace(ctx context.Context, old *session, at history.Time) {
-	g, seat, turn := old.group, old.seat, old.turn
+	g, slot, turn := old.group, old.slot, old.turn
 	sh.background.Go(func() {
 		for ; at < sh.end && sleepUntil(ctx, at); at = history.Now().Add(time.Second) {
 			turn++
-			s, err := sh.open(sh.working, g, seat, turn)
+			s, err := sh.open(sh.working, g, slot, turn)
 			if err == nil {
 				if err = s.subscribe(s.ctx); err == nil {
 					s.begin()

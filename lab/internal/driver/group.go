@@ -15,22 +15,22 @@ type group struct {
 	*workload.Group
 	name    string
 	streams []*stream
-	seats   []int // those of this shard
+	slots   []int // those of this shard
 	// silenceable is set if any session of the group may be frozen or crashed.
 	silenceable bool
 
 	mu     sync.Mutex
 	live   []*session
-	bySeat map[int]*session // the live ones
+	bySlot map[int]*session // the live ones
 }
 
 // A stream is a workload's stream, ready to play.
 type stream struct {
 	*workload.Stream
-	index     int // in the group
-	law       *workload.Law
-	paths     []string // by item
-	deletable bool
+	index        int // in the group
+	distribution *workload.Distribution
+	paths        []string // by item
+	deletable    bool
 }
 
 func (s *stream) target(item int) target {
@@ -41,26 +41,26 @@ func (s *stream) cached() bool {
 	return isRead(s.Op)
 }
 
-// newGroups deals the seats of all groups to the shards, and returns this one's.
+// newGroups deals the slots of all groups to the shards, and returns this one's.
 func (d *driver) newGroups() (groups []*group) {
-	hands, _ := d.w.Deal(d.Shards)
+	hands, _ := d.w.AssignShards(d.Shards)
 	dealt := 0
 	for _, name := range workload.Names(d.w.Groups) {
-		g := &group{Group: d.w.Groups[name], name: name, bySeat: map[int]*session{}}
+		g := &group{Group: d.w.Groups[name], name: name, bySlot: map[int]*session{}}
 		hand := hands[name]
 		if d.System.Traits().Peer {
 			// A peer's writers, all in one process, do not recover from a cold start.
-			hand = workload.Hand{Count: d.Shards}
+			hand = workload.ShardRange{Count: d.Shards}
 		}
-		for seat := range g.Sessions {
-			if hand.First+(dealt+seat)%hand.Count == d.Shard {
-				g.seats = append(g.seats, seat)
+		for slot := range g.Sessions {
+			if hand.First+(dealt+slot)%hand.Count == d.Shard {
+				g.slots = append(g.slots, slot)
 			}
 		}
 		dealt += g.Sessions
 		for i, s := range g.Ops {
 			deletable := s.Op != workload.Leader && d.w.Uses(workload.Delete, s.On)
-			g.streams = append(g.streams, &stream{s, i, d.w.Law(s), d.layout.targets(s), deletable})
+			g.streams = append(g.streams, &stream{s, i, d.w.Distribution(s), d.layout.targets(s), deletable})
 		}
 		g.silenceable = g.Churn.Crash > 0
 		for _, e := range d.w.Events {
@@ -72,14 +72,14 @@ func (d *driver) newGroups() (groups []*group) {
 }
 
 // share is the part of the group's traffic that falls to this shard.
-func (g *group) share() float64 { return float64(len(g.seats)) / float64(g.Sessions) }
+func (g *group) share() float64 { return float64(len(g.slots)) / float64(g.Sessions) }
 
 func (g *group) add(s *session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s.place = len(g.live)
 	g.live = append(g.live, s)
-	g.bySeat[s.seat] = s
+	g.bySlot[s.slot] = s
 }
 
 // pick returns a random live session, marked busy, or nil if there is none.
@@ -95,13 +95,13 @@ func (g *group) pick(r *rand.Rand) *session {
 	return s
 }
 
-// take removes and returns the session in a seat, or if that is not live, or
-// seat is anySeat, a random one. It returns nil if none is live.
-func (g *group) take(seat int, r *rand.Rand) *session {
+// take removes and returns the session in a slot, or if that is not live, or
+// slot is anySlot, a random one. It returns nil if none is live.
+func (g *group) take(slot int, r *rand.Rand) *session {
 	point := r.Float64()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.bySeat[seat]
+	s := g.bySlot[slot]
 	if s == nil && len(g.live) > 0 {
 		s = g.live[int(point*float64(len(g.live)))]
 	}
@@ -111,13 +111,13 @@ func (g *group) take(seat int, r *rand.Rand) *session {
 	return s
 }
 
-const anySeat = -1
+const anySlot = -1
 
 // takeIfLive removes a session, and reports whether it was live.
 func (g *group) takeIfLive(s *session) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	live := g.bySeat[s.seat] == s
+	live := g.bySlot[s.slot] == s
 	if live {
 		g.remove(s)
 	}
@@ -128,7 +128,7 @@ func (g *group) remove(s *session) {
 	last := g.live[len(g.live)-1]
 	g.live[s.place], last.place = last, s.place
 	g.live = g.live[:len(g.live)-1]
-	delete(g.bySeat, s.seat)
+	delete(g.bySlot, s.slot)
 }
 
 // liveSessions returns the sessions that are live in any of the groups.

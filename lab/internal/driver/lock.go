@@ -13,8 +13,8 @@ const (
 	checkInterval = time.Second
 )
 
-// A tenure is one session's claim to one lock, from asking to letting go.
-type tenure struct {
+// A lockClaim is one session's claim to one lock, from asking to letting go.
+type lockClaim struct {
 	session *session
 	claim   history.Claim
 	lock    system.Lock
@@ -23,8 +23,8 @@ type tenure struct {
 	lost    bool            // the holder could not confirm that it held the lock, and had not resigned
 }
 
-func (s *session) newTenure(lockset string, item int) *tenure {
-	return &tenure{
+func (s *session) newLockClaim(lockset string, item int) *lockClaim {
+	return &lockClaim{
 		session: s, address: s.layout.addresses[lockset][item],
 		claim: history.Claim{Grant: history.Grant{Lock: s.layout.locks[lockset][item]}},
 	}
@@ -32,7 +32,7 @@ func (s *session) newTenure(lockset string, item int) *tenure {
 
 // tryLock is the first half of the lock operation. The second goes on by itself.
 func (s *session) tryLock(stream *stream, item int, shared bool) (err error) {
-	t := s.newTenure(stream.On, item)
+	t := s.newLockClaim(stream.On, item)
 	t.claim.Shared = shared
 	if t.lock, err = s.acquire(s.ctx, &t.claim); t.claim.Outcome != history.Done {
 		s.recorder.Claim(t.claim)
@@ -42,7 +42,7 @@ func (s *session) tryLock(stream *stream, item int, shared bool) (err error) {
 	s.busy.Go(func() {
 		due := t.hold(t.claim.End.Add(stream.Hold.Duration), false)
 		began, err := history.Now(), t.end()
-		s.meter.record(timing{op: opRelease, due: due, began: began, err: err, excused: s.excused()})
+		s.meter.record(timing{op: opRelease, due: due, began: began, err: err, failureExpected: s.failureExpected()})
 	})
 	return nil
 }
@@ -50,9 +50,9 @@ func (s *session) tryLock(stream *stream, item int, shared bool) (err error) {
 // campaign stands for election again and again, until the session leaves.
 func (s *session) campaign() {
 	elect := s.group.Elect
-	r := s.w.Rand("campaign "+s.group.name, s.seat, s.turn)
+	r := s.w.Rand("campaign "+s.group.name, s.slot, s.turn)
 	for s.gate.wait(s.stay.Done()) && s.stay.Err() == nil && s.conn.Err() == nil {
-		t := s.newTenure(elect.On, s.seat%s.w.Locksets[elect.On].Count)
+		t := s.newLockClaim(elect.On, s.slot%s.w.Locksets[elect.On].Count)
 		t.claim.Elected = true
 		var err error
 		if t.lock, err = s.acquire(s.stay, &t.claim); err != nil {
@@ -71,7 +71,7 @@ func (s *session) campaign() {
 	}
 }
 
-func (t *tenure) lead(until history.Time, check bool) {
+func (t *lockClaim) lead(until history.Time, check bool) {
 	s := t.session
 	t.begin()
 	written, err := t.write(s.client, false)
@@ -87,24 +87,24 @@ func (t *tenure) lead(until history.Time, check bool) {
 }
 
 // begin follows the grant. A silence while it waited was not a holder's.
-func (t *tenure) begin() {
+func (t *lockClaim) begin() {
 	t.frozen = t.session.gate.shutting()
 	t.announce(false)
 }
 
-func (t *tenure) announce(over bool) {
+func (t *lockClaim) announce(over bool) {
 	s := t.session
-	s.shard.board.post(notice{t.claim.Grant, t.lock.Sequencer, seat{s.group.name, s.seat}, over}, nil)
+	s.shard.grantBoard.post(notice{t.claim.Grant, t.lock.Sequencer, slot{s.group.name, s.slot}, over}, nil)
 }
 
-func (t *tenure) write(through *client, woken bool) (history.Change, error) {
+func (t *lockClaim) write(through *client, woken bool) (history.Change, error) {
 	change := history.Change{Path: t.address, Guard: t.claim.Grant, Woken: woken}
 	return through.write(t.session.ctx, change, addressSize, t.lock.Sequencer)
 }
 
 // hold keeps the lock until a time, or until it is lost or the session leaves,
 // and returns when the release fell due.
-func (t *tenure) hold(until history.Time, check bool) history.Time {
+func (t *lockClaim) hold(until history.Time, check bool) history.Time {
 	s := t.session
 	nextCheck := history.Never
 	if check {
@@ -130,7 +130,7 @@ func (t *tenure) hold(until history.Time, check bool) history.Time {
 			return until
 		case now >= nextCheck:
 			valid, err := s.check(s.ctx, t.claim.Grant, t.lock.Sequencer)
-			s.meter.record(timing{op: opHolderCheck, due: nextCheck, began: now, err: err, excused: s.excused()})
+			s.meter.record(timing{op: opHolderCheck, due: nextCheck, began: now, err: err, failureExpected: s.failureExpected()})
 			if !valid {
 				t.lost = true
 				return history.Now()
@@ -142,7 +142,7 @@ func (t *tenure) hold(until history.Time, check bool) history.Time {
 }
 
 // lastCheck reads a grant back, as the files will be: it too must be durable (P1).
-func (t *tenure) lastCheck() {
+func (t *lockClaim) lastCheck() {
 	if s := t.session; s.conn.Err() == nil {
 		valid, err := s.check(s.ctx, t.claim.Grant, t.lock.Sequencer)
 		t.lost = !valid && err == nil
@@ -152,7 +152,7 @@ func (t *tenure) lastCheck() {
 
 // wake waits out a silence, and then writes as if nothing had happened. It
 // reports whether the lock turned out to be still held.
-func (t *tenure) wake() bool {
+func (t *lockClaim) wake() bool {
 	s := t.session
 	if !s.gate.wait(s.ctx.Done()) {
 		return false
@@ -163,7 +163,7 @@ func (t *tenure) wake() bool {
 	if err != nil {
 		// The library knew better, but the fence is for those who don't: the
 		// write goes on through a live session, as through a storage server.
-		written, err = t.write(s.shard.crew.member(s.seat), true)
+		written, err = t.write(s.shard.helpers.member(s.slot), true)
 	}
 	if err != nil && s.ctx.Err() == nil {
 		s.meter.problem("write on waking", err)
@@ -172,7 +172,7 @@ func (t *tenure) wake() bool {
 }
 
 // end releases the lock and records the claim.
-func (t *tenure) end() (err error) {
+func (t *lockClaim) end() (err error) {
 	s := t.session
 	t.announce(true)
 	// A crashed session releases nothing, so it must keep the lock for its lease.

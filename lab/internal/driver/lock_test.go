@@ -60,7 +60,7 @@ func TestWhichLeadersAreLost(t *testing.T) {
 		if c.leaves {
 			s.leave()
 		}
-		holder := s.newTenure("l", 0)
+		holder := s.newLockClaim("l", 0)
 		holder.lock = system.Lock{Sequencer: "l/1", Release: func(context.Context) error { return nil }}
 		holder.lead(history.Now().Add(c.holdFor), true)
 		if lost := sh.meter.finish().LeadersLost; lost != c.lost {
@@ -84,9 +84,9 @@ func TestReadsAreGroupedByWhenTheyWereDue(t *testing.T) {
 // A silence excuses an expiry only if it is as long as the session's own lease, less one renewal interval.
 func TestWhichSilencesExcuseAnExpiry(t *testing.T) {
 	for _, c := range []struct {
-		lease   string
-		silence time.Duration
-		excused bool
+		lease           string
+		silence         time.Duration
+		failureExpected bool
 	}{
 		{"0s", 9 * time.Second, false},
 		{"0s", 10 * time.Second, true},
@@ -104,7 +104,7 @@ func TestWhichSilencesExcuseAnExpiry(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.silence(c.silence)
-		if got := s.mayExpire.Load(); got != c.excused {
+		if got := s.mayExpire.Load(); got != c.failureExpected {
 			t.Errorf("with a lease of %s, a silence of %v excuses an expiry: %v", c.lease, c.silence, got)
 		}
 	}

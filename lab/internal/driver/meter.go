@@ -26,14 +26,14 @@ type meter struct {
 	mu         sync.Mutex
 	begin, end history.Time // only what is due between them is timed
 	part       figures.Part
-	tallies    map[workload.Op]*tally
+	opStats    map[workload.Op]*opStats
 	reads      []readSecond // by the second in which they were due
 	lag        *hdrhistogram.Histogram
 	progress   Progress
 }
 
-type tally struct {
-	figures.Tally
+type opStats struct {
+	figures.OpCounts
 	waits *hdrhistogram.Histogram
 }
 
@@ -45,16 +45,16 @@ type readSecond struct {
 
 // A timing is the fate of one operation.
 type timing struct {
-	op         workload.Op
-	due, began history.Time
-	path       string // of a change to a file
-	revision   uint64
-	err        error
-	excused    bool // it went down with a session that we silenced
+	op              workload.Op
+	due, began      history.Time
+	path            string // of a change to a file
+	revision        uint64
+	err             error
+	failureExpected bool // it went down with a session that we silenced
 }
 
 func newMeter() *meter {
-	return &meter{tallies: map[workload.Op]*tally{}, lag: figures.NewHistogram(), part: figures.Part{Errors: map[string]int{}}}
+	return &meter{opStats: map[workload.Op]*opStats{}, lag: figures.NewHistogram(), part: figures.Part{Errors: map[string]int{}}}
 }
 
 func isChange(op workload.Op) bool {
@@ -68,7 +68,7 @@ func isRead(op workload.Op) bool {
 // record notes that an operation has just ended.
 func (m *meter) record(t timing) {
 	end := history.Now()
-	if t.err != nil && !t.excused {
+	if t.err != nil && !t.failureExpected {
 		m.problem(string(t.op), t.err)
 	}
 	m.mu.Lock()
@@ -79,10 +79,10 @@ func (m *meter) record(t timing) {
 	if t.due < m.begin || t.due >= m.end {
 		return
 	}
-	sum := m.tallies[t.op]
+	sum := m.opStats[t.op]
 	if sum == nil {
-		sum = &tally{waits: figures.NewHistogram()}
-		m.tallies[t.op] = sum
+		sum = &opStats{waits: figures.NewHistogram()}
+		m.opStats[t.op] = sum
 	}
 	sum.Offered++
 	observe(m.lag, t.began.Sub(t.due))
@@ -90,7 +90,7 @@ func (m *meter) record(t timing) {
 	case t.err == nil:
 		sum.Completed++
 		observe(sum.waits, end.Sub(t.due))
-	case t.excused:
+	case t.failureExpected:
 		return
 	default:
 		sum.Failed++
@@ -141,13 +141,13 @@ func (m *meter) update(change func(*figures.Part)) {
 
 // finish returns the figures, once nothing records any more.
 func (m *meter) finish() *figures.Part {
-	m.part.Lag, m.part.Ops = m.lag.Export(), map[string]*figures.Tally{}
-	for op, t := range m.tallies {
+	m.part.Lag, m.part.Ops = m.lag.Export(), map[string]*figures.OpCounts{}
+	for op, t := range m.opStats {
 		t.Waits = t.waits.Export()
-		m.part.Ops[string(op)] = &t.Tally
+		m.part.Ops[string(op)] = &t.OpCounts
 	}
 	for _, second := range m.reads {
-		m.part.ReadSeconds = append(m.part.ReadSeconds, figures.Tally{Failed: second.failed, Waits: second.waits.Export()})
+		m.part.ReadSeconds = append(m.part.ReadSeconds, figures.OpCounts{Failed: second.failed, Waits: second.waits.Export()})
 	}
 	return &m.part
 }

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/bastion/internal/wire"
+	"github.com/tallowmere/bastion/internal/net/wire"
 )
 
 // A network makes one process's connections, and counts those that are open.
@@ -35,7 +35,7 @@ func (n *network) dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	n.open.Add(1)
-	return countedConn{wire.Bare(conn), &n.open}, nil
+	return countedConn{wire.WrapSocket(conn), &n.open}, nil
 }
 
 // choosePortLate lets connections to different servers share a port.

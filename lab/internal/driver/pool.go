@@ -13,7 +13,7 @@ const (
 	// Past this many under way, a new arrival lets whatever else can run go first.
 	// A driver that is short of CPU would otherwise begin more than it finishes,
 	// until its renewals queued for seconds behind the replies.
-	crowded = 512
+	busyThreshold = 512
 )
 
 // A pool runs arrivals without making one wait for another that blocks, up to a limit.
@@ -43,7 +43,7 @@ func (p *pool) submit(arrivals []arrival) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.backlog = append(p.backlog, arrivals...)
-	p.rouse()
+	p.wakeWorker()
 }
 
 func (p *pool) holding() int {
@@ -59,7 +59,7 @@ func (p *pool) load() int {
 	return len(p.backlog) + p.running
 }
 
-func (p *pool) rouse() {
+func (p *pool) wakeWorker() {
 	switch {
 	case p.waking || len(p.backlog) == 0:
 	case p.idle > 0:
@@ -77,7 +77,7 @@ func (p *pool) work() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
-		if p.running > crowded {
+		if p.running > busyThreshold {
 			p.mu.Unlock()
 			runtime.Gosched()
 			p.mu.Lock()
@@ -87,7 +87,7 @@ func (p *pool) work() {
 			a := p.backlog[0]
 			p.backlog = p.backlog[1:]
 			p.running++
-			p.rouse()
+			p.wakeWorker()
 			p.mu.Unlock()
 			p.run(a)
 			p.mu.Lock()

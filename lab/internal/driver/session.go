@@ -18,8 +18,8 @@ type session struct {
 	*client
 	shard *Shard
 	group *group
-	seat  int
-	turn  int // how many had the seat before it
+	slot  int
+	turn  int // how many had the slot before it
 	place int // in group.live, and guarded with it
 	gate  *gate
 
@@ -42,10 +42,10 @@ type session struct {
 	cached map[string]struct{} // all it has read; nil unless it may be silenced
 }
 
-// open opens a session in a seat, with its ephemeral file. It is not yet
+// open opens a session in a slot, with its ephemeral file. It is not yet
 // watching, campaigning or live.
-func (sh *Shard) open(ctx context.Context, g *group, seat, turn int) (*session, error) {
-	s := &session{shard: sh, group: g, seat: seat, turn: turn, gate: newGate(sh.network.dial)}
+func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, error) {
+	s := &session{shard: sh, group: g, slot: slot, turn: turn, gate: newGate(sh.network.dial)}
 	var err error
 	if s.client, err = sh.dial(ctx, s.gate.dial, g.Lease.Duration); err != nil {
 		return nil, err
@@ -56,12 +56,12 @@ func (sh *Shard) open(ctx context.Context, g *group, seat, turn int) (*session, 
 	if g.silenceable {
 		s.cached = map[string]struct{}{}
 	}
-	r := sh.w.Rand("session "+g.name, seat, turn)
+	r := sh.w.Rand("session "+g.name, slot, turn)
 	for _, stream := range g.streams {
-		s.workingSets = append(s.workingSets, stream.law.Distinct(r, stream.WorkingSet))
+		s.workingSets = append(s.workingSets, stream.distribution.Distinct(r, stream.WorkingSet))
 	}
 	if e := g.Ephemeral; e != nil {
-		s.ephemeral = fmt.Sprintf("%s/%d.%d", sh.layout.groupDirs[g.name][seat%e.Dirs], seat, turn)
+		s.ephemeral = fmt.Sprintf("%s/%d.%d", sh.layout.groupDirs[g.name][slot%e.Dirs], slot, turn)
 		if _, err := s.write(ctx, history.Change{Path: s.ephemeral, Ephemeral: true}, e.Size.Draw(r), ""); err != nil {
 			s.retire(ctx)
 			return nil, err
@@ -87,14 +87,14 @@ func (s *session) noteCached(path string) {
 	}
 }
 
-// excused reports whether the session's failures are of our own making.
-func (s *session) excused() bool {
+// failureExpected reports whether the session's failures are of our own making.
+func (s *session) failureExpected() bool {
 	return s.silenced.Load() && (s.conn.Err() != nil || s.gate.isShut.Load())
 }
 
 // problem notes the failure of something that is not timed.
 func (s *session) problem(doing string, err error) {
-	if err != nil && !s.excused() {
+	if err != nil && !s.failureExpected() {
 		s.meter.problem(doing, err)
 	}
 }
@@ -155,7 +155,7 @@ func (s *session) freeze(d time.Duration) {
 func (s *session) crash() {
 	silence := s.silence(time.Duration(history.Never))
 	s.report(silence)
-	s.shard.keepCorpse(s.gate)
+	s.shard.keepCrashed(s.gate)
 	s.shard.background.Go(func() {
 		s.conn.Abandon()
 		s.recorder.Session(history.Session{ID: s.id, SafeUntil: history.Time(s.safeUntil.Load()), Closed: history.Never})

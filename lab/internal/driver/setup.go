@@ -12,15 +12,15 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
-// A crew is a few sessions for the driver's own errands. They are not counted
+// helperSessions are a few sessions for the driver's own work. They are not counted
 // among the workload's, and never silenced, but what they are told is checked.
-type crew []*client
+type helperSessions []*client
 
-const crewSize = 4
+const helperCount = 4
 
-func (d *driver) newCrew(ctx context.Context) (crew, error) {
-	clients := make(crew, crewSize)
-	err := inParallel(ctx, crewSize, func(ctx context.Context, i int) (err error) {
+func (d *driver) newHelperSessions(ctx context.Context) (helperSessions, error) {
+	clients := make(helperSessions, helperCount)
+	err := inParallel(ctx, helperCount, func(ctx context.Context, i int) (err error) {
 		clients[i], err = d.dial(ctx, d.network.dial, 0)
 		return err
 	})
@@ -31,16 +31,16 @@ func (d *driver) newCrew(ctx context.Context) (crew, error) {
 	return clients, nil
 }
 
-func (c crew) member(i int) *client { return c[i%len(c)] }
+func (c helperSessions) member(i int) *client { return c[i%len(c)] }
 
-func (c crew) close(ctx context.Context) error {
+func (c helperSessions) close(ctx context.Context) error {
 	return inParallel(ctx, len(c), func(ctx context.Context, i int) error {
 		c[i].close(ctx)
 		return nil
 	})
 }
 
-func (c crew) abandon() {
+func (c helperSessions) abandon() {
 	for _, member := range c {
 		if member != nil {
 			member.conn.Abandon()
@@ -55,12 +55,12 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 	if err != nil {
 		return nil, err
 	}
-	crew, err := d.newCrew(ctx)
+	helperSessions, err := d.newHelperSessions(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer crew.abandon()
-	if err := d.makeDirs(ctx, crew); err != nil {
+	defer helperSessions.abandon()
+	if err := d.makeDirs(ctx, helperSessions); err != nil {
 		return nil, err
 	}
 	for _, name := range workload.Names(d.w.Locksets) {
@@ -69,7 +69,7 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 		err := inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
 			err := system.ErrTryAgain
 			for errors.Is(err, system.ErrTryAgain) {
-				_, err = crew.member(i).conn.Write(ctx, locks[i], nil, system.Write{})
+				_, err = helperSessions.member(i).conn.Write(ctx, locks[i], nil, system.Write{})
 			}
 			return err
 		})
@@ -79,17 +79,17 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 	}
 	for _, name := range workload.Names(d.w.Filesets) {
 		report("creating %d files of %s", d.w.Filesets[name].Count, name)
-		if err := d.makeFiles(ctx, crew, name); err != nil {
+		if err := d.makeFiles(ctx, helperSessions, name); err != nil {
 			return nil, while("creating files", err)
 		}
 	}
-	err = crew.close(ctx)
+	err = helperSessions.close(ctx)
 	return d.finish(0), err
 }
 
-func (d *driver) makeDirs(ctx context.Context, crew crew) error {
+func (d *driver) makeDirs(ctx context.Context, helperSessions helperSessions) error {
 	// The checker takes every name to be absent until the history writes it.
-	if _, _, err := crew[0].conn.List(ctx, d.Root); err == nil {
+	if _, _, err := helperSessions[0].conn.List(ctx, d.Root); err == nil {
 		return fmt.Errorf("the cell already has %s: give another --root", d.Root)
 	} else if !errors.Is(err, bastion.ErrNotFound) {
 		return err
@@ -100,15 +100,15 @@ func (d *driver) makeDirs(ctx context.Context, crew crew) error {
 		}
 	}
 	return while("creating directories", inParallel(ctx, len(d.layout.dirs), func(ctx context.Context, i int) error {
-		return crew.member(i).conn.Mkdir(ctx, d.layout.dirs[i])
+		return helperSessions.member(i).conn.Mkdir(ctx, d.layout.dirs[i])
 	}))
 }
 
-func (d *driver) makeFiles(ctx context.Context, crew crew, fileset string) error {
+func (d *driver) makeFiles(ctx context.Context, helperSessions helperSessions, fileset string) error {
 	paths := d.layout.files[fileset]
 	return inParallel(ctx, len(paths), func(ctx context.Context, i int) (err error) {
 		if size, exists := d.w.File(fileset, i); exists {
-			_, err = crew.member(i).write(ctx, history.Change{Path: paths[i]}, size, "")
+			_, err = helperSessions.member(i).write(ctx, history.Change{Path: paths[i]}, size, "")
 		}
 		return err
 	})

@@ -15,11 +15,11 @@ import (
 // A Shard is one process's share of a workload's clients.
 type Shard struct {
 	*driver
-	groups    []*group
-	crew      crew
-	board     *board
-	published map[string]bool
-	opened    []*session // from Open until Run
+	groups     []*group
+	helpers    helperSessions
+	grantBoard *grantBoard
+	published  map[string]bool
+	opened     []*session // from Open until Run
 
 	start      history.Time // of the warm-up
 	begin, end history.Time // of the timed part
@@ -30,7 +30,7 @@ type Shard struct {
 	background sync.WaitGroup // sessions on their way in or out, and publications
 
 	mu      sync.Mutex
-	corpses []*gate // kept, or the collector would close their connections
+	crashed []*gate // kept, or the collector would close their connections
 }
 
 // NewShard returns a shard that has not yet touched the cell. The caller must
@@ -46,7 +46,7 @@ func NewShard(cfg Config) (*Shard, error) {
 	if cfg.Shards > 1 && cfg.Board == "" && NeedsBoard(d.w) {
 		return nil, errors.New("this workload's shards must hear of each other's locks: give all the same --board, an address of shard 0's machine")
 	}
-	sh := &Shard{driver: d, groups: d.newGroups(), board: newBoard(), published: map[string]bool{}}
+	sh := &Shard{driver: d, groups: d.newGroups(), grantBoard: newGrantBoard(), published: map[string]bool{}}
 	sh.working, sh.giveUp = context.WithCancel(context.Background())
 	for _, e := range d.w.Events {
 		if e.Do == workload.Publish {
@@ -59,20 +59,20 @@ func NewShard(cfg Config) (*Shard, error) {
 // Open opens the sessions, with their ephemeral files and their watches.
 func (sh *Shard) Open(ctx context.Context) (err error) {
 	if sh.Shards > 1 && NeedsBoard(sh.w) {
-		if err := sh.board.connect(ctx, sh.Board, sh.Shard, sh.Shards); err != nil {
+		if err := sh.grantBoard.connect(ctx, sh.Board, sh.Shard, sh.Shards); err != nil {
 			return err
 		}
 	}
-	if sh.crew, err = sh.newCrew(ctx); err != nil {
+	if sh.helpers, err = sh.newHelperSessions(ctx); err != nil {
 		return err
 	}
 	if err := sh.issueFirstSequencers(ctx); err != nil {
 		return while("trying the locks", err)
 	}
 	for _, g := range sh.groups {
-		sessions := make([]*session, len(g.seats))
+		sessions := make([]*session, len(g.slots))
 		if err := inParallel(ctx, len(sessions), func(ctx context.Context, i int) (err error) {
-			sessions[i], err = sh.open(ctx, g, g.seats[i], 0)
+			sessions[i], err = sh.open(ctx, g, g.slots[i], 0)
 			return err
 		}); err != nil {
 			return while("opening sessions", err)
@@ -96,10 +96,10 @@ func (sh *Shard) issueFirstSequencers(ctx context.Context) error {
 		}
 	}
 	return inParallel(ctx, len(locks), func(ctx context.Context, i int) error {
-		c, claim := sh.crew.member(i), history.Claim{Grant: history.Grant{Lock: locks[i]}}
+		c, claim := sh.helpers.member(i), history.Claim{Grant: history.Grant{Lock: locks[i]}}
 		lock, err := c.acquire(ctx, &claim)
 		if claim.Outcome == history.Done {
-			sh.board.post(notice{Grant: claim.Grant, Sequencer: lock.Sequencer}, nil)
+			sh.grantBoard.post(notice{Grant: claim.Grant, Sequencer: lock.Sequencer}, nil)
 			err = c.release(ctx, &claim, lock)
 		}
 		sh.recorder.Claim(claim)
@@ -117,7 +117,7 @@ func (sh *Shard) Run(ctx context.Context, start history.Time) (*figures.Part, er
 	sh.end = sh.begin.Add(sh.w.Duration.Duration)
 	sh.meter.update(func(*figures.Part) { sh.meter.begin, sh.meter.end = sh.begin, sh.end })
 	defer context.AfterFunc(ctx, sh.giveUp)()
-	defer time.AfterFunc(sh.end.Add(patience).Sub(history.Now()), sh.giveUp).Stop()
+	defer time.AfterFunc(sh.end.Add(callTimeout).Sub(history.Now()), sh.giveUp).Stop()
 
 	for _, s := range sh.opened {
 		s.begin()
@@ -126,7 +126,7 @@ func (sh *Shard) Run(ctx context.Context, start history.Time) (*figures.Part, er
 	if err := sh.play(ctx); err != nil {
 		return nil, err
 	}
-	if err := sh.windUp(ctx); err != nil {
+	if err := sh.finalChecks(ctx); err != nil {
 		return nil, err
 	}
 	return sh.finish(start), nil
@@ -139,15 +139,15 @@ func (sh *Shard) play(ctx context.Context) error {
 	var players sync.WaitGroup
 	players.Go(func() { sh.playEvents(ctx) })
 	players.Go(func() { sh.measure(ctx) })
-	players.Go(func() { sh.patrol(running) })
+	players.Go(func() { sh.checkLeases(running) })
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })
 	}
 	fillers, workers := newPool(sh.perform), newPool(sh.perform)
 	reads, others := sh.sources()
 	var dispatchers sync.WaitGroup
-	dispatchers.Go(func() { dispatch(ctx, others, workers, nap) })
-	dispatchers.Go(func() { dispatch(ctx, reads, sh.newReader(fillers), napUnseen) })
+	dispatchers.Go(func() { dispatch(ctx, others, workers, shortSleep) })
+	dispatchers.Go(func() { dispatch(ctx, reads, sh.newReader(fillers), rawSleep) })
 	dispatchers.Wait()
 	sleepUntil(ctx, sh.end)
 	stop()
@@ -170,7 +170,7 @@ func (sh *Shard) newReader(fillers *pool) *reader {
 // measure takes the figures that are read at the edges of the timed part.
 func (sh *Shard) measure(ctx context.Context) {
 	sleepUntil(ctx, sh.begin)
-	sessions, connections := len(liveSessions(sh.groups)), int(sh.network.open.Load())-len(sh.crew)
+	sessions, connections := len(liveSessions(sh.groups)), int(sh.network.open.Load())-len(sh.helpers)
 	before := sh.cache.sum()
 	sleepUntil(ctx, sh.end)
 	during := sh.cache.sum()
@@ -180,10 +180,10 @@ func (sh *Shard) measure(ctx context.Context) {
 	sh.meter.update(func(p *figures.Part) { p.Sessions, p.Connections, p.Cache = sessions, connections, during })
 }
 
-func (sh *Shard) keepCorpse(g *gate) {
+func (sh *Shard) keepCrashed(g *gate) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.corpses = append(sh.corpses, g)
+	sh.crashed = append(sh.crashed, g)
 }
 
 // Progress returns what has happened since the last call.
@@ -196,7 +196,7 @@ func (sh *Shard) Progress() (p Progress) {
 // Close drops whatever is still open, without a word to the cell.
 func (sh *Shard) Close() {
 	sh.giveUp()
-	sh.crew.abandon()
+	sh.helpers.abandon()
 	for _, conn := range sh.cache.sessions() {
 		conn.Abandon()
 	}

@@ -91,12 +91,12 @@ func (sh *Shard) latestWatched(ctx context.Context, sessions []*session) (map[st
 			}
 		}
 	}
-	if err := sh.renewCrew(ctx); err != nil {
+	if err := sh.renewHelpers(ctx); err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
 	return latest, inParallel(ctx, len(files), func(ctx context.Context, i int) error {
-		f, err := sh.crew.member(i).fetch(ctx, files[i])
+		f, err := sh.helpers.member(i).fetch(ctx, files[i])
 		mu.Lock()
 		defer mu.Unlock()
 		latest[files[i].path] = f.Version
@@ -104,10 +104,10 @@ func (sh *Shard) latestWatched(ctx context.Context, sessions []*session) (map[st
 	})
 }
 
-// settle records the watcher's last event as an answer to the question "what
+// recordLastEvent records the watcher's last event as an answer to the question "what
 // is the state now?", asked at quiet (P9). It first waits, until catchUp after
 // that, for the event to agree with a read, and that to be no older than latest.
-func (w *watch) settle(ctx context.Context, quiet history.Time, latest uint64) error {
+func (w *watch) recordLastEvent(ctx context.Context, quiet history.Time, latest uint64) error {
 	s := w.session
 	call := history.Call{Session: s.id, Start: quiet}
 	for {

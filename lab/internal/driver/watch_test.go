@@ -16,36 +16,36 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
 
-// A laggard is a peer with one file, whose caches hear of its second version
+// A laggingPeer is a peer with one file, whose caches hear of its second version
 // only some time after they loaded the first.
-type laggard struct {
+type laggingPeer struct {
 	system.System
 	lag     time.Duration
 	fetches atomic.Int64
 }
 
-func (*laggard) Timeouts(time.Duration) system.Timeouts { return system.Timeouts{} }
+func (*laggingPeer) Timeouts(time.Duration) system.Timeouts { return system.Timeouts{} }
 
-func (*laggard) Traits() system.Traits {
+func (*laggingPeer) Traits() system.Traits {
 	return system.Traits{Peer: true, Allowances: check.Allowances{LaggingReads: true}}
 }
 
-func (l *laggard) Dial(context.Context, []string, system.Dialer, time.Duration) (system.Session, error) {
-	life := peer.NewLife()
+func (l *laggingPeer) Dial(context.Context, []string, system.Dialer, time.Duration) (system.Session, error) {
+	life := peer.NewLifetime()
 	cache := peer.NewCache(life, func(_ context.Context, _ peer.Name, feed peer.Feed) (peer.State, error) {
 		first := peer.State{File: system.File{Version: 1}}
 		feed.Set(first)
 		time.AfterFunc(l.lag, func() { feed.Set(peer.State{File: system.File{Version: 2}}) })
 		return first, nil
 	})
-	return laggingSession{Life: life, Cache: cache, of: l}, nil
+	return laggingSession{Lifetime: life, Cache: cache, of: l}, nil
 }
 
 type laggingSession struct {
-	*peer.Life
+	*peer.Lifetime
 	*peer.Cache
 	unused
-	of *laggard
+	of *laggingPeer
 }
 
 // unused is one level deeper than the methods that are there, so that they win.
@@ -77,7 +77,7 @@ events:
 func TestAWatcherWhoseCacheLagsHasItsTimeToCatchUp(t *testing.T) {
 	for lag, want := range map[time.Duration]uint64{10 * time.Second: 2, time.Minute: 1} {
 		synctest.Test(t, func(t *testing.T) {
-			sys := &laggard{lag: lag}
+			sys := &laggingPeer{lag: lag}
 			sh, err := driver.NewShard(driver.Config{Workload: []byte(watchedWorkload), Scale: 1, System: sys, Shards: 1})
 			if err != nil {
 				t.Fatal(err)

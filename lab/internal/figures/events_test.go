@@ -18,7 +18,7 @@ events: [{at: 10.5s, do: slow_master, delay: 1s, for: 4s}, {at: 30s, do: cut_lin
 		change("/a", 9, 18), change("/a", 10, 11), change("/a", 14, 16), change("/a", 19, 22), change("/a", 20, 24), change("/a", 30, 35),
 	}
 	for range 31 {
-		shard.ReadSeconds = append(shard.ReadSeconds, Tally{Waits: NewCoarseHistogram().Export()})
+		shard.ReadSeconds = append(shard.ReadSeconds, OpCounts{Waits: NewCoarseHistogram().Export()})
 	}
 	slow := NewCoarseHistogram()
 	if err := slow.RecordValue(int64(time.Second)); err != nil {

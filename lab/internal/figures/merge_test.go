@@ -61,7 +61,7 @@ func TestFailuresAreInfinitelySlow(t *testing.T) {
 		if err := waits.RecordValues(1000, 995); err != nil {
 			t.Fatal(err)
 		}
-		p.Ops = map[string]*Tally{"write": {Offered: 1000, Completed: 995, Failed: 5, Waits: waits.Export()}}
+		p.Ops = map[string]*OpCounts{"write": {Offered: 1000, Completed: 995, Failed: 5, Waits: waits.Export()}}
 		p.Changes = []Timing{{Path: "/a", Due: second(1), End: history.Never}}
 	})
 	if o := r.Ops["write"]; o.P99Ms != 0.001 || o.P999Ms != infinite || r.WorstSecondP99Ms != infinite || r.LongestGapMs != 99_000 {

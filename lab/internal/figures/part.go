@@ -29,8 +29,8 @@ type Part struct {
 	Start         history.Time // of the warm-up
 	History       *history.History
 
-	Ops          map[string]*Tally
-	ReadSeconds  []Tally // the Failed and Waits of reads, by the second in which they were due
+	Ops          map[string]*OpCounts
+	ReadSeconds  []OpCounts // the Failed and Waits of reads, by the second in which they were due
 	Lag          *hdrhistogram.Snapshot
 	Errors       map[string]int // why operations failed
 	Changes      []Timing
@@ -45,9 +45,9 @@ type Part struct {
 	LeadersLost           int
 }
 
-// A Tally counts the operations of one kind that were due after the warm-up.
+// An OpCounts counts the operations of one kind that were due after the warm-up.
 // Those neither completed nor failed went down with a silenced session.
-type Tally struct {
+type OpCounts struct {
 	Offered, Completed, Failed int64
 	Waits                      *hdrhistogram.Snapshot // of the completed
 }

@@ -42,9 +42,9 @@ groups:
 events: [{at: %v, do: kill_master}]
 `
 
-// aftermath is how long the run goes on after the kill: time for a session that
+// afterFailover is how long the run goes on after the kill: time for a session that
 // the new master never renews to be seen as lost.
-const aftermath = bastion.DefaultSessionLease + time.Second
+const afterFailover = bastion.DefaultSessionLease + time.Second
 
 // A Result is what one size of fleet costs. docs/lab.md defines its keys.
 type Result struct {
@@ -75,12 +75,12 @@ func (r *Result) Failed() bool { return r.SessionsLost > 0 || r.Writers.Err() !=
 
 type trial struct {
 	Result
-	cfg      local.Config
-	w        *workload.Workload
-	window   time.Duration
-	crowd    crowd
-	cell     *cell.Cell
-	cellName string
+	cfg        local.Config
+	w          *workload.Workload
+	window     time.Duration
+	sessionSet sessionSet
+	cell       *cell.Cell
+	cellName   string
 }
 
 // Run holds the given number of sessions on a fresh cell, watches its master
@@ -89,15 +89,15 @@ type trial struct {
 func Run(ctx context.Context, cfg local.Config, sessions int, window time.Duration) (_ *Result, err error) {
 	t := &trial{Result: Result{Sessions: sessions}, cfg: cfg, window: window}
 	// The kill comes a little after the steady window, so as to be no part of it.
-	cfg.Workload = fmt.Appendf(nil, writes, window/2, window+aftermath, window+window/10)
+	cfg.Workload = fmt.Appendf(nil, writes, window/2, window+afterFailover, window+window/10)
 	if t.w, err = workload.Parse(cfg.Workload, cfg.Scale); err != nil {
 		return nil, err
 	}
 	life, stop := context.WithCancel(ctx)
-	defer t.crowd.running.Wait()
+	defer t.sessionSet.running.Wait()
 	defer stop()
 	cfg.System, cfg.Proxies, cfg.Beside = profiled{cfg.System}, 1, t.watch
-	cfg.Before = func(ctx context.Context, c *cell.Cell) error { return t.gather(ctx, life, c) }
+	cfg.Before = func(ctx context.Context, c *cell.Cell) error { return t.openSessions(ctx, life, c) }
 	if t.Writers, err = local.Run(ctx, cfg); err != nil {
 		return nil, err
 	}
@@ -105,15 +105,15 @@ func Run(ctx context.Context, cfg local.Config, sessions int, window time.Durati
 	return &t.Result, nil
 }
 
-// gather opens the sessions, and measures what they cost when nothing else goes on.
-func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
+// openSessions opens the sessions, and measures what they cost when nothing else goes on.
+func (t *trial) openSessions(ctx, life context.Context, c *cell.Cell) error {
 	status, err := bastion.FetchStatus(ctx, c.Replicas[0].Addr.String())
 	if err != nil {
 		return err
 	}
 	t.cell, t.cellName = c, status.Cell
 	master := status.Master
-	before, err := t.weigh(ctx, master)
+	before, err := t.measureMemory(ctx, master)
 	if err != nil {
 		return err
 	}
@@ -121,16 +121,16 @@ func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
 
 	t.cfg.Report("opening %d sessions on shared connections; the master's profiles are at http://%v/debug/pprof/",
 		t.Sessions, httpAddr(t.replica(master).Node))
-	t.crowd.start(life, status, t.w, t.Sessions)
+	t.sessionSet.start(life, status, t.w, t.Sessions)
 	began := time.Now()
-	if err := t.crowd.awaitWarm(ctx, t.Sessions, t.cfg.Report); err != nil {
+	if err := t.sessionSet.awaitWarm(ctx, t.Sessions, t.cfg.Report); err != nil {
 		return err
 	}
-	t.SharedConnections, t.OpenedPerS = len(t.crowd.standIns), float64(t.Sessions)/time.Since(began).Seconds()
+	t.SharedConnections, t.OpenedPerS = len(t.sessionSet.proxies), float64(t.Sessions)/time.Since(began).Seconds()
 
-	t.awaitRest(ctx)
-	master = t.crowd.count().master
-	after, err := t.weigh(ctx, master)
+	t.awaitCompaction(ctx)
+	master = t.sessionSet.count().master
+	after, err := t.measureMemory(ctx, master)
 	if err != nil {
 		return err
 	}
@@ -144,8 +144,8 @@ func (t *trial) gather(ctx, life context.Context, c *cell.Cell) error {
 // watch measures the master under writes, and its successor's first second.
 func (t *trial) watch(ctx context.Context, at local.Stage) error {
 	clock.Sleep(ctx, time.Until(at.Begin))
-	t.crowd.casualties()
-	old := t.crowd.count().master
+	t.sessionSet.countLost()
+	old := t.sessionSet.count().master
 	t.Steady = t.loadOver(ctx, old, t.window)
 
 	before := t.sample()
@@ -154,11 +154,11 @@ func (t *trial) watch(ctx context.Context, at local.Stage) error {
 			return errors.New("no master took the place of the one that was killed")
 		}
 	}
-	successor := t.crowd.count().master
+	successor := t.sessionSet.count().master
 	clock.Sleep(ctx, time.Until(before.at.Add(time.Second)))
 	t.Failover = t.sample().since(before, successor)
 
 	clock.Sleep(ctx, time.Until(at.End))
-	t.SessionsLost, t.CachesLapsed = t.crowd.casualties()
-	return t.crowd.count().err
+	t.SessionsLost, t.CachesLapsed = t.sessionSet.countLost()
+	return t.sessionSet.count().err
 }

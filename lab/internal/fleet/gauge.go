@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
 )
@@ -28,13 +28,13 @@ type Load struct {
 }
 
 type sample struct {
-	census
+	sessionStats
 	at  time.Time
 	cpu map[string]time.Duration // by replica
 }
 
 func (t *trial) sample() sample {
-	s := sample{t.crowd.count(), time.Now(), map[string]time.Duration{}}
+	s := sample{t.sessionSet.count(), time.Now(), map[string]time.Duration{}}
 	for _, r := range t.cell.Replicas {
 		s.cpu[r.Name], _ = r.Usage()
 	}
@@ -57,9 +57,9 @@ func (t *trial) loadOver(ctx context.Context, master string, d time.Duration) Lo
 	return t.sample().since(before, master)
 }
 
-// awaitRest gives the stores some windows to compact the interests that have just
+// awaitCompaction gives the stores some windows to compact the interests that have just
 // arrived. The followers show when that is over, as they have nothing else to do.
-func (t *trial) awaitRest(ctx context.Context) {
+func (t *trial) awaitCompaction(ctx context.Context) {
 	const resting, tries = 0.25, 20 // cores; fifths of a window
 	for range tries {
 		before := t.sample()
@@ -90,21 +90,21 @@ func (p profiled) Serve(self cell.Node, replicas []cell.Node) []string {
 
 func httpAddr(n cell.Node) netip.AddrPort { return netip.AddrPortFrom(n.Addr.Addr(), n.Addr.Port()+1) }
 
-// A weight is a replica's memory, in bytes.
-type weight struct {
+// A memoryUsage is a replica's memory, in bytes.
+type memoryUsage struct {
 	heap, resident float64
 	log            float64 // the part of both that comes and goes, within a bound, whatever the fleet
 }
 
-func (t *trial) weigh(ctx context.Context, master string) (weight, error) {
+func (t *trial) measureMemory(ctx context.Context, master string) (memoryUsage, error) {
 	r := t.replica(master)
 	if r == nil {
-		return weight{}, errors.New("the cell lost its master before any was killed: try a quieter machine")
+		return memoryUsage{}, errors.New("the cell lost its master before any was killed: try a quieter machine")
 	}
 	heap, heapErr := liveHeap(ctx, r.Node)
 	log, logErr := logBytes(ctx, t.cellName, r.Node)
 	_, resident := r.Usage()
-	return weight{heap, float64(resident), log}, errors.Join(heapErr, logErr)
+	return memoryUsage{heap, float64(resident), log}, errors.Join(heapErr, logErr)
 }
 
 var heapAlloc = regexp.MustCompile(`# HeapAlloc = (\d+)`)

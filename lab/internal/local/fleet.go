@@ -22,14 +22,14 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
 
-// How often progress is shown, and how often a shard sends a Bulletin.
+// How often progress is shown, and how often a shard sends a ShardStatus.
 const (
 	ProgressInterval = 5 * time.Second
-	BulletinInterval = time.Second
+	StatusInterval   = time.Second
 )
 
-// A Bulletin is a line of JSON from a shard that was told to wait for its start.
-type Bulletin struct {
+// A ShardStatus is a line of JSON from a shard that was told to wait for its start.
+type ShardStatus struct {
 	Ready bool // it now waits for a line with the start
 	driver.Progress
 }
@@ -64,7 +64,7 @@ func (r *run) startShards(ctx context.Context, abort context.CancelCauseFunc) (*
 	first := r.cell.Replicas[0].Addr
 	board := fmt.Sprintf("%v:%d", first.Addr().Prev(), first.Port())
 	settings := r.driverRuntime()
-	prepare := func() error { return errors.Join(r.driverCores.Confine(), r.crowdRank().Take()) }
+	prepare := func() error { return errors.Join(r.driverCores.Confine(), r.clientPriority().Take()) }
 	for i := 0; i < r.Shards && ctx.Err() == nil; i++ {
 		s := &shard{out: filepath.Join(r.dir, fmt.Sprintf("shard%d.part", i))}
 		s.cmd = cell.Command(slices.Concat(r.Shard, []string{
@@ -99,14 +99,14 @@ func (f *fleet) launch(s *shard, prepare func() error, fail func(error)) (err er
 	if s.stdin, err = s.cmd.StdinPipe(); err != nil {
 		return err
 	}
-	bulletins, stdout := io.Pipe()
+	statuses, stdout := io.Pipe()
 	s.cmd.Stdout, s.cmd.Stderr = stdout, os.Stderr
 	exited, err := cell.Spawn(s.cmd, prepare)
 	if err != nil {
 		return err
 	}
 	f.shards = append(f.shards, s)
-	f.running.Go(func() { f.listen(s, bulletins) })
+	f.running.Go(func() { f.listen(s, statuses) })
 	f.running.Go(func() {
 		if err := <-exited; err != nil {
 			fail(err)
@@ -117,10 +117,10 @@ func (f *fleet) launch(s *shard, prepare func() error, fail func(error)) (err er
 	return nil
 }
 
-func (f *fleet) listen(s *shard, bulletins *io.PipeReader) {
-	defer bulletins.Close()
-	for decoder := json.NewDecoder(bulletins); ; {
-		var b Bulletin
+func (f *fleet) listen(s *shard, statuses *io.PipeReader) {
+	defer statuses.Close()
+	for decoder := json.NewDecoder(statuses); ; {
+		var b ShardStatus
 		if decoder.Decode(&b) != nil {
 			return
 		}
@@ -181,8 +181,8 @@ func (f *fleet) stop() {
 }
 
 func (f *fleet) showProgress(ctx context.Context, w *workload.Workload, report func(string, ...any)) {
-	// Between the shards' bulletins, so that each line has as many of them.
-	next := time.Now().Add(BulletinInterval / 2)
+	// Between the shards' statuses, so that each line has as many of them.
+	next := time.Now().Add(StatusInterval / 2)
 	for next = next.Add(ProgressInterval); sleepUntil(ctx, next); next = next.Add(ProgressInterval) {
 		var sum driver.Progress
 		f.mu.Lock()

@@ -130,7 +130,7 @@ func (r *run) withCell(ctx context.Context) (parts []*figures.Part, servers *fig
 	r.cell, err = cell.Start(cell.Config{
 		Commands: r.System, Dir: r.dir, Replicas: replicas, Proxies: r.Proxies, SlowDisks: r.w.Has(workload.DiskFaults...),
 		OwnAddresses: linkFaults, SlowLinks: r.w.Has(workload.Impairments...),
-		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork() && !linkFaults, Cores: r.serverCores, ProxyRank: r.crowdRank(),
+		OwnGroups: r.System.Traits().Peer && cell.InOwnNetwork() && !linkFaults, Cores: r.serverCores, ProxyPriority: r.clientPriority(),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -200,7 +200,7 @@ func (r *run) play(ctx context.Context, abort context.CancelCauseFunc) ([]*figur
 	}
 	begin := start.Add(r.w.Warmup.Duration)
 	players.Go(func() {
-		if err := r.strike(playing, begin); err != nil {
+		if err := r.injectFaults(playing, begin); err != nil {
 			abort(err)
 		}
 	})

@@ -52,13 +52,13 @@ func TestAFaultAccountsForOneElection(t *testing.T) {
 		}
 	}
 	expect("the first master", "r1", 1, 0, 0)
-	m.excuse(provoked(workload.KillMaster, false, now))
+	m.allowChanges(provoked(workload.KillMaster, false, now))
 	expect("a failover", "r2", 2, 0, 0)
 	expect("old news", "r1", 1, 0, 0)
 	expect("a second failover", "r1", 3, 0, 1)
-	m.excuse(provoked(workload.KillMaster, false, now))
-	expect("a fault survived", "r1", 3, 2*aftermath, 1)
-	expect("a failover long after it", "r2", 4, 3*aftermath, 2)
+	m.allowChanges(provoked(workload.KillMaster, false, now))
+	expect("a fault survived", "r1", 3, 2*settleTime, 1)
+	expect("a failover long after it", "r2", 4, 3*settleTime, 2)
 }
 
 func TestHowManyChangesOfMasterEachEventProvokes(t *testing.T) {
@@ -70,7 +70,7 @@ func TestHowManyChangesOfMasterEachEventProvokes(t *testing.T) {
 		for _, do := range actions {
 			m := &masterWatch{report: t.Logf, replicas: []*cell.Server{{Node: cell.Node{Name: "r1"}}}}
 			now := time.Now()
-			m.excuse(provoked(do, do.SlowsCell(), now))
+			m.allowChanges(provoked(do, do.SlowsCell(), now))
 			for epoch := range uint64(4) {
 				m.observe("r1", epoch, now)
 			}

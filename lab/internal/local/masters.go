@@ -16,8 +16,8 @@ const (
 	pollInterval = 200 * time.Millisecond
 	pollTimeout  = 2 * time.Second
 	startTimeout = time.Minute
-	// aftermath is how long after a fault is undone it may still cause an election.
-	aftermath = 3 * time.Second
+	// settleTime is how long after a fault is undone it may still cause an election.
+	settleTime = 3 * time.Second
 	// electionUnderWay takes its place for a master that was only sick: an election
 	// that began while the fault lasted may end this much later.
 	electionUnderWay = time.Second
@@ -30,11 +30,11 @@ type masterWatch struct {
 	replicas []*cell.Server
 	report   func(string, ...any)
 
-	mu      sync.Mutex
-	master  *cell.Server
-	epoch   uint64
-	excuses []time.Time // when each lapses, if the master is then seen to have survived
-	changes []masterChange
+	mu         sync.Mutex
+	master     *cell.Server
+	epoch      uint64
+	allowances []time.Time // when each lapses, if the master is then seen to have survived
+	changes    []masterChange
 }
 
 // A masterChange is an election after the first.
@@ -70,12 +70,12 @@ func (m *masterWatch) observe(name string, epoch uint64, asked time.Time) {
 	case i < 0 || epoch < m.epoch:
 		return
 	case epoch == m.epoch && m.master != nil:
-		m.excuses = slices.DeleteFunc(m.excuses, asked.After)
+		m.allowances = slices.DeleteFunc(m.allowances, asked.After)
 		return
 	case m.master == nil:
 		m.report("%s is master", m.replicas[i].Name)
-	case len(m.excuses) > 0:
-		m.excuses = m.excuses[1:]
+	case len(m.allowances) > 0:
+		m.allowances = m.allowances[1:]
 		m.changes = append(m.changes, masterChange{time.Now(), figures.MasterChange{Master: m.replicas[i].Name, Provoked: true}})
 		m.report("%s is master now, in epoch %d", m.replicas[i].Name, epoch)
 	default:
@@ -85,12 +85,12 @@ func (m *masterWatch) observe(name string, epoch uint64, asked time.Time) {
 	m.master, m.epoch = m.replicas[i], epoch
 }
 
-// excuse allows for some changes of master, until a time.
-func (m *masterWatch) excuse(changes int, until time.Time) {
+// allowChanges allows for some changes of master, until a time.
+func (m *masterWatch) allowChanges(changes int, until time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.excuses = append(m.excuses, slices.Repeat([]time.Time{until}, changes)...)
-	slices.SortFunc(m.excuses, time.Time.Compare)
+	m.allowances = append(m.allowances, slices.Repeat([]time.Time{until}, changes)...)
+	slices.SortFunc(m.allowances, time.Time.Compare)
 }
 
 // latest returns the most recent winner of an election.

@@ -71,10 +71,10 @@ func (r *run) plan() (err error) {
 	return nil
 }
 
-// crowdRank is the rank of drivers and proxies, whatever the system. Real
+// clientPriority is the priority of drivers and proxies, whatever the system. Real
 // replicas have machines of their own. Here, once the sessions can fill every
 // core, a master that merely took its turn would be deposed for its silence.
-func (r *run) crowdRank() cell.Rank {
+func (r *run) clientPriority() cell.Priority {
 	if r.w.Sessions() > sessionsPerCore*runtime.NumCPU() {
 		return cell.Second
 	}
@@ -101,8 +101,8 @@ func shardsFor(w *workload.Workload, room float64) (n int) {
 	room *= float64(w.Sessions()) / connections(w)
 	for fits := false; !fits && n <= maxShards; {
 		n++
-		var hands map[string]workload.Hand
-		hands, fits = w.Deal(n)
+		var hands map[string]workload.ShardRange
+		hands, fits = w.AssignShards(n)
 		for name, hand := range hands {
 			fits = fits && float64(w.Groups[name].Sessions) <= max(room, 1)*float64(hand.Count)
 		}

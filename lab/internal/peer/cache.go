@@ -30,7 +30,7 @@ type Loader func(ctx context.Context, name Name, feed Feed) (State, error)
 // it. Nobody waits for a watch, so it may be behind. It implements the cached
 // part of system.Session.
 type Cache struct {
-	life *Life
+	life *Lifetime
 	load Loader
 
 	mu      sync.Mutex
@@ -47,7 +47,7 @@ type entry struct {
 }
 
 // NewCache returns an empty cache.
-func NewCache(life *Life, load Loader) *Cache {
+func NewCache(life *Lifetime, load Loader) *Cache {
 	return &Cache{life: life, load: load, entries: map[Name]*entry{}}
 }
 

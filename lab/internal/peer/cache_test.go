@@ -16,7 +16,7 @@ func version(v uint64) State { return State{File: system.File{Version: v}} }
 func TestAWatchThatFiresDuringALoadIsNotMissed(t *testing.T) {
 	var c *Cache
 	loads := uint64(0)
-	c = NewCache(NewLife(), func(_ context.Context, name Name, feed Feed) (State, error) {
+	c = NewCache(NewLifetime(), func(_ context.Context, name Name, feed Feed) (State, error) {
 		if loads++; loads == 1 {
 			c.Invalidate(name)
 		}
@@ -32,7 +32,7 @@ func TestAWatchThatFiresDuringALoadIsNotMissed(t *testing.T) {
 
 func TestAWatcherFollowsItsFeedAndOutlivesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		life, feeds := NewLife(), make(chan Feed, 1)
+		life, feeds := NewLifetime(), make(chan Feed, 1)
 		loaded := version(1)
 		c := NewCache(life, func(_ context.Context, _ Name, feed Feed) (State, error) {
 			feed.Set(loaded)

@@ -1,5 +1,5 @@
 // Package peer is what a careful user builds round etcd's or ZooKeeper's client:
-// a line that moves to another server, a cache fed by watches, and retries.
+// a connection that moves to another server, a cache fed by watches, and retries.
 // journal/peers.md gives the reason for every setting.
 package peer
 
@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/system"
@@ -48,45 +48,45 @@ func Port(node cell.Node, n uint16) netip.AddrPort {
 	return netip.AddrPortFrom(node.Addr.Addr(), node.Addr.Port()+n)
 }
 
-// A Life is the life of a session, and implements that part of system.Session.
-type Life struct {
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	vouched atomic.Int64 // a history.Time
+// A Lifetime is the life of a session, and implements that part of system.Session.
+type Lifetime struct {
+	ctx       context.Context
+	end       context.CancelCauseFunc
+	safeUntil atomic.Int64 // a history.Time
 }
 
-// NewLife returns a life that has just begun.
-func NewLife() *Life {
-	l := new(Life)
+// NewLifetime returns a life that has just begun.
+func NewLifetime() *Lifetime {
+	l := new(Lifetime)
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	return l
 }
 
 // Context ends with the session.
-func (l *Life) Context() context.Context { return l.ctx }
+func (l *Lifetime) Context() context.Context { return l.ctx }
 
 // End ends the session, unless it is over already.
-func (l *Life) End(why error) { l.end(why) }
+func (l *Lifetime) End(why error) { l.end(why) }
 
-// Vouch notes that the session will last until a time.
-func (l *Life) Vouch(until history.Time) { l.vouched.Store(int64(until)) }
+// ExtendTo notes that the session will last until a time.
+func (l *Lifetime) ExtendTo(until history.Time) { l.safeUntil.Store(int64(until)) }
 
 // SafeFor implements system.Session.
-func (l *Life) SafeFor() time.Duration {
+func (l *Lifetime) SafeFor() time.Duration {
 	if l.Err() != nil {
 		return 0
 	}
-	return max(history.Time(l.vouched.Load()).Sub(history.Now()), 0)
+	return max(history.Time(l.safeUntil.Load()).Sub(history.Now()), 0)
 }
 
 // AwaitSafe implements system.Session. A peer refuses nothing for jeopardy.
-func (l *Life) AwaitSafe(ctx context.Context) error { return ctx.Err() }
+func (l *Lifetime) AwaitSafe(ctx context.Context) error { return ctx.Err() }
 
 // Err implements system.Session.
-func (l *Life) Err() error { return context.Cause(l.ctx) }
+func (l *Lifetime) Err() error { return context.Cause(l.ctx) }
 
 // Over says why a call cannot go on, or is nil.
-func (l *Life) Over(ctx context.Context) error {
+func (l *Lifetime) Over(ctx context.Context) error {
 	if err := l.Err(); err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (l *Life) Over(ctx context.Context) error {
 }
 
 // Await waits for a signal, unless the call or the session ends first.
-func (l *Life) Await(ctx context.Context, signal <-chan struct{}) error {
+func (l *Lifetime) Await(ctx context.Context, signal <-chan struct{}) error {
 	select {
 	case <-signal:
 		return nil
@@ -108,7 +108,7 @@ func (l *Life) Await(ctx context.Context, signal <-chan struct{}) error {
 func pause() { time.Sleep(rand.N(20 * time.Millisecond)) }
 
 // Retry makes a call that is safe to repeat, until it is answered.
-func (l *Life) Retry(ctx context.Context, call func() error) error {
+func (l *Lifetime) Retry(ctx context.Context, call func() error) error {
 	for {
 		if err := l.Over(ctx); err != nil {
 			return err
@@ -122,7 +122,7 @@ func (l *Life) Retry(ctx context.Context, call func() error) error {
 
 // Once makes a call that changes something. If it is not answered the driver
 // makes another, so that each is in the history.
-func (l *Life) Once(ctx context.Context, call func() error) error {
+func (l *Lifetime) Once(ctx context.Context, call func() error) error {
 	if err := l.Over(ctx); err != nil {
 		return err
 	}

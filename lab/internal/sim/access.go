@@ -8,16 +8,16 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // In a guarded seed the first client is an administrator, who keeps changing
 // ACLs and lists, and the others are not. Who may read a name is then part of
 // its history, so a revocation is held to the same instants as a write (A2).
 
-// guardedEvery is how many seeds there are to each guarded one.
-const guardedEvery = 3
+// aclEvery is how many seeds there are to each that has ACLs.
+const aclEvery = 3
 
 var (
 	principals = []string{"alice", "bob"}
@@ -66,43 +66,43 @@ func (fs files) nearest(p string) file {
 	return fs.nearest(path.Dir(p))
 }
 
-// barredFrom returns the principals that may not read a node.
-func (fs files) barredFrom(f file) []string {
+// deniedTo returns the principals that may not read a node.
+func (fs files) deniedTo(f file) []string {
 	return slices.DeleteFunc(slices.Clone(principals), func(p string) bool { return fs.admit(f.acl.read, p) })
 }
 
-// guardedView adds to the view of a name those who may not have it.
-func (m *model) guardedView(of string) view {
+// viewWithACL adds to the view of a name those who may not have it.
+func (m *model) viewWithACL(of string) view {
 	v := m.files.view(of)
 	if p, _ := name.Parse(of); v.version != 0 {
-		v.barred = m.files.barredFrom(m.files[p])
+		v.denied = m.files.deniedTo(m.files[p])
 	}
 	return v
 }
 
-func (m *model) guardedLockView(p string) view {
+func (m *model) lockViewWithACL(p string) view {
 	v := lockView(m.inspect(p))
 	for _, c := range m.claims(func(c *modelClaim) bool { return c.asked.Path == p && c.number != 0 && m.isOpen(c.session) }) {
-		v.standing = append(v.standing, c.number)
+		v.held = append(v.held, c.number)
 	}
 	if v.version != 0 {
-		v.barred = m.files.barredFrom(m.files.nearest(p))
+		v.denied = m.files.deniedTo(m.files.nearest(p))
 	}
 	return v
 }
 
 func (w *world) drawPrincipal(place int) *pb.Principal {
-	if !w.settings.guarded || place == 0 {
+	if !w.settings.withACLs || place == 0 {
 		return wire.Anonymous
 	}
-	return &pb.Principal{Name: pick(w.dice, principals...)}
+	return &pb.Principal{Name: pick(w.rng, principals...)}
 }
 
-func (c *client) barred(truth view) bool { return slices.Contains(truth.barred, c.who.Name) }
+func (c *client) isDenied(truth view) bool { return slices.Contains(truth.denied, c.who.Name) }
 
 // given returns the test of an answer: it was true, and the client might have it (A1).
 func (c *client) given(answer view) func(view) bool {
-	return func(truth view) bool { return answer.matches(truth) && !c.barred(truth) }
+	return func(truth view) bool { return answer.matches(truth) && !c.isDenied(truth) }
 }
 
 // refused reports whether a read failed for want of a right, and holds that to the history.
@@ -111,17 +111,17 @@ func (c *client) refused(err error, name string, since uint64) bool {
 		return false
 	}
 	c.reach(ReadRefused)
-	c.ledger.explain(c, "A1", name, since, c.barred)
+	c.ledger.explain(c, "A1", name, since, c.isDenied)
 	return true
 }
 
-// govern mostly changes an ACL or a list.
-func (c *client) govern(now clock.Instant) {
+// changeACLsOrQuota mostly changes an ACL or a list.
+func (c *client) changeACLsOrQuota(now clock.Instant) {
 	switch c.rand.IntN(20) {
 	case 0:
-		c.ration(now)
+		c.setQuota(now)
 	case 1:
-		c.steal(pick(c.dice, c.clients...))
+		c.steal(pick(c.rng, c.clients...))
 	default:
 		c.changeAccess(now)
 	}
@@ -130,8 +130,8 @@ func (c *client) govern(now clock.Instant) {
 // steal presents another's secret under a name of its own, and tries to close
 // the session. If it could, the victim would lose a session that is safe (A4).
 func (c *client) steal(victim *client) {
-	p, secret := pick(c.dice, c.proxies...), victim.session.Secret()
-	thief := pick(c.dice, &pb.Principal{Name: "mallory", Role: victim.who.Role}, &pb.Principal{Name: victim.who.Name, Role: pb.Principal_PROXY})
+	p, secret := pick(c.rng, c.proxies...), victim.session.Secret()
+	thief := pick(c.rng, &pb.Principal{Name: "mallory", Role: victim.who.Role}, &pb.Principal{Name: victim.who.Name, Role: pb.Principal_PROXY})
 	c.dial(&p.process, func(near, far *end) {
 		if near == nil || p.serves != c.world {
 			near.abandon()
@@ -148,16 +148,16 @@ func (c *client) steal(victim *client) {
 
 // changeAccess gives more often than it takes, or there would be little in caches to take.
 func (c *client) changeAccess(now clock.Instant) {
-	someName := func() string { return pick(c.dice, "*", "*", lists[0], lists[0], lists[0], lists[1], lists[1], "") }
-	op := &pb.Op{Kind: pb.Op_WRITE, Path: "/acl/" + pick(c.dice, lists...), Parents: true}
+	someName := func() string { return pick(c.rng, "*", "*", lists[0], lists[0], lists[0], lists[1], lists[1], "") }
+	op := &pb.Op{Kind: pb.Op_WRITE, Path: "/acl/" + pick(c.rng, lists...), Parents: true}
 	switch n := c.rand.IntN(12); {
 	case n < 4 || c.ledger.model.files["/"].acl.write == "":
-		op = &pb.Op{Kind: pb.Op_SET_ACL, Path: pick(c.dice, "/", c.somePath(), c.somePath())}
+		op = &pb.Op{Kind: pb.Op_SET_ACL, Path: pick(c.rng, "/", c.somePath(), c.somePath())}
 		op.Acl = &pb.ACL{Read: someName(), Write: someName(), Change: someName()}
 	case n == 4:
 		op.Kind = pb.Op_DELETE
 	default:
-		op.Contents = []byte(pick(c.dice, "alice\nbob", "alice\nbob", "*", "*", "alice", "bob"))
+		op.Contents = []byte(pick(c.rng, "alice\nbob", "alice\nbob", "*", "*", "alice", "bob"))
 	}
 	c.commit(now, &pb.Txn{Ops: []*pb.Op{op}})
 	if c.chance(0.3) { // so that one is accepted before the other is applied

@@ -12,15 +12,15 @@ import (
 // that were made before the change outlast it. So two replicas may for a while
 // take different processes for one member.
 
-// lineDrift is the chance, at each heartbeat, that a connection to an address that has moved is made afresh.
-const lineDrift = 0.05
+// redialChance is the chance, at each heartbeat, that a connection to an address that has moved is made afresh.
+const redialChance = 0.05
 
 // peering is one run's connections with other replicas.
 type peering struct {
-	peers   []*pb.Address       // those that it calls
-	lines   map[string]*replica // who answered, by member
-	callers map[uint64]dialler  // those that call it, by their runs
-	beats   []beat              // those that it repeats
+	peers      []*pb.Address       // those that it calls
+	peerConns  map[string]*replica // who answered, by member
+	callers    map[uint64]dialler  // those that call it, by their runs
+	heartbeats []heartbeat         // those that it repeats
 
 	entriesLostTill time.Duration // until then, its appends go nowhere
 }
@@ -54,7 +54,7 @@ func listed(addresses []*pb.Address, name string) bool { return pb.FindAddress(a
 // listFor returns the --members that a replica is started with. The operator
 // lengthens the list as the cell grows, but does not follow replacements.
 func (w *world) listFor(member string) []*pb.Address {
-	names := memberNames(min(w.roll.largest, w.settings.replicas))
+	names := memberNames(min(w.memberHistory.largest, w.settings.replicas))
 	if !slices.Contains(names, member) {
 		names = append(names, member)
 	}
@@ -73,48 +73,48 @@ func (w *world) point(member string, to *replica) {
 func (r *replica) connect(peers []*pb.Address) {
 	r.peers = peers
 	for _, a := range peers {
-		to := r.lines[a.Name]
-		if to != nil && to != r.site.addresses[a.Name] && (!r.net.reachable(r.machine, to.machine) || r.chance(lineDrift)) {
-			delete(r.lines, a.Name)
+		to := r.peerConns[a.Name]
+		if to != nil && to != r.location.addresses[a.Name] && (!r.net.reachable(r.machine, to.machine) || r.chance(redialChance)) {
+			delete(r.peerConns, a.Name)
 		}
 	}
 }
 
-// line returns the process at the other end of r's own connection to a member, or nil.
-func (r *replica) line(member string) *replica {
+// peerConn returns the process at the other end of r's own connection to a member, or nil.
+func (r *replica) peerConn(member string) *replica {
 	if !listed(r.peers, member) {
 		return nil
 	}
-	to := r.lines[member]
+	to := r.peerConns[member]
 	if to == nil || !to.up {
-		to = r.site.addresses[member]
+		to = r.location.addresses[member]
 	}
 	if to == nil || !to.up || to.member != member {
 		return nil
 	}
-	r.lines[member] = to
+	r.peerConns[member] = to
 	return to
 }
 
-// ToPeer chooses a connection as internal/replica does.
+// ToPeer chooses a connection as internal/server/replica does.
 func (r *replica) ToPeer(m *pb.PeerMessage) {
 	r.checkMessage(m)
-	to, dialled := r.line(m.To), true
+	to, dialled := r.peerConn(m.To), true
 	c := r.callers[m.ToRun]
-	calls := c.replica != nil && c.up && c.boot == c.replica.boot && c.lines[r.member] == r
+	calls := c.replica != nil && c.up && c.boot == c.replica.boot && c.peerConns[r.member] == r
 	if calls && (to == nil || m.Kind == pb.PeerMessage_REFUSAL || !r.node.IsMember(m.To, m.ToId)) {
 		to, dialled = c.replica, false
 	}
 	if to == nil {
 		return
 	}
-	if dialled && r.phase == calm && r.site.canJudge(to, r, m) {
+	if dialled && r.phase == calm && r.location.canJudge(to, r, m) {
 		r.spokeAt = r.now
 	}
 	r.emit(func() {
 		r.transmit(m, to, dialled)
-		if m.Kind == pb.PeerMessage_HEARTBEAT && r.settings.repeats {
-			r.keepBeat(m, to)
+		if m.Kind == pb.PeerMessage_HEARTBEAT && r.settings.repeatHeartbeats {
+			r.keepHeartbeat(m, to)
 		}
 	})
 }

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -20,38 +20,38 @@ import (
 // never have a bad disk. Until it is proven, a replica has no say among far fewer
 // voters than it was started with, and so does not count in such memberships.
 
-// A holder is what a directory says of whose it is.
-type holder struct {
+// A diskOwner is what a directory says of whose it is.
+type diskOwner struct {
 	id   uint64 // its member's; zero if it has none
 	lost bool   // it is known to have forgotten something
 }
 
-// nobody is the id of a directory that was prepared for a cell that will never form.
-const nobody = 2 // those of later members are odd, and a founder's is large
+// noMemberID is the id of a directory that was prepared for a cell that will never form.
+const noMemberID = 2 // those of later members are odd, and a founder's is large
 
-func (w *world) holderOf(member string, i image) holder {
+func (w *world) ownerOf(member string, i image) diskOwner {
 	var meta pb.PeerIdentity
 	must(meta.UnmarshalVT(i.log.meta))
 	switch {
-	case i.spurious:
-		return holder{id: nobody}
+	case i.reinitialized:
+		return diskOwner{id: noMemberID}
 	case meta.Cell == 0 && i.store.at.Index == 1:
-		return holder{w.roll.past[0].find(member).ID, meta.Lost}
+		return diskOwner{w.memberHistory.past[0].find(member).ID, meta.Lost}
 	case meta.Cell == 0:
-		return holder{lost: true}
+		return diskOwner{lost: true}
 	}
-	return holder{meta.Member, meta.Lost}
+	return diskOwner{meta.Member, meta.Lost}
 }
 
 // identify reads whose the disk is. The first to hold an id has forgotten nothing of that member's.
 func (r *replica) identify() {
 	d := &r.disk
-	d.holder = r.holderOf(r.member, d.image)
-	if d.id == 0 || d.id == nobody {
+	d.diskOwner = r.ownerOf(r.member, d.image)
+	if d.id == 0 || d.id == noMemberID {
 		return
 	}
-	if !r.roll.adopted[d.id] {
-		r.roll.adopted[d.id], d.bad = true, false
+	if !r.memberHistory.adopted[d.id] {
+		r.memberHistory.adopted[d.id], d.bad = true, false
 	}
 	r.outdateCopies()
 }
@@ -69,7 +69,7 @@ func (r *replica) outdateCopies() {
 // admission, and has reached every term in which a copy may have voted.
 func (r *replica) isRepaired() bool {
 	d := &r.disk
-	if !r.roll.isLast(d.id, r.proof) || d.log.hard.GetTerm() < r.roll.voted[r.member] {
+	if !r.memberHistory.isLast(d.id, r.proof) || d.log.hard.GetTerm() < r.memberHistory.voted[r.member] {
 		return false
 	}
 	return !slices.ContainsFunc(r.replicas, func(other *replica) bool { return other != r && other.mayActAs(r.member, d.id) })
@@ -104,8 +104,8 @@ func (w *world) isBadAmong(m consensus.Member, voters int) bool {
 		}
 	}
 	// A present member that has no sound disk will have to be started on a bad one, perhaps an empty one.
-	now := w.roll.members.find(m.Name)
-	if !w.roll.adopted[now.ID] || abstains(w.listFor(m.Name)) {
+	now := w.memberHistory.members.find(m.Name)
+	if !w.memberHistory.adopted[now.ID] || abstains(w.listFor(m.Name)) {
 		return false
 	}
 	gone := !slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.disk.id == now.ID })
@@ -130,7 +130,7 @@ func (w *world) allows(members membership) bool {
 
 // mayBePromotedBad is false for a learner that has only one directory, which has yet to take its id.
 func (w *world) mayBePromotedBad(learner consensus.Member) bool {
-	return w.roll.adopted[learner.ID] || len(w.replicasWhere(func(r *replica) bool { return r.mayActAs(learner.Name, 0) })) > 1
+	return w.memberHistory.adopted[learner.ID] || len(w.replicasWhere(func(r *replica) bool { return r.mayActAs(learner.Name, 0) })) > 1
 }
 
 // allowsImage reports whether the assumption would still hold if r were started on a disk that may be bad.
@@ -140,8 +140,8 @@ func (w *world) allowsImage(r *replica, i image) bool {
 	}
 	before := *r
 	defer func() {
-		r.disk.holder, r.disk.bad, r.inUse, r.seeds = before.disk.holder, before.disk.bad, before.inUse, before.seeds
+		r.disk.diskOwner, r.disk.bad, r.inUse, r.seeds = before.disk.diskOwner, before.disk.bad, before.inUse, before.seeds
 	}()
-	r.disk.holder, r.disk.bad, r.inUse, r.seeds = w.holderOf(r.member, i), true, true, w.listFor(r.member)
-	return !slices.ContainsFunc(w.roll.past, func(members membership) bool { return !w.allows(members) })
+	r.disk.diskOwner, r.disk.bad, r.inUse, r.seeds = w.ownerOf(r.member, i), true, true, w.listFor(r.member)
+	return !slices.ContainsFunc(w.memberHistory.past, func(members membership) bool { return !w.allows(members) })
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // lockPaths are the first of allPaths.
@@ -22,7 +22,7 @@ type claim struct {
 }
 
 func (c *client) someLock() string {
-	return pick(c.dice, lockPaths[:min(c.settings.paths, len(lockPaths))]...)
+	return pick(c.rng, lockPaths[:min(c.settings.paths, len(lockPaths))]...)
 }
 
 // someSequencer returns one of the latest that anybody was given, or nil.
@@ -31,7 +31,7 @@ func (c *client) someSequencer() *pb.Sequencer {
 	if len(all) == 0 {
 		return nil
 	}
-	return pick(c.dice, all[max(0, len(all)-3):]...)
+	return pick(c.rng, all[max(0, len(all)-3):]...)
 }
 
 func (c *client) acquire(now clock.Instant) {
@@ -40,16 +40,16 @@ func (c *client) acquire(now clock.Instant) {
 	}
 	cl := &claim{acquire: &pb.Acquire{
 		Path: c.someLock(), Shared: c.chance(0.3), Wait: c.chance(0.7),
-		LockDelay: int64(pick(c.dice, 0, 0, 200*ms, time.Second)),
+		LockDelay: int64(pick(c.rng, 0, 0, 200*ms, time.Second)),
 	}}
 	c.claims = append(c.claims, cl)
-	cl.claim = c.session.Acquire(now, cl.acquire, func(grant *pb.Sequencer, err error) { c.settled(cl, grant, err) })
-	if c.chance(c.impatient) {
-		c.releaseAfter(c.upTo(pick(c.dice, 4*c.settings.latency, time.Second)), cl)
+	cl.claim = c.session.Acquire(now, cl.acquire, func(grant *pb.Sequencer, err error) { c.acquireDone(cl, grant, err) })
+	if c.chance(c.cancelChance) {
+		c.releaseAfter(c.upTo(pick(c.rng, 4*c.settings.latency, time.Second)), cl)
 	}
 }
 
-func (c *client) settled(cl *claim, grant *pb.Sequencer, err error) {
+func (c *client) acquireDone(cl *claim, grant *pb.Sequencer, err error) {
 	id := c.sent[cl.acquire]
 	if err == nil {
 		c.Answers++
@@ -57,11 +57,11 @@ func (c *client) settled(cl *claim, grant *pb.Sequencer, err error) {
 			c.fail("P3", "%s is given %v for request %d, but the log granted it number %d", c.name, grant, id, number)
 		}
 		cl.grant, c.ledger.sequencers = grant, append(c.ledger.sequencers, grant)
-		c.releaseAfter(c.upTo(pick(c.dice, 20*ms, 300*ms, 3*time.Second)), cl)
+		c.releaseAfter(c.upTo(pick(c.rng, 20*ms, 300*ms, 3*time.Second)), cl)
 		return
 	}
 	c.abandon(cl)
-	if errors.Is(err, errPermission) && c.ledger.model.turnedAway[request{c.token(), id}] {
+	if errors.Is(err, errPermission) && c.ledger.model.refusedWaiters[request{c.token(), id}] {
 		c.reach(WaiterTurnedAway)
 	} else if refusal, ok := errors.AsType[*pb.Error](err); ok && !gaveUp(err) {
 		c.ledger.checkResult(c, id, result{code: refusal.Code})
@@ -114,7 +114,7 @@ func (c *client) check(now clock.Instant) {
 			c.reach(StaleSequencer)
 		}
 		c.ledger.explain(c, "P3", lockName(seq.Path), since, func(v view) bool {
-			return slices.Contains(v.standing, seq.Number) == (r.Error == nil)
+			return slices.Contains(v.held, seq.Number) == (r.Error == nil)
 		})
 	})
 }

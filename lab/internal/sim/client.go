@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // A client drives one session. When that ends, another client takes its place.
@@ -28,24 +28,24 @@ type client struct {
 	deafTill time.Duration // it reads nothing until then
 
 	application
-	belief belief
+	leaseView leaseView
 }
 
 func newClient(w *world, m *machine, place int) *client {
 	c := &client{process: process{world: w, machine: m}, place: place, who: w.drawPrincipal(place), timerAt: clock.Never}
-	c.mute = !w.settings.sheltered && !w.settings.liveness && w.chance(0.1)
+	c.mute = !w.settings.replicaFaultsOnly && !w.settings.liveness && w.chance(0.1)
 	c.nextProxy = w.rand.IntN(w.settings.proxies)
 	c.launch()
-	c.belief.openedAt = c.clockAt(c.now)
-	c.session = session.New(c.belief.openedAt, session.Config{
-		CacheBytes: pick(w.dice, 0, 600, 1200, 1<<20, 1<<20, 1<<20),
-		Lease:      pick(w.dice, 0, 0, 0, 100*ms, time.Second, time.Hour),
+	c.leaseView.openedAt = c.clockAt(c.now)
+	c.session = session.New(c.leaseView.openedAt, session.Config{
+		CacheBytes: pick(w.rng, 0, 600, 1200, 1<<20, 1<<20, 1<<20),
+		Lease:      pick(w.rng, 0, 0, 0, 100*ms, time.Second, time.Hour),
 		Rand:       rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Notify:     c.notify,
 	})
-	c.drawHabits()
+	c.drawActions()
 	c.connect()
-	c.think()
+	c.scheduleNextAction()
 	return c
 }
 
@@ -64,7 +64,7 @@ func (c *client) actAfter(d time.Duration, in input) { c.later(d, func() { c.act
 
 // flush ends each use of the session, and does what it asks.
 func (c *client) flush(now clock.Instant) {
-	c.examine(now)
+	c.checkClient(now)
 	c.session.Flush(c.send)
 	c.search(c.session.TakeSearch())
 	if c.session.Finished() {
@@ -101,9 +101,14 @@ func (c *client) send(f *pb.ClientFrame, urgent bool) {
 	c.conn.send(f, urgent)
 }
 
-func (c *client) connect() {
-	p, secret := c.proxies[c.nextProxy], c.session.Secret()
+func (c *client) takeNextProxy() *proxy {
+	p := c.proxies[c.nextProxy]
 	c.nextProxy = (c.nextProxy + 1) % len(c.proxies)
+	return p
+}
+
+func (c *client) connect() {
+	p, secret := c.takeNextProxy(), c.session.Secret()
 	if other := c.neighbour; other != nil && len(other.proxies) > 0 && c.cellID != 0 && c.chance(0.2) {
 		p = other.someProxy()
 	}
@@ -140,12 +145,16 @@ func (c *client) search(search session.Search) {
 	}
 	c.searches++
 	p, from, number := c.someProxy(), c.conn, c.searches
-	if search == session.StopSearch || from == nil || from.peer.owner == &p.process {
+	reconnect := search == session.SearchNewConnection
+	if reconnect {
+		p = c.takeNextProxy()
+	}
+	if search == session.StopSearch || from == nil || from.peer.owner == &p.process && !reconnect {
 		return
 	}
 	c.dial(&p.process, func(near, far *end) {
 		if near == nil || c.paused || c.busy || c.conn != from || c.searches != number || !p.welcomes(c) ||
-			search != session.SearchAnyServer && p.relay.Adrift() {
+			search != session.SearchAnyServer && !reconnect && p.relay.NoMaster() {
 			near.abandon()
 			return
 		}
@@ -179,7 +188,7 @@ func (c *client) receive(now clock.Instant, frame []byte) {
 	if c.cellID == 0 && c.session.Secret() != 0 {
 		c.cellID = c.metID
 	}
-	c.overhear(f) // only now: a renewal that is read after the grace period comes too late
+	c.observeFrame(f) // only now: a renewal that is read after the grace period comes too late
 	c.flush(now)
 }
 

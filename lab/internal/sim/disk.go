@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/consensus"
-	"github.com/tallowmere/bastion/internal/node"
-	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
 )
 
 // A disk does a node's Writes and Saves, and forgets what was not synced.
@@ -19,7 +19,7 @@ type disk struct {
 	image           // what is sure to survive a power cut
 	backups []image // for rolling back to
 	bad     bool    // it may lack something that its member has said; see assumption.go
-	holder
+	diskOwner
 
 	failing       bool          // its next sync fails, which stops the replica
 	slowness      time.Duration // added to each operation
@@ -42,10 +42,10 @@ type cache struct {
 }
 
 type image struct {
-	store    store
-	log      logFile
-	damaged  bool
-	spurious bool // init was run on it after the cell was founded
+	store         store
+	log           logFile
+	damaged       bool
+	reinitialized bool // init was run on it after the cell was founded
 }
 
 // A store is a replica's records at one position. It never changes.
@@ -179,7 +179,7 @@ func (r *replica) loseCache() {
 		r.persist(i)
 		d.store = d.staged
 	} else {
-		r.persist(pick(r.dice, 0, r.rand.IntN(len(d.unsynced)+1)))
+		r.persist(pick(r.rng, 0, r.rand.IntN(len(d.unsynced)+1)))
 	}
 	if len(d.unsynced) > 0 {
 		r.reach(UnsyncedWriteLost)
@@ -216,7 +216,7 @@ func (r *replica) writeLog() {
 			d.written, r.memory.synced = 0, d.log.end()
 		}
 		if slices.ContainsFunc(group, installs) {
-			r.hurryFetches()
+			r.finishFetches()
 		}
 		r.writeLog()
 		r.post(func(now clock.Instant) {
@@ -230,7 +230,7 @@ func (r *replica) writeLog() {
 // syncFails favours the Write that installs a snapshot, which has most to get wrong.
 func (r *replica) syncFails(group []consensus.Write) bool {
 	d := &r.disk
-	if r.now >= r.settings.storm || !d.failing && !(slices.ContainsFunc(group, installs) && r.chance(r.settings.provocable/2)) {
+	if r.now >= r.settings.storm || !d.failing && !(slices.ContainsFunc(group, installs) && r.chance(r.settings.targetedFaultChance/2)) {
 		return false
 	}
 	d.failing = false

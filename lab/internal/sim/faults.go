@@ -10,105 +10,139 @@ import (
 // A fault is one kind of trouble. Each undoes itself within settings.outage.
 type fault struct {
 	name   string
-	strike func(*world)
+	inject func()
+}
+
+// A storm is the first part of most seeds: faults of a few kinds, at random times.
+// It chooses what strikes and when, and the types that it holds inject each kind.
+type storm struct {
+	*simulation
+	world     *world
+	victims   *victimPicker
+	operator  *operator
+	disks     *diskFaults
+	processes *processFaults
+	network   *networkFaults
+	mistakes  *mistakes
+	gray      *grayFaults
+
+	faults []fault // this seed's mix
+}
+
+func newStorm(w *world) *storm {
+	u, victims := w.simulation, &victimPicker{simulation: w.simulation, world: w}
+	s := &storm{
+		simulation: u, world: w, victims: victims, operator: &operator{u, w},
+		processes: &processFaults{u, w, victims},
+		network:   &networkFaults{u, w, victims},
+		disks:     &diskFaults{simulation: u, world: w, victims: victims},
+		gray:      &grayFaults{u, w},
+	}
+	s.mistakes = &mistakes{simulation: u, world: w, victims: victims, operator: s.operator, disks: s.disks, processes: s.processes}
+	w.injectAt = s.inject
+	return s
 }
 
 // replicaFaults are those that a session should live through. One that is
 // listed twice is drawn twice as often.
-var replicaFaults = []fault{
-	{"replica crash", (*world).crashReplica},
-	{"replica pause", (*world).pauseReplica},
-	{"replica pause", (*world).pauseReplica},
-	{"cell pause", (*world).pauseCell},
-	{"power loss", (*world).cutPower},
-	{"cell's processes killed", (*world).killProcesses},
-	{"bad disk", (*world).spoilDisk},
-	{"bad disk", (*world).spoilDisk},
-	{"stale majority", (*world).staleMajority},
-	{"failed sync", (*world).failSync},
-	{"failed sync", (*world).failSync},
-	{"slow disk", (*world).slowDisk},
-	{"hung disk", (*world).hangDisk},
-	{"master cut off", (*world).cutOffMaster},
-	{"master cut off", (*world).cutOffMaster},
-	{"handover", (*world).handOver},
-	{"frequent handovers", (*world).handOverOften},
-	{"proxies cut off", (*world).cutOffProxies},
-	{"proxies cut off", (*world).cutOffProxies},
-	{"longest lease cut off", (*world).cutOffLongestLease},
-	{"longest lease cut off", (*world).cutOffLongestLease},
-	{"membership", (*world).addMember},
-	{"membership", (*world).removeMember},
-	{"vouch", (*world).vouch},
+func (s *storm) replicaFaults() []fault {
+	return []fault{
+		{"replica crash", s.processes.crashReplica},
+		{"replica pause", s.processes.pauseReplica},
+		{"replica pause", s.processes.pauseReplica},
+		{"cell pause", s.processes.pauseCell},
+		{"power loss", s.processes.cutPower},
+		{"cell's processes killed", s.processes.killProcesses},
+		{"bad disk", s.disks.corruptDisk},
+		{"bad disk", s.disks.corruptDisk},
+		{"stale majority", s.disks.staleMajority},
+		{"failed sync", s.disks.failSync},
+		{"failed sync", s.disks.failSync},
+		{"slow disk", s.disks.slowDisk},
+		{"hung disk", s.disks.hangDisk},
+		{"master cut off", s.network.cutOffMaster},
+		{"master cut off", s.network.cutOffMaster},
+		{"handover", s.world.handOver},
+		{"frequent handovers", s.world.handOverOften},
+		{"proxies cut off", s.network.cutOffProxies},
+		{"proxies cut off", s.network.cutOffProxies},
+		{"longest lease cut off", s.network.cutOffLongestLease},
+		{"longest lease cut off", s.network.cutOffLongestLease},
+		{"membership", s.operator.addMember},
+		{"membership", s.operator.removeMember},
+		{"vouch", s.operator.vouch},
+	}
 }
 
-var allFaults = append(slices.Clip(replicaFaults), []fault{
-	{"partition", (*world).partition},
-	{"partition", (*world).partition},
-	{"partial partition", (*world).cutLinks},
-	{"flapping", (*world).flap},
-	{"bad weather", (*world).spoilWeather},
-	{"bad weather", (*world).spoilWeather},
-	{"broken connection", (*world).breakConnection},
-	{"sickness", (*world).sicken},
-	{"sickness", (*world).sicken},
-	{"sickness", (*world).sicken},
-	{"proxy crash", (*world).crashProxy},
-	{"proxy pause", (*world).pauseProxy},
-	{"proxy replay", (*world).replay},
-	{"proxy full", (*world).fillProxy},
-	{"client crash", (*world).crashClient},
-	{"client close", (*world).closeClient},
-	{"client pause", func(w *world) { w.pause(&w.someClient().process) }},
-	{"client just too late", (*world).delayClient},
-	{"client just too late", (*world).delayClient},
-	{"client cut off", (*world).cutOffClient},
-	{"client deaf", (*world).deafenClient},
-	{"client flood", (*world).floodFromClient},
-}...)
+func (s *storm) allFaults() []fault {
+	return append(s.replicaFaults(), []fault{
+		{"partition", s.network.partition},
+		{"partition", s.network.partition},
+		{"partial partition", s.network.cutLinks},
+		{"flapping", s.network.flap},
+		{"impaired network", s.network.impair},
+		{"impaired network", s.network.impair},
+		{"broken connection", s.network.breakConnection},
+		{"gray failure", s.injectGrayFailure},
+		{"gray failure", s.injectGrayFailure},
+		{"gray failure", s.injectGrayFailure},
+		{"proxy crash", s.processes.crashProxy},
+		{"proxy pause", s.processes.pauseProxy},
+		{"proxy replay", s.processes.replay},
+		{"proxy full", s.processes.fillProxy},
+		{"client crash", s.processes.crashClient},
+		{"client close", s.processes.closeClient},
+		{"client pause", s.processes.pauseClient},
+		{"client just too late", s.processes.delayClient},
+		{"client just too late", s.processes.delayClient},
+		{"client cut off", s.network.cutOffClient},
+		{"client deaf", s.processes.deafenClient},
+		{"client flood", s.processes.floodFromClient},
+	}...)
+}
 
-// storm strikes with this seed's own mix of faults.
-func (w *world) storm() {
-	from := allFaults
-	if w.settings.sheltered {
-		from = replicaFaults
+// run strikes with this seed's own mix of faults.
+func (s *storm) run() {
+	from := s.allFaults()
+	if s.world.settings.replicaFaultsOnly {
+		from = s.replicaFaults()
 	}
-	w.faults = mix(w.dice, 2+w.rand.IntN(8), from)
-	if w.settings.careless {
-		w.faults = slices.Concat(w.faults[:len(w.faults)/2], w.drawMistakes())
+	s.faults = mix(s.rng, 2+s.rand.IntN(8), from)
+	if s.world.settings.operatorMistakes {
+		s.faults = slices.Concat(s.faults[:len(s.faults)/2], s.mistakes.drawMistakes())
 	}
-	if w.settings.sheltered {
-		w.faults = append(w.faults, fault{"cell wakes before its proxies", (*world).pauseCellAndProxies})
+	if s.world.settings.replicaFaultsOnly {
+		s.faults = append(s.faults, fault{"cell wakes before its proxies", s.processes.pauseCellAndProxies})
 	}
-	if w.settings.stepped && !w.settings.sheltered {
-		w.faults = append(w.faults, fault{"client ends", (*world).endClient})
+	if s.world.settings.stepped && !s.world.settings.replicaFaultsOnly {
+		s.faults = append(s.faults, fault{"client ends", s.processes.endClient})
 	}
-	w.grow()
-	w.pass(w.upTo(1500 * ms))
-	for w.now < w.settings.storm {
-		w.strike(nil)
+	s.mistakes.grow()
+	s.pass(s.upTo(1500 * ms))
+	for s.now < s.world.settings.storm {
+		s.inject(nil)
 		// Faults that come on each other's heels find the narrow windows.
-		w.pass(w.upTo(pick(w.dice, 20*w.settings.latency, 2*w.settings.gap, 2*w.settings.gap)))
+		s.pass(s.upTo(pick(s.rng, 20*s.world.settings.latency, 2*s.world.settings.gap, 2*s.world.settings.gap)))
 	}
 }
 
-func (w *world) strike(target *replica) {
-	w.backUp()
-	f := pick(w.dice, w.faults...)
-	w.note("FAULT %s", f.name)
-	w.target = target
-	f.strike(w)
+func (s *storm) inject(target *replica) {
+	s.disks.backUp()
+	f := pick(s.rng, s.faults...)
+	s.note("FAULT %s", f.name)
+	s.victims.target = target
+	f.inject()
 }
 
-// provoke may strike a replica at a moment too brief for chance to find: as it
+// maybeInjectAt may strike a replica at a moment too brief for chance to find: as it
 // votes, takes office, hands it over, or installs a snapshot.
-func (w *world) provoke(r *replica) {
-	if !w.chance(w.settings.provocable) {
+func (w *world) maybeInjectAt(r *replica) {
+	if !w.chance(w.settings.targetedFaultChance) {
 		return
 	}
 	w.after(w.upTo(2*(w.settings.latency+w.settings.sync)), func() {
 		if w.now < w.settings.storm {
-			w.strike(r)
+			w.injectAt(r)
 		}
 	})
 }
@@ -121,7 +155,7 @@ func (w *world) interruptLockDelay() {
 }
 
 // count notes a fault that has struck. Some that are drawn find nothing to strike.
-func (w *world) count(kind string) { w.Faults[kind]++ }
+func (u *simulation) count(kind string) { u.Faults[kind]++ }
 
 func (w *world) outage() time.Duration { return w.upTo(w.settings.outage) }
 
@@ -129,10 +163,10 @@ func (w *world) outage() time.Duration { return w.upTo(w.settings.outage) }
 func (w *world) undo(heal func()) { w.follow(w.outage(), heal) }
 
 // follow takes a fault's next step after d. The calm waits for it.
-func (w *world) follow(d time.Duration, step func()) {
-	w.unhealed++
-	w.after(d, func() {
-		w.unhealed--
+func (u *simulation) follow(d time.Duration, step func()) {
+	u.unhealed++
+	u.after(d, func() {
+		u.unhealed--
 		step()
 	})
 }
@@ -148,15 +182,23 @@ func (w *world) master() *replica {
 	return master
 }
 
+// A victimPicker chooses the replica that a fault strikes.
+type victimPicker struct {
+	*simulation
+	world *world
+
+	target *replica // the one that provoked the current fault, if any
+}
+
 // victim is the master as often as not, unless a replica has provoked the fault.
-func (w *world) victim() *replica {
-	if w.target != nil {
-		return w.target
+func (v *victimPicker) victim() *replica {
+	if v.target != nil {
+		return v.target
 	}
-	if m := w.master(); m != nil && w.chance(0.5) {
+	if m := v.world.master(); m != nil && v.chance(0.5) {
 		return m
 	}
-	return w.someReplica()
+	return v.world.someReplica()
 }
 
 // someReplica returns one that runs, or will again.
@@ -165,15 +207,15 @@ func (w *world) someReplica() *replica {
 	if len(inUse) == 0 {
 		return w.replicas[0]
 	}
-	return pick(w.dice, inUse...)
+	return pick(w.rng, inUse...)
 }
 
 func (w *world) replicasWhere(match func(*replica) bool) []*replica {
 	return slices.DeleteFunc(slices.Clone(w.replicas), func(r *replica) bool { return !match(r) })
 }
 
-func (w *world) someClient() *client { return pick(w.dice, w.clients...) }
-func (w *world) someProxy() *proxy   { return pick(w.dice, w.proxies...) }
+func (w *world) someClient() *client { return pick(w.rng, w.clients...) }
+func (w *world) someProxy() *proxy   { return pick(w.rng, w.proxies...) }
 
 func (w *world) restart(r *replica, powerCut bool) {
 	if r.up {
@@ -183,94 +225,105 @@ func (w *world) restart(r *replica, powerCut bool) {
 	}
 }
 
-func (w *world) crashReplica() { w.restart(w.victim(), w.chance(0.5)) }
+// processFaults crash and pause replicas, proxies and clients, and make the last two misbehave.
+type processFaults struct {
+	*simulation
+	world   *world
+	victims *victimPicker
+}
 
-func (w *world) cutPower() {
-	w.count("cell power loss")
-	for _, r := range w.replicas {
-		w.restart(r, true)
+func (f *processFaults) crashReplica() { f.world.restart(f.victims.victim(), f.chance(0.5)) }
+
+func (f *processFaults) cutPower() {
+	f.count("cell power loss")
+	for _, r := range f.world.replicas {
+		f.world.restart(r, true)
 	}
 }
 
-func (w *world) pause(p *process) { p.pause(pick(w.dice, atOnce, afterClock, beforeSend), w.outage()) }
+func (f *processFaults) pause(p *process) {
+	p.pause(pick(f.rng, atOnce, afterClock, beforeSend), f.world.outage())
+}
 
-func (w *world) pauseReplica() { w.pause(&w.victim().process) }
+func (f *processFaults) pauseReplica() { f.pause(&f.victims.victim().process) }
 
-func (w *world) pauseCell() {
-	d := w.outage()
-	for _, r := range w.replicas {
+func (f *processFaults) pauseCell() {
+	d := f.world.outage()
+	for _, r := range f.world.replicas {
 		r.pause(atOnce, d)
 	}
 }
 
 // pauseCellAndProxies wakes the master before the KeepAlives that it missed can reach it (L5).
-func (w *world) pauseCellAndProxies() {
-	d := w.outage()
-	for _, r := range w.replicas {
+func (f *processFaults) pauseCellAndProxies() {
+	d := f.world.outage()
+	for _, r := range f.world.replicas {
 		r.pause(atOnce, d)
 	}
 	// One that was paused already wakes sooner. If the proxies slept on, leases would truly run out.
-	for _, r := range w.replicas {
+	for _, r := range f.world.replicas {
 		if r.paused {
-			d = min(d, r.wakeAt-w.now)
+			d = min(d, r.wakeAt-f.now)
 		}
 	}
-	for _, p := range w.proxies {
-		p.pause(atOnce, d+w.upTo(200*ms))
+	for _, p := range f.world.proxies {
+		p.pause(atOnce, d+f.upTo(200*ms))
 	}
 }
 
 // delayClient has a KeepAlive come about when the master decides to expire its session.
-func (w *world) delayClient() {
-	c, s := w.someClient(), w.settings
-	if left := w.ledger.promised[c.token()] - w.now; left > 0 {
-		c.pause(atOnce, left+w.upTo(left/50+2*s.tick+2*s.latency))
+func (f *processFaults) delayClient() {
+	c, s := f.world.someClient(), f.world.settings
+	if left := f.world.ledger.promised[c.token()] - f.now; left > 0 {
+		c.pause(atOnce, left+f.upTo(left/50+2*s.tick+2*s.latency))
 	}
 }
 
-func (w *world) pauseProxy() { w.pause(&w.someProxy().process) }
+func (f *processFaults) pauseClient() { f.pause(&f.world.someClient().process) }
 
-func (w *world) crashProxy() {
-	if p := w.someProxy(); p.host == nil && p.up {
-		w.count("proxy crash")
-		p.crash(w.chance(0.5))
-		w.undo(p.start)
+func (f *processFaults) pauseProxy() { f.pause(&f.world.someProxy().process) }
+
+func (f *processFaults) crashProxy() {
+	if p := f.world.someProxy(); p.host == nil && p.up {
+		f.count("proxy crash")
+		p.crash(f.chance(0.5))
+		f.world.undo(p.start)
 	}
 }
 
 // replay has a proxy repeat itself for a while, so as to meet the changes that come.
-func (w *world) replay() {
-	w.count("proxy replay")
-	p := w.someProxy()
+func (f *processFaults) replay() {
+	f.count("proxy replay")
+	p := f.world.someProxy()
 	for range 4 {
-		w.undo(func() { p.post(p.replay) })
+		f.world.undo(func() { p.post(p.replay) })
 	}
 }
 
-func (w *world) fillProxy() {
-	w.count("proxy full")
-	w.someProxy().refusingTill = w.now + w.outage()
+func (f *processFaults) fillProxy() {
+	f.count("proxy full")
+	f.world.someProxy().refusingTill = f.now + f.world.outage()
 }
 
-func (w *world) crashClient() {
-	if c := w.someClient(); c.up {
-		w.count("client crash")
-		c.exit(w.chance(0.5))
+func (f *processFaults) crashClient() {
+	if c := f.world.someClient(); c.up {
+		f.count("client crash")
+		c.exit(f.chance(0.5))
 	}
 }
 
-func (w *world) deafenClient() {
-	w.count("client deaf")
-	w.someClient().deafTill = w.now + w.outage()
+func (f *processFaults) deafenClient() {
+	f.count("client deaf")
+	f.world.someClient().deafTill = f.now + f.world.outage()
 }
 
-func (w *world) floodFromClient() {
-	w.count("client flood")
-	c := w.someClient()
+func (f *processFaults) floodFromClient() {
+	f.count("client flood")
+	c := f.world.someClient()
 	c.act(c.flood)
 }
 
-func (w *world) closeClient() {
-	c := w.someClient()
-	c.act(func(now clock.Instant) { c.session.Close(now, func() { w.reach(Closed) }) })
+func (f *processFaults) closeClient() {
+	c := f.world.someClient()
+	c.act(func(now clock.Instant) { c.session.Close(now, func() { f.reach(Closed) }) })
 }

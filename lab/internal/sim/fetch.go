@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/core/node"
 )
 
 // A fetch is a node's Fetch on its way through the disk.
@@ -20,7 +20,7 @@ func (r *replica) fetchDelay() time.Duration {
 	if r.now >= r.settings.storm {
 		return 0
 	}
-	return pick(r.dice, 0, 0, 0, r.upTo(20*ms), r.upTo(400*ms))
+	return pick(r.rng, 0, 0, 0, r.upTo(20*ms), r.upTo(400*ms))
 }
 
 func (r *replica) fetch(asked *node.Fetch) {
@@ -37,8 +37,8 @@ func (r *replica) fetch(asked *node.Fetch) {
 	})
 }
 
-// hurryFetches ends them all at the worst moment: the store is a snapshot's, and the node has yet to hear.
-func (r *replica) hurryFetches() {
+// finishFetches ends them all at the worst moment: the store is a snapshot's, and the node has yet to hear.
+func (r *replica) finishFetches() {
 	for _, f := range slices.Clone(r.disk.fetches) {
 		r.reach(FetchInInstall)
 		r.find(f)
@@ -61,8 +61,8 @@ func (r *replica) report(f *fetch) {
 	}
 	r.disk.fetches = slices.Delete(r.disk.fetches, i, i+1)
 	r.post(func(now clock.Instant) {
-		parked := r.node.Vitals(now).Backlog.Reads
-		if r.node.Fetched(now, f.Fetch); r.node.Vitals(now).Backlog.Reads < parked {
+		parked := r.node.Metrics(now).Backlog.Reads
+		if r.node.Fetched(now, f.Fetch); r.node.Metrics(now).Backlog.Reads < parked {
 			r.reach(ReadFetched)
 		}
 	})

@@ -3,9 +3,9 @@ package sim
 import (
 	"slices"
 
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/wire"
 )
 
 // The oracle for P13. A lost write shows in the ledger, and a second master that
@@ -16,8 +16,8 @@ import (
 func (r *replica) checkCell() {
 	id := r.node.Cell()
 	switch {
-	case r.disk.spurious && id != r.cell: // if each member is prepared again in turn, one may found a cell that nobody else is in
-	case r.disk.spurious:
+	case r.disk.reinitialized && id != r.cell: // if each member is prepared again in turn, one may found a cell that nobody else is in
+	case r.disk.reinitialized:
 		r.fail("P13", "%s was prepared to found a new cell, and has joined this one", r.name)
 	case id == 0 || id == r.cell:
 	case r.neighbour != nil && id == r.neighbour.cell:
@@ -43,7 +43,7 @@ func (r *replica) checkMessage(m *pb.PeerMessage) {
 		r.countVote(candidacy{m.FromRun, m.Term}, m)
 	case pb.PeerMessage_VOTE_REPLY:
 		r.countVote(candidacy{m.ToRun, m.Term}, m)
-	case pb.PeerMessage_SUCCEED, pb.PeerMessage_RESIGN:
+	case pb.PeerMessage_TIMEOUT_NOW, pb.PeerMessage_RESIGN:
 		r.ledger.released[m.Term] = m.Released
 		r.noteRelease(m)
 	case pb.PeerMessage_APPEND, pb.PeerMessage_HEARTBEAT:
@@ -55,7 +55,7 @@ func (r *replica) checkMessage(m *pb.PeerMessage) {
 // followProof notes the admission by which a run says that it is proven.
 func (r *replica) followProof(m *pb.PeerMessage) {
 	proof := admission{position{m.ProofIndex, m.ProofTerm}, m.FromRun}
-	if m.Standing != pb.PeerMessage_PROVEN {
+	if m.RejoinState != pb.PeerMessage_PROVEN {
 		return
 	}
 	r.vouched = false // even if the admission is the one that had proven it before the vouch
@@ -84,27 +84,27 @@ func (r *replica) checkAnswerToOtherCell(m *pb.PeerMessage, asker *world) {
 }
 
 func (r *replica) countVote(c candidacy, m *pb.PeerMessage) {
-	if m.Reject || m.Standing == pb.PeerMessage_LOST {
+	if m.Reject || m.RejoinState == pb.PeerMessage_LOST {
 		return
 	}
-	if r.roll.votes[c] == nil {
-		r.roll.votes[c] = map[uint64]bool{}
+	if r.memberHistory.votes[c] == nil {
+		r.memberHistory.votes[c] = map[uint64]bool{}
 	}
-	r.roll.votes[c][m.FromId], r.roll.voted[r.member] = true, max(r.roll.voted[r.member], m.Term)
+	r.memberHistory.votes[c][m.FromId], r.memberHistory.voted[r.member] = true, max(r.memberHistory.voted[r.member], m.Term)
 }
 
 // checkLeader allows one run to lead each term. It must have had the votes of a
 // majority of each membership in its log that it has yet to apply.
 func (r *replica) checkLeader(m *pb.PeerMessage) {
-	switch leader := r.roll.leaders[m.Term]; {
+	switch leader := r.memberHistory.leaders[m.Term]; {
 	case leader == m.FromRun:
 		return
 	case leader != 0:
 		r.fail("P13", "%s is the second master of term %d", r.name, m.Term)
 	}
-	r.roll.leaders[m.Term] = m.FromRun
+	r.memberHistory.leaders[m.Term] = m.FromRun
 	voted := func(voter consensus.Member) bool {
-		return voter.ID == m.FromId || r.roll.votes[candidacy{m.FromRun, m.Term}][voter.ID]
+		return voter.ID == m.FromId || r.memberHistory.votes[candidacy{m.FromRun, m.Term}][voter.ID]
 	}
 	for index := max(r.status.Applied, r.log.base) + 1; index <= r.log.last(); index++ {
 		e := r.log.at(index)
@@ -119,13 +119,13 @@ func (l *ledger) checkChange(members membership) {
 	l.reach(MembersChanged)
 	l.note("the members of %scell are now %v", l.prefix, members)
 	for _, m := range members {
-		if l.roll.members.find(m.Name).ID == m.ID {
+		if l.memberHistory.members.find(m.Name).ID == m.ID {
 			continue
 		}
-		if l.roll.used[m.ID] {
+		if l.memberHistory.used[m.ID] {
 			l.fail("P13", "%s is added with the id of an earlier member", m.Name)
 		}
-		if slices.ContainsFunc(l.named(m.Name), func(r *replica) bool { return r.up && l.roll.used[r.disk.id] }) {
+		if slices.ContainsFunc(l.named(m.Name), func(r *replica) bool { return r.up && l.memberHistory.used[r.disk.id] }) {
 			l.reach(NameReused)
 		}
 	}
@@ -135,7 +135,7 @@ func (l *ledger) checkChange(members membership) {
 	switch voters := members.voters(); {
 	case voters > l.settings.replicas:
 		l.reach(AddedFirst)
-	case voters < l.roll.members.voters() && voters < l.settings.replicas:
+	case voters < l.memberHistory.members.voters() && voters < l.settings.replicas:
 		l.reach(RemovedFirst)
 	}
 }

@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 // Checking linearizability needs no search here, for the log proposes an order.
@@ -44,13 +44,15 @@ type ledger struct {
 	state   *state.State
 	records store
 
-	offices    []*office // in order of term
-	owners     map[uint64]*client
-	released   map[uint64]bool          // the terms whose masters have said that they gave up their leases
-	promised   map[uint64]time.Duration // when the last lease granted to each token may end
-	ownLeases  map[uint64]time.Duration // by token, for the sessions that chose one
-	hearings   map[uint64]*hearing      // by token
-	sequencers []*pb.Sequencer          // all that clients were given
+	masterTerms []*masterTerm // in order of term
+	owners      map[uint64]*client
+	released    map[uint64]bool          // the terms whose masters have said that they gave up their leases
+	promised    map[uint64]time.Duration // when the last lease granted to each token may end
+	openedAt    map[uint64]time.Duration // by token
+	ownLeases   map[uint64]time.Duration // by token, for the sessions that chose one
+	contacts    map[uint64]*lastContact  // by token
+	opens       openHistory
+	sequencers  []*pb.Sequencer // all that clients were given
 }
 
 // A period is a view, and the index from which it was true.
@@ -62,19 +64,21 @@ type period struct {
 const (
 	firstIndex = 2 // the founding is in no log
 
-	// The first byte of an entry's data, as internal/consensus writes it.
+	// The first byte of an entry's data, as internal/core/consensus writes it.
 	batchTag     = 1
 	admissionTag = 3
 )
 
 func newLedger(w *world) *ledger {
 	l := &ledger{
-		world: w, model: newModel(w.settings.stepSizes()), names: namesOf(allPaths[:w.settings.paths]),
+		world: w, model: newModel(w.settings.stepSizes()), names: w.settings.names(),
 		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
 		state: w.settings.newState(), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
 		large: map[request]*largeChange{}, needRoom: map[request]bool{},
-		endBegan: map[uint64]uint64{}, ownLeases: map[uint64]time.Duration{}, hearings: map[uint64]*hearing{},
+		endBegan: map[uint64]uint64{}, openedAt: map[uint64]time.Duration{},
+		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{},
+		opens: openHistory{senders: map[uint64][]uint64{}, openers: map[uint64][]uint64{}, proxies: map[uint64]*proxyHistory{}},
 	}
 	l.publish(0)
 	return l
@@ -88,13 +92,13 @@ func (l *ledger) applied(r *replica, e *raftpb.Entry) {
 		}
 		return
 	}
-	l.checkCopies(r, e, l.roll.members)
+	l.checkCopies(r, e, l.memberHistory.members)
 	l.followTerm(e)
 	if members, ok := membershipIn(e); ok {
 		l.checkCopies(r, e, members)
 		l.checkChange(members)
 	}
-	l.roll.committed(e)
+	l.memberHistory.committed(e)
 	l.entries = append(l.entries, e)
 	if data, ok := payload(e, batchTag); ok {
 		batch := &pb.Batch{}
@@ -115,8 +119,8 @@ func payload(e *raftpb.Entry, tag byte) ([]byte, bool) {
 // checkCopies is P1. A disk that has gone bad may have had a copy.
 func (l *ledger) checkCopies(r *replica, e *raftpb.Entry, members membership) {
 	copies := members.count(func(m consensus.Member) bool {
-		holder := l.soundDisk(m)
-		return holder == nil || holder.disk.holds(e)
+		diskOwner := l.soundDisk(m)
+		return diskOwner == nil || diskOwner.disk.holds(e)
 	})
 	if copies < members.majority() {
 		l.fail("P1", "%s applied index %d, which is on %d disks of %v", r.name, e.GetIndex(), copies, members)
@@ -169,9 +173,10 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 	case c.Open != nil:
 		l.model.sessions[outcome.Opened.Token] = l.model.next()
 		l.model.principals[outcome.Opened.Token] = c.Open.Principal
+		l.opens.opened(outcome.Opened.Token, c.Open.Nonce)
 		l.open(outcome.Opened.Token, time.Duration(c.Open.Lease))
 	case c.Leases != nil:
-		l.offices[len(l.offices)-1].allow(c.Leases)
+		l.masterTerms[len(l.masterTerms)-1].allow(c.Leases)
 		l.commitGrace(time.Duration(c.Leases.Grace))
 	case c.EndDelay != nil:
 		l.endDelay(l.model.holder(c.EndDelay))
@@ -201,10 +206,10 @@ func (l *ledger) publish(index uint64) {
 		}
 	}
 	for _, name := range l.names {
-		record(name, l.model.guardedView(name))
+		record(name, l.model.viewWithACL(name))
 	}
 	for _, path := range lockPaths {
-		record(lockName(path), l.model.guardedLockView(path))
+		record(lockName(path), l.model.lockViewWithACL(path))
 	}
 }
 
@@ -216,7 +221,7 @@ func (l *ledger) reveal(index uint64) {
 	news := l.changed > l.revealed
 	if l.revealed = index; news {
 		for _, c := range l.clients {
-			c.checkBelief()
+			c.checkAgainstModel()
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 

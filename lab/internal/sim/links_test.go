@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 

@@ -4,22 +4,22 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/consensus"
-	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // A storm shows only that a cell recovers once its faults have ended. A liveness seed
 // shows that it serves while one lasts (P10). It runs the shipped timeouts and leases,
-// strikes with one sickness at a time, and throughout it requires that:
+// strikes with one gray failure at a time, and throughout it requires that:
 //
 //   - every client has each write and read answered within serviceLimit;
 //   - no session is lost;
 //   - a sick master is replaced within serviceLimit, and a healthy one is not replaced at all.
 
 const (
-	// LivenessEvery divides the liveness seeds. It shares no factor with guardedEvery or musteredEvery.
+	// LivenessEvery divides the liveness seeds. It shares no factor with aclEvery or smallScanEvery.
 	LivenessEvery = 11
 
 	serviceLimit = 5 * time.Second
@@ -32,10 +32,10 @@ const (
 )
 
 // forLiveness returns the settings of a cell that is healthy, and configured as it ships.
-func (s settings) forLiveness(d dice) settings {
+func (s settings) forLiveness(d rng) settings {
 	replicas := pick(d, 3, 5, 5)
 	return settings{
-		liveness: true, repeats: true,
+		liveness: true, repeatHeartbeats: true,
 		replicas: replicas, founders: replicas, proxies: max(s.proxies, 2), clients: s.clients,
 		timing: timing{
 			election: consensus.DefaultElectionTimeout, lease: consensus.DefaultLease, logBytes: consensus.DefaultLogBytes,
@@ -43,95 +43,106 @@ func (s settings) forLiveness(d dice) settings {
 		},
 		bounds:  master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease},
 		latency: min(s.latency, ms), sync: s.sync, turn: min(s.turn, 200*µs), tick: 10 * ms,
-		room: s.room, paths: s.paths, think: 300 * ms, idle: pick(d, 0, 0.7, 0.95),
+		contentLimits: s.contentLimits, paths: s.paths, thinkTime: 300 * ms, idle: pick(d, 0, 0.7, 0.95),
 	}
 }
 
-// checkLiveness takes the place of the storm.
-func (w *world) checkLiveness() {
-	w.awaitService()
-	w.clients[0].act(w.clients[0].writeColdFile)
-	for _, c := range w.clients {
-		c.demandService()
+// A livenessCheck runs a liveness seed.
+type livenessCheck struct {
+	*simulation
+	world *world
+	gray  *grayFaults
+}
+
+func newLivenessCheck(w *world) *livenessCheck {
+	return &livenessCheck{w.simulation, w, &grayFaults{w.simulation, w}}
+}
+
+// run takes the place of the storm.
+func (lc *livenessCheck) run() {
+	lc.awaitService()
+	lc.world.clients[0].act(lc.world.clients[0].writeColdFile)
+	for _, c := range lc.world.clients {
+		c.requireService()
 	}
-	if w.settings.replicas == 5 && w.chance(0.3) {
-		down := w.otherThan(w.master())
-		w.count("replica crash")
-		down.crash(w.chance(0.5))
+	if lc.world.settings.replicas == 5 && lc.chance(0.3) {
+		down := lc.world.otherThan(lc.world.master())
+		lc.count("replica crash")
+		down.crash(lc.chance(0.5))
 		defer down.start()
 	}
-	if w.chance(0.1) {
-		w.expectSameMaster(20 * time.Second) // for the election timeout to reach its shortest
+	if lc.chance(0.1) {
+		lc.expectSameMaster(20 * time.Second) // for the election timeout to reach its shortest
 	}
-	for range pick(w.dice, 1, 1, 1, 2) {
-		w.expectSameMaster(w.about(time.Second))
-		w.trySickness(pick(w.dice, sicknesses...))
+	for range pick(lc.rng, 1, 1, 1, 2) {
+		lc.expectSameMaster(lc.about(time.Second))
+		lc.tryGrayFailure(pick(lc.rng, grayFailureKinds...))
 	}
 }
 
-func (w *world) awaitService() {
-	for _, c := range w.clients {
+func (lc *livenessCheck) awaitService() {
+	for _, c := range lc.world.clients {
 		for c.state != session.Safe {
-			if w.now > serviceLimit {
-				w.fail("P10", "%s has no session in a new cell%s", c.name, w.describe())
+			if lc.now > serviceLimit {
+				lc.fail("P10", "%s has no session in a new cell%s", c.name, lc.world.describe())
 			}
-			w.pass(recoveryPoll)
+			lc.pass(recoveryPoll)
 		}
 	}
 }
 
-func (w *world) trySickness(s sickness) {
-	victim, effect := w.master(), s.effect
-	if w.chance(0.2) {
-		victim, effect = w.otherThan(victim), stays
+func (lc *livenessCheck) tryGrayFailure(s grayFailure) {
+	victim, effect := lc.world.master(), s.effect
+	if lc.chance(0.2) {
+		victim, effect = lc.world.otherThan(victim), stays
 	}
 	// Some outlast the session lease, so that a session can be lost.
-	d := pick(w.dice, serviceLimit, serviceLimit, serviceLimit, pb.DefaultSessionLease) + 1500*ms
-	w.note("FAULT %s, at %s for %v", s.name, victim.name, d)
-	w.count(s.name)
-	w.sickness = s.name
-	s.strike(w, victim, d)
-	end := w.now + d + time.Second // its ending must do no harm either
+	d := pick(lc.rng, serviceLimit, serviceLimit, serviceLimit, pb.DefaultSessionLease) + 1500*ms
+	lc.note("FAULT %s, at %s for %v", s.name, victim.name, d)
+	lc.count(s.name)
+	lc.world.grayFailure = s.name
+	s.inject(lc.gray, victim, d)
+	end := lc.now + d + time.Second // its ending must do no harm either
 	switch effect {
 	case stays:
 	case mayMove:
-		w.allowMove(end - w.now)
+		lc.allowMove(end - lc.now)
 	case moves:
-		w.allowMove(serviceLimit)
-		if w.master() == victim {
-			w.fail("P10", "%s is still master after %v (%s)", victim.name, serviceLimit, s.name)
+		lc.allowMove(serviceLimit)
+		if lc.world.master() == victim {
+			lc.fail("P10", "%s is still master after %v (%s)", victim.name, serviceLimit, s.name)
 		}
-		w.reach(SickMasterReplaced)
+		lc.reach(UnhealthyMasterReplaced)
 	}
-	w.expectSameMaster(end - w.now)
-	w.reach(ServedThroughSickness)
+	lc.expectSameMaster(end - lc.now)
+	lc.reach(ServedThroughGrayFailure)
 }
 
 // allowMove lets d pass, in which the mastership may move but must settle.
-func (w *world) allowMove(d time.Duration) {
-	before := w.ledger.officesTaken()
-	w.pass(d)
-	if n := w.ledger.officesTaken() - before; n > maxMoves {
-		w.fail("P10", "the mastership has moved %d times (%s)", n, w.sickness)
+func (lc *livenessCheck) allowMove(d time.Duration) {
+	before := lc.world.ledger.mastersSoFar()
+	lc.pass(d)
+	if n := lc.world.ledger.mastersSoFar() - before; n > maxMoves {
+		lc.fail("P10", "the mastership has moved %d times (%s)", n, lc.world.grayFailure)
 	}
-	if w.master() == nil {
-		w.fail("P10", "there is no master after %v (%s)", d, w.sickness)
+	if lc.world.master() == nil {
+		lc.fail("P10", "there is no master after %v (%s)", d, lc.world.grayFailure)
 	}
 }
 
 // expectSameMaster lets d pass, in which the master must stay in office.
-func (w *world) expectSameMaster(d time.Duration) {
-	m, before := w.master(), w.ledger.officesTaken()
-	for end := w.now + d; w.now < end; {
-		w.pass(min(recoveryPoll, end-w.now))
-		if w.ledger.officesTaken() != before || w.master() != m {
-			w.fail("P10", "%s has lost the mastership for no good reason (%s)", m.name, w.sickness)
+func (lc *livenessCheck) expectSameMaster(d time.Duration) {
+	m, before := lc.world.master(), lc.world.ledger.mastersSoFar()
+	for end := lc.now + d; lc.now < end; {
+		lc.pass(min(recoveryPoll, end-lc.now))
+		if lc.world.ledger.mastersSoFar() != before || lc.world.master() != m {
+			lc.fail("P10", "%s has lost the mastership for no good reason (%s)", m.name, lc.world.grayFailure)
 		}
 	}
 }
 
-func (l *ledger) officesTaken() (n int) {
-	for _, o := range l.offices {
+func (l *ledger) mastersSoFar() (n int) {
+	for _, o := range l.masterTerms {
 		if o.taken {
 			n++
 		}
@@ -142,10 +153,10 @@ func (l *ledger) officesTaken() (n int) {
 // A call tries something that needs the master, and says whether the master answered it.
 type call func(now clock.Instant, done func(answered bool))
 
-// demandService makes one call after another until the calm, beside the client's habits.
+// requireService makes one call after another until the calm, beside the client's usual actions.
 // Each is tried again if it fails, and must be answered within serviceLimit of the first try.
-func (c *client) demandService() {
-	pause := time.Duration(float64(c.settings.think) / (1 - c.settings.idle))
+func (c *client) requireService() {
+	pause := time.Duration(float64(c.settings.thinkTime) / (1 - c.settings.idle))
 	c.actAfter(c.upTo(2*pause), func(now clock.Instant) {
 		if c.phase == calm {
 			return
@@ -153,12 +164,12 @@ func (c *client) demandService() {
 		began, answered := c.now, false
 		c.after(serviceLimit, func() {
 			if !answered {
-				c.fail("P10", "%s has waited for an answer since %v (%s)", c.name, began, c.sickness)
+				c.fail("P10", "%s has waited for an answer since %v (%s)", c.name, began, c.grayFailure)
 			}
 		})
-		c.retry(now, pick[call](c.dice, c.tryWrite, c.tryWrite, c.tryRead, c.tryColdRead), func() {
+		c.retry(now, pick[call](c.rng, c.tryWrite, c.tryWrite, c.tryRead, c.tryColdRead), func() {
 			answered = true
-			c.demandService()
+			c.requireService()
 		})
 	})
 }
@@ -186,7 +197,7 @@ func (c *client) tryWrite(now clock.Instant, done func(answered bool)) {
 }
 
 func (c *client) tryRead(now clock.Instant, done func(answered bool)) {
-	name := pick(c.dice, c.ledger.names...)
+	name := pick(c.rng, c.ledger.names...)
 	check := c.expectAnswer(name, false)
 	c.session.Fetch(now, &pb.Read{Name: name}, func(a *session.Answer, err error) {
 		check(a, err)
@@ -205,6 +216,6 @@ func (c *client) tryColdRead(now clock.Instant, done func(answered bool)) {
 // checkSessionKept is called when a client's session has ended, at the client or in the log.
 func (c *client) checkSessionKept() {
 	if c.settings.liveness {
-		c.fail("P10", "%s has lost its session (%s)", c.name, c.sickness)
+		c.fail("P10", "%s has lost its session (%s)", c.name, c.grayFailure)
 	}
 }

@@ -77,7 +77,7 @@ func (m *model) promote(l *modelLock) {
 		case !m.isOpen(c.session): // L4
 			l.remove(c)
 		case !m.caller(c.session).admits(m.files.nearest(c.asked.Path).acl.write): // A3
-			m.turnedAway[c.request] = true
+			m.refusedWaiters[c.request] = true
 			l.remove(c)
 		default:
 			m.grant(l, c)
@@ -127,7 +127,7 @@ func (m *model) holder(seq *pb.Sequencer) *modelClaim {
 	return cmp.Or(m.claims(func(c *modelClaim) bool { return c.number == seq.Number })...)
 }
 
-func (m *model) stands(seq *pb.Sequencer) bool {
+func (m *model) isHeld(seq *pb.Sequencer) bool {
 	c := m.holder(seq)
 	return c != nil && m.isOpen(c.session)
 }

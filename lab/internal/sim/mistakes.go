@@ -4,33 +4,44 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 )
 
-// mistakes are what a careless operator does. Some he undoes, and the rest
-// last until status tells him of them in the calm.
-var mistakes = []fault{
-	{"replacement", (*world).replaceMember},
-	{"replacement", (*world).replaceMember},
-	{"name reused", (*world).reuseName},
-	{"removed replica started", (*world).startRemoved},
-	{"directory copied", (*world).copyDirectory},
-	{"copy takes over", (*world).splitAroundCopy},
-	{"copy takes over", (*world).splitAroundCopy},
-	{"directories swapped", (*world).swapDirectories},
-	{"init run again", (*world).prepareAgain},
-	{"change rolled back", (*world).rollBackChange},
-	{"change rolled back", (*world).rollBackChange},
-	{"disks rolled back together", (*world).rollBackToAMoment},
+// mistakes are what a careless operator does. Some are undone during the storm, and
+// the rest last until status reports them in the calm.
+type mistakes struct {
+	*simulation
+	world     *world
+	victims   *victimPicker
+	operator  *operator
+	disks     *diskFaults
+	processes *processFaults
 }
 
-func (w *world) drawMistakes() []fault {
-	drawn := append(mix(w.dice, 1+w.rand.IntN(4), mistakes), fault{"strays stopped", (*world).stopStray})
-	if w.settings.founders < w.settings.replicas {
-		drawn = append(drawn, fault{"disks rolled back together", (*world).rollBackToAMoment})
+func (f *mistakes) all() []fault {
+	return []fault{
+		{"replacement", f.replaceMember},
+		{"replacement", f.replaceMember},
+		{"name reused", f.reuseName},
+		{"removed replica started", f.startRemoved},
+		{"directory copied", f.copyDirectory},
+		{"copy takes over", f.splitAroundCopy},
+		{"copy takes over", f.splitAroundCopy},
+		{"directories swapped", f.swapDirectories},
+		{"init run again", f.prepareAgain},
+		{"change rolled back", f.rollBackChange},
+		{"change rolled back", f.rollBackChange},
+		{"disks rolled back together", f.disks.rollBackToAMoment},
 	}
-	if w.settings.neighbour != noNeighbour {
-		drawn = append(drawn, fault{"cells confused", (*world).confuseCells}, fault{"cells confused", (*world).confuseCells})
+}
+
+func (f *mistakes) drawMistakes() []fault {
+	drawn := append(mix(f.rng, 1+f.rand.IntN(4), f.all()), fault{"strays stopped", f.stopStray})
+	if f.world.settings.founders < f.world.settings.replicas {
+		drawn = append(drawn, fault{"disks rolled back together", f.disks.rollBackToAMoment})
+	}
+	if f.world.settings.neighbour != noNeighbour {
+		drawn = append(drawn, fault{"cells confused", f.confuseCells}, fault{"cells confused", f.confuseCells})
 	}
 	return drawn
 }
@@ -43,59 +54,61 @@ func (w *world) sometimesUndo(heal func()) {
 }
 
 // changeMembers takes the next step of a replacement, which may add first or remove first.
-func (w *world) changeMembers() {
-	if n := len(w.roll.members); n < w.settings.replicas || n == w.settings.replicas && w.chance(0.5) {
-		w.addMember()
+func (o *operator) changeMembers() {
+	if n := len(o.world.memberHistory.members); n < o.world.settings.replicas || n == o.world.settings.replicas && o.chance(0.5) {
+		o.addMember()
 	} else {
-		w.removeMember()
+		o.removeMember()
 	}
 }
 
-func (w *world) replaceMember() {
-	w.count("replacement")
-	w.changeMembers()
-	w.follow(w.upTo(500*ms), w.changeMembers)
+func (f *mistakes) replaceMember() {
+	f.count("replacement")
+	f.operator.changeMembers()
+	f.follow(f.upTo(500*ms), f.operator.changeMembers)
 }
 
 // reuseName removes a member that is cut off, and so never hears of it, and adds another of its name.
-func (w *world) reuseName() {
-	r := w.someReplica()
-	w.count("name reused")
-	w.cut(w.isolate(r))
-	w.remove(r.member)
-	w.follow(w.about(200*ms), w.addMember)
+func (f *mistakes) reuseName() {
+	r := f.world.someReplica()
+	f.count("name reused")
+	f.world.cut(f.world.isolate(r))
+	f.operator.remove(r.member)
+	f.follow(f.about(200*ms), f.operator.addMember)
 }
 
 // isolate returns the ways in both directions between some replicas and the others.
-func (w *world) isolate(side ...*replica) []way {
-	var ways []way
+func (w *world) isolate(side ...*replica) []netPath {
+	var paths []netPath
 	for _, in := range side {
 		for _, out := range w.replicas {
 			if !slices.Contains(side, out) {
-				ways = append(ways, way{in.machine, out.machine}, way{out.machine, in.machine})
+				paths = append(paths, netPath{in.machine, out.machine}, netPath{out.machine, in.machine})
 			}
 		}
 	}
-	return ways
+	return paths
 }
 
 // startRemoved starts a directory that is no member's any more, as it is or as it once was, perhaps at its old address.
-func (w *world) startRemoved() {
-	removed := w.replicasWhere(func(r *replica) bool { return w.roll.used[r.disk.id] && r.disk.id != w.roll.members.find(r.member).ID })
+func (f *mistakes) startRemoved() {
+	removed := f.world.replicasWhere(func(r *replica) bool {
+		return f.world.memberHistory.used[r.disk.id] && r.disk.id != f.world.memberHistory.members.find(r.member).ID
+	})
 	if len(removed) == 0 {
-		w.reuseName()
+		f.reuseName()
 		return
 	}
-	r := pick(w.dice, removed...)
-	if r.disk.bad && !w.allowsImage(r, r.disk.image) {
+	r := pick(f.rng, removed...)
+	if r.disk.bad && !f.world.allowsImage(r, r.disk.image) {
 		return
 	}
-	w.count("removed replica started")
-	w.reach(RemovedStarted)
+	f.count("removed replica started")
+	f.reach(RemovedStarted)
 	r.crash(false)
 	r.inUse = true
-	if r.start(); w.chance(0.5) {
-		w.divert(r.member, r)
+	if r.start(); f.chance(0.5) {
+		f.world.divert(r.member, r)
 	}
 }
 
@@ -114,49 +127,49 @@ func (w *world) divert(member string, to *replica) {
 }
 
 // stopStray makes room for further mistakes.
-func (w *world) stopStray() {
-	for _, r := range w.strays() {
-		if r.world == w && r.disk.bad && w.addresses[r.member] != r || !w.roll.members.has(r.member) && w.chance(0.5) {
+func (f *mistakes) stopStray() {
+	for _, r := range f.world.strays() {
+		if r.world == f.world && r.disk.bad && f.world.addresses[r.member] != r || !f.world.memberHistory.members.has(r.member) && f.chance(0.5) {
 			r.retire()
 		}
 	}
 }
 
 // startCopy starts a copy of a directory, as it is or was, on another machine. It returns nil if that is not allowed for.
-func (w *world) startCopy(original *replica) *replica {
-	if original.disk.spurious {
+func (f *mistakes) startCopy(original *replica) *replica {
+	if original.disk.reinitialized {
 		return nil
 	}
 	copied := original.disk.image
-	if backups := original.disk.backups; len(backups) > 0 && w.chance(0.3) {
-		copied = pick(w.dice, backups...)
+	if backups := original.disk.backups; len(backups) > 0 && f.chance(0.3) {
+		copied = pick(f.rng, backups...)
 	}
-	duplicate := w.spareDirectory(original.member)
-	if duplicate == nil || duplicate == original || !w.allowsImage(duplicate, copied) {
+	duplicate := f.operator.spareDirectory(original.member)
+	if duplicate == nil || duplicate == original || !f.world.allowsImage(duplicate, copied) {
 		return nil
 	}
-	w.count("directory copied")
+	f.count("directory copied")
 	duplicate.insert(copied)
-	duplicate.site = w
+	duplicate.location = f.world
 	duplicate.start()
 	return duplicate
 }
 
-func (w *world) copyDirectory() {
-	original := w.victim()
-	duplicate := w.startCopy(original)
+func (f *mistakes) copyDirectory() {
+	original := f.victims.victim()
+	duplicate := f.startCopy(original)
 	if duplicate == nil {
 		return
 	}
-	if w.chance(0.7) {
-		w.divert(original.member, duplicate)
+	if f.chance(0.7) {
+		f.world.divert(original.member, duplicate)
 	}
-	w.sometimesUndo(func() { w.keepOne(original, duplicate) })
+	f.world.sometimesUndo(func() { f.keepOne(original, duplicate) })
 }
 
 // keepOne stops whichever of two runs of a member is not at its address.
-func (w *world) keepOne(a, b *replica) {
-	switch w.addresses[a.member] {
+func (f *mistakes) keepOne(a, b *replica) {
+	switch f.world.addresses[a.member] {
 	case a:
 		b.retire()
 	case b:
@@ -166,88 +179,88 @@ func (w *world) keepOne(a, b *replica) {
 
 // splitAroundCopy is the hard case of a copy. It takes the original's place while that
 // is cut off. Then the address returns, and each of the two has half of the other voters.
-func (w *world) splitAroundCopy() {
-	voters := w.shuffledVoters()
+func (f *mistakes) splitAroundCopy() {
+	voters := f.world.shuffledVoters()
 	if len(voters) < 3 {
 		return
 	}
-	if w.chance(0.3) {
-		w.vouchFor(voters[0])
+	if f.chance(0.3) {
+		f.operator.vouchFor(voters[0])
 	}
-	original, duplicate := voters[0], w.startCopy(voters[0])
+	original, duplicate := voters[0], f.startCopy(voters[0])
 	if duplicate == nil {
 		return
 	}
-	alone := w.isolate(original)
-	w.block(alone, 1)
-	w.point(original.member, duplicate)
-	w.follow(w.upTo(2*w.settings.timing.election+50*w.settings.latency), func() {
-		w.block(alone, -1)
-		w.point(original.member, original)
-		w.cut(w.isolate(voters[:len(voters)/2+1]...))
-		w.sometimesUndo(func() { w.keepOne(original, duplicate) })
+	alone := f.world.isolate(original)
+	f.block(alone, 1)
+	f.world.point(original.member, duplicate)
+	f.follow(f.upTo(2*f.world.settings.timing.election+50*f.world.settings.latency), func() {
+		f.block(alone, -1)
+		f.world.point(original.member, original)
+		f.world.cut(f.world.isolate(voters[:len(voters)/2+1]...))
+		f.world.sometimesUndo(func() { f.keepOne(original, duplicate) })
 	})
 }
 
 // swapDirectories starts two members each on the other's machine. A directory is
 // labelled with its member's name and starts under no other, so each has the wrong address.
-func (w *world) swapDirectories() {
-	voters := w.shuffledVoters()
+func (f *mistakes) swapDirectories() {
+	voters := f.world.shuffledVoters()
 	if len(voters) < 2 {
 		return
 	}
-	w.count("directories swapped")
-	w.reach(DirectoriesSwapped)
+	f.count("directories swapped")
+	f.reach(DirectoriesSwapped)
 	a, b := voters[0], voters[1]
-	w.restart(a, false)
-	w.restart(b, false)
-	w.divert(a.member, b)
-	w.divert(b.member, a)
+	f.world.restart(a, false)
+	f.world.restart(b, false)
+	f.world.divert(a.member, b)
+	f.world.divert(b.member, a)
 }
 
 // prepareAgain wipes a member and runs init on it, as a script that sets up a machine might.
-func (w *world) prepareAgain() {
-	r := w.victim()
+func (f *mistakes) prepareAgain() {
+	r := f.victims.victim()
 	var founders []string
-	for _, a := range w.listFor(r.member) {
+	for _, a := range f.world.listFor(r.member) {
 		founders = append(founders, a.Name)
 	}
 	if len(founders) == 1 {
 		return // that would be a cell of its own
 	}
-	prepared := w.prepare(r.member, founders, store{})
-	prepared.spurious = true
-	if !w.replaceDisk(r, func(image) image { return prepared }) {
+	prepared := f.world.prepare(r.member, founders, store{})
+	prepared.reinitialized = true
+	if !f.disks.replaceDisk(r, func(image) image { return prepared }) {
 		return
 	}
-	w.reach(PreparedAgain)
+	f.reach(PreparedAgain)
 	r.start()
-	w.sometimesUndo(func() {
-		if r.disk.spurious && r.inUse {
-			w.startEmpty(r)
+	f.world.sometimesUndo(func() {
+		if r.disk.reinitialized && r.inUse {
+			f.operator.startEmpty(r)
 		}
 	})
 }
 
 // rollBackChange is the hard case of a change of membership. One voter hears
 // nothing of it, and another only the beginning. Then other disks go back to before it.
-func (w *world) rollBackChange() {
-	voters, before := w.shuffledVoters(), w.backUp()
+func (f *mistakes) rollBackChange() {
+	voters, before := f.world.shuffledVoters(), f.disks.backUp()
 	if len(voters) < 2 {
-		w.changeMembers()
+		f.operator.changeMembers()
 		return
 	}
-	w.count("change rolled back")
-	if w.chance(0.5) {
-		w.cut(w.isolate(voters[0]))
+	f.count("change rolled back")
+	if f.chance(0.5) {
+		f.world.cut(f.world.isolate(voters[0]))
 	}
-	w.changeMembers()
-	w.follow(w.upTo(pick(w.dice, 4*(w.settings.latency+w.settings.sync), 500*ms)), func() {
-		w.cut(w.apart(voters[1]))
-		w.follow(w.upTo(200*ms), func() {
-			w.rollBackTogether(before, voters[2:])
-			if w.chance(0.5) {
-				w.cutPower()
+	f.operator.changeMembers()
+	f.follow(f.upTo(pick(f.rng, 4*(f.world.settings.latency+f.world.settings.sync), 500*ms)), func() {
+		f.world.cut(f.world.apart(voters[1]))
+		f.follow(f.upTo(200*ms), func() {
+			f.disks.rollBackTogether(before, voters[2:])
+			if f.chance(0.5) {
+				f.processes.cutPower()
 			}
 		})
 	})
@@ -257,34 +270,34 @@ const sleptThroughGrowth = "master paused while the cell grew"
 
 // sleepThroughGrowth pauses a master of three while the cell grows. As it wakes,
 // the other two go back to when it fell asleep, and can reach only it.
-func (w *world) sleepThroughGrowth(sleeper *replica, then moment) {
+func (f *mistakes) sleepThroughGrowth(sleeper *replica, then diskImages) {
 	const sleep = 3 * time.Second
-	w.count(sleptThroughGrowth)
+	f.count(sleptThroughGrowth)
 	sleeper.pause(atOnce, sleep)
-	var deaf []way                // or it would wake to news of a later term
+	var deaf []netPath            // or it would wake to news of a later term
 	for id := range maxMachines { // some of which are yet to be added
-		deaf = append(deaf, way{&machine{id: id}, sleeper.machine})
+		deaf = append(deaf, netPath{&machine{id: id}, sleeper.machine})
 	}
-	w.block(deaf, 1)
-	w.follow(sleep-w.upTo(20*ms), func() {
-		w.block(deaf, -1)
-		others := slices.DeleteFunc(w.shuffledVoters(), func(r *replica) bool { return r == sleeper })
-		w.cut(w.isolate(append(w.rollBackTogether(then, others), sleeper)...))
+	f.block(deaf, 1)
+	f.follow(sleep-f.upTo(20*ms), func() {
+		f.block(deaf, -1)
+		others := slices.DeleteFunc(f.world.shuffledVoters(), func(r *replica) bool { return r == sleeper })
+		f.world.cut(f.world.isolate(append(f.disks.rollBackTogether(then, others), sleeper)...))
 	})
 }
 
 // rollBackToAMoment takes disks back together, often to when the cell was young, and leaves them by themselves.
-func (w *world) rollBackToAMoment() {
-	then := pick(w.dice, w.moments[:1+w.rand.IntN(len(w.moments))]...)
-	spoiled := w.rollBackTogether(then, w.shuffledVoters())
-	if len(spoiled) == 0 {
+func (f *diskFaults) rollBackToAMoment() {
+	then := pick(f.rng, f.savedImages[:1+f.rand.IntN(len(f.savedImages))]...)
+	corrupted := f.rollBackTogether(then, f.world.shuffledVoters())
+	if len(corrupted) == 0 {
 		return
 	}
-	isSpoiled := func(m consensus.Member) bool {
-		return slices.ContainsFunc(spoiled, func(r *replica) bool { return r.disk.id == m.ID })
+	isCorrupted := func(m consensus.Member) bool {
+		return slices.ContainsFunc(corrupted, func(r *replica) bool { return r.disk.id == m.ID })
 	}
-	if early := membership(spoiled[0].disk.store.at.Members()); early.count(isSpoiled) >= early.majority() {
-		w.reach(BackToSmallerCell)
+	if early := membership(corrupted[0].disk.store.at.Members()); early.count(isCorrupted) >= early.majority() {
+		f.reach(BackToSmallerCell)
 	}
-	w.cut(w.isolate(spoiled...))
+	f.world.cut(f.world.isolate(corrupted...))
 }

@@ -4,12 +4,12 @@ import (
 	"maps"
 	"path"
 
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 // A model is the cell as its documents describe it: one copy, no time, and no
-// thought for speed. It shares no code with internal/state.
+// thought for speed. It shares no code with internal/core/state.
 type model struct {
 	revision uint64
 	files    files
@@ -17,11 +17,11 @@ type model struct {
 	locks    map[string]*modelLock
 	granted  map[request]uint64 // the number of every grant there has been
 
-	principals map[uint64]*pb.Principal // of every session there has been, by token
-	quotas     map[string]quota         // by principal
-	turnedAway map[request]bool         // the claims that lost their right as they waited
+	principals     map[uint64]*pb.Principal // of every session there has been, by token
+	quotas         map[string]quota         // by principal
+	refusedWaiters map[request]bool         // the claims that lost their right as they waited
 
-	steps          state.Steps
+	steps          state.StepLimits
 	promotionsLeft int               // in this entry
 	ending         map[uint64]ending // by token, for the sessions whose ends have begun and not finished
 }
@@ -49,7 +49,7 @@ type file struct {
 	writer                        string
 }
 
-func newModel(steps state.Steps) *model {
+func newModel(steps state.StepLimits) *model {
 	return &model{
 		revision: 1,
 		files:    files{"/": {dir: true, instance: 1, generation: 1, listing: 1, aclGeneration: 1}},
@@ -57,9 +57,9 @@ func newModel(steps state.Steps) *model {
 		locks:    map[string]*modelLock{},
 		granted:  map[request]uint64{},
 
-		principals: map[uint64]*pb.Principal{},
-		quotas:     map[string]quota{},
-		turnedAway: map[request]bool{},
+		principals:     map[uint64]*pb.Principal{},
+		quotas:         map[string]quota{},
+		refusedWaiters: map[request]bool{},
 
 		steps:  steps,
 		ending: map[uint64]ending{},
@@ -106,7 +106,7 @@ func (m *model) try(session uint64, txn *pb.Txn) (files, pb.Code) {
 		if f, exists := after[op.Path]; exists && !by.mayDo(op, f) {
 			return nil, pb.Code_PERMISSION
 		}
-		if op.IfHeld != nil && !m.stands(op.IfHeld) {
+		if op.IfHeld != nil && !m.isHeld(op.IfHeld) {
 			return nil, pb.Code_STALE
 		}
 		if code := after.do(op, by, m.revision+1); code != succeeded {

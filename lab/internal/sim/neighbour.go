@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/state"
+	"github.com/tallowmere/bastion/internal/core/state"
 )
 
 // A neighbour is a second cell with the same name, whose members have the same
@@ -21,7 +21,7 @@ const (
 
 func (w *world) newNeighbour(prefix string) *world {
 	s := w.settings
-	s.replicas, s.proxies, s.clients, s.storm, s.careless = s.founders, 1, 1, 0, false
+	s.replicas, s.proxies, s.clients, s.storm, s.operatorMistakes = s.founders, 1, 1, 0, false
 	other := w.newWorld(s, prefix)
 	w.neighbour, other.neighbour = other, w
 	return other
@@ -55,7 +55,7 @@ func (w *world) restoreBeside() {
 	first := store{records: map[string][]byte{}}
 	first.update(slices.Collect(st.TakeChanges().Records()))
 	for key, value := range backup.records {
-		if st.NeedsContents([]byte(key)) {
+		if st.Contents.HasRecord([]byte(key)) {
 			first.update([]state.Record{{Key: []byte(key), Value: value}})
 		}
 	}
@@ -81,28 +81,28 @@ func (m *model) restored(revision uint64) *model {
 }
 
 // confuseCells has a replica of the other cell call on this one, or take a member's address, or swaps the two.
-func (w *world) confuseCells() {
-	if w.neighbour == nil {
-		if len(w.ledger.records.records) > 0 {
-			w.restoreBeside()
+func (f *mistakes) confuseCells() {
+	if f.world.neighbour == nil {
+		if len(f.world.ledger.records.records) > 0 {
+			f.world.restoreBeside()
 		}
 		return
 	}
-	w.count("cells confused")
-	other := w.neighbour
-	theirs := pick(w.dice, other.replicas...)
-	ours := w.addresses[theirs.member]
-	if w.chance(0.7) || other.abandoned {
-		theirs.moveTo(w)
+	f.count("cells confused")
+	other := f.world.neighbour
+	theirs := pick(f.rng, other.replicas...)
+	ours := f.world.addresses[theirs.member]
+	if f.chance(0.7) || other.abandoned {
+		theirs.moveTo(f.world)
 	}
-	if w.chance(0.7) {
-		w.divert(theirs.member, theirs)
+	if f.chance(0.7) {
+		f.world.divert(theirs.member, theirs)
 	}
-	if ours != nil && ours.world == w && ours.inUse && w.chance(0.4) {
+	if ours != nil && ours.world == f.world && ours.inUse && f.chance(0.4) {
 		ours.moveTo(other)
 		other.divert(ours.member, ours)
 	}
-	if p := w.someProxy(); p.host == nil && w.chance(0.3) {
+	if p := f.world.someProxy(); p.host == nil && f.chance(0.3) {
 		p.crash(false)
 		p.start()
 	}
@@ -112,16 +112,16 @@ func (w *world) confuseCells() {
 func (r *replica) moveTo(site *world) {
 	r.note("%s is started among the other cell's machines", r.name)
 	r.crash(false)
-	r.site, r.inUse = site, true
+	r.location, r.inUse = site, true
 	r.start()
 	r.sometimesUndo(r.sendHome)
 }
 
 // sendHome stops a replica that is among another cell's machines, and starts it among its own if those are in use.
 func (r *replica) sendHome() {
-	if r.site != r.world {
+	if r.location != r.world {
 		r.crash(false)
 	}
-	r.site, r.inUse = r.world, r.inUse && !r.abandoned
+	r.location, r.inUse = r.world, r.inUse && !r.abandoned
 	r.start()
 }

@@ -18,18 +18,18 @@ const (
 // The network carries connections, which keep order and lose nothing until they
 // break, and the replicas' messages to each other, which are promised nothing.
 type network struct {
-	*universe
-	latency  time.Duration
-	machines []*machine
-	cuts     [maxMachines][maxMachines]int // how many faults block the way from one to another
-	peerAt   [maxMachines][maxMachines]time.Duration
-	weather  weather
+	*simulation
+	latency    time.Duration
+	machines   []*machine
+	cuts       [maxMachines][maxMachines]int // how many faults block the way from one to another
+	peerAt     [maxMachines][maxMachines]time.Duration
+	impairment impairment
 }
 
-// weather is how badly the whole network behaves. The zero value is fair.
-type weather struct {
-	mishap float64       // the chance that something is late; between replicas, also lost or doubled
-	late   time.Duration // by how much at most
+// impairment is how badly the whole network behaves. The zero value is healthy.
+type impairment struct {
+	probability float64       // the chance that something is late; between replicas, also lost or doubled
+	late        time.Duration // by how much at most
 }
 
 // An uplink is a machine's way out to the others. The zero value is healthy.
@@ -40,7 +40,7 @@ type uplink struct {
 	freeAt    time.Duration // when the last packet in the queue will have left
 }
 
-// transit returns how long a packet takes in fair weather. An uplink loses nothing
+// transit returns how long a packet takes on an unimpaired network. An uplink loses nothing
 // for good, since all that real servers send to each other goes by TCP.
 func (n *network) transit(from, to *machine) time.Duration {
 	u := &from.uplink
@@ -63,22 +63,22 @@ func (n *network) reachable(a, b *machine) bool { return !n.blocked(a, b) && !n.
 func (n *network) delay() time.Duration { return n.about(n.latency) }
 
 func (n *network) lateness() time.Duration {
-	if n.chance(n.weather.mishap) {
-		return n.upTo(n.weather.late)
+	if n.chance(n.impairment.probability) {
+		return n.upTo(n.impairment.late)
 	}
 	return 0
 }
 
 // datagram carries a message between replicas.
 func (n *network) datagram(from, to *machine, arrive func()) {
-	if n.blocked(from, to) || n.chance(n.weather.mishap/2) {
+	if n.blocked(from, to) || n.chance(n.impairment.probability/2) {
 		return
 	}
 	inOrder := &n.peerAt[from.id][to.id]
 	*inOrder = max(*inOrder, n.now+n.transit(from, to))
 	n.after(*inOrder-n.now+n.lateness(), arrive)
-	if n.chance(n.weather.mishap / 2) {
-		n.after(n.upTo(4*n.weather.late), arrive)
+	if n.chance(n.impairment.probability / 2) {
+		n.after(n.upTo(4*n.impairment.late), arrive)
 	}
 }
 

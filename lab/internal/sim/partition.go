@@ -7,65 +7,72 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A way is one direction between two machines.
-type way struct{ from, to *machine }
+// A netPath is one direction between two machines.
+type netPath struct{ from, to *machine }
 
-func (w *world) block(ways []way, by int) {
-	for _, way := range ways {
-		w.net.cuts[way.from.id][way.to.id] += by
+func (u *simulation) block(paths []netPath, by int) {
+	for _, netPath := range paths {
+		u.net.cuts[netPath.from.id][netPath.to.id] += by
 	}
 }
 
-func (w *world) cut(ways []way) {
+func (w *world) cut(paths []netPath) {
 	w.count("partition")
-	w.block(ways, 1)
+	w.block(paths, 1)
 	w.undo(func() {
 		w.note("a partition heals")
-		w.block(ways, -1)
+		w.block(paths, -1)
 	})
 }
 
 // across returns the ways out of side to the rest of all, or the ways in, or both.
-func (w *world) across(side, all []*machine) []way {
-	var ways []way
-	direction := pick(w.dice, "out", "in", "both", "both")
+func (u *simulation) across(side, all []*machine) []netPath {
+	var paths []netPath
+	direction := pick(u.rng, "out", "in", "both", "both")
 	for _, in := range side {
-		w.note("%s is on the side that is blocked: %s", in.name, direction)
+		u.note("%s is on the side that is blocked: %s", in.name, direction)
 		for _, out := range all {
 			if slices.Contains(side, out) {
 				continue
 			}
 			if direction != "in" {
-				ways = append(ways, way{in, out})
+				paths = append(paths, netPath{in, out})
 			}
 			if direction != "out" {
-				ways = append(ways, way{out, in})
+				paths = append(paths, netPath{out, in})
 			}
 		}
 	}
-	return ways
+	return paths
+}
+
+// networkFaults partition the network, slow it and break its connections.
+type networkFaults struct {
+	*simulation
+	world   *world
+	victims *victimPicker
 }
 
 // split divides all machines, so that an old master may keep proxies and clients.
-func (w *world) split() []way {
-	side := []*machine{w.victim().machine}
-	for _, m := range w.net.machines {
-		if m != side[0] && w.chance(0.4) && (!m.hasReplica || w.chance(0.5)) {
+func (f *networkFaults) split() []netPath {
+	side := []*machine{f.victims.victim().machine}
+	for _, m := range f.net.machines {
+		if m != side[0] && f.chance(0.4) && (!m.hasReplica || f.chance(0.5)) {
 			side = append(side, m)
 		}
 	}
-	return w.across(side, w.net.machines)
+	return f.across(side, f.net.machines)
 }
 
-func (w *world) partition() { w.cut(w.split()) }
+func (f *networkFaults) partition() { f.world.cut(f.split()) }
 
 // cutOffMaster parts a replica or two from the others, but not from the proxies.
-func (w *world) cutOffMaster() {
-	w.cut(w.apart(slices.Compact([]*replica{w.victim(), w.victim()})...))
+func (f *networkFaults) cutOffMaster() {
+	f.world.cut(f.world.apart(slices.Compact([]*replica{f.victims.victim(), f.victims.victim()})...))
 }
 
 // apart returns ways between some replicas and the others.
-func (w *world) apart(replicas ...*replica) []way {
+func (w *world) apart(replicas ...*replica) []netPath {
 	return w.across(machinesOf(replicas), machinesOf(w.replicas))
 }
 
@@ -79,63 +86,65 @@ func machinesOf(replicas []*replica) []*machine {
 
 // cutOffLongestLease is the hard case of L1: the master's lease outlasts the
 // others' election timeouts. Such a replica seldom wins an election by itself.
-func (w *world) cutOffLongestLease() {
-	r := slices.MaxFunc(w.replicas, func(a, b *replica) int { return cmp.Compare(a.timing.election, b.timing.election) })
-	w.handOverTo(r.member)
-	w.follow(w.upTo(500*ms), func() {
-		if w.chance(0.5) {
-			w.handOver()
+func (f *networkFaults) cutOffLongestLease() {
+	r := slices.MaxFunc(f.world.replicas, func(a, b *replica) int { return cmp.Compare(a.timing.election, b.timing.election) })
+	f.world.handOverTo(r.member)
+	f.follow(f.upTo(500*ms), func() {
+		if f.chance(0.5) {
+			f.world.handOver()
 		}
-		w.follow(w.upTo(2*w.settings.latency), func() {
-			w.cut(w.apart(r))
+		f.follow(f.upTo(2*f.world.settings.latency), func() {
+			f.world.cut(f.world.apart(r))
 		})
 	})
 }
 
-func (w *world) cutOffClient() { w.cut(w.across([]*machine{w.someClient().machine}, w.net.machines)) }
+func (f *networkFaults) cutOffClient() {
+	f.world.cut(f.across([]*machine{f.world.someClient().machine}, f.net.machines))
+}
 
 // cutLinks blocks ways one by one, and frees them in another order.
-func (w *world) cutLinks() {
-	for range 1 + w.rand.IntN(10) {
-		from, to := pick(w.dice, w.victim().machine, pick(w.dice, w.net.machines...)), pick(w.dice, w.net.machines...)
-		if w.chance(0.5) {
+func (f *networkFaults) cutLinks() {
+	for range 1 + f.rand.IntN(10) {
+		from, to := pick(f.rng, f.victims.victim().machine, pick(f.rng, f.net.machines...)), pick(f.rng, f.net.machines...)
+		if f.chance(0.5) {
 			from, to = to, from
 		}
 		if from != to {
-			w.note("%s cannot reach %s", from.name, to.name)
-			w.cut([]way{{from, to}})
+			f.note("%s cannot reach %s", from.name, to.name)
+			f.world.cut([]netPath{{from, to}})
 		}
 	}
 }
 
-func (w *world) flap() {
-	w.count("flapping partition")
-	ways, period, by, over := w.split(), pick(w.dice, 30*ms, 150*ms, 400*ms), 1, false
-	w.undo(func() { over = true })
+func (f *networkFaults) flap() {
+	f.count("flapping partition")
+	paths, period, by, over := f.split(), pick(f.rng, 30*ms, 150*ms, 400*ms), 1, false
+	f.world.undo(func() { over = true })
 	var flip func()
 	flip = func() {
 		if over && by > 0 {
 			return
 		}
-		w.block(ways, by)
+		f.block(paths, by)
 		by = -by
-		w.after(w.about(period), flip)
+		f.after(f.about(period), flip)
 	}
 	flip()
 }
 
-func (w *world) spoilWeather() {
-	w.count("delay, loss and duplication")
-	w.net.weather = weather{pick(w.dice, 0.02, 0.1, 0.3), pick(w.dice, 20*ms, 200*ms, 800*ms)}
-	w.note("weather: %+v", w.net.weather)
-	w.undo(func() { w.net.weather = weather{} })
+func (f *networkFaults) impair() {
+	f.count("delay, loss and duplication")
+	f.net.impairment = impairment{pick(f.rng, 0.02, 0.1, 0.3), pick(f.rng, 20*ms, 200*ms, 800*ms)}
+	f.note("impairment: %+v", f.net.impairment)
+	f.world.undo(func() { f.net.impairment = impairment{} })
 }
 
 // intercept may break a connection just as an invalidation is on its way by it (C5),
 // and have a proxy offer old acknowledgements in its place (C7).
 func (w *world) intercept(f *pb.Fanout) {
 	c := w.ledger.owners[f.Sessions[0]]
-	if w.settings.sheltered || w.now >= w.settings.storm || c == nil || !w.chance(w.settings.provocable/4) {
+	if w.settings.replicaFaultsOnly || w.now >= w.settings.storm || c == nil || !w.chance(w.settings.targetedFaultChance/4) {
 		return
 	}
 	w.after(0, func() {
@@ -149,10 +158,10 @@ func (w *world) intercept(f *pb.Fanout) {
 }
 
 // breakConnection resets one end. The other finds out when it next sends.
-func (w *world) breakConnection() {
-	if p := w.someProxy(); len(p.ends) > 0 {
-		w.count("broken connection")
-		e := pick(w.dice, p.ends...)
-		pick(w.dice, e, e.peer).reset()
+func (f *networkFaults) breakConnection() {
+	if p := f.world.someProxy(); len(p.ends) > 0 {
+		f.count("broken connection")
+		e := pick(f.rng, p.ends...)
+		pick(f.rng, e, e.peer).reset()
 	}
 }

@@ -24,11 +24,11 @@ const (
 	WitnessMetBadDisk       Path = "bad disk refused by a witness"
 	RestartedMajorityServed Path = "bare majority of restarted processes served"
 
-	HeartbeatRepeated     Path = "heartbeat repeated"
-	PeerHungUp            Path = "replica told that a peer's connections had closed"
-	AlarmRang             Path = "replica woken at its deadline"
-	ServedThroughSickness Path = "every client served while a sickness lasted"
-	SickMasterReplaced    Path = "sick master replaced in time"
+	HeartbeatRepeated        Path = "heartbeat repeated"
+	PeerHungUp               Path = "replica told that a peer's connections had closed"
+	AlarmRang                Path = "replica woken at its deadline"
+	ServedThroughGrayFailure Path = "every client served while a sickness lasted"
+	UnhealthyMasterReplaced  Path = "sick master replaced in time"
 
 	NameReused         Path = "name used again while the removed replica ran"
 	RemovedStarted     Path = "removed replica started"
@@ -69,6 +69,14 @@ const (
 	InterestDropped         Path = "interest removed"
 	Redone                  Path = "change put off for a name not invalidated"
 	WatchFired              Path = "watch fired"
+
+	BecameBusy     Path = "name became busy"
+	CalmedByReads  Path = "busy name cached again for its reads"
+	CalmedByQuiet  Path = "busy name cached again once quiet"
+	WatcherDelayed Path = "watcher put off for the budget of fan-outs"
+	Invalidated    Path = "cacher invalidated"
+	ListingEdited  Path = "listing sent as edits"
+	EditBlanked    Path = "edits hid an entry that had come and gone"
 
 	ResentAfterEffect Path = "change sent again after it took effect"
 	DuplicateInLog    Path = "repeated or superseded change reached the log"
@@ -112,4 +120,4 @@ const (
 	LockDelayInherited Path = "lock-delay outlived a failover"
 )
 
-func (u *universe) reach(p Path) { u.Reached[p]++ }
+func (u *simulation) reach(p Path) { u.Reached[p]++ }

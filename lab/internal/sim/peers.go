@@ -7,15 +7,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // This file has what a real replica does beside its loop to make failover quick. It
 // repeats heartbeats, answers pings, notices closed connections, and sets an alarm.
 
-// A beat is the last heartbeat that a run has sent to one follower.
-type beat struct {
+// A heartbeat is the last heartbeat that a run has sent to one follower.
+type heartbeat struct {
 	message *pb.PeerMessage
 	to      *replica
 	until   time.Duration // it is repeated until then
@@ -24,21 +24,21 @@ type beat struct {
 // runsBesideLoop reports whether the process's other goroutines are running.
 func (p *process) runsBesideLoop() bool { return p.up && (!p.paused || p.now < p.stalledTill) }
 
-// keepBeat takes a heartbeat that is being sent. It is repeated for an election timeout,
+// keepHeartbeat takes a heartbeat that is being sent. It is repeated for an election timeout,
 // even if its sender leaves office meanwhile.
-func (r *replica) keepBeat(m *pb.PeerMessage, to *replica) {
+func (r *replica) keepHeartbeat(m *pb.PeerMessage, to *replica) {
 	again := proto.CloneOf(m)
 	again.Repeated = true
-	r.beats = slices.DeleteFunc(r.beats, func(b beat) bool { return b.message.To == m.To })
-	r.beats = append(r.beats, beat{again, to, r.now + r.timing.election})
+	r.heartbeats = slices.DeleteFunc(r.heartbeats, func(b heartbeat) bool { return b.message.To == m.To })
+	r.heartbeats = append(r.heartbeats, heartbeat{again, to, r.now + r.timing.election})
 }
 
-func (r *replica) repeatBeats() {
+func (r *replica) repeatHeartbeats() {
 	if !r.runsBesideLoop() {
 		return
 	}
-	r.beats = slices.DeleteFunc(r.beats, func(b beat) bool { return r.now >= b.until })
-	for _, b := range r.beats {
+	r.heartbeats = slices.DeleteFunc(r.heartbeats, func(b heartbeat) bool { return r.now >= b.until })
+	for _, b := range r.heartbeats {
 		r.reach(HeartbeatRepeated)
 		r.transmit(b.message, b.to, false)
 	}

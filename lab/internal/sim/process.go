@@ -31,7 +31,7 @@ type machine struct {
 func (w *world) newMachine(name string) *machine {
 	m := &machine{
 		name: w.prefix + name, id: len(w.net.machines),
-		origin: clock.Instant(1 + w.upTo(time.Hour)), gain: pick(w.dice, 0, maxGain, 0, maxGain, w.upTo(maxGain)),
+		origin: clock.Instant(1 + w.upTo(time.Hour)), gain: pick(w.rng, 0, maxGain, 0, maxGain, w.upTo(maxGain)),
 	}
 	w.net.machines = append(w.net.machines, m)
 	return m
@@ -48,13 +48,13 @@ func (m *machine) trueTime(i clock.Instant) time.Duration {
 // An input is a call of a core, which needs the time.
 type input func(now clock.Instant)
 
-// A site is where in its work a process is paused.
-type site int
+// A pausePoint is where in its work a process is paused.
+type pausePoint int
 
 const (
-	atOnce     site = iota
-	afterClock      // it has read the clock, and will act on that when it wakes
-	beforeSend      // a core has asked for effects, and not all have been carried out
+	atOnce     pausePoint = iota
+	afterClock            // it has read the clock, and will act on that when it wakes
+	beforeSend            // a core has asked for effects, and not all have been carried out
 )
 
 // A reading is one look at the clock, with what only the simulator knows of it.
@@ -78,7 +78,7 @@ type process struct {
 	reading reading // of the step being taken
 
 	paused   bool
-	trap     site          // where it is about to be paused, if not atOnce
+	pauseAt  pausePoint    // where it is about to be paused, if not atOnce
 	pauseFor time.Duration // and for how long
 	wakeAt   time.Duration // while it is paused
 	frozen   []func()      // what it was in the middle of
@@ -134,7 +134,7 @@ func (p *process) endTurn() {
 // step reads the clock, and takes an input.
 func (p *process) step(in input) {
 	p.reading = reading{p.clockAt(p.now), p.now, p.ledger.revealed}
-	if !p.springs(afterClock) {
+	if !p.shouldPause(afterClock) {
 		in(p.reading.now)
 		return
 	}
@@ -144,7 +144,7 @@ func (p *process) step(in input) {
 
 // emit carries out one of a core's effects.
 func (p *process) emit(effect func()) {
-	if p.springs(beforeSend) {
+	if p.shouldPause(beforeSend) {
 		p.reach(HeldSend)
 	}
 	if p.paused {
@@ -155,15 +155,15 @@ func (p *process) emit(effect func()) {
 }
 
 // pause stops the process for d, from when it next comes by a site.
-func (p *process) pause(at site, d time.Duration) {
-	p.trap, p.pauseFor = at, d
+func (p *process) pause(at pausePoint, d time.Duration) {
+	p.pauseAt, p.pauseFor = at, d
 	if at == atOnce && p.up && !p.paused {
 		p.freeze()
 	}
 }
 
-func (p *process) springs(at site) bool {
-	if p.trap != at || p.paused || !p.chance(0.2) {
+func (p *process) shouldPause(at pausePoint) bool {
+	if p.pauseAt != at || p.paused || !p.chance(0.2) {
 		return false
 	}
 	p.freeze()
@@ -173,7 +173,7 @@ func (p *process) springs(at site) bool {
 func (p *process) freeze() {
 	p.note("%s is paused for %v", p.name, p.pauseFor)
 	p.count("pause")
-	p.paused, p.trap, p.wakeAt = true, atOnce, p.now+p.pauseFor
+	p.paused, p.pauseAt, p.wakeAt = true, atOnce, p.now+p.pauseFor
 	p.later(p.pauseFor, p.wake)
 }
 

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/relay"
 )
 
 const (
 	proxyTick       = 10 * ms
 	rediscoverEvery = 250 * ms
-	// maxHoard is how many batches a proxy keeps, to replay some day.
-	maxHoard = 64
+	// maxSavedBatches is how many batches a proxy keeps, to replay some day.
+	maxSavedBatches = 64
 )
 
 var refusal = pb.Errorf(pb.Code_OVERLOADED, "the proxy is full")
@@ -24,7 +24,7 @@ type proxy struct {
 	process
 	host *replica // the one that it is embedded in, or nil
 
-	hoard        []*pb.Uplink
+	savedBatches []*pb.Uplink
 	acks         []*pb.Acks    // the first that it passed on in each epoch
 	refusingTill time.Duration // it acts as if it were full
 
@@ -32,7 +32,7 @@ type proxy struct {
 	id         uint64
 	relay      *relay.Relay
 	router     *relay.Router
-	lines      []*line
+	links      []*proxyLink
 	conns      map[relay.ClientID]*end
 	lastClient relay.ClientID
 	ticking    bool
@@ -40,8 +40,8 @@ type proxy struct {
 
 func newProxy(w *world, i int) *proxy {
 	p := &proxy{process: process{world: w}}
-	spare := w.settings.liveness && i == w.settings.proxies-1 // no sickness of a replica may take every proxy with it
-	if i < w.settings.founders && !w.settings.sheltered && !spare && w.chance(0.4) {
+	spare := w.settings.liveness && i == w.settings.proxies-1 // no gray failure of a replica may take every proxy with it
+	if i < w.settings.founders && !w.settings.replicaFaultsOnly && !spare && w.chance(0.4) {
 		p.host = w.replicas[i]
 		p.machine = p.host.machine
 	} else {
@@ -56,10 +56,10 @@ func (p *proxy) start() {
 		return
 	}
 	p.launch()
-	p.relay, p.lines, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
+	p.relay, p.links, p.conns, p.ticking = relay.New(p), nil, map[relay.ClientID]*end{}, false
 	p.id = p.rand.Uint64() | 1
-	p.router, p.serves = relay.NewRouter(p.relay, lines{p}, p.id), nil
-	p.tendLines()
+	p.router, p.serves = relay.NewRouter(p.relay, proxyLinks{p}, p.id), nil
+	p.tickLinks()
 	if p.host == nil {
 		p.discover(0)
 		return
@@ -113,7 +113,7 @@ func (p *proxy) canAsk(r *replica) bool {
 // reachesMaster stands in for the proxy that every real replica has.
 func (r *replica) reachesMaster() bool {
 	m := r.master()
-	return m != nil && r.node.Cell() != 0 && listed(r.node.Replicas(), m.member) && r.site.addresses[m.member] == m
+	return m != nil && r.node.Cell() != 0 && listed(r.node.Replicas(), m.member) && r.location.addresses[m.member] == m
 }
 
 func (p *proxy) belongTo(cell uint64, replicas []*pb.Address) {
@@ -127,10 +127,10 @@ func (p *proxy) crash(powerCut bool) {
 	}
 }
 
-// book returns where the members' addresses lead from this proxy's machine.
-func (p *proxy) book() map[string]*replica {
+// addressBook returns where the members' addresses lead from this proxy's machine.
+func (p *proxy) addressBook() map[string]*replica {
 	if p.host != nil {
-		return p.host.site.addresses
+		return p.host.location.addresses
 	}
 	return p.addresses
 }
@@ -185,13 +185,13 @@ func (p *proxy) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
 }
 
 func (p *proxy) ToReplica(name string, batch *pb.Uplink) {
-	if len(p.hoard) < maxHoard {
-		p.hoard = append(p.hoard, batch)
+	if len(p.savedBatches) < maxSavedBatches {
+		p.savedBatches = append(p.savedBatches, batch)
 	} else if p.chance(0.2) {
-		p.hoard[p.rand.IntN(maxHoard)] = batch
+		p.savedBatches[p.rand.IntN(maxSavedBatches)] = batch
 	}
 	for _, acks := range batch.Acks {
-		if acks.Ack.Round <= maxHoard && len(p.acks) < 8*maxHoard {
+		if acks.Ack.Id <= maxSavedBatches && len(p.acks) < 8*maxSavedBatches {
 			p.acks = append(p.acks, acks)
 		}
 	}
@@ -201,7 +201,7 @@ func (p *proxy) ToReplica(name string, batch *pb.Uplink) {
 // replay sends the master batches of long ago, as if they were meant for it.
 // A proxy is not trusted with time, so this must do no harm (F3).
 func (p *proxy) replay(clock.Instant) {
-	for _, old := range p.hoard {
+	for _, old := range p.savedBatches {
 		if p.chance(0.5) {
 			p.sendAgain(&pb.Uplink{KeepAlives: old.KeepAlives, Acks: old.Acks, Calls: old.Calls, Forgets: old.Forgets})
 		}

@@ -55,10 +55,10 @@ func (c *client) overInterests(err error) bool {
 	return errors.Is(err, errLimit) && c.ledger.model.quotas[c.who.Name].hadInterests
 }
 
-// ration sets a quota, which as often as not has no limit of each kind.
-func (c *client) ration(now clock.Instant) {
-	limit := func() uint64 { return pick[uint64](c.dice, 0, 0, 0, 1, 2, 4) }
-	q := &pb.Quota{Principal: pick(c.dice, principals...), Files: limit(), Interests: limit(), Writes: limit()}
+// setQuota sets a quota, which as often as not has no limit of each kind.
+func (c *client) setQuota(now clock.Instant) {
+	limit := func() uint64 { return pick[uint64](c.rng, 0, 0, 0, 1, 2, 4) }
+	q := &pb.Quota{Principal: pick(c.rng, principals...), Files: limit(), Interests: limit(), Writes: limit()}
 	c.pending++
 	c.session.SetQuota(now, q, func(*pb.Reply, error) { c.pending-- })
 }

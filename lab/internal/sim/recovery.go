@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 // A phase is a part of a run.
@@ -21,82 +21,107 @@ const (
 )
 
 const (
-	// recoveryLimit allows for a client's longest patience with a connection,
+	// recoveryLimit allows for a client's longest timeout for a connection,
 	// and then a session lease, a grace period and a lock-delay, twice over.
 	recoveryLimit = 45 * time.Second
 	recoveryPoll  = 100 * ms
 )
 
-// awaitRecovery stops the faults, and waits for the cell to put all to rights,
-// with no help but what its status asks for.
-func (w *world) awaitRecovery() {
-	for w.unhealed > 0 {
-		w.pass(recoveryPoll)
-	}
-	w.note("CALM")
-	w.phase, w.calmAt = calm, w.now
-	w.unused = w.findUnused()
-	w.recoverWithin(recoveryLimit)
-	if len(w.unused) > 0 {
-		w.awaitUnused()
-		w.recoverWithin(serviceLimit)
+// A recoveryCheck requires one cell to recover once the faults have ended.
+type recoveryCheck struct {
+	*simulation
+	world    *world
+	repairer *repairer
+
+	unused         unusedSessions
+	recoveredAlone bool // all but strays has been well at some time in the calm
+	pastRepair     bool // it needs a restore, so its recovery is not checked
+}
+
+func newRecoveryCheck(w *world) *recoveryCheck {
+	repairs := &repairer{simulation: w.simulation, world: w, operator: &operator{w.simulation, w}}
+	return &recoveryCheck{simulation: w.simulation, world: w, repairer: repairs}
+}
+
+// run waits for the cell to recover, and then checks what only a recovered cell can show.
+func (rc *recoveryCheck) run() {
+	rc.awaitRecovery()
+	rc.checkRestarts()
+	if rc.world.settings.replicaFaultsOnly && !rc.pastRepair {
+		rc.checkDeadHolder()
 	}
 }
 
-func (w *world) recoverWithin(limit time.Duration) {
-	for deadline := w.now + limit; !w.recovered(w.now > deadline); {
-		w.pass(recoveryPoll)
+// awaitRecovery stops the faults, and waits for the cell to put all to rights,
+// with no help but what its status asks for.
+func (rc *recoveryCheck) awaitRecovery() {
+	for rc.unhealed > 0 {
+		rc.pass(recoveryPoll)
+	}
+	rc.note("CALM")
+	rc.phase, rc.calmAt = calm, rc.now
+	rc.unused = rc.findUnused()
+	rc.recoverWithin(recoveryLimit)
+	if len(rc.unused) > 0 {
+		rc.awaitUnused()
+		rc.recoverWithin(serviceLimit)
+	}
+}
+
+func (rc *recoveryCheck) recoverWithin(limit time.Duration) {
+	for deadline := rc.now + limit; !rc.world.recovered(rc.now > deadline); {
+		rc.pass(recoveryPoll)
 	}
 }
 
 // recovered lets the operator act on what status says. It reports whether all is
 // well in every cell, or as well as it can be made without a backup.
-func (u *universe) recovered(overdue bool) bool {
-	living := slices.DeleteFunc(slices.Clone(u.worlds), func(w *world) bool { return w.abandoned || w.pastRepair })
+func (u *simulation) recovered(overdue bool) bool {
+	living := slices.DeleteFunc(slices.Clone(u.recoveries), func(rc *recoveryCheck) bool { return rc.world.abandoned || rc.pastRepair })
 	well := true
-	for _, w := range living {
-		if w.master() != nil || w.servedAt < w.calmAt {
-			w.servedAt = w.now
+	for _, rc := range living {
+		if rc.world.master() != nil || rc.repairer.servedAt < rc.calmAt {
+			rc.repairer.servedAt = rc.now
 		}
-		for _, p := range w.proxies {
+		for _, p := range rc.world.proxies {
 			if p.isInNoCell() {
-				w.attendProxy(p)
+				rc.repairer.repairProxy(p)
 			}
 		}
-		if w.mayBeHelped() {
-			w.attend()
+		if rc.operatorMayAct() {
+			rc.repairer.repair()
 		}
-		if w.needsRestore() {
-			w.reach(NeedsRestore)
-			w.pastRepair = true
+		if rc.repairer.needsRestore() {
+			rc.reach(NeedsRestore)
+			rc.pastRepair = true
 			continue
 		}
-		amiss := cmp.Or(w.amiss(), w.unshownStray())
-		if amiss != "" && overdue {
-			w.fail("recovery", "%v after the last fault, %s%s", (w.now - w.calmAt).Truncate(time.Second), amiss, w.describe())
+		firstProblem := cmp.Or(rc.firstProblem(), rc.unreportedStray())
+		if firstProblem != "" && overdue {
+			rc.fail("recovery", "%v after the last fault, %s%s", (rc.now - rc.calmAt).Truncate(time.Second), firstProblem, rc.world.describe())
 		}
-		well = well && amiss == ""
+		well = well && firstProblem == ""
 	}
 	if well {
-		for _, w := range living {
-			if !w.pastRepair {
-				w.checkOutcome()
+		for _, rc := range living {
+			if !rc.pastRepair {
+				rc.checkOutcome()
 			}
 		}
 	}
 	return well
 }
 
-// mayBeHelped reports whether the operator may act yet. If he has made no mistake,
+// operatorMayAct reports whether the operator may act yet. If he has made no mistake,
 // the cell must first recover unattended (P10). Only then does he stop removed replicas.
 // The one thing that he does sooner stands in for real clients: see isInNoCell.
-func (w *world) mayBeHelped() bool {
-	w.recoveredAlone = w.recoveredAlone || w.amiss() == ""
-	if w.recoveredAlone || w.worlds[0].settings.careless { // the second cell suffers the first one's mistakes
+func (rc *recoveryCheck) operatorMayAct() bool {
+	rc.recoveredAlone = rc.recoveredAlone || rc.firstProblem() == ""
+	if rc.recoveredAlone || rc.worlds[0].settings.operatorMistakes { // the second cell suffers the first one's mistakes
 		return true
 	}
-	if slices.ContainsFunc(w.members(), w.hasFormerID) {
-		w.reach(FormerIDAtAddress)
+	if slices.ContainsFunc(rc.world.members(), rc.hasFormerID) {
+		rc.reach(FormerIDAtAddress)
 		return true
 	}
 	return false
@@ -104,25 +129,25 @@ func (w *world) mayBeHelped() bool {
 
 // hasFormerID reports whether r's disk is that of an earlier member of its name, which only an
 // operator can mend. It was rolled back that far, or was empty when a late message called on that member.
-func (w *world) hasFormerID(r *replica) bool {
-	return r.disk.id != 0 && r.disk.id != w.roll.members.find(r.member).ID
+func (rc *recoveryCheck) hasFormerID(r *replica) bool {
+	return r.disk.id != 0 && r.disk.id != rc.world.memberHistory.members.find(r.member).ID
 }
 
-func (w *world) checkOutcome() {
-	for _, r := range w.members() {
-		w.compare(r.name+" in memory", r.state, r.disk.saved)
-		w.compare(r.name+" on disk", r.disk.saved.load(w.settings), r.disk.saved)
+func (rc *recoveryCheck) checkOutcome() {
+	for _, r := range rc.world.members() {
+		rc.compare(r.name+" in memory", r.state, r.disk.saved)
+		rc.compare(r.name+" on disk", r.disk.saved.load(rc.world.settings), r.disk.saved)
 	}
-	if len(w.strays()) > 0 {
-		w.reach(SilentStray)
+	if len(rc.world.strays()) > 0 {
+		rc.reach(SilentStray)
 	}
 }
 
 func (w *world) describe() string {
-	text := fmt.Sprintf("\n\tmembers: %v", w.roll.members)
+	text := fmt.Sprintf("\n\tmembers: %v", w.memberHistory.members)
 	for _, each := range w.worlds {
 		for _, r := range each.replicas {
-			text += fmt.Sprintf("\n\t%s (%+v, bad: %v, at an address: %v): %s %q %q", r.name, r.disk.holder, r.disk.bad, w.holdsAddress(r),
+			text += fmt.Sprintf("\n\t%s (%+v, bad: %v, at an address: %v): %s %q %q", r.name, r.disk.diskOwner, r.disk.bad, w.holdsAddress(r),
 				r.status.GetState(), r.status.GetDetail(), r.status.GetRefusals())
 		}
 	}
@@ -132,36 +157,36 @@ func (w *world) describe() string {
 // members returns the replicas to which the members' addresses lead.
 func (w *world) members() []*replica {
 	var members []*replica
-	for _, m := range w.roll.members {
+	for _, m := range w.memberHistory.members {
 		members = append(members, w.addresses[m.Name])
 	}
 	return members
 }
 
-// amiss says what has yet to be put right, if anything.
-func (w *world) amiss() string {
-	if w.master() == nil {
+// firstProblem says what has yet to be put right, if anything.
+func (rc *recoveryCheck) firstProblem() string {
+	if rc.world.master() == nil {
 		return "there is no master"
 	}
-	for _, p := range w.proxies {
-		if !p.up || p.serves != w || p.relay.Master() != w.master().member {
+	for _, p := range rc.world.proxies {
+		if !p.up || p.serves != rc.world || p.relay.Master() != rc.world.master().member {
 			return p.name + " has not found the master"
 		}
 	}
-	for _, c := range w.clients {
-		if amiss := c.amiss(); amiss != "" {
-			return c.name + " " + amiss
+	for _, c := range rc.world.clients {
+		if firstProblem := c.firstProblem(); firstProblem != "" {
+			return c.name + " " + firstProblem
 		}
 	}
-	if n := len(w.ledger.model.sessions) - w.unused.open(w.ledger); n != len(w.clients) {
-		return fmt.Sprintf("%d clients have %d sessions", len(w.clients), n)
+	if n := len(rc.world.ledger.model.sessions) - rc.unused.open(rc.world.ledger); n != len(rc.world.clients) {
+		return fmt.Sprintf("%d clients have %d sessions", len(rc.world.clients), n)
 	}
-	if left := w.ledger.model.claims(func(*modelClaim) bool { return true }); len(left) > 0 {
+	if left := rc.world.ledger.model.claims(func(*modelClaim) bool { return true }); len(left) > 0 {
 		return fmt.Sprintf("a claim is left that nobody wants: %+v", *left[0])
 	}
-	for _, r := range w.members() {
-		if !r.up || !consensus.Role(r.status.State).IsReady() || r.disk.saved.digest != w.ledger.records.digest ||
-			r.status.Applied < w.ledger.changed {
+	for _, r := range rc.world.members() {
+		if !r.up || !consensus.Role(r.status.State).IsReady() || r.disk.saved.digest != rc.world.ledger.records.digest ||
+			r.status.Applied < rc.world.ledger.changed {
 			return r.name + " has not caught up"
 		}
 	}
@@ -172,23 +197,23 @@ func (w *world) amiss() string {
 // which no master has called. It serves nobody. A real client, unless pinned, would go on to the replicas
 // that it names, but simulated ones know only proxies, so the operator runs it by itself.
 func (p *proxy) isInNoCell() bool {
-	return p.host != nil && p.host.up && p.host.disk.id == 0 && p.host.node.Cell() == 0 && !p.roll.members.has(p.host.member)
+	return p.host != nil && p.host.up && p.host.disk.id == 0 && p.host.node.Cell() == 0 && !p.memberHistory.members.has(p.host.member)
 }
 
-func (w *world) unshownStray() string {
-	for _, r := range w.strays() {
-		if w.isNoticeable(r) {
+func (rc *recoveryCheck) unreportedStray() string {
+	for _, r := range rc.world.strays() {
+		if rc.isNoticeable(r) {
 			return r.name + " is a stray that status does not show (P13)"
 		}
 	}
 	return ""
 }
 
-func (c *client) amiss() string {
+func (c *client) firstProblem() string {
 	switch {
 	case !c.up || c.state != session.Safe:
 		return "is not safe"
-	case c.finale != calm || c.pending > 0:
+	case c.lastAnsweredPhase != calm || c.pending > 0:
 		return "has no answer"
 	case len(c.claims) > 0:
 		return "has not been granted its lock"
@@ -197,7 +222,7 @@ func (c *client) amiss() string {
 		if w.told == nil || w.told.Version != c.ledger.current(w.name).version {
 			return "has not been told the latest of " + w.name + " (P9)"
 		}
-		if c.barred(c.ledger.current(w.name)) {
+		if c.isDenied(c.ledger.current(w.name)) {
 			return "still watches " + w.name + ", which it may not read (A2)"
 		}
 	}
@@ -205,34 +230,34 @@ func (c *client) amiss() string {
 }
 
 // compare holds a state to the model, and to the ledger's own for what the model lacks.
-func (w *world) compare(whose string, st *state.State, saved store) {
-	l := w.ledger
-	if st.Revision() != l.model.revision || st.SessionCount() != len(l.model.sessions) {
-		w.fail("P1", "%s is at revision %d, with %d sessions", whose, st.Revision(), st.SessionCount())
+func (rc *recoveryCheck) compare(whose string, st *state.State, saved store) {
+	l := rc.world.ledger
+	if st.Revision() != l.model.revision || st.Sessions.Len() != len(l.model.sessions) {
+		rc.fail("P1", "%s is at revision %d, with %d sessions", whose, st.Revision(), st.Sessions.Len())
 	}
 	for _, name := range l.names {
 		if st.Lookup(name).Spilled() {
-			f := st.Fetch(name)
+			f := st.Contents.Fetch(name)
 			f.Found = saved.records[f.Key()]
-			st.Fetched(f)
+			st.Contents.Fetched(f)
 		}
 		if got := viewOf(&session.Answer{Answer: st.Read(&pb.Read{Name: name})}, false); !got.matches(l.model.files.view(name)) {
-			w.fail("P1", "%s has %+v for %s", whose, got, name)
+			rc.fail("P1", "%s has %+v for %s", whose, got, name)
 		}
 		if !slices.Equal(cachers(st, name), cachers(l.state, name)) {
-			w.fail("F1", "%s has sessions %v interested in %s", whose, cachers(st, name), name)
+			rc.fail("F1", "%s has sessions %v interested in %s", whose, cachers(st, name), name)
 		}
 	}
 	for _, path := range lockPaths {
-		if got, _ := st.Inspect(path); !lockView(got).matches(lockView(l.model.inspect(path))) {
-			w.fail("P1", "%s has %v for %s", whose, got, lockName(path))
+		if got, _ := st.Locks.Inspect(path); !lockView(got).matches(lockView(l.model.inspect(path))) {
+			rc.fail("P1", "%s has %v for %s", whose, got, lockName(path))
 		}
 	}
 }
 
 func cachers(st *state.State, name string) []uint64 {
 	var ids []uint64
-	for s := range st.Interested(name) {
+	for s := range st.Interests.Sessions(name) {
 		ids = append(ids, s.ID)
 	}
 	slices.Sort(ids)

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -14,10 +14,10 @@ import (
 // status never shows one that the cell can notice, the cell never counts as recovered.
 
 const (
-	// patience is how long the cell must lack a master before the operator looks for missing members.
-	patience = 3 * time.Second
-	// silence is how long a stray must have called on nobody to be left running.
-	silence = 2 * time.Second
+	// noMasterTimeout is how long the cell must lack a master before the operator looks for missing members.
+	noMasterTimeout = 3 * time.Second
+	// quietStrayAfter is how long a stray must have called on nobody to be left running.
+	quietStrayAfter = 2 * time.Second
 )
 
 // strays returns the processes that run among this cell's machines or at its addresses, and should not.
@@ -25,7 +25,7 @@ func (w *world) strays() []*replica {
 	var strays []*replica
 	for _, each := range w.worlds {
 		for _, r := range each.replicas {
-			if r.up && (r.site == w || w.holdsAddress(r)) && r != w.rightful(r.member) {
+			if r.up && (r.location == w || w.holdsAddress(r)) && r != w.memberDirectory(r.member) {
 				strays = append(strays, r)
 			}
 		}
@@ -35,8 +35,8 @@ func (w *world) strays() []*replica {
 
 func (w *world) holdsAddress(r *replica) bool { return slices.Contains(w.members(), r) }
 
-func (w *world) isNoticeable(r *replica) bool {
-	return w.holdsAddress(r) || r.spokeAt != 0 && w.now-r.spokeAt < silence
+func (rc *recoveryCheck) isNoticeable(r *replica) bool {
+	return rc.world.holdsAddress(r) || r.spokeAt != 0 && rc.now-r.spokeAt < quietStrayAfter
 }
 
 // canJudge reports whether a message would show its receiver that the sender is a
@@ -47,16 +47,16 @@ func (w *world) canJudge(to, from *replica, m *pb.PeerMessage) bool {
 		return false
 	}
 	master := w.master()
-	if to != w.rightful(to.member) || master == nil || from.world == w && !from.disk.spurious && m.ToId != to.disk.id {
+	if to != w.memberDirectory(to.member) || master == nil || from.world == w && !from.disk.reinitialized && m.ToId != to.disk.id {
 		return false
 	}
-	isCopy := from.world == w && from.disk.id == w.roll.members.find(from.member).ID
+	isCopy := from.world == w && from.disk.id == w.memberHistory.members.find(from.member).ID
 	return !isCopy || m.Kind == pb.PeerMessage_PRE_VOTE && (to == master || from.member == master.member)
 }
 
-// rightful returns the directory that should run as a present member, or nil if that must be an empty one.
-func (w *world) rightful(member string) *replica {
-	m := w.roll.members.find(member)
+// memberDirectory returns the directory that should run as a present member, or nil if that must be an empty one.
+func (w *world) memberDirectory(member string) *replica {
+	m := w.memberHistory.members.find(member)
 	if m.ID == 0 {
 		return nil
 	}
@@ -76,101 +76,129 @@ func (w *world) rightful(member string) *replica {
 	return nil
 }
 
-// attend does what status asks for.
-func (w *world) attend() {
-	for _, r := range w.strays() {
-		if r.up && w.isShown(r) {
-			w.note("status shows that %s is a stray: %v", r.name, r.status)
-			w.reach(StrayShown)
-			w.dismiss(r)
+// A repairer is the operator in the calm, who acts only on what status reports.
+type repairer struct {
+	*simulation
+	world    *world
+	operator *operator
+
+	servedAt time.Duration // when it last saw a master
+}
+
+// repair does what status asks for.
+func (rp *repairer) repair() {
+	for _, r := range rp.world.strays() {
+		if r.up && rp.isReportedStray(r) {
+			rp.note("status shows that %s is a stray: %v", r.name, r.status)
+			rp.reach(StrayShown)
+			rp.removeStray(r)
 		}
 	}
-	for _, name := range memberNames(w.settings.replicas + 1) {
-		if w.isMissed(name) && w.bringBack(name) {
-			w.reach(MissingShown)
+	for _, name := range memberNames(rp.world.settings.replicas + 1) {
+		if rp.isReportedMissing(name) && rp.restartMember(name) {
+			rp.reach(MissingShown)
 		}
 	}
-	for _, p := range w.proxies {
-		w.attendProxy(p)
+	for _, p := range rp.world.proxies {
+		rp.repairProxy(p)
 	}
 }
 
-// isShown reports whether a stray's own status says what is wrong with it. If it
+// isReportedStray reports whether a stray's own status says what is wrong with it. If it
 // has a member's address, the status of the cell must name it as well.
-func (w *world) isShown(r *replica) bool {
+func (rp *repairer) isReportedStray(r *replica) bool {
 	told := len(r.status.Refusals) > 0 || strings.HasPrefix(r.status.Detail, "not a member")
-	named := w.says(func(other *replica) bool { return other != r && mentions(r.member, other.status.Refusals...) })
-	return told && (named || !w.holdsAddress(r))
+	named := rp.anyReplica(func(other *replica) bool { return other != r && mentions(r.member, other.status.Refusals...) })
+	return told && (named || !rp.world.holdsAddress(r))
 }
 
-// isMissed reports whether status says that the cell lacks a member. While there
+// isReportedMissing reports whether status says that the cell lacks a member. While there
 // is a master, a stray in its place is left to show itself for what it is.
-func (w *world) isMissed(member string) bool {
-	switch m := w.master(); {
-	case w.roll.members.has(member) && w.isUnreachable(member):
+func (rp *repairer) isReportedMissing(member string) bool {
+	switch m := rp.world.master(); {
+	case rp.world.memberHistory.members.has(member) && rp.isUnreachable(member):
 		return true
 	case m != nil:
-		at := w.addresses[member]
-		return at != nil && at == w.rightful(member) && strings.Contains(m.status.Detail, member+" does not answer")
+		at := rp.world.addresses[member]
+		return at != nil && at == rp.world.memberDirectory(member) && strings.Contains(m.status.Detail, member+" does not answer")
 	}
-	return w.now-w.servedAt > patience && w.says(func(r *replica) bool { return mentions(member, r.status.Detail) })
+	return rp.now-rp.servedAt > noMasterTimeout && rp.anyReplica(func(r *replica) bool { return mentions(member, r.status.Detail) })
 }
 
 // isUnreachable reports whether proxies find no replica of this cell at a member's address, and no
 // refusal can say why: the member is among the other cell's machines or is the only voter, or an empty
 // disk of the other cell has its address.
-func (w *world) isUnreachable(member string) bool {
-	at, own := w.addresses[member], w.rightful(member)
-	elsewhere := own != nil && own.site != w || at.world != w && at.disk.id == 0 || at != own && w.roll.members.voters() == 1
-	return !at.up || at.member != member || elsewhere && w.now-w.calmAt > 2*patience
+func (rp *repairer) isUnreachable(member string) bool {
+	at, own := rp.world.addresses[member], rp.world.memberDirectory(member)
+	elsewhere := own != nil && own.location != rp.world || at.world != rp.world && at.disk.id == 0 || at != own && rp.world.memberHistory.members.voters() == 1
+	return !at.up || at.member != member || elsewhere && rp.now-rp.calmAt > 2*noMasterTimeout
 }
 
-// says reports whether any of the cell's running replicas matches.
-func (w *world) says(match func(*replica) bool) bool {
-	return slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.up && match(r) })
+// anyReplica reports whether any of the cell's running replicas matches.
+func (rp *repairer) anyReplica(match func(*replica) bool) bool {
+	return slices.ContainsFunc(rp.world.replicas, func(r *replica) bool { return r.up && match(r) })
 }
 
 func mentions(member string, texts ...string) bool {
 	return slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(text, member) })
 }
 
-// dismiss stops a stray, and gives its address back.
-func (w *world) dismiss(r *replica) {
-	if r.world == w {
+// removeStray stops a stray, and gives its address back.
+func (rp *repairer) removeStray(r *replica) {
+	if r.world == rp.world {
 		r.retire()
 	} else {
 		r.sendHome()
 	}
-	if w.addresses[r.member] == r && w.roll.members.has(r.member) {
-		w.bringBack(r.member)
+	if rp.world.addresses[r.member] == r && rp.world.memberHistory.members.has(r.member) {
+		rp.restartMember(r.member)
 	}
 }
 
-// bringBack sees that a member runs at its address, and reports whether there was anything to do.
-func (w *world) bringBack(member string) bool {
-	r := w.rightful(member)
-	if !w.roll.members.has(member) { // the replicas have yet to hear that it was removed
-		r = w.lastDirectory(member)
+// restartMember sees that a member runs at its address, and reports whether there was anything to do.
+func (rp *repairer) restartMember(member string) bool {
+	r := rp.world.memberDirectory(member)
+	if !rp.world.memberHistory.members.has(member) { // the replicas have yet to hear that it was removed
+		r = rp.lastDirectory(member)
 	}
 	switch {
-	case r != nil && r.up && r.site == w && w.addresses[member] == r, len(w.named(member)) == 0:
+	case r != nil && r.up && r.location == rp.world && rp.world.addresses[member] == r, len(rp.world.named(member)) == 0:
 		return false
 	case r != nil:
-		w.install(r)
-	case !w.startEmpty(w.directoryFor(member, false)):
-		w.stopBadStrays()
+		rp.operator.install(r)
+	case !rp.operator.startEmpty(rp.operator.directoryFor(member, false)):
+		rp.stopBadStrays()
+		if !rp.world.memberHistory.members.has(member) {
+			rp.vouchInPlaceOf(member)
+		}
 	}
 	return true
 }
 
+// vouchInPlaceOf takes the other course that status gives, when a removed member that it awaits cannot be started
+// even on an empty disk. It comes after needsRestore has had its time, and only sound disks are vouched for.
+func (rp *repairer) vouchInPlaceOf(member string) {
+	advised := rp.anyReplica(func(r *replica) bool {
+		return mentions(member, r.status.Detail) && mentions("bastion vouch", r.status.Detail)
+	})
+	if !advised || rp.now-rp.servedAt <= 5*noMasterTimeout {
+		return
+	}
+	for _, r := range rp.world.members() {
+		if r.up && !r.vouched && r == rp.world.memberDirectory(r.member) {
+			rp.operator.vouchFor(r)
+		}
+	}
+}
+
 // lastDirectory returns that of the last member of a name, if it is sound or one more bad one is allowed for.
-func (w *world) lastDirectory(member string) *replica {
-	removed := w.roll.removed[member]
-	if r := w.soundDisk(removed); r != nil {
+func (rp *repairer) lastDirectory(member string) *replica {
+	removed := rp.world.memberHistory.removed[member]
+	if r := rp.world.soundDisk(removed); r != nil {
 		return r
 	}
-	for _, r := range w.named(member) {
-		if r.mayActAs(member, removed.ID) || r.disk.id == removed.ID && w.allowsImage(r, r.disk.image) {
+	for _, r := range rp.world.named(member) {
+		if r.mayActAs(member, removed.ID) || r.disk.id == removed.ID && rp.world.allowsImage(r, r.disk.image) {
 			return r
 		}
 	}
@@ -178,29 +206,29 @@ func (w *world) lastDirectory(member string) *replica {
 }
 
 // stopBadStrays is the advice to stop all removed replicas before an empty disk is started.
-func (w *world) stopBadStrays() {
-	for _, r := range w.strays() {
-		if r.world == w && r.disk.bad {
+func (rp *repairer) stopBadStrays() {
+	for _, r := range rp.world.strays() {
+		if r.world == rp.world && r.disk.bad {
 			r.retire()
 		}
 	}
 }
 
-// attendProxy starts a proxy afresh if it found the other cell, and by itself if its replica is no member.
-func (w *world) attendProxy(p *proxy) {
-	if p.host != nil && p.host != w.rightful(p.host.member) || p.serves != nil && p.serves != w {
+// repairProxy starts a proxy afresh if it found the other cell, and by itself if its replica is no member.
+func (rp *repairer) repairProxy(p *proxy) {
+	if p.host != nil && p.host != rp.world.memberDirectory(p.host.member) || p.serves != nil && p.serves != rp.world {
 		p.crash(false)
 		p.host = nil
-		w.reclaimAddresses()
+		rp.reclaimAddresses()
 		p.start()
 	}
 }
 
 // reclaimAddresses takes those of former members back from the other cell, lest a proxy find that again.
-func (w *world) reclaimAddresses() {
-	for _, r := range w.replicas {
-		if at := w.addresses[r.member]; at != nil && at.world != w && !w.roll.members.has(r.member) {
-			w.point(r.member, r)
+func (rp *repairer) reclaimAddresses() {
+	for _, r := range rp.world.replicas {
+		if at := rp.world.addresses[r.member]; at != nil && at.world != rp.world && !rp.world.memberHistory.members.has(r.member) {
+			rp.world.point(r.member, r)
 		}
 	}
 }
@@ -209,20 +237,20 @@ func (w *world) reclaimAddresses() {
 // Half of an even number of voters may be bad. But if they have lost their data,
 // or one has since been removed and is gone, the other half are no majority.
 // Only a replica with all that was revealed is believed: a stray or an old disk waits for former members in any cell.
-func (w *world) needsRestore() bool {
+func (rp *repairer) needsRestore() bool {
 	isSound := func(m consensus.Member) bool {
-		r := w.addresses[m.Name]
-		return r != nil && r == w.soundDisk(m)
+		r := rp.world.addresses[m.Name]
+		return r != nil && r == rp.world.soundDisk(m)
 	}
 	stuck := func(r *replica, members membership) bool {
 		awaitsRemoved := slices.ContainsFunc(members, func(m consensus.Member) bool {
-			return w.roll.members.find(m.Name).ID != m.ID && !isSound(m) && mentions(m.Name, r.status.Detail)
+			return rp.world.memberHistory.members.find(m.Name).ID != m.ID && !isSound(m) && mentions(m.Name, r.status.Detail)
 		})
 		lost := strings.Contains(r.status.Detail, "too many disks have lost data")
 		return (lost || awaitsRemoved) && slices.ContainsFunc(r.memberships(), func(each membership) bool { return each.count(isSound) < each.majority() })
 	}
-	return w.now-w.servedAt > 4*patience && w.says(func(r *replica) bool {
-		current := max(r.log.last(), r.disk.saved.at.Index) >= w.ledger.revealed && r == w.rightful(r.member)
+	return rp.now-rp.servedAt > 4*noMasterTimeout && rp.anyReplica(func(r *replica) bool {
+		current := max(r.log.last(), r.disk.saved.at.Index) >= rp.world.ledger.revealed && r == rp.world.memberDirectory(r.member)
 		return current && slices.ContainsFunc(r.memberships(), func(members membership) bool { return stuck(r, members) })
 	})
 }

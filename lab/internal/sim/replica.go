@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/consensus"
-	"github.com/tallowmere/bastion/internal/master"
-	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 const (
@@ -24,11 +24,11 @@ const (
 // drives a node, and is its node.Effects. Several may go by one member's name.
 type replica struct {
 	process
-	member string // the name that it is started with
-	disk   disk
-	memory machineMemory
-	inUse  bool   // it is started again if it crashes
-	site   *world // whose addresses it calls; by mistake, that may be the other cell's
+	member   string // the name that it is started with
+	disk     disk
+	memory   machineMemory
+	inUse    bool   // it is started again if it crashes
+	location *world // whose addresses it calls; by mistake, that may be the other cell's
 	run
 }
 
@@ -52,13 +52,14 @@ type run struct {
 	proof           admission     // the last that proved it, as its messages say
 	vouched         bool          // and it has not been proven since
 	spokeAt         time.Duration // when it last called on a member that could tell whether it is a stray
-	owed            uint64        // what had been revealed when it, or the run whose proof it has, started
+	mustHave        uint64        // what had been revealed when it, or the run whose proof it has, started
 	served          time.Duration // when it made the newest answer that it has let out in this step
 	granted         *pb.Leases    // in this step, if any; with no session lease if that was the session's own
 	heard           []uint64      // the sessions whose KeepAlives it has taken in this step
 	linkClaims      linkClaims    // which links have been replaced
 	answered        bool          // it has let out an answer to a proxy in this step
 	released        uint64        // the last term whose master it knows to have given up its lease
+	counted         master.Stats  // as of the last refresh
 }
 
 func (w *world) foundCell(first store) {
@@ -68,7 +69,7 @@ func (w *world) foundCell(first store) {
 		r.disk.image = w.prepare(name, founders, first)
 		r.disk.backups, r.inUse, w.addresses[name] = []image{r.disk.image}, true, r
 	}
-	w.roll.found(w.replicas[0].disk.store.at.Members())
+	w.memberHistory.found(w.replicas[0].disk.store.at.Members())
 	for _, r := range w.replicas {
 		r.identify()
 	}
@@ -90,7 +91,7 @@ func (w *world) prepare(name string, founders []string, first store) image {
 // the second for member r1 is called r1', and so on.
 func (w *world) newReplica(member string) *replica {
 	primes := strings.Repeat("'", len(w.named(member)))
-	r := &replica{process: process{world: w, machine: w.newMachine(member + primes)}, member: member, site: w}
+	r := &replica{process: process{world: w, machine: w.newMachine(member + primes)}, member: member, location: w}
 	r.settle, r.hasReplica = r.settleNode, true
 	w.replicas = append(w.replicas, r)
 	return r
@@ -107,15 +108,15 @@ func (r *replica) start() {
 	r.launch()
 	r.outdateCopies()
 	t := r.settings.timing
-	if r.settings.varied {
-		t = r.settings.drawTiming(r.dice)
+	if r.settings.varyTiming {
+		t = r.settings.drawTiming(r.rng)
 		r.note("%s has %+v", r.name, t)
 	}
 	found := r.disk.open()
 	found.Witness = r.openWitness()
-	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings), log: r.disk.log, owed: r.ledger.revealed}
+	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings), log: r.disk.log, mustHave: r.ledger.revealed}
 	r.linkClaims = newLinkClaims()
-	r.seeds, r.callers, r.lines = r.listFor(r.member), map[uint64]dialler{}, map[string]*replica{}
+	r.seeds, r.callers, r.peerConns = r.listFor(r.member), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
@@ -124,10 +125,11 @@ func (r *replica) start() {
 		Seeds:       r.seeds,
 		LeaseBounds: r.settings.bounds,
 
-		MusterPart: r.settings.musterPart,
+		CacherScanStep: r.settings.cacherScanStep,
+		FanoutRate:     r.settings.fanoutRate,
 	}, found, r.state, r)
 	must(err)
-	r.checkHeir()
+	r.checkInheritedProof()
 	r.node.LinkUp(r.clockAt(r.now), probeLink)
 	r.tick()
 	for _, p := range r.proxies {
@@ -152,7 +154,7 @@ func (r *replica) endRun(powerCut bool) {
 	if !powerCut {
 		r.closePeerConnections()
 	}
-	r.memory.left, r.memory.lastRun.owed, r.memory.lastRun.vouched = r.disk.log.end(), r.owed, r.vouched
+	r.memory.left, r.memory.lastRun.mustHave, r.memory.lastRun.vouched = r.disk.log.end(), r.mustHave, r.vouched
 	r.halt(powerCut)
 	r.run = run{}
 	for _, p := range r.proxies {
@@ -164,7 +166,7 @@ func (r *replica) endRun(powerCut bool) {
 
 func (r *replica) tick() {
 	r.later(r.settings.tick, r.tick)
-	r.repeatBeats()
+	r.repeatHeartbeats()
 	if r.ticking {
 		return
 	}
@@ -180,8 +182,9 @@ func (r *replica) tick() {
 
 func (r *replica) refresh(now clock.Instant) {
 	r.refreshAt = now.Add(pb.Heartbeat)
+	r.countCaching(r.node.Metrics(now).Stats)
 	r.node.Durable(r.disk.store.at.Index)
-	if r.settings.cramped {
+	if r.settings.lowSpace {
 		r.measureSpace()
 	}
 	r.connect(r.node.Replicas())
@@ -196,7 +199,7 @@ func (r *replica) refresh(now clock.Instant) {
 func (r *replica) settleNode(now clock.Instant) {
 	r.served, r.answered, r.granted = 0, false, nil
 	r.probe(now)
-	if r.node.Settle(now) {
+	if r.node.Process(now) {
 		r.later(0, func() { r.post(func(clock.Instant) {}) })
 	}
 	r.setAlarm(now)
@@ -217,9 +220,9 @@ func (r *replica) observe(status *pb.ReplicaStatus) {
 	for index := max(r.status.Applied, r.log.base) + 1; index <= status.Applied; index++ {
 		r.ledger.applied(r, r.log.at(index))
 	}
-	r.ledger.endHearings(r, status.Epoch != 0)
+	r.ledger.endContacts(r, status.Epoch != 0)
 	if status.Epoch != 0 {
-		r.ledger.inOffice(r, status.Epoch-r.ledger.state.Epoch(0))
+		r.ledger.observeMaster(r, status.Epoch-r.ledger.state.Epoch(0))
 		r.ledger.reveal(status.Applied)
 	}
 	if r.checkCell(); r.disk.bad && !r.vouched && takesPart(status) {
@@ -232,10 +235,25 @@ func (r *replica) observe(status *pb.ReplicaStatus) {
 	r.status = status
 }
 
+// countCaching takes a master's counters, for the paths that its answers do not tell apart.
+func (r *replica) countCaching(now master.Stats) {
+	count := func(p Path, times uint64) {
+		for range times {
+			r.reach(p)
+		}
+	}
+	count(BecameBusy, now.BecameBusy-r.counted.BecameBusy)
+	count(CalmedByReads, now.CalmedByReads-r.counted.CalmedByReads)
+	count(CalmedByQuiet, now.CalmedByQuiet-r.counted.CalmedByQuiet)
+	count(WatcherDelayed, now.WatchersDelayed-r.counted.WatchersDelayed)
+	count(Invalidated, now.CachersInvalidated-r.counted.CachersInvalidated)
+	r.counted = now
+}
+
 // checkCaughtUp is P7, for a replica that says that it is proven.
 func (r *replica) checkCaughtUp() {
-	if have := max(r.disk.log.last(), r.disk.store.at.Index); have < r.owed {
-		r.fail("P7", "%s is proven with a disk that ends at %d, though %d was revealed before it started", r.name, have, r.owed)
+	if have := max(r.disk.log.last(), r.disk.store.at.Index); have < r.mustHave {
+		r.fail("P7", "%s is proven with a disk that ends at %d, though %d was revealed before it started", r.name, have, r.mustHave)
 	}
 }
 
@@ -263,7 +281,7 @@ func (r *replica) accept(e *end) {
 			r.linkClaims.take(link, up.Claim)
 		}
 		if !r.linkClaims.replaced[link] {
-			r.ledger.hearProxy(r, up)
+			r.ledger.observeUplink(r, r.linkClaims.inUse[link].GetProxy(), up)
 		}
 		r.node.FromProxy(now, link, up)
 	}
@@ -287,7 +305,7 @@ func (r *replica) ToProxy(link master.LinkID, d *pb.Downlink) {
 	}
 	if d.Epoch != 0 {
 		r.note("%s says %v", r.name, d)
-		r.ledger.overhear(r, d)
+		r.ledger.observeDownlink(r, d)
 		r.answered = true
 	}
 	for _, f := range d.Fanouts {
@@ -301,10 +319,10 @@ func (r *replica) Write(w consensus.Write) {
 		r.reach(LogOverwritten)
 	}
 	for _, e := range w.Entries {
-		r.roll.written(e)
+		r.memberHistory.written(e)
 	}
 	if r.log.append(w); w.Install || w.HardState.GetVote() != 0 {
-		r.provoke(r)
+		r.maybeInjectAt(r)
 	}
 	r.emit(func() {
 		r.disk.unsynced = append(r.disk.unsynced, w)
@@ -325,7 +343,7 @@ func (r *replica) Diverged(err error) { r.fail("P1", "%s: %v", r.name, err) }
 func (r *replica) Halted(err error) { r.fail("P12", "%s: %v", r.name, err) }
 
 func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
-	to, view, boot, ended := r.line(req.Header.To), r.disk.saved, r.boot, false
+	to, view, boot, ended := r.peerConn(req.Header.To), r.disk.saved, r.boot, false
 	end := func(ok bool) {
 		if !ended && r.boot == boot {
 			ended = true

@@ -63,23 +63,23 @@ func (s *schedule) pass(d time.Duration) {
 	s.now = end
 }
 
-// dice are the one source of chance.
-type dice struct{ rand *rand.Rand }
+// An rng is the one source of chance.
+type rng struct{ rand *rand.Rand }
 
-func (d dice) chance(p float64) bool { return p > 0 && d.rand.Float64() < p }
+func (d rng) chance(p float64) bool { return p > 0 && d.rand.Float64() < p }
 
-func (d dice) upTo(limit time.Duration) time.Duration {
+func (d rng) upTo(limit time.Duration) time.Duration {
 	return time.Duration(d.rand.Int64N(int64(limit) + 1))
 }
 
 // about returns a time between half of t and one and a half times t.
-func (d dice) about(t time.Duration) time.Duration { return t/2 + d.upTo(t) }
+func (d rng) about(t time.Duration) time.Duration { return t/2 + d.upTo(t) }
 
-func pick[T any](d dice, from ...T) T { return from[d.rand.IntN(len(from))] }
+func pick[T any](d rng, from ...T) T { return from[d.rand.IntN(len(from))] }
 
 // mix draws n times from all, so that some are left out and some are favoured.
 // A run that had a little of everything would seldom have enough of anything.
-func mix[T any](d dice, n int, all []T) []T {
+func mix[T any](d rng, n int, all []T) []T {
 	drawn := make([]T, n)
 	for i := range drawn {
 		drawn[i] = pick(d, all...)

@@ -3,10 +3,10 @@ package sim
 import (
 	"time"
 
-	"github.com/tallowmere/bastion/internal/consensus"
-	"github.com/tallowmere/bastion/internal/master"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 const (
@@ -14,8 +14,8 @@ const (
 	µs = time.Microsecond
 )
 
-// In every so many seeds, a round of invalidation enlists only one cacher at each tick.
-const musteredEvery = 4
+// In every so many seeds, an invalidation registers only one cacher at each tick.
+const smallScanEvery = 4
 
 // settings are what one seed keeps from start to end. Leases are far shorter
 // than a real cell's, so that many run out in a few seconds.
@@ -23,36 +23,38 @@ type settings struct {
 	replicas, proxies, clients int
 	founders                   int // if fewer than replicas, the cell grows in the storm
 
-	timing timing
-	bounds master.LeaseBounds
-	varied bool // each start of a replica draws a timing of its own
+	timing     timing
+	bounds     master.LeaseBounds
+	varyTiming bool // each start of a replica draws a timing of its own
 
 	latency, sync time.Duration // of a healthy network and disk
 	turn          time.Duration // the longest that inputs gather while a process is busy
 	tick          time.Duration
 
-	room state.Room // so little that most reads of contents must fetch
+	contentLimits state.ContentsLimits // so little that most reads of contents must fetch
 
-	musterPart int         // see musteredEvery
-	stepped    bool        // see steps.go
-	steps      state.Steps // if it is stepped
-	cramped    bool        // see space.go
+	cacherScanStep int              // see smallScanEvery
+	fanoutRate     int              // unless zero, so low that a few clients take fan-outs over their budget
+	stepped        bool             // see steps.go
+	steps          state.StepLimits // if it is stepped
+	lowSpace       bool             // see space.go
 
-	paths int           // how many of allPaths are used
-	think time.Duration // between a client's operations
-	idle  float64       // the chance that it skips one, until the calm
+	paths     int           // how many of allPaths are used
+	thinkTime time.Duration // between a client's operations
+	idle      float64       // the chance that it skips one, until the calm
 
-	storm, gap, outage time.Duration // how long faults go on, lie apart, and last at most
-	provocable         float64       // the chance that a replica is struck at a delicate moment
-	// sheltered says that faults strike only replicas and the ways to them, and
+	storm, gap, outage  time.Duration // how long faults go on, lie apart, and last at most
+	targetedFaultChance float64       // the chance that a replica is struck at a delicate moment
+	// replicaFaultsOnly says that faults strike only replicas and the ways to them, and
 	// the grace period is long enough to outlast one. Then no session may be lost.
-	sheltered bool
-	guarded   bool // see access.go
-	liveness  bool // see liveness.go
-	repeats   bool // masters repeat their heartbeats, as real ones do; it is slow to simulate
+	replicaFaultsOnly bool
+	withACLs          bool // see access.go
+	withGroup         bool // see group.go
+	liveness          bool // see liveness.go
+	repeatHeartbeats  bool // masters repeat their heartbeats, as real ones do; it is slow to simulate
 
-	careless  bool // the operator makes mistakes
-	neighbour neighbourKind
+	operatorMistakes bool // the operator makes mistakes
+	neighbour        neighbourKind
 }
 
 // timing is what replicas are configured with, and need not agree on.
@@ -65,54 +67,56 @@ func (t timing) leases() *pb.Leases {
 	return &pb.Leases{Session: int64(t.session), Cache: int64(t.cache), Grace: int64(t.grace)}
 }
 
-func drawSettings(d dice, seed uint64) settings {
+func drawSettings(d rng, seed uint64) settings {
 	s := settings{
-		replicas:   pick(d, 1, 3, 3, 3, 5, 5, 5),
-		proxies:    pick(d, 1, 2, 2, 3),
-		clients:    2 + d.rand.IntN(5),
-		bounds:     leaseBounds,
-		varied:     d.chance(0.5),
-		latency:    pick(d, 100*µs, ms, ms, 4*ms, 12*ms),
-		sync:       pick(d, 200*µs, 2*ms, 2*ms, 10*ms),
-		turn:       pick(d, 0, 200*µs, 3*ms),
-		tick:       pick(d, 10*ms, 20*ms, 30*ms),
-		paths:      pick(d, 1, 2, 4, len(allPaths)),
-		think:      pick(d, 40*ms, 100*ms, 100*ms, 300*ms),
-		storm:      d.about(8 * time.Second),
-		gap:        pick(d, 200*ms, 600*ms, 600*ms, 1500*ms),
-		outage:     pick(d, 200*ms, time.Second, 2*time.Second, 4*time.Second),
-		provocable: pick(d, 0, 0.1, 0.4),
-		sheltered:  d.chance(0.08),
-		repeats:    d.chance(0.25),
-		guarded:    seed%guardedEvery == 0,
+		replicas:            pick(d, 1, 3, 3, 3, 5, 5, 5),
+		proxies:             pick(d, 1, 2, 2, 3),
+		clients:             2 + d.rand.IntN(5),
+		bounds:              leaseBounds,
+		varyTiming:          d.chance(0.5),
+		latency:             pick(d, 100*µs, ms, ms, 4*ms, 12*ms),
+		sync:                pick(d, 200*µs, 2*ms, 2*ms, 10*ms),
+		turn:                pick(d, 0, 200*µs, 3*ms),
+		tick:                pick(d, 10*ms, 20*ms, 30*ms),
+		paths:               pick(d, 1, 2, 4, len(allPaths)),
+		thinkTime:           pick(d, 40*ms, 100*ms, 100*ms, 300*ms),
+		storm:               d.about(8 * time.Second),
+		gap:                 pick(d, 200*ms, 600*ms, 600*ms, 1500*ms),
+		outage:              pick(d, 200*ms, time.Second, 2*time.Second, 4*time.Second),
+		targetedFaultChance: pick(d, 0, 0.1, 0.4),
+		replicaFaultsOnly:   d.chance(0.08),
+		repeatHeartbeats:    d.chance(0.25),
+		withACLs:            seed%aclEvery == 0,
+		fanoutRate:          pick(d, 0, 0, 0, 1),
+		withGroup:           d.chance(groupChance),
 	}
-	if seed%musteredEvery == 0 {
-		s.musterPart = 1
+	if seed%smallScanEvery == 0 {
+		s.cacherScanStep = 1
 	}
-	s.founders, s.careless = s.replicas, !s.sheltered && d.chance(0.5)
-	if s.careless {
+	s.founders, s.operatorMistakes = s.replicas, !s.replicaFaultsOnly && d.chance(0.5)
+	if s.operatorMistakes {
 		s.founders = min(s.replicas, pick(d, 1, 3, 5, 5, 5))
 		s.neighbour = pick(d, noNeighbour, noNeighbour, noNeighbour, noNeighbour, earlierCell, restoredCell)
 	}
 	if d.chance(0.05) {
 		s.storm *= 4
 	}
-	if s.sheltered {
+	if s.replicaFaultsOnly {
 		s.outage = 4 * time.Second // longer than a lease, shorter than the grace period
 	}
 	s.timing = s.drawTiming(d)
-	s.room = state.Room{Inline: pick(d, 0, 0, 0, 1, 2), Recent: pick(d, 0, 0, 0, 3, 8)}
+	s.contentLimits = state.ContentsLimits{Inline: pick(d, 0, 0, 0, 1, 2), Recent: pick(d, 0, 0, 0, 3, 8)}
 	if seed%LivenessEvery == 0 {
 		return s.forLiveness(d)
 	}
 	if seed%steppedEvery == 0 {
 		s.stepped, s.steps = true, s.drawSteps(d)
 	}
-	s.cramped = seed%crampedEvery == 0
+	s.lowSpace = seed%lowSpaceEvery == 0
 	return s
 }
 
-func (s settings) drawTiming(d dice) timing {
+func (s settings) drawTiming(d rng) timing {
 	t := timing{
 		election: pick(d, 150*ms, consensus.DefaultElectionTimeout, consensus.DefaultElectionTimeout, 300*ms, 900*ms),
 		session:  pick(d, 600*ms, time.Second, 2*time.Second),
@@ -121,7 +125,7 @@ func (s settings) drawTiming(d dice) timing {
 	}
 	t.lease = pick(d, consensus.DefaultLease, t.election*19/20, t.election*19/20) // the long ones outlast an election
 	t.cache = t.session / pick[time.Duration](d, 1, 2, 3, 4)
-	if s.sheltered {
+	if s.replicaFaultsOnly {
 		t.session, t.grace = 2*time.Second, 5*time.Second
 	}
 	return t

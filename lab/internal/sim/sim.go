@@ -3,12 +3,14 @@
 // answer to the promises. All that happens follows from one seed.
 //
 //	the world    schedule.go process.go network.go address.go disk.go settings.go
-//	the drivers  replica.go peers.go proxy.go client.go: what internal/replica,
-//	             internal/proxy and the root package do with real I/O
-//	the trials   workload.go claim.go faults.go baddisk.go partition.go sickness.go liveness.go recovery.go
-//	             steps.go space.go
+//	the drivers  replica.go peers.go proxy.go client.go: what internal/server/replica,
+//	             internal/server/proxy and the root package do with real I/O
+//	the workload workload.go claim.go access.go quota.go group.go
+//	the faults   faults.go baddisk.go partition.go grayfailure.go steps.go space.go
 //	the operator operator.go mistakes.go neighbour.go repair.go, within assumption.go
-//	the oracles  ledger.go office.go patience.go belief.go identity.go witness.go, against model.go locks.go view.go roll.go
+//	the checks   liveness.go recovery.go
+//	the oracles  ledger.go masterterm.go proxygrace.go leaseview.go identity.go witness.go,
+//	             against model.go locks.go view.go memberhistory.go
 //
 // The oracles see only what goes into and out of the cores, but they see it in
 // true time, which no core knows. docs/simulation.md says how to use all this.
@@ -48,18 +50,19 @@ type Result struct {
 	Reached   map[Path]int
 }
 
-// A universe is all that one seed simulates, which may include a second cell.
-type universe struct {
+// A simulation is all that one seed simulates, which may include a second cell.
+type simulation struct {
 	schedule
-	dice
+	rng
 	Result
 	seed  uint64
 	trace io.Writer // nil unless somebody is reading
 	hash  *xxhash.Digest
 
-	net    network
-	worlds []*world
-	runs   map[uint64]*world // whose each run of a replica is, by its id
+	net        network
+	worlds     []*world
+	recoveries []*recoveryCheck  // one for each world
+	runs       map[uint64]*world // whose each run of a replica is, by its id
 
 	phase     phase
 	calmAt    time.Duration
@@ -67,40 +70,34 @@ type universe struct {
 	lastValue int // written to a file
 }
 
-// A world is one cell, with its proxies, its clients and its own oracles.
+// A world is one cell, with its proxies, its clients and its own oracles. What acts on it
+// from outside (a storm, an operator, a liveness or recovery check) is a type of its own.
 type world struct {
-	*universe
+	*simulation
 	settings settings
 	prefix   string // of its machines' names
 	cell     uint64 // its id, once a replica knows it
-	unused   unusedSessions
 
-	replicas  []*replica          // every data directory, whether or not it is in use
-	addresses map[string]*replica // where each member's address now leads
-	proxies   []*proxy
-	clients   []*client // the latest in each place
-	ledger    *ledger
-	roll      roll
+	replicas      []*replica          // every data directory, whether or not it is in use
+	addresses     map[string]*replica // where each member's address now leads
+	proxies       []*proxy
+	clients       []*client // the latest in each place
+	ledger        *ledger
+	memberHistory memberHistory
 
 	neighbour *world // the other cell of the same name, if there is one
 	restored  bool   // it began from a backup
 	abandoned bool   // it has been shut down, and its replicas start only by mistake
 
-	faults   []fault       // this seed's mix
-	target   *replica      // the victim of the fault being struck, if it was provoked
-	moments  []moment      // to which disks can be rolled back together
-	sickness string        // the last that a liveness seed has struck with
-	servedAt time.Duration // when the operator last saw a master
-
-	recoveredAlone bool // all but strays has been well at some time in the calm
-	pastRepair     bool // it needs a restore, so its recovery is not checked
+	grayFailure string         // the last that a liveness seed has struck with
+	injectAt    func(*replica) // injects one of the storm's faults; nil if the cell has no storm
 }
 
 // Run simulates one seed. If trace is not nil, it is told all that happens.
 func Run(seed uint64, trace io.Writer) (result Result) {
-	u := &universe{
+	u := &simulation{
 		runs:   map[uint64]*world{},
-		dice:   dice{rand.New(rand.NewPCG(seed, 0))},
+		rng:    rng{rand.New(rand.NewPCG(seed, 0))},
 		Result: Result{Faults: map[string]int{}, Reached: map[Path]int{}},
 		seed:   seed, trace: trace, hash: xxhash.New(),
 	}
@@ -115,8 +112,8 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		u.Hash, u.Simulated = u.hash.Sum64()^u.fingerprint, u.now
 		result = u.Result
 	}()
-	u.net.universe = u
-	w := u.newWorld(drawSettings(u.dice, seed), "")
+	u.net.simulation = u
+	w := u.newWorld(drawSettings(u.rng, seed), "")
 	u.net.latency = w.settings.latency
 	u.note("settings: %+v", w.settings)
 	if w.settings.neighbour == earlierCell {
@@ -124,22 +121,19 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}
 	w.open(store{})
 	if w.settings.liveness {
-		w.checkLiveness()
+		newLivenessCheck(w).run()
 	} else {
-		w.storm()
+		newStorm(w).run()
 	}
-	w.awaitRecovery()
-	w.checkRestarts()
-	if w.settings.sheltered && !w.pastRepair {
-		w.checkDeadHolder()
-	}
+	u.recoveries[0].run()
 	return u.Result
 }
 
-func (u *universe) newWorld(s settings, prefix string) *world {
-	w := &world{universe: u, settings: s, prefix: prefix, addresses: map[string]*replica{}, roll: newRoll()}
+func (u *simulation) newWorld(s settings, prefix string) *world {
+	w := &world{simulation: u, settings: s, prefix: prefix, addresses: map[string]*replica{}, memberHistory: newMemberHistory()}
 	w.ledger = newLedger(w)
 	u.worlds = append(u.worlds, w)
+	u.recoveries = append(u.recoveries, newRecoveryCheck(w))
 	return w
 }
 
@@ -161,12 +155,12 @@ func (w *world) open(first store) {
 }
 
 // fail ends the run with a violation.
-func (u *universe) fail(promise, format string, args ...any) {
+func (u *simulation) fail(promise, format string, args ...any) {
 	panic(&Violation{u.seed, promise, u.now, fmt.Sprintf(format, args...)})
 }
 
 // note adds a line to the trace.
-func (u *universe) note(format string, args ...any) {
+func (u *simulation) note(format string, args ...any) {
 	if u.trace != nil {
 		fmt.Fprintf(u.trace, "%10.6f %s\n", u.now.Seconds(), fmt.Sprintf(format, args...))
 	}

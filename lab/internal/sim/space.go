@@ -9,19 +9,19 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 const (
-	crampedEvery = 7 // seeds
-	largeBytes   = 2500
+	lowSpaceEvery = 7 // seeds
+	largeBytes    = 2500
 )
 
 // measureSpace tells the node of a disk whose room comes and goes until the calm.
 func (r *replica) measureSpace() {
-	s := node.Space{Cap: state.Footprint{Disk: pick(r.dice, 600, 1500, 4000, 8000)}, Log: math.MaxInt, Store: math.MaxInt}
+	s := node.Space{Cap: state.Footprint{Disk: pick(r.rng, 600, 1500, 4000, 8000)}, Log: math.MaxInt, Store: math.MaxInt}
 	if r.phase != calm && r.chance(0.3) {
 		s.Store, s.Full = 0, r.chance(0.7)
 	}
@@ -38,7 +38,7 @@ type largeChange struct {
 func (l *ledger) follow(by request, txn *pb.Txn) {
 	isLarge := func(op *pb.Op) bool { return len(op.Contents) >= largeBytes }
 	needsRoom := func(op *pb.Op) bool { return isLarge(op) || len(op.Contents) > 0 && !op.Ephemeral }
-	if l.settings.cramped && slices.ContainsFunc(txn.GetOps(), needsRoom) {
+	if l.settings.lowSpace && slices.ContainsFunc(txn.GetOps(), needsRoom) {
 		l.needRoom[by] = true
 	}
 	if l.large[by] == nil && slices.ContainsFunc(txn.GetOps(), isLarge) {
@@ -84,7 +84,7 @@ func isOverCap(err *pb.Error) bool { return strings.Contains(err.GetMessage(), "
 func (l *ledger) refuseForCap(by request, c *pb.Change) result {
 	l.reach(OverCap)
 	mayGrow := func(op *pb.Op) bool { return op.Kind != pb.Op_DELETE && op.Kind != pb.Op_CHECK }
-	if !l.settings.cramped || !slices.ContainsFunc(c.Txn.GetOps(), mayGrow) {
+	if !l.settings.lowSpace || !slices.ContainsFunc(c.Txn.GetOps(), mayGrow) {
 		l.fail("B1", "request %d is refused for the cap, though there is none or it adds nothing", by.id)
 	}
 	after, code := l.model.try(by.session, c.Txn)

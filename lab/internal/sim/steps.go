@@ -8,29 +8,29 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/state"
 )
 
 const steppedEvery = 5 // seeds
 
-func (s settings) drawSteps(d dice) state.Steps {
-	steps := state.Steps{Promotions: pick(d, 0, 0, 1), Claims: pick(d, 1, 1, 2), Interests: pick(d, 1, 2, 100), Records: math.MaxInt}
-	if s.room.Recent == 0 { // otherwise the order of a map would decide which contents stay in memory, and the seed would not replay
+func (s settings) drawSteps(d rng) state.StepLimits {
+	steps := state.StepLimits{Promotions: pick(d, 0, 0, 1), Claims: pick(d, 1, 1, 2), Interests: pick(d, 1, 2, 100), Records: math.MaxInt}
+	if s.contentLimits.Recent == 0 { // otherwise the order of a map would decide which contents stay in memory, and the seed would not replay
 		steps.Records = pick(d, 1, 3)
 	}
 	return steps
 }
 
 // stepSizes returns those for the model, to which the real ones are as good as endless.
-func (s settings) stepSizes() state.Steps {
-	return cmp.Or(s.steps, state.Steps{Promotions: math.MaxInt, Claims: math.MaxInt})
+func (s settings) stepSizes() state.StepLimits {
+	return cmp.Or(s.steps, state.StepLimits{Promotions: math.MaxInt, Claims: math.MaxInt})
 }
 
 func (s settings) newState() *state.State {
-	st := state.NewWith(s.room)
+	st := state.NewWith(s.contentLimits)
 	if s.stepped {
-		st.UseSteps(s.steps)
+		st.SetStepLimits(s.steps)
 	}
 	return st
 }
@@ -44,11 +44,11 @@ func (s settings) maxClaims() int {
 }
 
 // endClient closes or crashes one, so that its session has to end.
-func (w *world) endClient() { pick(w.dice, w.closeClient, w.crashClient)() }
+func (f *processFaults) endClient() { pick(f.rng, f.closeClient, f.crashClient)() }
 
 // interruptEnd may crash the master between two steps of an end, which chance seldom does.
 func (w *world) interruptEnd(master *replica) {
-	if w.now < w.settings.storm && !w.settings.sheltered && w.chance(0.2) {
+	if w.now < w.settings.storm && !w.settings.replicaFaultsOnly && w.chance(0.2) {
 		w.after(0, func() { w.restart(master, false) })
 	}
 }
@@ -64,7 +64,7 @@ const (
 
 // endStep takes a command that ends a session, or is a step in that.
 func (l *ledger) endStep(r *replica, c *pb.Command, outcome state.Outcome) {
-	m, token, term := l.model, c.Session, l.offices[len(l.offices)-1].term
+	m, token, term := l.model, c.Session, l.masterTerms[len(l.masterTerms)-1].term
 	how := m.ending[token]
 	switch {
 	case how != notEnding && l.endBegan[token] < term:
@@ -87,7 +87,7 @@ func (l *ledger) endStep(r *replica, c *pb.Command, outcome state.Outcome) {
 	if outcome.Ending != nil {
 		m.ending[token] = how
 		l.reach(map[ending]Path{closing: ClosedInSteps, expiring: ExpiredInSteps}[how])
-		l.provoke(r)
+		l.maybeInjectAt(r)
 		l.interruptEnd(r)
 		return
 	}

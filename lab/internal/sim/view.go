@@ -6,20 +6,20 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 // A view is all that can be learned under one name, in a form that can be
 // compared: of a node, a listing or a lock. The zero view is of one that is absent.
 type view struct {
-	version  uint64
-	stat     stat
-	body     string
-	standing []uint64 // in the history of a lock: the numbers of the grants in force
-	barred   []string // in the history: the principals that may not read it
-	partial  bool     // the body was not asked for
+	version uint64
+	stat    stat
+	body    string
+	held    []uint64 // in the history of a lock: the numbers of the grants in force
+	denied  []string // in the history: the principals that may not read it
+	partial bool     // the body was not asked for
 }
 
 type stat struct {
@@ -36,7 +36,7 @@ func (v view) matches(truth view) bool {
 
 // hasSameRights reports whether two views in a history agree on who may read, and on which grants stand.
 func (v view) hasSameRights(other view) bool {
-	return slices.Equal(v.barred, other.barred) && slices.Equal(v.standing, other.standing)
+	return slices.Equal(v.denied, other.denied) && slices.Equal(v.held, other.held)
 }
 
 // viewOf returns what an answer says.

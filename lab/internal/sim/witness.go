@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/consensus"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 )
 
 // restartLimit is how long a majority of restarted processes may take to serve.
@@ -18,8 +18,8 @@ type machineMemory struct {
 	// The rest is for the oracles.
 	synced, left logEnd // the log as it was last synced, and as the last process left it
 	lastRun      struct {
-		owed    uint64
-		vouched bool
+		mustHave uint64
+		vouched  bool
 	}
 }
 
@@ -53,9 +53,9 @@ func (d *disk) begin(n int) {
 	}
 }
 
-// checkHeir is P7 for a run that has just started. If it has inherited a proof, its
+// checkInheritedProof is P7 for a run that has just started. If it has inherited a proof, its
 // log must have all that was synced. It then answers for no more than the last run did.
-func (r *replica) checkHeir() {
+func (r *replica) checkInheritedProof() {
 	m, log := &r.memory, &r.disk.log
 	if r.disk.witness.HasProof() {
 		r.reach(ProofInherited)
@@ -63,7 +63,7 @@ func (r *replica) checkHeir() {
 		if end := log.end(); end != m.left && (end.term < m.synced.term || !holds) {
 			r.fail("P7", "%s inherits a proof with a log that ends at %+v, though %+v was synced", r.name, end, m.synced)
 		}
-		r.owed, r.vouched = m.lastRun.owed, m.lastRun.vouched
+		r.mustHave, r.vouched = m.lastRun.mustHave, m.lastRun.vouched
 	} else if r.disk.bad && m.left != (logEnd{}) {
 		r.reach(WitnessMetBadDisk)
 	}
@@ -71,50 +71,50 @@ func (r *replica) checkHeir() {
 }
 
 // killProcesses crashes every replica's process, and no machine.
-func (w *world) killProcesses() {
-	w.count("cell's processes killed")
-	for _, r := range w.replicas {
-		w.restart(r, false)
+func (f *processFaults) killProcesses() {
+	f.count("cell's processes killed")
+	for _, r := range f.world.replicas {
+		f.world.restart(r, false)
 	}
 }
 
 // checkRestarts is P10 for a cell that has recovered. As many voters as can be spared
 // are lost for good, and the others' processes crash in any order. No operator helps.
-func (w *world) checkRestarts() {
-	voters := w.shuffledVoters()
-	if w.abandoned || w.pastRepair || !w.isOrderly(voters) {
+func (rc *recoveryCheck) checkRestarts() {
+	voters := rc.world.shuffledVoters()
+	if rc.world.abandoned || rc.pastRepair || !rc.isFullyHealthy(voters) {
 		return
 	}
 	rest := voters[:len(voters)/2+1]
-	if slices.ContainsFunc(rest, func(r *replica) bool { return r.site != w }) {
+	if slices.ContainsFunc(rest, func(r *replica) bool { return r.location != rc.world }) {
 		return // it dials another cell's addresses, so these are no majority that can reach one another
 	}
-	w.pass(recoveryPoll) // for the stores to take in the last change of members
-	w.note("RESTARTS")
+	rc.pass(recoveryPoll) // for the stores to take in the last change of members
+	rc.note("RESTARTS")
 	for _, r := range voters[len(voters)/2+1:] {
 		r.crash(true)
 	}
-	for range w.rand.IntN(6) {
-		r := pick(w.dice, rest...)
+	for range rc.rand.IntN(6) {
+		r := pick(rc.rng, rest...)
 		r.crash(false)
-		w.after(w.upTo(50*ms), r.start)
-		w.pass(w.upTo(pick(w.dice, 10*ms, 300*ms)))
+		rc.after(rc.upTo(50*ms), r.start)
+		rc.pass(rc.upTo(pick(rc.rng, 10*ms, 300*ms)))
 	}
 	for _, r := range rest {
 		r.crash(false)
 		r.start()
 	}
-	for deadline := w.now + restartLimit; w.master() == nil; w.pass(10 * ms) {
-		if w.now > deadline {
-			w.fail("P10", "a majority of restarted processes has no master after %v%s", restartLimit, w.describe())
+	for deadline := rc.now + restartLimit; rc.world.master() == nil; rc.pass(10 * ms) {
+		if rc.now > deadline {
+			rc.fail("P10", "a majority of restarted processes has no master after %v%s", restartLimit, rc.world.describe())
 		}
 	}
-	w.reach(RestartedMajorityServed)
+	rc.reach(RestartedMajorityServed)
 }
 
-// isOrderly reports whether the members are all voters, with sound disks, and would be started with the right list.
-func (w *world) isOrderly(voters []*replica) bool {
-	return len(voters) == len(w.roll.members) && len(w.strays()) == 0 && !slices.ContainsFunc(voters, func(r *replica) bool {
-		return r.disk.bad || len(w.listFor(r.member)) > len(voters)+1
+// isFullyHealthy reports whether the members are all voters, with sound disks, and would be started with the right list.
+func (rc *recoveryCheck) isFullyHealthy(voters []*replica) bool {
+	return len(voters) == len(rc.world.memberHistory.members) && len(rc.world.strays()) == 0 && !slices.ContainsFunc(voters, func(r *replica) bool {
+		return r.disk.bad || len(rc.world.listFor(r.member)) > len(voters)+1
 	})
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/session"
 )
 
 const (
@@ -24,73 +24,76 @@ var errCancelled = errors.New("the caller has given up")
 
 // An application is what a client does with its session.
 type application struct {
-	habits    []input
-	impatient float64 // the chance that it sets a call a deadline
-	transient float64 // the chance that a file that it writes is ephemeral
+	actions         []input
+	cancelChance    float64 // the chance that it sets a call a deadline
+	ephemeralChance float64 // the chance that a file that it writes is ephemeral
 
-	pending  int                 // calls that are not yet answered
-	sent     map[any]uint64      // the request that carried each *pb.Txn and *pb.Acquire
-	lastSeen map[string]*pb.Stat // for guards
-	watches  []*watch
-	claims   []*claim
-	finale   phase // the last in which it has had a change answered
+	pending           int                 // calls that are not yet answered
+	sent              map[any]uint64      // the request that carried each *pb.Txn and *pb.Acquire
+	lastSeen          map[string]*pb.Stat // for guards
+	watches           []*watch
+	claims            []*claim
+	lastAnsweredPhase phase // the last in which it has had a change answered
 }
 
-func (c *client) drawHabits() {
-	habits := []input{c.read, c.read, c.read, c.fetch, c.watch, c.write, c.write, c.transact, c.check, c.inspect}
+func (c *client) drawActions() {
+	actions := []input{c.read, c.read, c.read, c.fetch, c.watch, c.write, c.write, c.transact, c.check, c.inspect}
 	if !c.restored { // which grants no lock for minutes
-		habits = append(habits, c.acquire, c.acquire)
+		actions = append(actions, c.acquire, c.acquire)
 	}
-	c.habits = mix(c.dice, 2+c.rand.IntN(6), habits)
+	c.actions = mix(c.rng, 2+c.rand.IntN(6), actions)
 	if c.settings.stepped && !c.restored {
-		c.habits = append(c.habits, c.acquire, c.check)
+		c.actions = append(c.actions, c.acquire, c.check)
 	}
-	if c.settings.guarded {
-		c.habits = append(c.habits, c.govern)
+	if c.settings.withACLs {
+		c.actions = append(c.actions, c.changeACLsOrQuota)
 	}
-	c.impatient = pick(c.dice, 0, 0.1, 0.5)
-	c.transient = pick(c.dice, 0, 0.15, 0.7)
+	if c.settings.withGroup {
+		c.actions = append(c.actions, c.changeGroup, c.listGroup)
+	}
+	c.cancelChance = pick(c.rng, 0, 0.1, 0.5)
+	c.ephemeralChance = pick(c.rng, 0, 0.15, 0.7)
 	c.sent, c.lastSeen = map[any]uint64{}, map[string]*pb.Stat{}
 }
 
-func (c *client) think() {
-	c.actAfter(c.upTo(2*c.settings.think), func(now clock.Instant) {
-		c.think()
+func (c *client) scheduleNextAction() {
+	c.actAfter(c.upTo(2*c.settings.thinkTime), func(now clock.Instant) {
+		c.scheduleNextAction()
 		switch {
 		case c.state == session.Opening || c.state >= session.Expired:
 		case c.phase == calm:
-			c.windUp(now)
+			c.finish(now)
 		case c.pending < maxPending && !c.chance(c.settings.idle):
-			pick(c.dice, c.habits...)(now)
+			pick(c.rng, c.actions...)(now)
 		}
 	})
 }
 
-// windUp lets go of all locks, and shows that the cell still takes changes.
-func (c *client) windUp(now clock.Instant) {
+// finish lets go of all locks, and shows that the cell still takes changes.
+func (c *client) finish(now clock.Instant) {
 	for _, cl := range slices.Clone(c.claims) {
 		if cl.grant != nil {
 			c.release(now, cl)
 		}
 	}
-	if c.finale != calm && c.pending == 0 {
+	if c.lastAnsweredPhase != calm && c.pending == 0 {
 		c.write(now)
 	}
 }
 
 func (c *client) flood(now clock.Instant) {
-	habit := pick(c.dice, c.read, c.fetch, c.write)
+	action := pick(c.rng, c.read, c.fetch, c.write)
 	for i := 0; i < floodCalls && c.state == session.Safe; i++ {
-		habit(now)
+		action(now)
 	}
 }
 
-func (c *client) somePath() string { return pick(c.dice, allPaths[:c.settings.paths]...) }
+func (c *client) somePath() string { return pick(c.rng, allPaths[:c.settings.paths]...) }
 
 // await may cancel a call that has begun.
 func (c *client) await(call *session.Call) {
-	if c.chance(c.impatient) {
-		c.actAfter(c.upTo(pick(c.dice, 4*c.settings.latency, 500*ms)), func(clock.Instant) { c.session.Cancel(call, errCancelled) })
+	if c.chance(c.cancelChance) {
+		c.actAfter(c.upTo(pick(c.rng, 4*c.settings.latency, 500*ms)), func(clock.Instant) { c.session.Cancel(call, errCancelled) })
 	}
 }
 
@@ -100,8 +103,10 @@ func gaveUp(err error) bool {
 		func(reason error) bool { return errors.Is(err, reason) })
 }
 
-func (c *client) read(now clock.Instant) {
-	name, statOnly := pick(c.dice, c.ledger.names...), c.chance(0.25)
+func (c *client) read(now clock.Instant) { c.readName(now, pick(c.rng, c.ledger.names...)) }
+
+func (c *client) readName(now clock.Instant, name string) {
+	statOnly := c.chance(0.25)
 	done := c.expectAnswer(name, statOnly)
 	if a := c.session.Cached(now, name, statOnly); a != nil {
 		c.reach(CacheHit)
@@ -112,7 +117,7 @@ func (c *client) read(now clock.Instant) {
 }
 
 func (c *client) fetch(now clock.Instant) {
-	name := pick(c.dice, c.ledger.names...)
+	name := pick(c.rng, c.ledger.names...)
 	c.await(c.session.Fetch(now, &pb.Read{Name: name}, c.expectAnswer(name, false)))
 }
 
@@ -140,11 +145,11 @@ type watch struct {
 func (c *client) watch(now clock.Instant) {
 	if len(c.watches) == maxWatches {
 		if c.chance(0.2) {
-			c.session.EndWatch(pick(c.dice, c.watches...).watch, errCancelled)
+			c.session.EndWatch(pick(c.rng, c.watches...).watch, errCancelled)
 		}
 		return
 	}
-	w := &watch{name: pick(c.dice, c.ledger.names...), since: c.reading.revealed}
+	w := &watch{name: pick(c.rng, c.ledger.names...), since: c.reading.revealed}
 	c.watches = append(c.watches, w)
 	w.watch = c.session.Watch(now, w.name, func(a *session.Answer, err error) {
 		refused := c.refused(err, w.name, w.since)
@@ -162,14 +167,14 @@ func (c *client) watch(now clock.Instant) {
 }
 
 func (c *client) write(now clock.Instant) {
-	op := c.someOp(pick(c.dice, pb.Op_WRITE, pb.Op_WRITE, pb.Op_WRITE, pb.Op_DELETE))
+	op := c.someOp(pick(c.rng, pb.Op_WRITE, pb.Op_WRITE, pb.Op_WRITE, pb.Op_DELETE))
 	c.commit(now, &pb.Txn{Ops: []*pb.Op{op}})
 }
 
 func (c *client) transact(now clock.Instant) {
 	txn := &pb.Txn{}
 	for range 1 + c.rand.IntN(3) {
-		txn.Ops = append(txn.Ops, c.someOp(pick(c.dice, pb.Op_WRITE, pb.Op_WRITE, pb.Op_CREATE, pb.Op_MKDIR, pb.Op_DELETE, pb.Op_CHECK)))
+		txn.Ops = append(txn.Ops, c.someOp(pick(c.rng, pb.Op_WRITE, pb.Op_WRITE, pb.Op_CREATE, pb.Op_MKDIR, pb.Op_DELETE, pb.Op_CHECK)))
 	}
 	c.commit(now, txn)
 }
@@ -178,8 +183,8 @@ func (c *client) someOp(kind pb.Op_Kind) *pb.Op {
 	op := &pb.Op{Kind: kind, Path: c.somePath(), Parents: c.chance(0.8)}
 	if kind == pb.Op_WRITE || kind == pb.Op_CREATE {
 		c.lastValue++
-		op.Contents, op.Ephemeral = fmt.Append(nil, c.lastValue), c.chance(c.transient)
-		if c.settings.cramped && c.chance(0.2) {
+		op.Contents, op.Ephemeral = fmt.Append(nil, c.lastValue), c.chance(c.ephemeralChance)
+		if c.settings.lowSpace && c.chance(0.2) {
 			op.Contents = fmt.Appendf(nil, "%*d", largeBytes, c.lastValue)
 		}
 	}
@@ -202,7 +207,7 @@ func (c *client) commit(now clock.Instant, txn *pb.Txn) {
 		c.pending--
 		switch _, sent := c.sent[txn]; {
 		case r != nil:
-			c.finale = max(c.finale, began)
+			c.lastAnsweredPhase = max(c.lastAnsweredPhase, began)
 			c.ledger.checkResult(c, c.sent[txn], result{code: r.Error.GetCode(), revision: r.Revision})
 		case errors.Is(err, session.ErrUnknownOutcome):
 			c.reach(UnknownOutcome)
@@ -232,10 +237,13 @@ func (c *client) sending(r *pb.Request) {
 	c.ledger.follow(request{c.token(), r.Id}, r.Change.Txn)
 }
 
-// namesOf returns all that can be read of the paths, and of the directories above them.
-func namesOf(paths []string) []string {
+// names returns all that can be read of a seed's paths, and of the directories above them.
+func (s settings) names() []string {
 	var names []string
-	for _, path := range paths {
+	if s.withGroup {
+		names = append(names, name.Listing(groupDir))
+	}
+	for _, path := range allPaths[:s.paths] {
 		parent, _ := name.Split(path)
 		names = append(names, path, name.Listing(parent))
 	}

@@ -57,7 +57,7 @@ func (b Bastion) Proxy(self cell.Node, replicas []cell.Node) []string {
 func (Bastion) Timeouts(lease time.Duration) Timeouts {
 	lease = cmp.Or(lease, bastion.DefaultSessionLease)
 	granted := &pb.Leases{Session: int64(lease), Cache: int64(bastion.DefaultCacheLease)}
-	return Timeouts{Lease: lease, Renewal: granted.RenewalInterval(), Grace: bastion.DefaultGrace}
+	return Timeouts{Lease: lease, Renewal: granted.RenewalInterval(0), Grace: bastion.DefaultGrace}
 }
 
 // Traits implements System.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/authority"
+	"github.com/tallowmere/bastion/internal/ops/authority"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
 
@@ -64,7 +64,7 @@ func IssueCertificates(certs string, replicas int) error {
 	a, err := authority.Create(certs, cellName)
 	for name, role := range roles {
 		if err == nil {
-			_, err = a.Issue(authority.Request{Role: role, Name: name, Life: authority.DefaultLife})
+			_, err = a.Issue(authority.Request{Role: role, Name: name, Lifetime: authority.DefaultLifetime})
 		}
 	}
 	return err

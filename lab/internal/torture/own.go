@@ -93,14 +93,14 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.strike(ctx, nemesis.New(nemesis.Config{
+	return r.injectFaults(ctx, nemesis.New(nemesis.Config{
 		Seed: r.Seed, Program: r.Program, Commands: r.commands(), Cell: c, CellID: status.CellID, Clients: r.clients, Leases: r.Leases,
 		TwinMachines: machines(c.Replicas[0].Node, twinHost, "twin1", "twin2"),
 		CheckTwin: func(cell, dir string, faults func() error) ([]record.Violation, error) {
 			return r.checkTwin(ctx, cell, dir, faults)
 		},
 		Network: r.permitted("partitions", r.NoNetwork), SlowLinks: slowLinks, SlowDisks: slowDisks, Report: r.Report,
-		Layout: r.layout, ProbeIP: neighbour(c.Replicas[0].Node, probeHost), Trials: r.Trials,
+		Layout: r.layout, ProbeIP: neighbour(c.Replicas[0].Node, probeHost), Python: r.Python, Trials: r.Trials,
 	}))
 }
 
@@ -128,8 +128,8 @@ func (r *run) startCell(slowDisks, slowLinks bool) (*cell.Cell, error) {
 	return c, nil
 }
 
-// strike does the faults, and then the last phase, with the servers still watched.
-func (r *run) strike(ctx context.Context, n *nemesis.Nemesis) error {
+// injectFaults does the faults, and then the last phase, with the servers still watched.
+func (r *run) injectFaults(ctx context.Context, n *nemesis.Nemesis) error {
 	watching, stopWatching := context.WithCancel(ctx)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -144,13 +144,13 @@ func (r *run) strike(ctx context.Context, n *nemesis.Nemesis) error {
 			r.Report("%d faults so far", len(n.Findings().Faults))
 		}
 	})
-	if err := n.Strike(striking); err != nil || ctx.Err() != nil {
+	if err := n.InjectFaults(striking); err != nil || ctx.Err() != nil {
 		r.history.Faults = n.Findings().Faults
 		return err
 	}
 	r.Report("no more faults: waiting for the cell to recover")
 	if n.Recover(ctx) {
-		r.windUp(ctx, nemesis.Addresses(n.Members()))
+		r.finalChecks(ctx, nemesis.Addresses(n.Members()))
 	}
 	found := n.Findings()
 	r.history.Faults, r.history.Trials = found.Faults, found.Trials

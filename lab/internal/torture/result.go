@@ -76,7 +76,7 @@ func (r *Result) addLiveness(l judge.Liveness) {
 	}
 }
 
-func (r *Result) tally(h *record.History, v judge.Verdict) {
+func (r *Result) countOps(h *record.History, v judge.Verdict) {
 	r.violate(v.Violations...)
 	r.CheckedByKind, r.UnknownOutcomes, r.UnknownDone = v.Checked, v.Unknown, v.UnknownDone
 	for _, n := range v.Checked {

@@ -29,7 +29,7 @@ import (
 
 const (
 	clientProcesses = 4
-	searchPatience  = 30 * time.Second
+	searchTimeout   = 30 * time.Second
 )
 
 // Config describes a run.
@@ -43,6 +43,8 @@ type Config struct {
 	Program string
 	// Clients is a command that calls load.Serve.
 	Clients []string
+	// Python is the directory of the Python package, if that client is to take the Go one's place.
+	Python string
 	// NoNetwork is why links cannot be cut, or nil if they can.
 	NoNetwork error
 	// Trials, unless it is empty, means no storms, and only trials of these kinds of fault.
@@ -122,7 +124,7 @@ func (r *run) againstOtherCell(ctx context.Context) error {
 		return nil
 	}
 	r.result.RecoverySeconds = time.Since(began).Seconds()
-	r.windUp(ctx, r.Cell)
+	r.finalChecks(ctx, r.Cell)
 	return nil
 }
 
@@ -140,7 +142,7 @@ func (r *run) makeLayout(ctx context.Context, cell string) error {
 
 // startClients asks place where each process is to dial, and from which address.
 func (r *run) startClients(processes int, place func(i int) (cell string, from netip.Addr)) error {
-	cfg := load.Config{Layout: r.layout, Start: history.Now()}
+	cfg := load.Config{Layout: r.layout, Start: history.Now(), Python: r.Python}
 	for i := range processes {
 		cfg.Cell, cfg.From = place(i)
 		cfg.Seed, cfg.Steady = r.Seed*clientProcesses+uint64(i), i%2 == 0
@@ -168,7 +170,7 @@ func (r *run) judge() {
 		return
 	}
 	r.Report("checking %d operations", len(r.history.Ops))
-	r.result.tally(&r.history, judge.Judge(&r.history, judge.Options{Patience: searchPatience, Pages: r.dir}))
+	r.result.countOps(&r.history, judge.Judge(&r.history, judge.Options{SearchTimeout: searchTimeout, Pages: r.dir}))
 }
 
 // listFaults writes them beside the logs, with times to match.

@@ -33,7 +33,7 @@ func (r *run) checkTwin(ctx context.Context, cell, dir string, faults func() err
 		return nil, err
 	}
 	twin.history.Faults = []record.Fault{{Kind: "unknown", Begin: begin, End: history.Now(), Silences: true}}
-	twin.windUp(ctx, cell)
+	twin.finalChecks(ctx, cell)
 	twin.judge()
 	r.result.TwinOps += twin.result.CheckedOps
 	if twin.result.Violations == 0 {

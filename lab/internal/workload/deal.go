@@ -9,33 +9,33 @@ const (
 	changesPerShard  = 20_000
 )
 
-// A Hand is the run of shards that play one group.
-type Hand struct{ First, Count int }
+// A ShardRange is the run of shards that play one group.
+type ShardRange struct{ First, Count int }
 
-// Deal shares out the shards among the groups. If there are enough, no two
+// AssignShards shares out the shards among the groups. If there are enough, no two
 // groups have one in common: real programs do not share a scheduler or a heap,
 // and a writer should not wait because readers in its process have woken.
-func (w *Workload) Deal(shards int) (hands map[string]Hand, apart bool) {
+func (w *Workload) AssignShards(shards int) (hands map[string]ShardRange, apart bool) {
 	names, counts := Names(w.Groups), map[string]int{}
-	strain := func(name string) float64 { return w.Groups[name].weight() / float64(counts[name]) } // infinite at first
+	loadPerShard := func(name string) float64 { return w.Groups[name].weight() / float64(counts[name]) } // infinite at first
 	for range shards {
 		worst := names[0]
 		for _, name := range names {
-			if strain(name) > strain(worst) {
+			if loadPerShard(name) > loadPerShard(worst) {
 				worst = name
 			}
 		}
 		counts[worst]++
 	}
-	hands, apart = map[string]Hand{}, true
+	hands, apart = map[string]ShardRange{}, true
 	first := 0
 	for _, name := range names {
-		hands[name], first = Hand{first, counts[name]}, first+counts[name]
-		apart = apart && strain(name) <= 1
+		hands[name], first = ShardRange{first, counts[name]}, first+counts[name]
+		apart = apart && loadPerShard(name) <= 1
 	}
 	if !apart {
 		for _, name := range names {
-			hands[name] = Hand{0, shards}
+			hands[name] = ShardRange{0, shards}
 		}
 	}
 	return hands, apart

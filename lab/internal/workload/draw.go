@@ -25,18 +25,20 @@ func (w *Workload) File(fileset string, item int) (size int, exists bool) {
 	return f.Size.Draw(r), r.Float64() >= f.Absent
 }
 
-// A Law picks items as a stream's zipf and offset say.
-type Law struct {
+// A Distribution picks items as a stream's zipf and offset say.
+type Distribution struct {
 	items, offset int
 	cumulative    []float64 // of the weights by rank; nil if they are all equal
 }
 
-// Law returns the law of a stream.
-func (w *Workload) Law(s *Stream) *Law { return NewLaw(w.Items(s), s.Zipf, s.Offset) }
+// Distribution returns the distribution of a stream.
+func (w *Workload) Distribution(s *Stream) *Distribution {
+	return NewDistribution(w.Items(s), s.Zipf, s.Offset)
+}
 
-// NewLaw returns a law over the given number of items.
-func NewLaw(items int, zipf float64, offset int) *Law {
-	l := &Law{items: items, offset: offset}
+// NewDistribution returns a distribution over the given number of items.
+func NewDistribution(items int, zipf float64, offset int) *Distribution {
+	l := &Distribution{items: items, offset: offset}
 	if zipf > 0 {
 		// The standard library's Zipf cannot do exponents of 1 or less.
 		l.cumulative = make([]float64, l.items)
@@ -50,14 +52,14 @@ func NewLaw(items int, zipf float64, offset int) *Law {
 }
 
 // Draw picks one item.
-func (l *Law) Draw(r *rand.Rand) int { return l.item(l.rank(r, 0)) }
+func (l *Distribution) Draw(r *rand.Rand) int { return l.item(l.rank(r, 0)) }
 
 // Distinct picks n different items, or all if there are no more than n.
-func (l *Law) Distinct(r *rand.Rand, n int) []int {
+func (l *Distribution) Distinct(r *rand.Rand, n int) []int {
 	items := make([]int, 0, min(n, l.items))
 	taken := make(map[int]bool, cap(items))
 	// Leaving out the ranks before the first free one changes no odds, and
-	// keeps a steep law from drawing its hottest items for ever.
+	// keeps a steep distribution from drawing its hottest items for ever.
 	for free := 0; len(items) < cap(items); {
 		if rank := l.rank(r, free); !taken[rank] {
 			taken[rank] = true
@@ -71,7 +73,7 @@ func (l *Law) Distinct(r *rand.Rand, n int) []int {
 }
 
 // rank draws a rank of least or more, counting from 0.
-func (l *Law) rank(r *rand.Rand, least int) int {
+func (l *Distribution) rank(r *rand.Rand, least int) int {
 	if l.cumulative == nil {
 		return least + r.IntN(l.items-least)
 	}
@@ -83,4 +85,4 @@ func (l *Law) rank(r *rand.Rand, least int) int {
 	return min(least+sort.SearchFloat64s(l.cumulative[least:], point), l.items-1)
 }
 
-func (l *Law) item(rank int) int { return (rank + l.offset) % l.items }
+func (l *Distribution) item(rank int) int { return (rank + l.offset) % l.items }

@@ -25,7 +25,7 @@ func (d *Duration) UnmarshalYAML(n *yaml.Node) (err error) {
 // MaxSize caps every file.
 const MaxSize = 256 << 10
 
-// A Size is a log-normal law of file sizes. A fixed size has no Sigma.
+// A Size is a log-normal distribution of file sizes. A fixed size has no Sigma.
 type Size struct {
 	Median int
 	Sigma  float64

@@ -130,10 +130,10 @@ func TestFilesFollowTheirLaw(t *testing.T) {
 
 func TestZipfBelowOneWithOffset(t *testing.T) {
 	w := parse(t, small, 1)
-	law, r := w.Law(w.Groups["g"].Ops[0]), w.Rand("test")
+	distribution, r := w.Distribution(w.Groups["g"].Ops[0]), w.Rand("test")
 	counts := make([]float64, 1000)
 	for range 1_000_000 {
-		counts[law.Draw(r)]++
+		counts[distribution.Draw(r)]++
 	}
 	if ratio := counts[100] / counts[103]; math.Abs(ratio-2) > 0.1 || counts[99] == 0 {
 		t.Errorf("rank 1 came %.2f times as often as rank 4, want 2; the last came %v times", ratio, counts[99])
@@ -142,7 +142,7 @@ func TestZipfBelowOneWithOffset(t *testing.T) {
 
 func TestWorkingSetUnderASteepLaw(t *testing.T) {
 	w := parse(t, strings.Replace(small, "zipf: 0.5", "zipf: 40", 1), 1)
-	items := w.Law(w.Groups["g"].Ops[0]).Distinct(w.Rand("test"), 5000)
+	items := w.Distribution(w.Groups["g"].Ops[0]).Distinct(w.Rand("test"), 5000)
 	if distinct := len(slices.Compact(slices.Sorted(slices.Values(items)))); distinct != 1000 || len(items) != 1000 {
 		t.Errorf("drew %d items, %d distinct, want all 1000", len(items), distinct)
 	}
@@ -150,11 +150,11 @@ func TestWorkingSetUnderASteepLaw(t *testing.T) {
 
 func TestGroupsAreDealtApartIfThereAreShardsEnough(t *testing.T) {
 	w := &Workload{Groups: map[string]*Group{"few": {Sessions: 10}, "many": {Sessions: 30_000}}}
-	for shards, want := range map[int]map[string]Hand{
+	for shards, want := range map[int]map[string]ShardRange{
 		2: {"few": {0, 2}, "many": {0, 2}},
 		4: {"few": {0, 1}, "many": {1, 3}},
 	} {
-		if hands, _ := w.Deal(shards); hands["few"] != want["few"] || hands["many"] != want["many"] {
+		if hands, _ := w.AssignShards(shards); hands["few"] != want["few"] || hands["many"] != want["many"] {
 			t.Errorf("%d shards are dealt as %v, not %v", shards, hands, want)
 		}
 	}

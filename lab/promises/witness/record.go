@@ -39,7 +39,7 @@ func Record(working context.Context, config Config, out io.Writer) error {
 
 	w.shareFiles(working)
 	w.keepLedger(working)
-	w.comeAndGo(working)
+	w.churnNames(working)
 	w.contendForLocks(working)
 	w.signal(working, watching)
 	w.running.Wait()
@@ -61,8 +61,8 @@ type session struct {
 	w *witness
 }
 
-// employ has one session after another do work, each until it returns or the session is lost.
-func (w *witness) employ(ctx context.Context, work func(context.Context, session)) {
+// runSessions has one session after another do work, each until it returns or the session is lost.
+func (w *witness) runSessions(ctx context.Context, work func(context.Context, session)) {
 	w.running.Go(func() {
 		for rest(ctx, w.Rest) {
 			if client, err := bastion.Dial(ctx, w.Cell, w.Options...); err == nil {

@@ -19,8 +19,8 @@ const sharedFiles = 48
 // others stay in caches for a long time.
 func (w *witness) shareFiles(ctx context.Context) {
 	for range 4 {
-		w.employ(ctx, writeFiles)
-		w.employ(ctx, func(ctx context.Context, s session) {
+		w.runSessions(ctx, writeFiles)
+		w.runSessions(ctx, func(ctx context.Context, s session) {
 			for s.rest(ctx, 1) {
 				s.read(ctx, s.Read, child(filesDir, rand.N(sharedFiles)))
 			}
@@ -46,7 +46,7 @@ func writeFiles(ctx context.Context, s session) {
 // that any fault makes too short. Some commits have a last step that must fail.
 func (w *witness) keepLedger(ctx context.Context) {
 	weight := bastion.OpWrite(ballast, make([]byte, w.Ballast), bastion.Parents())
-	w.employ(ctx, func(ctx context.Context, s session) {
+	w.runSessions(ctx, func(ctx context.Context, s session) {
 		var commits sync.WaitGroup
 		defer commits.Wait()
 		for n := 0; s.rest(ctx, 4); n++ {
@@ -64,15 +64,15 @@ func (w *witness) keepLedger(ctx context.Context) {
 	})
 }
 
-// comeAndGo has names appear and disappear while lookouts cache them, their
+// churnNames has names appear and disappear while lookouts cache them, their
 // absence and their directories.
-func (w *witness) comeAndGo(ctx context.Context) {
-	w.employ(ctx, turnRotor)
-	w.employ(ctx, func(ctx context.Context, s session) {
+func (w *witness) churnNames(ctx context.Context) {
+	w.runSessions(ctx, replaceChild)
+	w.runSessions(ctx, func(ctx context.Context, s session) {
 		s.join(ctx)
 		s.rest(ctx, 2000)
 	})
-	w.employ(ctx, func(ctx context.Context, s session) {
+	w.runSessions(ctx, func(ctx context.Context, s session) {
 		for s.rest(ctx, 3) {
 			dir := child(rotorsDir, rand.N(w.Of))
 			for _, name := range s.list(ctx, dir) {
@@ -80,7 +80,7 @@ func (w *witness) comeAndGo(ctx context.Context) {
 			}
 		}
 	})
-	w.employ(ctx, func(ctx context.Context, s session) {
+	w.runSessions(ctx, func(ctx context.Context, s session) {
 		var seen []string
 		for s.rest(ctx, 2) {
 			seen = slices.Compact(slices.Sorted(slices.Values(append(seen, s.list(ctx, membersDir)...))))
@@ -114,8 +114,8 @@ func successor(name string, by int) string {
 	return strconv.Itoa(n + by)
 }
 
-// turnRotor replaces the one child of its directory by the next, in one commit.
-func turnRotor(ctx context.Context, s session) {
+// replaceChild replaces the one child of its directory by the next, in one commit.
+func replaceChild(ctx context.Context, s session) {
 	dir := child(rotorsDir, s.w.Index)
 	for s.rest(ctx, 60) {
 		old, err := firstChild(ctx, s.Client, dir)

@@ -13,19 +13,19 @@ import (
 const contendedLocks = 3
 
 func (w *witness) contendForLocks(ctx context.Context) {
-	w.employ(ctx, func(ctx context.Context, s session) {
+	w.runSessions(ctx, func(ctx context.Context, s session) {
 		s.join(ctx)
 		for s.rest(ctx, 1) {
 			s.hold(ctx, s.Acquire, w.Index, false, 1<<30)
 		}
 	})
-	w.employ(ctx, func(ctx context.Context, s session) { // the heir of the next witness
+	w.runSessions(ctx, func(ctx context.Context, s session) { // the successor of the next witness
 		for s.rest(ctx, 100) {
 			s.hold(ctx, s.Acquire, (w.Index+1)%w.Of, false, 1)
 		}
 	})
 	for lock := range contendedLocks {
-		w.employ(ctx, func(ctx context.Context, s session) {
+		w.runSessions(ctx, func(ctx context.Context, s session) {
 			s.join(ctx)
 			for s.rest(ctx, 5) {
 				how := s.Acquire
@@ -36,7 +36,7 @@ func (w *witness) contendForLocks(ctx context.Context) {
 			}
 		})
 	}
-	w.employ(ctx, inspect)
+	w.runSessions(ctx, inspect)
 }
 
 type acquirer func(context.Context, string, ...bastion.LockOption) (*bastion.Lock, error)

@@ -18,9 +18,9 @@ const beacons = 4 // of each witness
 // echoed it: one that is never told is still behind at the end.
 func (w *witness) signal(working, watching context.Context) {
 	for i := range beacons {
-		w.employ(working, func(ctx context.Context, s session) { s.flash(ctx, fmt.Sprint(w.Index, ".", i), 20<<(2*i)) })
+		w.runSessions(working, func(ctx context.Context, s session) { s.flash(ctx, fmt.Sprint(w.Index, ".", i), 20<<(2*i)) })
 	}
-	w.employ(watching, func(ctx context.Context, s session) {
+	w.runSessions(watching, func(ctx context.Context, s session) {
 		var watches sync.WaitGroup
 		for i := range beacons {
 			name := fmt.Sprint((w.Index+1)%w.Of, ".", i)

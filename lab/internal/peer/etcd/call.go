@@ -7,20 +7,20 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// attempt makes one call, and gives up when patience runs out: one that was
+// attempt makes one call, and gives up at the timeout: one that was
 // forwarded to a leader that has failed is lost, and etcd says so only after
 // five seconds and two election timeouts.
 func (s *session) attempt(ctx context.Context, call func(context.Context) error) error {
-	patience, start := s.line.Patience(), time.Now()
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	timeout, start := s.connection.Timeout(), time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer s.line.Need()()
-	defer s.hurry()()
+	defer s.connection.Need()()
+	defer s.probeUntilDone()()
 	err := call(ctx)
 	if err == nil {
-		s.line.Answered(time.Since(start))
-	} else if time.Since(start) >= patience {
-		s.line.Unanswered()
+		s.connection.Answered(time.Since(start))
+	} else if time.Since(start) >= timeout {
+		s.connection.Unanswered()
 	}
 	return err
 }
@@ -32,43 +32,43 @@ func (s *session) retry(ctx context.Context, call func(context.Context) error) e
 // locally is retry for what the member answers by itself. That is not lost
 // while the member lives, so to send it again would only add to the load.
 func (s *session) locally(ctx context.Context, call func(context.Context) error) error {
-	defer s.line.Need()()
+	defer s.connection.Need()()
 	return s.Retry(ctx, func() error { return call(ctx) })
 }
 
-// hurry has the member probed until done is called. It is not for renewals or
+// probeUntilDone has the member probed until done is called. It is not for renewals or
 // the filling of the cache. To leave a member is to lose the cache, so if those
 // were in a hurry, a moment's overload would move every client and feed itself.
-func (s *session) hurry() (done func()) {
+func (s *session) probeUntilDone() (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.hurried++; !s.probing {
+	if s.probeWanted++; !s.probing {
 		s.probing = true
-		time.AfterFunc(s.line.Patience()/2, s.probe)
+		time.AfterFunc(s.connection.Timeout()/2, s.probe)
 	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.hurried--
+		s.probeWanted--
 	}
 }
 
 func (s *session) probe() {
 	s.mu.Lock()
-	s.probing = s.hurried > 0
+	s.probing = s.probeWanted > 0
 	needed := s.probing
 	s.mu.Unlock()
 	if needed {
 		s.leaveIfSilent(s.silence)
-		time.AfterFunc(s.line.Patience()/2, s.probe)
+		time.AfterFunc(s.connection.Timeout()/2, s.probe)
 	}
 }
 
 // leaveIfSilent leaves a member that cannot answer even from its own memory.
-func (s *session) leaveIfSilent(patience time.Duration) {
-	patience = max(patience, s.line.Patience())
-	leave := s.line.Suspect(patience)
-	ctx, cancel := context.WithTimeout(s.Context(), patience)
+func (s *session) leaveIfSilent(timeout time.Duration) {
+	timeout = max(timeout, s.connection.Timeout())
+	leave := s.connection.Suspect(timeout)
+	ctx, cancel := context.WithTimeout(s.Context(), timeout)
 	defer cancel()
 	if _, err := s.kv.Get(ctx, "/", clientv3.WithSerializable()); err != nil {
 		leave()

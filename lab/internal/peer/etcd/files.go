@@ -46,7 +46,7 @@ func (s *session) Fetch(ctx context.Context, path string) (system.File, error) {
 }
 
 func (s *session) Peek(ctx context.Context, path string) (system.File, error) {
-	defer s.hurry()()
+	defer s.probeUntilDone()()
 	return found(s.peek(ctx, path))
 }
 

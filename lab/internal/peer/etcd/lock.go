@@ -96,14 +96,14 @@ func (s *session) awaitTurn(ctx context.Context, c claim, rivals string) error {
 		if len(ahead) == 0 {
 			return nil
 		}
-		if err := s.awaitNews(ctx, string(ahead[0].Key)); err != nil {
+		if err := s.awaitChange(ctx, string(ahead[0].Key)); err != nil {
 			return err
 		}
 	}
 }
 
-// awaitNews returns when a key may be gone.
-func (s *session) awaitNews(ctx context.Context, key string) error {
+// awaitChange returns when a key may be gone.
+func (s *session) awaitChange(ctx context.Context, key string) error {
 	news := make(chan struct{})
 	signal := sync.OnceFunc(func() { close(news) })
 	cancel, err := s.subscribe(ctx, peer.Name{Path: key}, subscriber{events: func([]*mvccpb.Event) { signal() }, ended: signal})

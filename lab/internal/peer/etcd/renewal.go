@@ -16,8 +16,8 @@ import (
 // lab cannot, so it limits the renewals that one process has in flight.
 var renewing = make(chan struct{}, 256)
 
-// renewalPatience is long, as each new attempt is a new such connection.
-const renewalPatience = time.Second
+// renewalTimeout is long, as each new attempt is a new such connection.
+const renewalTimeout = time.Second
 
 // A renewer renews a lease on one long stream, as clientv3 does. Unlike
 // clientv3 it gives the lease up only when etcd says that it is gone.
@@ -40,14 +40,14 @@ func (s *session) keepAlive() {
 }
 
 func (r *renewer) renewOrMove() error {
-	defer r.line.Need()()
+	defer r.connection.Need()()
 	renewing <- struct{}{}
 	err := r.renew()
 	<-renewing
 	if err != nil {
 		r.hangUp()
 		r.stream = nil
-		r.leaveIfSilent(renewalPatience)
+		r.leaveIfSilent(renewalTimeout)
 	}
 	return err
 }
@@ -56,7 +56,7 @@ func (r *renewer) renew() (err error) {
 	if r.stream == nil {
 		r.streaming, r.hangUp = context.WithCancel(r.Context())
 	}
-	defer time.AfterFunc(renewalPatience, r.hangUp).Stop()
+	defer time.AfterFunc(renewalTimeout, r.hangUp).Stop()
 	if r.stream == nil {
 		if r.stream, err = r.leases.LeaseKeepAlive(r.streaming); err != nil {
 			return err
@@ -70,7 +70,7 @@ func (r *renewer) renew() (err error) {
 	switch {
 	case err != nil:
 	case renewed.TTL > 0:
-		r.Vouch(sent.Add(r.timeouts.Lease))
+		r.ExtendTo(sent.Add(r.timeouts.Lease))
 	default:
 		r.expire()
 	}

@@ -27,7 +27,7 @@ import (
 
 const (
 	defaultElectionTimeout = time.Second
-	operatorPatience       = 5 * time.Second
+	operatorTimeout        = 5 * time.Second
 	// founderMark tells a founder's empty disk from one that has been wiped.
 	founderMark = "founder"
 	// Ports above the clients'.
@@ -115,7 +115,7 @@ func replaceMember(through, raftURL string) error {
 		return err
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), operatorPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), operatorTimeout)
 	defer cancel()
 	cluster := pb.NewClusterClient(conn)
 	list, err := cluster.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
@@ -140,7 +140,7 @@ func catchUp(member string) {
 		return
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), operatorPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), operatorTimeout)
 	defer cancel()
 	_, _ = pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 }

@@ -25,22 +25,22 @@ import (
 // A session is a lease, and one connection. clientv3.Client would keep one to
 // every member, so this uses its KV on a connection that moves.
 type session struct {
-	*peer.Life
+	*peer.Lifetime
 	*peer.Cache
-	line     *peer.Line
-	conn     *grpc.ClientConn
-	kv       clientv3.KV
-	leases   pb.LeaseClient
-	lease    int64
-	timeouts system.Timeouts
-	silence  time.Duration // for which a member may not answer a probe
-	claims   atomic.Uint64
-	expired  atomic.Bool
+	connection *peer.Connection
+	conn       *grpc.ClientConn
+	kv         clientv3.KV
+	leases     pb.LeaseClient
+	lease      int64
+	timeouts   system.Timeouts
+	silence    time.Duration // for which a member may not answer a probe
+	claims     atomic.Uint64
+	expired    atomic.Bool
 
-	mu      sync.Mutex
-	watches *watchStream // nil until needed
-	hurried int          // calls
-	probing bool         // whether probe is running, or about to
+	mu          sync.Mutex
+	watches     *watchStream // nil until needed
+	probeWanted int          // calls
+	probing     bool         // whether probe is running, or about to
 }
 
 // Dial implements system.System.
@@ -48,11 +48,11 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, 
 	if lease%time.Second != 0 {
 		return nil, fmt.Errorf("etcd's leases are whole seconds, and %v is not", lease)
 	}
-	s := &session{Life: peer.NewLife(), timeouts: sys.Timeouts(lease), silence: sys.electionTimeout()}
-	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, max(s.silence/2, peer.TunedTimeout))
+	s := &session{Lifetime: peer.NewLifetime(), timeouts: sys.Timeouts(lease), silence: sys.electionTimeout()}
+	s.Cache, s.connection = peer.NewCache(s.Lifetime, s.load), peer.NewConnection(s.Lifetime, addrs, dial, max(s.silence/2, peer.TunedTimeout))
 	s.conn, err = connect("etcd",
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return s.line.Dial(ctx) }),
-		// The line backs off by itself.
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return s.connection.Dial(ctx) }),
+		// The connection backs off by itself.
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Millisecond, MaxDelay: time.Millisecond}, MinConnectTimeout: time.Minute}),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
@@ -72,7 +72,7 @@ func (s *session) grant(ctx context.Context) error {
 	granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(s.timeouts.Lease / time.Second)})
 	if err == nil {
 		s.lease = granted.ID
-		s.Vouch(sent.Add(s.timeouts.Lease))
+		s.ExtendTo(sent.Add(s.timeouts.Lease))
 	}
 	return err
 }
@@ -80,14 +80,14 @@ func (s *session) grant(ctx context.Context) error {
 // expire ends the lease. Calls that do not need it go on working, as they do in etcd.
 func (s *session) expire() {
 	s.expired.Store(true)
-	s.Vouch(0)
+	s.ExtendTo(0)
 }
 
 func (s *session) Err() error {
 	if s.expired.Load() {
 		return bastion.ErrExpired
 	}
-	return s.Life.Err()
+	return s.Lifetime.Err()
 }
 
 func isLeaseGone(err error) bool { return errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) }
@@ -110,6 +110,6 @@ func (s *session) Close(ctx context.Context) error {
 
 func (s *session) Abandon() {
 	s.End(bastion.ErrClosed)
-	s.line.Hangup()
+	s.connection.Hangup()
 	_ = s.conn.Close() // it may be closed already
 }

@@ -107,7 +107,7 @@ func (s *session) awaitTurn(ctx context.Context, c claim, shared, wait bool) err
 		case !wait:
 			return bastion.ErrBusy
 		default:
-			if err := s.awaitNews(ctx, lock+ahead); err != nil {
+			if err := s.awaitChange(ctx, lock+ahead); err != nil {
 				return err
 			}
 		}
@@ -126,8 +126,8 @@ func nearestRival(names []string, own string, shared bool) (ahead string, queued
 	return ahead, queued
 }
 
-// awaitNews returns when a node may be gone.
-func (s *session) awaitNews(ctx context.Context, path string) error {
+// awaitChange returns when a node may be gone.
+func (s *session) awaitChange(ctx context.Context, path string) error {
 	news, err := ask(ctx, s, func() (<-chan zk.Event, error) {
 		_, _, news, err := s.conn.GetW(path)
 		return news, err

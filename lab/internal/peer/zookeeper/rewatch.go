@@ -36,7 +36,7 @@ func (s *session) dropAnchor(ctx context.Context) error {
 
 // connect gives the library its next connection.
 func (s *session) connect() (net.Conn, error) {
-	conn, err := s.line.Dial(s.Context())
+	conn, err := s.connection.Dial(s.Context())
 	if err != nil || !s.anchored.Load() {
 		return conn, err
 	}

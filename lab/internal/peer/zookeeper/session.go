@@ -25,13 +25,13 @@ const (
 )
 
 type session struct {
-	*peer.Life
+	*peer.Lifetime
 	*peer.Cache
-	line   *peer.Line
-	conn   *zk.Conn
-	tuned  bool
-	lease  time.Duration
-	claims atomic.Uint64
+	connection *peer.Connection
+	conn       *zk.Conn
+	tuned      bool
+	lease      time.Duration
+	claims     atomic.Uint64
 	// anchored is set once the library holds a watch that will never fire.
 	anchored atomic.Bool
 
@@ -44,14 +44,14 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, 
 	if shortest, longest := 2*sys.tick(), sys.Timeouts(0).Lease; lease != 0 && (lease < shortest || lease > longest) {
 		return nil, fmt.Errorf("these ZooKeeper servers grant leases from %v to %v, and not %v", shortest, longest, lease)
 	}
-	s := &session{Life: peer.NewLife(), tuned: sys.Tuned, lease: sys.Timeouts(lease).Lease, peeked: map[revision]int32{}}
+	s := &session{Lifetime: peer.NewLifetime(), tuned: sys.Tuned, lease: sys.Timeouts(lease).Lease, peeked: map[revision]int32{}}
 	timeout := connectTimeout
 	if s.tuned {
 		timeout = peer.TunedTimeout
 	}
-	s.Cache, s.line = peer.NewCache(s.Life, s.load), peer.NewLine(s.Life, addrs, dial, timeout)
+	s.Cache, s.connection = peer.NewCache(s.Lifetime, s.load), peer.NewConnection(s.Lifetime, addrs, dial, timeout)
 	s.conn, _, err = zk.Connect(addrs, s.lease,
-		zk.WithHostProvider(hosts{s.Life}),
+		zk.WithHostProvider(hosts{s.Lifetime}),
 		zk.WithDialer(func(string, string, time.Duration) (net.Conn, error) { return s.connect() }),
 		zk.WithEventCallback(s.hear), zk.WithLogger(silent{}), zk.WithMaxBufferSize(maxPacket), zk.WithMaxConnBufferSize(maxPacket))
 	if err != nil {
@@ -59,7 +59,7 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, 
 	}
 	// Left to itself, the library would follow an expired session with a new one.
 	context.AfterFunc(s.Context(), func() {
-		s.line.Hangup()
+		s.connection.Hangup()
 		s.conn.Close()
 	})
 	if err := s.dropAnchor(ctx); err != nil {
@@ -69,9 +69,9 @@ func (sys System) Dial(ctx context.Context, addrs []string, dial system.Dialer, 
 	return s, nil
 }
 
-// hosts leaves the choice of a server to the line. That spares the second for
+// hosts leaves the choice of a server to the connection. That spares the second for
 // which the library sleeps after each round, and in which alone it can stop.
-type hosts struct{ life *peer.Life }
+type hosts struct{ life *peer.Lifetime }
 
 func (hosts) Init([]string) error                  { return nil }
 func (hosts) Len() int                             { return 1 }
@@ -106,31 +106,31 @@ func isAnswer(err error) bool {
 // attempt makes one call, and fails if it is not answered. The library waits
 // two thirds of the lease for a silent server; a tuned session leaves sooner.
 func attempt[T any](ctx context.Context, s *session, call func() (T, error)) (answer[T], error) {
-	defer s.line.Need()()
+	defer s.connection.Need()()
 	sent, answers := history.Now(), make(chan answer[T], 1)
 	go func() {
 		value, err := call()
 		answers <- answer[T]{value, err}
 	}()
 	for asked := sent; ; asked = history.Now() {
-		var impatient <-chan time.Time
-		patience := s.line.Patience()
+		var timedOut <-chan time.Time
+		timeout := s.connection.Timeout()
 		if s.tuned {
-			impatient = time.After(patience)
+			timedOut = time.After(timeout)
 		}
-		leave := s.line.Suspect(patience)
+		leave := s.connection.Suspect(timeout)
 		select {
 		case a := <-answers:
 			if !isAnswer(a.no) {
 				return answer[T]{}, a.no
 			}
-			s.line.Answered(history.Now().Sub(asked))
+			s.connection.Answered(history.Now().Sub(asked))
 			// A server answers before it has told the leader, which may have
 			// last heard of the session a renewal earlier.
-			s.Vouch(sent.Add(s.lease / 2))
+			s.ExtendTo(sent.Add(s.lease / 2))
 			return a, nil
-		case <-impatient:
-			s.line.Unanswered()
+		case <-timedOut:
+			s.connection.Unanswered()
 			leave()
 		case <-ctx.Done():
 			return answer[T]{}, ctx.Err()

@@ -18,9 +18,9 @@ import (
 
 // Options say how to judge.
 type Options struct {
-	// Patience is how long the search in one room may take. A search that runs
+	// SearchTimeout is how long the search in one room may take. A search that runs
 	// out of it is a violation.
-	Patience time.Duration
+	SearchTimeout time.Duration
 	// Pages is the directory in which failing rooms are drawn.
 	Pages string
 }
@@ -35,18 +35,18 @@ type Verdict struct {
 	Unknown, UnknownDone int
 }
 
-type trial struct {
+type checker struct {
 	*record.History
 	Verdict
-	sessions map[uint64]*tenure
+	sessions map[uint64]*sessionEnd
 }
 
 // Judge checks a history.
 func Judge(h *record.History, opts Options) Verdict {
-	t := &trial{History: h, Verdict: Verdict{Checked: map[record.Kind]int{}}, sessions: tenures(h)}
+	t := &checker{History: h, Verdict: Verdict{Checked: map[record.Kind]int{}}, sessions: sessionEnds(h)}
 	t.checkExpiries()
 	t.checkOutcomes()
-	ops := t.settle()
+	ops := t.applyReceipts()
 	t.checkRevisions(ops)
 	t.checkWatchers(ops)
 
@@ -65,12 +65,12 @@ func Judge(h *record.History, opts Options) Verdict {
 	return t.Verdict
 }
 
-func (t *trial) violate(promise, format string, args ...any) {
+func (t *checker) violate(promise, format string, args ...any) {
 	t.Violations = append(t.Violations, record.Violation{Promise: promise, What: fmt.Sprintf(format, args...)})
 }
 
 // checkOutcomes looks for what is wrong whatever else happened.
-func (t *trial) checkOutcomes() {
+func (t *checker) checkOutcomes() {
 	for i := range t.Ops {
 		switch op := &t.Ops[i]; {
 		case op.Outcome == record.Strange:

@@ -15,56 +15,56 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
-// Each story tells two histories that differ in one thing: one that keeps the
+// Each case builds two histories that differ in one thing: one that keeps the
 // promises, and one that breaks the promise named. Times are in seconds.
 // Sessions 1, 2 and 3 are safe until 100, and a lease and its grace are 10 each.
 var stories = []struct {
 	name, promise string
-	tell          func(s *story)
+	tell          func(s *historyBuilder)
 }{
-	{"a cached read after a write", "P4", func(s *story) {
+	{"a cached read after a write", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		s.write(3, 4, 11)
 		s.read(5, 6, either[uint64](s, 11, 10), 10)
 	}},
-	{"reads that go back while a write is in flight", "P4", func(s *story) {
+	{"reads that go back while a write is in flight", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		s.write(3, 9, 11)
 		s.read(4, 5, either[uint64](s, 10, 11), 10)
 		s.read(6, 7, 10, 10)
 	}},
-	{"a read of other bytes", "P4", func(s *story) {
+	{"a read of other bytes", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		s.read(3, 4, 10, 10).Sum += either[uint64](s, 0, 1)
 	}},
-	{"a cached absence", "P4", func(s *story) {
+	{"a cached absence", "P4", func(s *historyBuilder) {
 		s.write(2, 3, 10)
 		s.add(record.Read, either(s, 1, 4), 5, 0).Outcome = record.NotFound
 	}},
-	{"a read of a deleted file", "P4", func(s *story) {
+	{"a read of a deleted file", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		s.write(3, 5, 11).Steps[0].Verb = record.Delete
 		s.read(either(s, 4, 6), 7, 10, 10)
 	}},
-	{"a listing that lacks a file", "P4", func(s *story) {
+	{"a listing that lacks a file", "P4", func(s *historyBuilder) {
 		s.write(2, 3, 10)
 		s.add(record.List, either(s, 1, 4), 5, 5)
 	}},
-	{"half of an atomic change", "P4", func(s *story) {
+	{"half of an atomic change", "P4", func(s *historyBuilder) {
 		s.write(1, 9, 10).Steps = []record.Step{{Verb: record.Write}, {Verb: record.Write, File: 1}}
 		s.add(record.List, 2, 3, 10).Names = either(s, "ab", "a")
 	}},
-	{"two swaps from one generation", "P4", func(s *story) {
+	{"two swaps from one generation", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		for _, op := range []*record.Op{s.write(3, 6, 11), s.write(4, 5, 12)} {
 			op.Steps[0].Swap, op.Steps[0].Expected = true, either(s, op.Revision-1, 10)
 		}
 	}},
-	{"a conflict with nothing", "P4", func(s *story) {
+	{"a conflict with nothing", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		s.refuse(s.write(3, 4, 0), record.Conflict).Steps[0] = record.Step{Verb: record.Write, Swap: true, Expected: either[uint64](s, 9, 10)}
 	}},
-	{"an unknown outcome takes effect late, or is seen though it never did", "P4", func(s *story) {
+	{"an unknown outcome takes effect late, or is seen though it never did", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		op := s.refuse(s.write(3, 4, 11), record.Unknown)
 		if !s.bad {
@@ -73,132 +73,132 @@ var stories = []struct {
 		s.read(5, 6, 10, 10)
 		s.read(7, 8, 11, 10)
 	}},
-	{"an acknowledged write that was overwritten is lost", "P1", func(s *story) {
+	{"an acknowledged write that was overwritten is lost", "P1", func(s *historyBuilder) {
 		if op := s.write(1, 2, 10); s.bad {
 			delete(s.Receipts, op.Receipt)
 		}
 		s.write(3, 4, 11)
 	}},
-	{"a write takes effect twice", "P8", func(s *story) {
+	{"a write takes effect twice", "P8", func(s *historyBuilder) {
 		s.Receipts[s.write(1, 2, 10).Receipt] = record.Receipt{First: either[uint64](s, 10, 9), Last: 10}
 	}},
-	{"a write takes effect after a plain no", "P8", func(s *story) {
+	{"a write takes effect after a plain no", "P8", func(s *historyBuilder) {
 		op := s.refuse(s.write(1, 2, 10), either(s, record.Unknown, record.NoEffect))
 		s.Receipts[op.Receipt] = record.Receipt{First: 10, Last: 10}
 	}},
-	{"two exclusive holders", "P2", func(s *story) {
+	{"two exclusive holders", "P2", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Acquire, 3, 5, 11).Session = 2
 		s.add(record.Release, either(s, 4, 6), 7, 10)
 	}},
-	{"an exclusive holder beside a shared one", "P2", func(s *story) {
+	{"an exclusive holder beside a shared one", "P2", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10).Shared = true
 		s.add(record.Acquire, 3, 4, 11).Shared = !s.bad
 	}},
-	{"a lock moves before its holder's lease is out", "P2", func(s *story) {
+	{"a lock moves before its holder's lease is out", "P2", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Acquire, 3, either(s, 101, 99), 11).Session = 2
 	}},
-	{"a lock moves within the grace period of a failover", "P2", func(s *story) {
+	{"a lock moves within the grace period of a failover", "P2", func(s *historyBuilder) {
 		s.Faults = []record.Fault{{Blackout: at(95)}}
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Acquire, 3, either(s, 116, 114), 11).Session = 2
 	}},
-	{"a lock moves within its lock-delay", "P6", func(s *story) {
+	{"a lock moves within its lock-delay", "P6", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10).Delay = 5 * time.Second
 		s.add(record.Acquire, 3, either(s, 106, 104), 11).Session = 2
 	}},
-	{"a live holder's sequencer is refused", "P6", func(s *story) {
+	{"a live holder's sequencer is refused", "P6", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Check, 3, either(s, 101, 4), 10).Outcome = record.Stale
 	}},
-	{"a stale sequencer passes a check", "P3", func(s *story) {
+	{"a stale sequencer passes a check", "P3", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Release, 3, 5, 10)
 		s.add(record.Check, either(s, 4, 6), 7, 10)
 	}},
-	{"an expired holder's write is accepted", "P3", func(s *story) {
+	{"an expired holder's write is accepted", "P3", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Acquire, 3, 101, 11).Session = 2
 		s.write(102, 103, 12).Steps[0].IfHeld = either[uint64](s, 11, 10)
 	}},
-	{"sequencers go back between rooms", "P3", func(s *story) {
+	{"sequencers go back between rooms", "P3", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Acquire, 3, 4, either[uint64](s, 11, 9)).Room = "other"
 	}},
-	{"a free lock is busy", "P4", func(s *story) {
+	{"a free lock is busy", "P4", func(s *historyBuilder) {
 		s.add(record.Acquire, 1, 2, 10)
 		s.add(record.Release, 3, 5, 10)
 		s.add(record.Acquire, either(s, 4, 6), 7, 0).Outcome = record.Busy
 	}},
-	{"a free lock is busy, which only a restored cell may say", "P4", func(s *story) {
+	{"a free lock is busy, which only a restored cell may say", "P4", func(s *historyBuilder) {
 		s.LocksBarredUntil = at(5)
 		s.add(record.Acquire, either(s, 4, 6), 7, 0).Outcome = record.Busy
 	}},
-	{"a restored cell grants a lock too soon", "P2", func(s *story) {
+	{"a restored cell grants a lock too soon", "P2", func(s *historyBuilder) {
 		s.LocksBarredUntil = at(5)
 		s.add(record.Acquire, 1, either(s, 6, 4), 10)
 	}},
-	{"an ephemeral file goes before its session", "P4", func(s *story) {
+	{"an ephemeral file goes before its session", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10).Steps[0] = record.Step{Verb: record.Create, File: record.Ephemeral}
 		s.add(record.List, 3, either(s, 101, 99), 11)
 	}},
-	{"an ephemeral file outlives its session", "P4", func(s *story) {
+	{"an ephemeral file outlives its session", "P4", func(s *historyBuilder) {
 		s.Sessions[0].Closing, s.Sessions[0].Closed = at(3), at(5)
 		s.write(1, 2, 10).Steps[0] = record.Step{Verb: record.Create, File: record.Ephemeral}
 		s.add(record.List, either(s, 4, 6), 7, 10).Names = "e"
 	}},
-	{"a lock is granted after its session has closed", "P2", func(s *story) {
+	{"a lock is granted after its session has closed", "P2", func(s *historyBuilder) {
 		s.Sessions[0].Closing, s.Sessions[0].Closed = at(3), at(5)
 		s.add(record.Acquire, either(s, 4, 6), 7, 10)
 	}},
-	{"an ephemeral file is made after its session has closed", "P4", func(s *story) {
+	{"an ephemeral file is made after its session has closed", "P4", func(s *historyBuilder) {
 		s.Sessions[0].Closing, s.Sessions[0].Closed = at(3), at(5)
 		s.write(either(s, 4, 6), 7, 10).Steps[0] = record.Step{Verb: record.Create, File: record.Ephemeral}
 	}},
-	{"a session expires while it is safe", "P6", func(s *story) {
+	{"a session expires while it is safe", "P6", func(s *historyBuilder) {
 		s.Faults = []record.Fault{{Begin: at(90), End: at(101), Silences: true}}
 		s.Sessions[0].Expired = at(either(s, 101, 99))
 	}},
-	{"a session expires for no reason", "P6", func(s *story) {
+	{"a session expires for no reason", "P6", func(s *historyBuilder) {
 		s.Faults = []record.Fault{{Begin: at(90), End: at(101), Silences: !s.bad}}
 		s.Sessions[0].Expired = at(101)
 	}},
-	{"a client in jeopardy answers from its cache", "P5", func(s *story) {
+	{"a client in jeopardy answers from its cache", "P5", func(s *historyBuilder) {
 		op := s.add(record.Read, 1, 2, 0)
 		op.Unconfirmed, op.Outcome = true, either(s, record.NoEffect, record.NotFound)
 	}},
-	{"a watcher goes back", "P9", func(s *story) {
+	{"a watcher goes back", "P9", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		s.write(3, 4, 11)
 		s.read(1, 5, either[uint64](s, 10, 11), 10).Kind = record.FileEvent
 		s.read(1, 6, either[uint64](s, 11, 10), 10).Kind = record.FileEvent
 	}},
-	{"a watcher goes back to an absence", "P4", func(s *story) {
+	{"a watcher goes back to an absence", "P4", func(s *historyBuilder) {
 		s.write(2, 3, 10)
 		s.write(4, 5, 11).Steps[0].Verb = either(s, record.Delete, record.Write)
 		s.read(1, 6, 10, 10).Kind = record.FileEvent
 		s.add(record.FileEvent, 1, 7, 0).Outcome = record.NotFound
 	}},
-	{"a read after an event is older than the event", "P4", func(s *story) {
+	{"a read after an event is older than the event", "P4", func(s *historyBuilder) {
 		s.write(1, 2, 10)
 		s.write(3, 9, 11)
 		s.read(1, 5, 11, 10).Kind = record.FileEvent
 		s.read(either(s, 4, 6), 7, 10, 10)
 	}},
-	{"a watcher never catches up", "P9", func(s *story) {
+	{"a watcher never catches up", "P9", func(s *historyBuilder) {
 		s.add(record.CatchUp, 1, 2, 0).Outcome = either(s, record.OK, record.Behind)
 	}},
 }
 
-type story struct {
+type historyBuilder struct {
 	record.History
 	bad bool
 	ops []*record.Op
 }
 
-func newStory(bad bool) *story {
-	s := &story{bad: bad}
+func newHistoryBuilder(bad bool) *historyBuilder {
+	s := &historyBuilder{bad: bad}
 	s.Leases = record.Leases{Session: 10 * time.Second, Grace: 10 * time.Second}
 	s.Receipts = map[string]record.Receipt{}
 	for id := range uint64(3) {
@@ -207,7 +207,7 @@ func newStory(bad bool) *story {
 	return s
 }
 
-func either[T any](s *story, good, bad T) T {
+func either[T any](s *historyBuilder, good, bad T) T {
 	if s.bad {
 		return bad
 	}
@@ -217,42 +217,42 @@ func either[T any](s *story, good, bad T) T {
 func at(second int) history.Time { return history.Time(1).Add(time.Duration(second) * time.Second) }
 
 // add has session 1 do something that succeeds.
-func (s *story) add(kind record.Kind, call, ret int, revision uint64) *record.Op {
+func (s *historyBuilder) add(kind record.Kind, call, ret int, revision uint64) *record.Op {
 	op := &record.Op{Kind: kind, Room: "r", Session: 1, Call: at(call), Return: at(ret), Outcome: record.OK, Revision: revision}
 	s.ops = append(s.ops, op)
 	return op
 }
 
-func (s *story) write(call, ret int, revision uint64) *record.Op {
+func (s *historyBuilder) write(call, ret int, revision uint64) *record.Op {
 	op := s.add(record.Change, call, ret, revision)
 	op.Steps, op.Receipt = []record.Step{{Verb: record.Write, Sum: revision}}, fmt.Sprint(len(s.ops))
 	s.Receipts[op.Receipt] = record.Receipt{First: revision, Last: revision}
 	return op
 }
 
-func (s *story) refuse(change *record.Op, outcome record.Outcome) *record.Op {
+func (s *historyBuilder) refuse(change *record.Op, outcome record.Outcome) *record.Op {
 	change.Outcome, change.Revision = outcome, 0
 	delete(s.Receipts, change.Receipt)
 	return change
 }
 
-func (s *story) read(call, ret int, generation, instance uint64) *record.Op {
+func (s *historyBuilder) read(call, ret int, generation, instance uint64) *record.Op {
 	op := s.add(record.Read, call, ret, generation)
 	op.Instance, op.Sum = instance, generation
 	return op
 }
 
-func (s *story) judge(t *testing.T, patience time.Duration) Verdict {
+func (s *historyBuilder) judge(t *testing.T, timeout time.Duration) Verdict {
 	for _, op := range s.ops {
 		s.Ops = append(s.Ops, *op)
 	}
-	return Judge(&s.History, Options{Patience: patience, Pages: t.TempDir()})
+	return Judge(&s.History, Options{SearchTimeout: timeout, Pages: t.TempDir()})
 }
 
 func TestStories(t *testing.T) {
 	for _, c := range stories {
 		t.Run(c.name, func(t *testing.T) {
-			good, bad := newStory(false), newStory(true)
+			good, bad := newHistoryBuilder(false), newHistoryBuilder(true)
 			c.tell(good)
 			c.tell(bad)
 			if found := good.judge(t, time.Minute).Violations; len(found) > 0 {
@@ -267,7 +267,7 @@ func TestStories(t *testing.T) {
 }
 
 func TestAFailingRoomIsDrawnAndNotCounted(t *testing.T) {
-	s := newStory(true)
+	s := newHistoryBuilder(true)
 	s.Faults = []record.Fault{{Kind: "kill_master", Begin: at(2), End: at(3)}}
 	stories[0].tell(s)
 	s.add(record.Read, 1, 2, 0).Room = "other"
@@ -296,7 +296,7 @@ func TestAPanicInTheDrawingIsOnlyAnError(t *testing.T) {
 
 func TestEveryFailingStoryCanBeDrawn(t *testing.T) {
 	for _, c := range stories {
-		s := newStory(true)
+		s := newHistoryBuilder(true)
 		c.tell(s)
 		for _, v := range s.judge(t, time.Minute).Violations {
 			if strings.HasPrefix(v.What, "no order of events explains") && v.Page == "" {
@@ -308,7 +308,7 @@ func TestEveryFailingStoryCanBeDrawn(t *testing.T) {
 
 // Sixty releases at once have more orders than can be tried, and none will do.
 func TestASearchThatTimesOutIsNoPass(t *testing.T) {
-	s := newStory(true)
+	s := newHistoryBuilder(true)
 	for grant := range uint64(60) {
 		s.add(record.Acquire, 1, 2, 10+grant).Shared = true
 		s.add(record.Release, 3, 6, 10+grant)
@@ -323,7 +323,7 @@ func TestASearchThatTimesOutIsNoPass(t *testing.T) {
 // checks that are open, whether or not the history has an order.
 func TestOpenReadsAreCheap(t *testing.T) {
 	for _, bad := range []bool{false, true} {
-		s := newStory(bad)
+		s := newHistoryBuilder(bad)
 		s.write(1, 6, 10)
 		for range 60 {
 			s.add(record.Check, 2, 5, 9).Outcome = record.Stale
@@ -338,7 +338,7 @@ func TestOpenReadsAreCheap(t *testing.T) {
 
 // Each write could be tried, with every subset of its events, before each read.
 func TestWritesThatWaitLongAreCheap(t *testing.T) {
-	s := newStory(false)
+	s := newHistoryBuilder(false)
 	s.write(1, 2, 10)
 	for revision := uint64(11); revision < 20; revision++ {
 		s.write(3, 90, revision)

@@ -16,7 +16,7 @@ import (
 // searches is how many rooms are searched at once.
 const searches = 2
 
-func (t *trial) linearize(rooms []*room, opts Options) {
+func (t *checker) linearize(rooms []*room, opts Options) {
 	slices.SortFunc(rooms, func(a, b *room) int { return cmp.Compare(a.name, b.name) })
 	found := make([]*record.Violation, len(rooms))
 	var group errgroup.Group
@@ -43,10 +43,10 @@ func (t *trial) linearize(rooms []*room, opts Options) {
 }
 
 // search returns nil if the room's history is linearizable.
-func (t *trial) search(r *room, opts Options) *record.Violation {
-	order, sure := findOrder(r.moves, opts.Patience)
+func (t *checker) search(r *room, opts Options) *record.Violation {
+	order, sure := findOrder(r.moves, opts.SearchTimeout)
 	if !sure {
-		what := fmt.Sprintf("no order of events for room %s's %d operations was found in %v", r.name, len(r.moves), opts.Patience)
+		what := fmt.Sprintf("no order of events for room %s's %d operations was found in %v", r.name, len(r.moves), opts.SearchTimeout)
 		return &record.Violation{Promise: "unfinished", What: what}
 	}
 	model := heldTo(order)
@@ -55,7 +55,7 @@ func (t *trial) search(r *room, opts Options) *record.Violation {
 		return nil
 	}
 	stuck := firstUnexplained(r.moves, info)
-	v := &record.Violation{Promise: promiseAtStake(stuck), What: "no order of events explains " + stuck.Describe()}
+	v := &record.Violation{Promise: likelyPromise(stuck), What: "no order of events explains " + stuck.Describe()}
 	info.AddAnnotations(t.faultsDuring(r))
 	page := filepath.Join(opts.Pages, "room-"+r.name+".html")
 	if err := drawPage(model, info, page); err != nil {
@@ -135,8 +135,8 @@ func firstUnexplained(moves []*move, info porcupine.LinearizationInfo) (first *r
 	return first
 }
 
-// promiseAtStake names the promise that a wrong answer most likely breaks.
-func promiseAtStake(op *record.Op) string {
+// likelyPromise names the promise that a wrong answer most likely breaks.
+func likelyPromise(op *record.Op) string {
 	guarded := op.Kind == record.Check || slices.ContainsFunc(op.Steps, func(s record.Step) bool { return s.IfHeld != 0 })
 	switch {
 	case op.Kind == record.Acquire || op.Kind == record.Hold || op.Kind == record.Lapse:
@@ -150,7 +150,7 @@ func promiseAtStake(op *record.Op) string {
 }
 
 // faultsDuring returns the faults that overlap the room's changes, for its page.
-func (t *trial) faultsDuring(r *room) (notes []porcupine.Annotation) {
+func (t *checker) faultsDuring(r *room) (notes []porcupine.Annotation) {
 	from, to := r.moves[0].Call, r.moves[0].Call
 	for _, m := range r.moves {
 		if m.Kind == record.Change {

@@ -54,15 +54,15 @@ func (l *Liveness) checkWaits(t *record.Trial, p record.Probe) {
 }
 
 func (l *Liveness) checkSession(t *record.Trial, p record.Probe, grace time.Duration) {
-	owed := p.SafeUntil.Add(grace)
+	notBefore := p.SafeUntil.Add(grace)
 	lastLease := record.Span{From: p.SafeUntil.Add(-p.Lease), To: p.SafeUntil}
 	switch {
-	case p.Lost == 0, p.Stranded && p.Lost >= owed:
+	case p.Lost == 0, p.Stranded && p.Lost >= notBefore:
 	case p.Lost >= p.SafeUntil && t.Stalls.Within(lastLease) >= p.Lease/4:
 		// A quarter is what the shortest lease has to spare when its client must leave a hung proxy.
 		l.Excused++
 	case p.Stranded:
-		l.violate("P6", t, p, fmt.Sprintf("had lost its lock by %v, though its grace period ran until %v", p.Lost, owed))
+		l.violate("P6", t, p, fmt.Sprintf("had lost its lock by %v, though its grace period ran until %v", p.Lost, notBefore))
 	default:
 		l.violate("P10", t, p, fmt.Sprintf("had lost its session by %v, and was last safe until %v", p.Lost, p.SafeUntil))
 	}

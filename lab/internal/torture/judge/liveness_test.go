@@ -42,8 +42,8 @@ func TestTrials(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			c.probe.Lease = 8 * time.Second
-			trial := record.Trial{Fault: record.Fault{Begin: at(10), End: at(30)}, Probes: []record.Probe{c.probe}, Stalls: c.stalls}
-			got := Trials([]record.Trial{trial}, 10*time.Second)
+			checker := record.Trial{Fault: record.Fault{Begin: at(10), End: at(30)}, Probes: []record.Probe{c.probe}, Stalls: c.stalls}
+			got := Trials([]record.Trial{checker}, 10*time.Second)
 			broken := ""
 			for _, v := range got.Violations {
 				broken += v.Promise

@@ -97,8 +97,8 @@ func (s *state) draw(m *move) bool {
 
 func (s *state) change(m *move) bool {
 	for _, step := range m.Steps {
-		if objections := s.objections(step, m.Session); len(objections) > 0 {
-			return slices.Contains(objections, m.Outcome)
+		if refusalReasons := s.refusalReasons(step, m.Session); len(refusalReasons) > 0 {
+			return slices.Contains(refusalReasons, m.Outcome)
 		}
 	}
 	if m.Outcome != record.OK || !s.draw(m) {
@@ -121,8 +121,8 @@ func (s *state) change(m *move) bool {
 	return true
 }
 
-// objections returns each reason for which a step may be refused.
-func (s *state) objections(step record.Step, session uint64) (all []record.Outcome) {
+// refusalReasons returns each reason for which a step may be refused.
+func (s *state) refusalReasons(step record.Step, session uint64) (all []record.Outcome) {
 	object := func(when bool, why record.Outcome) {
 		if when {
 			all = append(all, why)

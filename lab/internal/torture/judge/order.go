@@ -42,9 +42,9 @@ type position struct {
 }
 
 // findOrder returns an order of all the moves or, if there is none, the longest
-// beginning of one. It reports false if its patience ran out before it knew.
-func findOrder(moves []*move, patience time.Duration) (order []*move, sure bool) {
-	s := search{moves: moves, deadline: time.Now().Add(patience), tried: map[position]bool{}}
+// beginning of one. It reports false if it timed out before it knew.
+func findOrder(moves []*move, timeout time.Duration) (order []*move, sure bool) {
+	s := search{moves: moves, deadline: time.Now().Add(timeout), tried: map[position]bool{}}
 	sure = s.extend(attempt{state: emptyRoom}) || time.Now().Before(s.deadline)
 	return s.longest, sure
 }

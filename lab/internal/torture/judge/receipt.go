@@ -8,22 +8,22 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
-// settle returns a copy of the operations, with each change held against its
+// applyReceipts returns a copy of the operations, with each change held against its
 // receipt (P1, P8). One of unknown outcome that has a receipt becomes an open
 // operation: it took effect, at any time after its call. One that has none did
 // nothing, and whoever saw it do something has a wrong answer.
-func (t *trial) settle() []*record.Op {
+func (t *checker) applyReceipts() []*record.Op {
 	var ops []*record.Op
 	for _, op := range t.Ops {
 		if op.Kind == record.Change {
-			t.settleChange(&op)
+			t.applyReceipt(&op)
 		}
 		ops = append(ops, &op)
 	}
 	return ops
 }
 
-func (t *trial) settleChange(op *record.Op) {
+func (t *checker) applyReceipt(op *record.Op) {
 	receipt, done := t.Receipts[op.Receipt]
 	switch {
 	case receipt.First != receipt.Last:
@@ -57,7 +57,7 @@ func inOrderOfRevision(ops []*record.Op) []*record.Op {
 }
 
 // checkRevisions sees that sequencers and generations rise, across all rooms (P3).
-func (t *trial) checkRevisions(ops []*record.Op) {
+func (t *checker) checkRevisions(ops []*record.Op) {
 	var previous, lastCalled *record.Op // of those with lower revisions
 	for _, op := range inOrderOfRevision(ops) {
 		switch {

@@ -28,7 +28,7 @@ type move struct {
 	after uint64
 }
 
-func (t *trial) newRoom(name string, ops []*record.Op) *room {
+func (t *checker) newRoom(name string, ops []*record.Op) *room {
 	r := &room{name: name, ends: map[uint64]*record.Op{}, letGo: map[uint64]history.Time{}}
 	releases := map[uint64]*record.Op{}
 	told := map[watcher]uint64{}
@@ -75,24 +75,24 @@ func tellsOfState(o record.Outcome) bool {
 
 // endGrant adds the end of a grant: its release if that was confirmed, and
 // otherwise an open operation that begins when the holder's right to it ended.
-func (r *room) endGrant(grant, release *record.Op, holder *tenure) {
+func (r *room) endGrant(grant, release *record.Op, holder *sessionEnd) {
 	letGo := holder.closing
 	if release != nil {
 		letGo = min(letGo, release.Call)
 	}
 	end := release
 	if release == nil || release.Outcome != record.OK {
-		end = withSession(record.Lapse, grant, min(letGo, holder.owed), holder.over)
+		end = withSession(record.Lapse, grant, min(letGo, holder.notBefore), holder.over)
 	}
 	r.ends[grant.Revision], r.letGo[grant.Revision] = end, letGo
 	r.moves = append(r.moves, &move{Op: end})
 }
 
 // vanish adds the end of an ephemeral file that its owner did not delete.
-func (t *trial) vanish(r *room, created *record.Op) {
+func (t *checker) vanish(r *room, created *record.Op) {
 	if created != nil {
 		owner := t.sessions[created.Session]
-		r.moves = append(r.moves, &move{Op: withSession(record.Vanish, created, min(owner.closing, owner.owed), owner.over)})
+		r.moves = append(r.moves, &move{Op: withSession(record.Vanish, created, min(owner.closing, owner.notBefore), owner.over)})
 	}
 }
 
@@ -108,12 +108,12 @@ func withSession(kind record.Kind, op *record.Op, from, to history.Time) *record
 func rivals(a, b *record.Op) bool { return a != b && (!a.Shared || !b.Shared) }
 
 // checkLockDelays sees that a holder that expired kept others out for its lock-delay.
-func (t *trial) checkLockDelays(r *room) {
+func (t *checker) checkLockDelays(r *room) {
 	for _, held := range r.claims {
 		if held.Outcome != record.OK || held.Delay == 0 {
 			continue
 		}
-		free := min(r.letGo[held.Revision], t.sessions[held.Session].owed.Add(held.Delay))
+		free := min(r.letGo[held.Revision], t.sessions[held.Session].notBefore.Add(held.Delay))
 		for _, next := range r.claims {
 			if next.Outcome == record.OK && next.Revision > held.Revision && rivals(held, next) && precedes(next.Return, free) {
 				t.violate("P6", "%s, though a lock-delay ran until %v after %s", next.Describe(), free, held.Describe())
@@ -123,7 +123,7 @@ func (t *trial) checkLockDelays(r *room) {
 }
 
 // checkRefusals sees that whoever found the lock busy may have had a rival.
-func (t *trial) checkRefusals(r *room) {
+func (t *checker) checkRefusals(r *room) {
 	for _, refused := range r.claims {
 		if refused.Outcome != record.Busy || refused.Call < t.LocksBarredUntil {
 			continue

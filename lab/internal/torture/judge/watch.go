@@ -13,7 +13,7 @@ func isEvent(op *record.Op) bool { return op.Kind == record.FileEvent || op.Kind
 
 // checkWatchers sees that no watcher went back (P9). To the model, each event
 // is also a read, made at some time since the watch began.
-func (t *trial) checkWatchers(ops []*record.Op) {
+func (t *checker) checkWatchers(ops []*record.Op) {
 	told := map[watcher]uint64{}
 	for _, op := range ops {
 		if !isEvent(op) || op.Revision == 0 {

@@ -19,7 +19,10 @@ const (
 )
 
 // An Auditor is a new client that looks over the cell once the faults have stopped.
-type Auditor struct{ reader }
+type Auditor struct {
+	reader
+	client *bastion.Client // the reader's, which is always the Go client
+}
 
 // NewAuditor opens a session, and sees that the cell takes a change, which makes
 // the layout's directories if they are not there.
@@ -28,7 +31,7 @@ func NewAuditor(ctx context.Context, cell string, layout Layout) (*Auditor, erro
 	if err != nil {
 		return nil, err
 	}
-	a := &Auditor{reader{layout, client, &journal{}}}
+	a := &Auditor{reader{layout, goClient{client}, &journal{}}, client}
 	_, err = client.Commit(ctx, bastion.OpMkdir(layout.rooms(), bastion.Parents()), bastion.OpMkdir(layout.sessions(), bastion.Parents()))
 	if err != nil {
 		a.Close()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,7 +15,7 @@ import (
 // writeOnce does something that needs the master.
 func (s *session) writeOnce(ctx context.Context, rng *rand.Rand, v *visit) {
 	defer s.moveOn(ctx)
-	ctx, cancel := patience(ctx, rng)
+	ctx, cancel := withCallTimeout(ctx, rng)
 	defer cancel()
 	sequencer := v.sequencer.Load()
 	switch n := rng.IntN(10); {
@@ -52,38 +51,28 @@ func drawSteps(rng *rand.Rand, v *visit) []record.Step {
 func (s *session) change(ctx context.Context, rng *rand.Rand, v *visit, guard *bastion.Sequencer, steps []record.Step) {
 	receipt := fmt.Sprint(s.receipts(s.client.ID()), "/", s.changes.Add(1))
 	data := contents(rng, receipt, guard)
-	var ops []bastion.Op
+	var ops []step
 	for i := range steps {
 		steps[i].Sum = xxhash.Sum64(data)
 		if guard != nil {
 			steps[i].IfHeld = guard.Number
 		}
-		ops = append(ops, toOp(steps[i], s.file(v.room, steps[i].File), data, guard))
+		ops = append(ops, toStep(steps[i], s.file(v.room, steps[i].File), data, guard))
 	}
 	op := s.begin(record.Change, v.room)
 	op.Steps, op.Receipt = steps, receipt
-	revision, err := s.client.Commit(ctx, append(ops, bastion.OpWrite(receipt, nil))...)
+	revision, err := s.client.commit(ctx, append(ops, step{Verb: record.Write, Path: receipt})...)
 	op.Revision = revision
 	s.log.finish(op, err)
 }
 
-func toOp(step record.Step, path string, data []byte, guard *bastion.Sequencer) bastion.Op {
-	var options []bastion.WriteOption
-	if step.Swap {
-		options = append(options, bastion.IfGeneration(step.Expected))
+func toStep(drawn record.Step, path string, data []byte, guard *bastion.Sequencer) step {
+	s := step{Verb: drawn.Verb, Path: path, Data: data, IfHeld: guard}
+	s.Ephemeral = drawn.Verb == record.Create && drawn.File == record.Ephemeral
+	if drawn.Swap {
+		s.IfGeneration = &drawn.Expected
 	}
-	if guard != nil {
-		options = append(options, bastion.IfHeld(*guard))
-	}
-	switch {
-	case step.Verb == record.Delete:
-		return bastion.OpDelete(path, options...)
-	case step.Verb == record.Write:
-		return bastion.OpWrite(path, data, options...)
-	case step.File == record.Ephemeral:
-		options = append(options, bastion.Ephemeral())
-	}
-	return bastion.OpCreate(path, data, options...)
+	return s
 }
 
 // contents are unique, and pass the guard on to whoever reads them. A few are
@@ -107,11 +96,11 @@ func contents(rng *rand.Rand, receipt string, guard *bastion.Sequencer) []byte {
 	return data[:min(len(data), bastion.MaxFileSize)]
 }
 
-func sequencerIn(contents string) (bastion.Sequencer, bool) {
-	text, _, _ := strings.Cut(contents, "\n")
-	if text == "" {
+func sequencerIn(contents []byte) (bastion.Sequencer, bool) {
+	text, _, _ := bytes.Cut(contents, []byte("\n"))
+	if len(text) == 0 {
 		return bastion.Sequencer{}, false
 	}
-	sequencer, err := bastion.ParseSequencer(text)
+	sequencer, err := bastion.ParseSequencer(string(text))
 	return sequencer, err == nil
 }

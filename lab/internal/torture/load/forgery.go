@@ -9,7 +9,7 @@ import (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // appendFalseFrames appends at least size bytes of frames in the format of a
-// replica's log (internal/storage/segment.go). Their checksums are right, and each
+// replica's log (internal/server/storage/segment.go). Their checksums are right, and each
 // says that far more was synced than a segment holds, which recovery would take
 // for proof of damage. A client can only guess the rest: the log's secret, which it
 // takes to be zero, the segment's number, and where in the segment the bytes will lie.

@@ -1,5 +1,5 @@
 // Package load is a torture run's clients, and the audit that follows them.
-// It knows the cell only through the public client.
+// It knows the cell only through a public client, in Go or in Python.
 package load
 
 import (
@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -39,6 +38,8 @@ type Config struct {
 	Steady bool
 	// Placement says whether its sessions can be moved between proxies.
 	Placement bastion.Placement
+	// Python is the directory of the Python package, if the sessions are to be that client's and not the Go one's.
+	Python string
 }
 
 // A Layout is the directory that a run has to itself. NewAuditor makes it, and
@@ -51,56 +52,55 @@ func (l Layout) file(room string, i int) string { return l.room(room) + "/" + re
 func (l Layout) sessions() string               { return l.Root + "/sessions" }
 func (l Layout) receipts(session uint64) string { return fmt.Sprint(l.Root, "/receipts/", session) }
 
-// Serve is the body of a Process. It reads a Config and works until it reads
-// another line. Then it rests, with its sessions open, until the input ends,
-// and last writes its history.
+// Serve is the body of a Process. It reads a Config, writes an empty line once
+// its clients can begin, and works until it reads another line.
+// Then it rests, with its sessions open, until the input ends, and last writes its history.
 func Serve(in io.Reader, out io.Writer) error {
 	lines := bufio.NewScanner(in)
 	var cfg Config
 	if lines.Scan(); json.Unmarshal(lines.Bytes(), &cfg) != nil {
 		return errors.New("this command is for torture to run, not for people")
 	}
+	clients, err := openLibrary(cfg.Python)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(out); err != nil {
+		return err
+	}
 	working, rest := context.WithCancel(context.Background())
 	living, leave := context.WithCancel(context.Background())
 	log := &journal{}
 	var suites sync.WaitGroup
 	for suite := range paces {
-		suites.Go(func() { occupy(working, living, cfg, suite, log) })
+		suites.Go(func() { runSessions(working, living, cfg, clients, suite, log) })
 	}
 	lines.Scan()
 	rest()
 	lines.Scan()
 	leave()
 	suites.Wait()
-	return gob.NewEncoder(out).Encode(log.History)
+	return errors.Join(clients.close(), gob.NewEncoder(out).Encode(log.History))
 }
 
-// occupy keeps one session after another at work in a suite.
-func occupy(working, living context.Context, cfg Config, suite int, log *journal) {
+// runSessions keeps one session after another at work in a suite.
+func runSessions(working, living context.Context, cfg Config, clients library, suite int, log *journal) {
 	seeds := rand.New(rand.NewPCG(cfg.Seed, uint64(suite)))
 	for working.Err() == nil {
 		lease := leases[seeds.IntN(len(leases))]
-		client, err := bastion.Dial(working, cfg.Cell, bastion.WithDialer(cfg.dial), bastion.WithPlacement(cfg.Placement), bastion.WithLease(lease))
+		client, err := clients.dial(working, dialRequest{cfg.Cell, cfg.From, cfg.Placement, lease})
 		if err != nil {
 			sleep(working, time.Second)
 			continue
 		}
 		s := &session{Config: cfg, reader: reader{cfg.Layout, client, log}, suite: suite, lease: lease}
-		if !s.atHome(working) {
+		if !s.inOwnCell(working) {
 			s.crash()
 			sleep(working, 100*time.Millisecond)
 			continue
 		}
 		s.live(working, living, seeds)
 	}
-}
-
-func (cfg Config) dial(ctx context.Context, addr string) (net.Conn, error) {
-	var d net.Dialer
-	if cfg.From.IsValid() {
-		d.LocalAddr = &net.TCPAddr{IP: cfg.From.AsSlice()}
-	}
-	return d.DialContext(ctx, "tcp", addr)
 }
 
 // sleep reports whether ctx lives on.

@@ -37,20 +37,12 @@ func (s *session) lockOnce(ctx context.Context, rng *rand.Rand, v *visit) {
 }
 
 // acquire returns nil if it gets no grant.
-func (s *session) acquire(ctx context.Context, rng *rand.Rand, v *visit) *bastion.Lock {
-	ctx, cancel := patience(ctx, rng)
+func (s *session) acquire(ctx context.Context, rng *rand.Rand, v *visit) grant {
+	ctx, cancel := withCallTimeout(ctx, rng)
 	defer cancel()
 	op := s.begin(record.Acquire, v.room)
 	op.Shared, op.Delay = rng.IntN(3) == 0, time.Duration(rng.IntN(2))*lockDelay
-	options := []bastion.LockOption{bastion.LockDelay(op.Delay)}
-	if op.Shared {
-		options = append(options, bastion.Shared())
-	}
-	acquire := s.client.Acquire
-	if rng.IntN(3) == 0 {
-		acquire = s.client.TryAcquire
-	}
-	lock, err := acquire(ctx, s.room(v.room), options...)
+	lock, err := s.client.acquire(ctx, lockRequest{Path: s.room(v.room), Shared: op.Shared, Wait: rng.IntN(3) != 0, Delay: op.Delay})
 	if err == nil {
 		op.Revision = lock.Sequencer().Number
 	}
@@ -59,13 +51,13 @@ func (s *session) acquire(ctx context.Context, rng *rand.Rand, v *visit) *bastio
 }
 
 // actAsHolder is careless: it writes whether or not the lock is still its own.
-func (s *session) actAsHolder(ctx context.Context, rng *rand.Rand, v *visit, lock *bastion.Lock) {
+func (s *session) actAsHolder(ctx context.Context, rng *rand.Rand, v *visit, lock grant) {
 	sequencer := lock.Sequencer()
 	op := s.begin(record.Hold, v.room)
 	op.Revision = sequencer.Number
 	s.log.finish(op, lock.Err())
 
-	ctx, cancel := patience(ctx, rng)
+	ctx, cancel := withCallTimeout(ctx, rng)
 	defer cancel()
 	if rng.IntN(3) == 0 {
 		s.check(ctx, v, sequencer)

@@ -35,10 +35,12 @@ type ProbeConfig struct {
 
 // Probes are the clients of one trial. They run in the caller's process, so
 // that what the caller measures of its own scheduling is true of them too.
+// Python clients are in a child of it, on the same cores.
 type Probes struct {
 	probes []*probe
 	// inspector asks the replicas about each probe's lock, which a stranded probe cannot.
 	inspector *bastion.Client
+	clients   library
 
 	finish, abort context.CancelFunc
 	calling       sync.WaitGroup
@@ -49,7 +51,8 @@ type probe struct {
 	ProbeConfig
 	from      netip.Addr
 	path      string // of its file, which is also its lock
-	client    *bastion.Client
+	clients   library
+	client    client
 	sequencer bastion.Sequencer
 
 	// Each of these lines belongs to one goroutine, until Stop has waited for it.
@@ -59,22 +62,26 @@ type probe struct {
 }
 
 // StartProbes returns once every probe holds its lock, in a new directory under
-// the layout's. They all dial from one address.
-func StartProbes(ctx context.Context, layout Layout, replicas string, from netip.Addr, configs []ProbeConfig) (*Probes, error) {
+// the layout's. They all dial from one address. For python, see Config.
+func StartProbes(ctx context.Context, layout Layout, replicas string, from netip.Addr, python string, configs []ProbeConfig) (*Probes, error) {
 	inspector, err := bastion.Dial(ctx, replicas, bastion.WithPlacement(bastion.Pinned), bastion.WithLease(time.Minute))
 	if err != nil {
 		return nil, err
 	}
-	ps := &Probes{inspector: inspector}
+	clients, err := openLibrary(python)
+	if err != nil {
+		closeClient(goClient{inspector})
+		return nil, err
+	}
+	ps := &Probes{inspector: inspector, clients: clients}
 	var opening errgroup.Group
 	for i, cfg := range configs {
-		p := &probe{ProbeConfig: cfg, from: from, path: fmt.Sprint(layout.Root, "/probes/", inspector.ID(), "/", i)}
+		p := &probe{ProbeConfig: cfg, from: from, clients: clients, path: fmt.Sprint(layout.Root, "/probes/", inspector.ID(), "/", i)}
 		ps.probes = append(ps.probes, p)
 		opening.Go(func() error { return p.open(ctx) })
 	}
 	if err := opening.Wait(); err != nil {
-		ps.close()
-		return nil, err
+		return nil, errors.Join(err, ps.close())
 	}
 	living, abort := context.WithCancel(context.Background())
 	working, finish := context.WithCancel(living)
@@ -88,13 +95,12 @@ func StartProbes(ctx context.Context, layout Layout, replicas string, from netip
 }
 
 // Stop has each probe make a last call, and returns what they met, in the order of their configs.
-func (ps *Probes) Stop() (met []record.Probe) {
+func (ps *Probes) Stop() (met []record.Probe, err error) {
 	ps.finish()
 	defer ps.abort()
 	defer time.AfterFunc(finishWithin, ps.abort).Stop()
 	ps.calling.Wait()
-	ps.close()
-	ps.following.Wait()
+	err = ps.close()
 	for _, p := range ps.probes {
 		lost := p.expired
 		if p.lockGone != 0 && (lost == 0 || p.lockGone < lost) {
@@ -102,26 +108,28 @@ func (ps *Probes) Stop() (met []record.Probe) {
 		}
 		met = append(met, record.Probe{Name: p.Name, Lease: p.Lease, Waits: p.waits, SafeUntil: p.safeUntil, Lost: lost})
 	}
-	return met
+	return met, err
 }
 
-func (ps *Probes) close() {
+func (ps *Probes) close() error {
 	for _, p := range ps.probes {
 		if p.client != nil {
-			ps.following.Go(func() { dismiss(p.client) })
+			ps.following.Go(func() { closeClient(p.client) })
 		}
 	}
-	dismiss(ps.inspector)
+	closeClient(goClient{ps.inspector})
+	ps.following.Wait()
+	return ps.clients.close()
 }
 
-func dismiss(client *bastion.Client) {
+func closeClient(client client) {
 	ctx, cancel := context.WithTimeout(context.Background(), record.ServeWithin)
 	defer cancel()
 	_ = client.Shutdown(ctx) // if the cell is not told, the session expires
 }
 
-func (p *probe) dial(ctx context.Context) (*bastion.Client, error) {
-	return bastion.Dial(ctx, p.Cell, bastion.WithDialer(Config{From: p.from}.dial), bastion.WithPlacement(p.Placement), bastion.WithLease(p.Lease))
+func (p *probe) dial(ctx context.Context) (client, error) {
+	return p.clients.dial(ctx, dialRequest{p.Cell, p.from, p.Placement, p.Lease})
 }
 
 func (p *probe) open(ctx context.Context) (err error) {
@@ -129,10 +137,10 @@ func (p *probe) open(ctx context.Context) (err error) {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	}
 	p.Lease = p.client.SessionLease()
-	if _, err := p.client.Write(ctx, p.path, nil, bastion.Parents()); err != nil {
+	if _, err := p.client.commit(ctx, step{Verb: record.Write, Path: p.path, Parents: true}); err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	}
-	lock, err := p.client.Acquire(ctx, p.path)
+	lock, err := p.client.acquire(ctx, lockRequest{Path: p.path, Wait: true})
 	if err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	}
@@ -159,12 +167,12 @@ func (p *probe) call(ctx context.Context, n int) (err error) {
 		if client, err = p.dial(ctx); err != nil {
 			return err
 		}
-		defer func() { go dismiss(client) }()
+		defer func() { go closeClient(client) }()
 	}
 	if n%2 == 0 {
-		_, err = client.Write(ctx, p.path, nil)
+		_, err = client.commit(ctx, step{Verb: record.Write, Path: p.path})
 	} else {
-		_, err = client.Fetch(ctx, p.path)
+		_, err = client.read(ctx, record.Fetch, p.path)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"encoding/gob"
 	"encoding/json"
@@ -23,23 +22,33 @@ type Process struct {
 
 	cmd    *exec.Cmd
 	orders io.WriteCloser
-	output bytes.Buffer
+	output *os.File
 	exited <-chan error
 }
 
-// Start runs argv, a command that calls Serve.
+// Start runs argv, a command that calls Serve, and returns when its clients begin.
 func Start(name string, argv []string, cfg Config) (_ *Process, err error) {
 	p := &Process{Name: name, IP: cfg.From, cmd: cell.Command(argv)}
-	p.cmd.Stdout, p.cmd.Stderr = &p.output, os.Stderr
+	var childOutput *os.File
+	if p.output, childOutput, err = os.Pipe(); err != nil {
+		return nil, err
+	}
+	p.cmd.Stdout, p.cmd.Stderr = childOutput, os.Stderr
 	if p.orders, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
-	if p.exited, err = cell.Spawn(p.cmd, nil); err != nil {
+	p.exited, err = cell.Spawn(p.cmd, nil)
+	_ = childOutput.Close() // the child has its own copy
+	if err != nil {
 		return nil, err
 	}
-	if err := json.NewEncoder(p.orders).Encode(cfg); err != nil {
+	err = json.NewEncoder(p.orders).Encode(cfg)
+	if err == nil {
+		_, err = p.output.Read(make([]byte, 1)) // Python takes a good part of a second to start
+	}
+	if err != nil {
 		p.Kill()
-		return nil, err
+		return nil, fmt.Errorf("client process %s did not start: %w", name, err)
 	}
 	return p, nil
 }
@@ -54,7 +63,9 @@ func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
 func (p *Process) Kill() { p.signal(syscall.SIGKILL) }
 
 func (p *Process) signal(sig syscall.Signal) {
-	_ = p.cmd.Process.Signal(sig) // it fails only if the process has exited, which History reports
+	if p.cmd.Process.Signal(sig) == nil { // it fails only if the process has exited, which History reports
+		_ = syscall.Kill(-p.cmd.Process.Pid, sig) // the rest of its group: the process of its Python clients, if it has one
+	}
 }
 
 // Rest makes the clients stop work and release their locks.
@@ -70,9 +81,11 @@ func (p *Process) Dismiss() {
 // History waits for dismissed clients to be done, and returns what they did.
 func (p *Process) History(ctx context.Context) (*record.History, error) {
 	defer context.AfterFunc(ctx, p.Kill)()
+	defer p.output.Close()
+	h := &record.History{}
+	decodeErr := gob.NewDecoder(p.output).Decode(h)
 	if err := <-p.exited; err != nil {
 		return nil, fmt.Errorf("client process %s crashed or hung: %w", p.Name, err)
 	}
-	h := &record.History{}
-	return h, gob.NewDecoder(&p.output).Decode(h)
+	return h, decodeErr
 }

@@ -41,10 +41,10 @@ type visit struct {
 	sequencer atomic.Pointer[bastion.Sequencer]
 }
 
-// atHome reports whether a new session is known to be in the run's own cell. A
+// inOwnCell reports whether a new session is known to be in the run's own cell. A
 // client that has no session yet takes whichever cell answers at its addresses.
-func (s *session) atHome(ctx context.Context) bool {
-	_, err := s.client.Stat(ctx, s.Root)
+func (s *session) inOwnCell(ctx context.Context) bool {
+	_, err := s.client.read(ctx, record.Stat, s.Root)
 	return err == nil
 }
 
@@ -88,7 +88,7 @@ func (s *session) live(working, living context.Context, seeds *rand.Rand) {
 	if life.Closed > life.SafeUntil {
 		life.Closed = 0 // Close also returns when the client gives the session up for lost
 	}
-	life.CacheHits = s.client.Stats().Hits
+	life.CacheHits = s.client.cacheHits()
 	s.log.addSession(life)
 }
 
@@ -108,28 +108,28 @@ func (s *session) crash() {
 }
 
 // followLease notes what the client is promised, until the session ends.
-func followLease(client *bastion.Client) (safeUntil, expired history.Time) {
+func followLease(client client) (safeUntil, expired history.Time) {
 	for {
 		asked := history.Now()
-		switch state, left, changed := client.Lease(); state {
+		switch state, left, awaitChange := client.lease(); state {
 		case bastion.Closed:
 			return safeUntil, 0
 		case bastion.Expired:
 			return safeUntil, history.Now()
 		case bastion.Safe:
 			safeUntil = max(safeUntil, asked.Add(left))
-			<-changed
+			awaitChange()
 		default:
-			<-changed
+			awaitChange()
 		}
 	}
 }
 
 func (s *session) work(ctx context.Context, seeds *rand.Rand) {
 	// The audit knows that a session can do no more when this file has gone.
-	_, err := s.client.Commit(ctx,
-		bastion.OpCreate(fmt.Sprint(s.sessions(), "/", s.client.ID()), nil, bastion.Parents(), bastion.Ephemeral()),
-		bastion.OpMkdir(s.receipts(s.client.ID()), bastion.Parents()))
+	_, err := s.client.commit(ctx,
+		step{Verb: record.Create, Path: fmt.Sprint(s.sessions(), "/", s.client.ID()), Parents: true, Ephemeral: true},
+		step{Verb: mkdir, Path: s.receipts(s.client.ID()), Parents: true})
 	if err != nil || !s.moveOn(ctx) {
 		return
 	}
@@ -156,18 +156,18 @@ func (s *session) moveOn(ctx context.Context) bool {
 	if v := s.visit.Load(); v != nil && v.room == room {
 		return true
 	}
-	if _, err := s.client.Mkdir(ctx, s.room(room), bastion.Parents()); err != nil {
+	if _, err := s.client.commit(ctx, step{Verb: mkdir, Path: s.room(room), Parents: true}); err != nil {
 		return false
 	}
 	s.visit.Store(&visit{room: room})
-	s.watch(ctx, record.ListEvent, room, 0)
-	s.watch(ctx, record.FileEvent, room, int(s.client.ID())%len(record.Files))
+	s.watch(record.ListEvent, room, 0)
+	s.watch(record.FileEvent, room, int(s.client.ID())%len(record.Files))
 	return true
 }
 
-// patience bounds one call. Some give up with the request in flight, and some
+// withCallTimeout bounds one call. Some give up with the request in flight, and some
 // last through several failovers.
-func patience(ctx context.Context, rng *rand.Rand) (context.Context, context.CancelFunc) {
+func withCallTimeout(ctx context.Context, rng *rand.Rand) (context.Context, context.CancelFunc) {
 	limits := [...]time.Duration{2 * time.Millisecond, 200 * time.Millisecond, time.Second, time.Second, 5 * time.Second, 15 * time.Second}
 	return context.WithTimeout(ctx, about(rng, limits[rng.IntN(len(limits))]))
 }
@@ -180,7 +180,7 @@ func (s *session) readOnce(ctx context.Context, rng *rand.Rand, v *visit) {
 	v.learn(s.read(ctx, kinds[rng.IntN(len(kinds))], v.room, rng.IntN(len(record.Files))))
 }
 
-func (v *visit) learn(op *record.Op, contents string) {
+func (v *visit) learn(op *record.Op, contents []byte) {
 	if op.Kind != record.List && (op.Outcome == record.OK || op.Outcome == record.NotFound) {
 		v.generations[op.File].Store(op.Revision)
 	}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
@@ -24,20 +26,16 @@ type watcher struct {
 }
 
 // watch follows a file or a listing, according to the kind of event.
-func (s *session) watch(ctx context.Context, kind record.Kind, room string, file int) {
+func (s *session) watch(kind record.Kind, room string, file int) {
 	w := &watcher{like: *s.begin(kind, room)}
 	w.like.File, w.like.Watcher = file, len(s.watchers)
 	s.watchers = append(s.watchers, w)
-	watch, path := s.client.Watch, s.file(room, file)
+	path := s.file(room, file)
 	if kind == record.ListEvent {
-		watch, path = s.client.WatchChildren, s.room(room)
+		path = s.room(room)
 	}
 	s.watching.Go(func() {
-		events, err := watch(context.WithoutCancel(ctx), path) // it ends with the session
-		if err != nil {
-			return
-		}
-		for e := range events.Events() {
+		for e := range s.client.watch(kind, path) {
 			s.noteEvent(w.like, e)
 			w.told.Store(&e.Version)
 		}
@@ -49,7 +47,7 @@ func (s *session) noteEvent(op record.Op, e bastion.Event) {
 	if !e.Exists {
 		err = bastion.ErrNotFound
 	} else if op.Kind == record.FileEvent {
-		noteFile(&op, e.File)
+		op.Instance, op.Sum = e.File.Instance, xxhash.Sum64String(e.File.Data)
 	}
 	op.Revision = e.Version
 	s.log.finish(&op, err)

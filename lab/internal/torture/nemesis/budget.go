@@ -12,26 +12,26 @@ import (
 // every membership that the cell ever has, which has four, five or six voters.
 const maxBad = 2
 
-// A harm is what a fault does to a member's disk.
-type harm int
+// A diskEffect is what a fault does to a member's disk.
+type diskEffect int
 
 const (
-	harmless harm = iota // it only needs the disk to be left alone
-	forgets              // the disk is rolled back or copied, and cannot tell
-	loses                // the disk is emptied or damaged, and may not vote until it is repaired
+	harmless diskEffect = iota // it only needs the disk to be left alone
+	forgets                    // the disk is rolled back or copied, and cannot tell
+	loses                      // the disk is emptied or damaged, and may not vote until it is repaired
 )
 
 // A badDisk counts against maxBad until its replica is seen to be mended.
 type badDisk struct {
-	harm  harm
-	since history.Time // when the fault ended, or Never
-	mark  uint64       // what a master had applied after that, or zero if none has been seen
+	diskEffect diskEffect
+	since      history.Time // when the fault ended, or Never
+	mark       uint64       // what a master had applied after that, or zero if none has been seen
 }
 
-// isMended takes in a sighting, and reports whether the member is proven and has
+// isRepaired takes in a status sample, and reports whether the member is proven and has
 // applied an entry that was committed after the fault. To say that it is proven is
 // not enough: it may not have heard that a copy of it has been admitted since.
-func (d *badDisk) isMended(seen sighting, member string) bool {
+func (d *badDisk) isRepaired(seen statusSample, member string) bool {
 	if seen.asked <= d.since {
 		return false
 	}
@@ -44,7 +44,7 @@ func (d *badDisk) isMended(seen sighting, member string) bool {
 
 // reserve chooses members with sound disks, and gives the fault in hand the sole
 // use of those until it releases them. It returns nil if that cannot be done now.
-func (s *striker) reserve(count int, h harm) []*cell.Server {
+func (s *injector) reserve(count int, h diskEffect) []*cell.Server {
 	members := s.someMembers()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -57,14 +57,14 @@ func (s *striker) reserve(count int, h harm) []*cell.Server {
 	for _, r := range members[:count] {
 		s.claim(r, h)
 	}
-	return s.aim(members[:count]...)
+	return s.recordVictims(members[:count]...)
 }
 
 // claim is used under n.mu.
-func (n *Nemesis) claim(r *cell.Server, h harm) {
+func (n *Nemesis) claim(r *cell.Server, h diskEffect) {
 	n.busy[r] = true
 	if h != harmless {
-		n.bad[r] = &badDisk{harm: h, since: history.Never}
+		n.bad[r] = &badDisk{diskEffect: h, since: history.Never}
 	}
 }
 
@@ -72,7 +72,7 @@ func (n *Nemesis) claim(r *cell.Server, h harm) {
 // whom two have lost their data are safe, but can never elect a master again.
 func (n *Nemesis) lost() (count int) {
 	for _, disk := range n.bad {
-		if disk.harm == loses {
+		if disk.diskEffect == loses {
 			count++
 		}
 	}
@@ -93,7 +93,7 @@ func (n *Nemesis) release(machines ...*cell.Server) {
 
 // soon reports whether try, which is made again and again, succeeds within a few
 // seconds. Rare faults use it to compete with common ones for the bad disks.
-func (s *striker) soon(try func() bool) bool {
+func (s *injector) soon(try func() bool) bool {
 	for giveUp := time.Now().Add(4 * time.Second); !try(); {
 		if time.Now().After(giveUp) || !sleep(s.ctx, 10*time.Millisecond) {
 			return false
@@ -103,7 +103,7 @@ func (s *striker) soon(try func() bool) bool {
 }
 
 // reserveSoon is reserve, with a wait for room.
-func (s *striker) reserveSoon(count int, h harm) (members []*cell.Server) {
+func (s *injector) reserveSoon(count int, h diskEffect) (members []*cell.Server) {
 	s.soon(func() bool {
 		members = s.reserve(count, h)
 		return members != nil

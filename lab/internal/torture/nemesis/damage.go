@@ -56,8 +56,8 @@ func written(dir string, patterns ...string) (files []string) {
 func inUse(data []byte) int { return len(bytes.TrimRight(data, "\x00")) }
 
 // damage spoils one of a target's files.
-func damage(files target, spoil func(*rand.Rand, []byte) []byte) func(*striker, *cell.Server) error {
-	return func(s *striker, r *cell.Server) error {
+func damage(files target, spoil func(*rand.Rand, []byte) []byte) func(*injector, *cell.Server) error {
+	return func(s *injector, r *cell.Server) error {
 		choices := files(r.Data)
 		if len(choices) == 0 {
 			return errNotNow

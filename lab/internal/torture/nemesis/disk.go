@@ -9,8 +9,8 @@ import (
 )
 
 var diskFaults = []fault{
-	{"wipe", 2, false, onDisk(loses, (*striker).wipe)},
-	{"rollback", 4, false, onDisk(forgets, (*striker).rollBack)},
+	{"wipe", 2, false, onDisk(loses, (*injector).wipe)},
+	{"rollback", 4, false, onDisk(forgets, (*injector).rollBack)},
 	{"flip_bit_in_log", 2, false, onDisk(loses, damage(logFiles, flipBit))},
 	{"flip_bit_in_store", 2, false, onDisk(loses, damage(storeFiles, flipBit))},
 	{"tear_log", 2, false, onDisk(loses, damage(lastLogFile, tear))},
@@ -20,8 +20,8 @@ var diskFaults = []fault{
 // onDisk makes a fault of what is done to the disk of a replica that is down.
 // Now and then the whole cell restarts with it, so that no replica
 // remembers what the disk has forgotten.
-func onDisk(h harm, spoil func(*striker, *cell.Server) error) func(*striker) error {
-	return func(s *striker) error {
+func onDisk(h diskEffect, spoil func(*injector, *cell.Server) error) func(*injector) error {
+	return func(s *injector) error {
 		victims := s.reserve(1, h)
 		if victims == nil {
 			return errNotNow
@@ -38,10 +38,10 @@ func onDisk(h harm, spoil func(*striker, *cell.Server) error) func(*striker) err
 	}
 }
 
-func (s *striker) wipe(r *cell.Server) error {
-	s.mu.Lock()
-	delete(s.damaged, r)
-	s.mu.Unlock()
+func (n *Nemesis) wipe(r *cell.Server) error {
+	n.mu.Lock()
+	delete(n.damaged, r)
+	n.mu.Unlock()
 	return os.RemoveAll(r.Data)
 }
 
@@ -49,7 +49,7 @@ func oldCopy(r *cell.Server) string { return r.Data + ".old" }
 
 // rollBack puts back a copy of the disk. If none was kept from the last time,
 // it takes one now and lets the replica run on for a while.
-func (s *striker) rollBack(r *cell.Server) error {
+func (s *injector) rollBack(r *cell.Server) error {
 	if _, err := os.Stat(oldCopy(r)); err != nil {
 		if err := errors.Join(copyDisk(oldCopy(r), r.Data), r.Restart()); err != nil {
 			return err

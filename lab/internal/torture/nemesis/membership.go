@@ -13,8 +13,8 @@ import (
 var errStuck = errors.New("a change of members could not be finished")
 
 // changing makes a fault that has the sole right to change the members, and to use the spare machine.
-func changing(do func(*striker) error) func(*striker) error {
-	return func(s *striker) error {
+func changing(do func(*injector) error) func(*injector) error {
+	return func(s *injector) error {
 		if !s.soon(s.changing.TryLock) {
 			return errNotNow
 		}
@@ -29,7 +29,7 @@ func changing(do func(*striker) error) func(*striker) error {
 }
 
 // replaceMember replaces any member by one with a name that has not been used.
-func (s *striker) replaceMember(addFirst bool) error {
+func (s *injector) replaceMember(addFirst bool) error {
 	leaver := s.reserve(1, harmless)
 	if leaver == nil {
 		return errNotNow
@@ -56,7 +56,7 @@ func (n *Nemesis) shrink() bool {
 // replace puts a new member on the empty spare machine, in the place of leaver,
 // whose machine becomes the spare. The removed member is left running there, to
 // make what trouble it can until the machine is next needed.
-func (s *striker) replace(leaver *cell.Server, name string, addFirst bool) error {
+func (s *injector) replace(leaver *cell.Server, name string, addFirst bool) error {
 	s.note.Victims += fmt.Sprintf(" (%s on %s is replaced by %s on %s)", s.nameOf(leaver), leaver.Name, name, s.spare.Name)
 	first, second := func() error { return s.remove(leaver) }, func() error { return s.add(s.spare, name) }
 	if addFirst {
@@ -75,25 +75,25 @@ func (s *striker) replace(leaver *cell.Server, name string, addFirst bool) error
 	return nil
 }
 
-func (s *striker) add(joiner *cell.Server, name string) error {
-	s.mu.Lock()
-	s.names[joiner] = name
-	s.mu.Unlock()
-	joiner.SetCommand(s.Commands.Serve(s.node(joiner), s.nodes(append(s.Members(), joiner))))
+func (n *Nemesis) add(joiner *cell.Server, name string) error {
+	n.mu.Lock()
+	n.names[joiner] = name
+	n.mu.Unlock()
+	joiner.SetCommand(n.Commands.Serve(n.node(joiner), n.nodes(append(n.Members(), joiner))))
 	if err := joiner.Restart(); err != nil {
 		return err
 	}
-	if err := insist(func() error { return s.operate("member", "add", name+"="+joiner.Addr.String()) }); err != nil {
+	if err := retry(func() error { return n.operate("member", "add", name+"="+joiner.Addr.String()) }); err != nil {
 		return err
 	}
-	s.setMembers(append(s.Members(), joiner))
+	n.setMembers(append(n.Members(), joiner))
 	return nil
 }
 
-func (s *striker) remove(leaver *cell.Server) error {
+func (n *Nemesis) remove(leaver *cell.Server) error {
 	asked := false
-	err := insist(func() error {
-		err := s.operate("member", "remove", s.nameOf(leaver))
+	err := retry(func() error {
+		err := n.operate("member", "remove", n.nameOf(leaver))
 		if err != nil && asked && strings.Contains(err.Error(), "has no member") {
 			return nil // an attempt that timed out has worked
 		}
@@ -101,14 +101,14 @@ func (s *striker) remove(leaver *cell.Server) error {
 		return err
 	})
 	if err == nil {
-		s.setMembers(except(s.Members(), leaver))
+		n.setMembers(except(n.Members(), leaver))
 	}
 	return err
 }
 
-// insist makes attempts until one works.
-func insist(attempt func() error) error {
-	giveUp := time.Now().Add(storm + RecoverWithin) // a lull is due by then, and stops the other faults
+// retry makes attempts until one works.
+func retry(attempt func() error) error {
+	giveUp := time.Now().Add(storm + RecoverWithin) // a quiet period is due by then, and stops the other faults
 	for {
 		err := attempt()
 		if err == nil {
@@ -151,10 +151,10 @@ func (n *Nemesis) stopRemoved() {
 	n.lingering = false
 }
 
-func (s *striker) emptySpare() error {
-	s.stopRemoved()
-	s.mu.Lock()
-	delete(s.bad, s.spare)
-	s.mu.Unlock()
-	return errors.Join(s.wipe(s.spare), os.RemoveAll(oldCopy(s.spare)))
+func (n *Nemesis) emptySpare() error {
+	n.stopRemoved()
+	n.mu.Lock()
+	delete(n.bad, n.spare)
+	n.mu.Unlock()
+	return errors.Join(n.wipe(n.spare), os.RemoveAll(oldCopy(n.spare)))
 }

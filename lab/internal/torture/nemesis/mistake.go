@@ -9,32 +9,32 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/wire"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 )
 
 // mistakes are what an operator should not do, and P13 allows for. Most leave a
 // stray: a process that claims to be a member, and is not the one that the cell has.
-var mistakes = slices.Concat(strayTraps, []fault{
-	{"start_removed_replica", 2, true, changing((*striker).startRemoved)},
-	{"swap_directories", 2, true, changing((*striker).swapDirectories)},
-	{"init_wiped_member", 1, false, onDisk(loses, (*striker).initAgain)},
-	{"rollback_across_change", 3, true, changing((*striker).rollBackAcrossChange)},
+var mistakes = slices.Concat(strayScenarios, []fault{
+	{"start_removed_replica", 2, true, changing((*injector).startRemoved)},
+	{"swap_directories", 2, true, changing((*injector).swapDirectories)},
+	{"init_wiped_member", 1, false, onDisk(loses, (*injector).initAgain)},
+	{"rollback_across_change", 3, true, changing((*injector).rollBackAcrossChange)},
 })
 
-// strayTraps are also done alone, at the end of a lull. Two masters need all six
+// strayScenarios are also done alone, at the end of a quiet period. Two masters need all six
 // processes to be well for some seconds, which among other faults they seldom are.
-var strayTraps = []fault{
-	{"reuse_name", 3, true, changing((*striker).reuseName)},
-	{"copy_directory", 3, true, (*striker).copyDirectory},
+var strayScenarios = []fault{
+	{"reuse_name", 3, true, changing((*injector).reuseName)},
+	{"copy_directory", 3, true, (*injector).copyDirectory},
 }
 
 // separation is time for replicas to give up their connections to a member that they
 // cannot reach, after which they answer a stray of that name, and then to hold an election.
-const separation = wire.Silence + 2*time.Second
+const separation = wire.LinkIdleTimeout + 2*time.Second
 
 // separate cuts two sides apart for a while, where the machine permits that.
-func (s *striker) separate(side, other []*cell.Server) error {
+func (s *injector) separate(side, other []*cell.Server) error {
 	wait := func() {
 		sleep(s.ctx, separation)
 		s.hold()
@@ -46,9 +46,9 @@ func (s *striker) separate(side, other []*cell.Server) error {
 	return cut(between(addresses(side), addresses(other)), wait)
 }
 
-// tempt gives a stray two members to itself. If it counted as a member, they would
+// isolateWithStray gives a stray two members to itself. If it counted as a member, they would
 // be a majority, and so would the rest, among whom is the member whose name it has.
-func (s *striker) tempt(stray, namesake *cell.Server) error {
+func (s *injector) isolateWithStray(stray, namesake *cell.Server) error {
 	others := except(s.someMembers(), namesake)
 	slices.Reverse(others) // so that the stray's side more often has an election
 	side := append(others[:2], stray)
@@ -57,7 +57,7 @@ func (s *striker) tempt(stray, namesake *cell.Server) error {
 
 // reuseName replaces a member that is down by another of the same name. The old
 // one then returns, and has never heard that it was removed.
-func (s *striker) reuseName() error {
+func (s *injector) reuseName() error {
 	reserved := s.reserve(1, harmless)
 	if reserved == nil {
 		return errNotNow
@@ -76,25 +76,25 @@ func (s *striker) reuseName() error {
 	if err := errors.Join(err, comeBack()); err != nil {
 		return err
 	}
-	return s.tempt(leaver, joiner)
+	return s.isolateWithStray(leaver, joiner)
 }
 
 // reserveUsedName reports whether there is room to remove a member, and then start
 // an empty disk under its name. That is a bad disk of every membership that had the name.
-func (s *striker) reserveUsedName(joiner *cell.Server) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.bad) >= maxBad {
+func (n *Nemesis) reserveUsedName(joiner *cell.Server) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.bad) >= maxBad {
 		return false
 	}
-	s.claim(joiner, forgets) // it is no voter of the four, so does not count as lost
-	s.shrunk = true
+	n.claim(joiner, forgets) // it is no voter of the four, so does not count as lost
+	n.shrunk = true
 	return true
 }
 
 // takeDown kills or pauses a member until comeBack is called. It comes back by
 // itself after a few seconds, since a cell that has all restarted needs every voter.
-func (s *striker) takeDown(r *cell.Server) (comeBack func() error) {
+func (s *injector) takeDown(r *cell.Server) (comeBack func() error) {
 	if s.rng.IntN(2) == 0 {
 		r.Kill()
 		comeBack = sync.OnceValue(r.Restart)
@@ -110,22 +110,22 @@ func (s *striker) takeDown(r *cell.Server) (comeBack func() error) {
 }
 
 // startRemoved starts the member that was last removed again, on its own disk.
-func (s *striker) startRemoved() error {
+func (s *injector) startRemoved() error {
 	if _, err := os.Stat(s.spare.Data); err != nil {
 		return errNotNow
 	}
-	s.aim(s.spare)
+	s.recordVictims(s.spare)
 	s.stopRemoved()
 	s.lingering = true
 	if err := s.spare.Restart(); err != nil {
 		return err
 	}
-	return s.tempt(s.spare, nil)
+	return s.isolateWithStray(s.spare, nil)
 }
 
 // copyDirectory runs a copy of a member on another machine. The original is at
 // first cut off, so that the others have only the copy to answer.
-func (s *striker) copyDirectory() error {
+func (s *injector) copyDirectory() error {
 	reserved := s.reserveSoon(1, forgets)
 	if reserved == nil {
 		return errNotNow
@@ -145,13 +145,13 @@ func (s *striker) copyDirectory() error {
 	if err := stray.Restart(); err != nil {
 		return err
 	}
-	return errors.Join(s.separate(reserved, others), s.tempt(stray, original))
+	return errors.Join(s.separate(reserved, others), s.isolateWithStray(stray, original))
 }
 
 // swapDirectories gives two members each other's disks, on which they must not
 // start. The operator then swaps their names too, so that each runs at the
 // other's address, and at last puts everything back.
-func (s *striker) swapDirectories() error {
+func (s *injector) swapDirectories() error {
 	pair := s.reserveSoon(2, harmless)
 	if pair == nil {
 		return errNotNow
@@ -180,7 +180,7 @@ func swap(a, b string) error {
 }
 
 // swapMembers has each of two machines run the other's member, and leaves the rest uninformed.
-func (s *striker) swapMembers(a, b *cell.Server) {
+func (s *injector) swapMembers(a, b *cell.Server) {
 	s.mu.Lock()
 	s.names[a], s.names[b] = s.names[b], s.names[a]
 	s.damaged[a], s.damaged[b] = s.damaged[b], s.damaged[a]
@@ -191,7 +191,7 @@ func (s *striker) swapMembers(a, b *cell.Server) {
 }
 
 // expectRefusal runs a server that must exit by itself, and give a reason.
-func (s *striker) expectRefusal(argv []string, reason string) {
+func (n *Nemesis) expectRefusal(argv []string, reason string) {
 	var output strings.Builder
 	cmd := cell.Command(argv)
 	cmd.Stderr = &output
@@ -202,13 +202,13 @@ func (s *striker) expectRefusal(argv []string, reason string) {
 		err = <-exited
 	}
 	if err == nil || !strings.Contains(output.String(), reason) {
-		s.violate("P13", fmt.Errorf("%v did not refuse with %q (%v):\n%s", argv, reason, err, &output)) //nolint:errorlint // it may be nil
+		n.violate("P13", fmt.Errorf("%v did not refuse with %q (%v):\n%s", argv, reason, err, &output)) //nolint:errorlint // it may be nil
 	}
 }
 
 // initAgain prepares a wiped member as if for a new cell, and runs it so for a
 // while. Then the operator does what its log says, and empties the disk again.
-func (s *striker) initAgain(r *cell.Server) error {
+func (s *injector) initAgain(r *cell.Server) error {
 	members := append(except(s.Members(), r), r)
 	if err := errors.Join(s.wipe(r), run(s.Commands.Found(s.node(r), s.nodes(members))), r.Restart()); err != nil {
 		return err
@@ -219,7 +219,7 @@ func (s *striker) initAgain(r *cell.Server) error {
 
 // rollBackAcrossChange has two members forget that a third was replaced, and
 // leaves them with only that one. The three are a majority of the membership that they know.
-func (s *striker) rollBackAcrossChange() error {
+func (s *injector) rollBackAcrossChange() error {
 	pair := s.reserveSoon(2, forgets)
 	if pair == nil {
 		return errNotNow

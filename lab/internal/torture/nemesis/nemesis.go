@@ -1,6 +1,6 @@
 // Package nemesis does random faults to a cell and its clients.
 //
-// Several strikers work at once, each with its own menu and its own stream of
+// Several injectors work at once, each with its own list of faults and its own stream of
 // the seed, and each undoes one fault before it does the next. So faults
 // overlap in every way but one: there are never more bad disks than the cell
 // promises to survive.
@@ -45,6 +45,8 @@ type Config struct {
 	// Layout is where the probes of trials work, and ProbeIP the address that they dial from.
 	Layout  load.Layout
 	ProbeIP netip.Addr
+	// Python is as in load.Config, for the probes.
+	Python string
 	// Trials, unless it is empty, means no storms, and only trials of these kinds of fault.
 	Trials []string
 
@@ -66,12 +68,12 @@ type Commands interface {
 // A Nemesis strikes one cell.
 type Nemesis struct {
 	Config
-	blameless context.Context // ends at the first violation
-	blame     context.CancelFunc
-	stormy    sync.RWMutex // held to read while a server is struck, and to write in a lull
-	console   sync.RWMutex // held to read by an operator's command, and to write to change lent
-	lent      *cell.Server // the member whose address a restored cell is using, if any
-	copyHost  *cell.Server // the machine on which a copy of a member runs
+	noViolation context.Context // ends at the first violation
+	onViolation context.CancelFunc
+	stormy      sync.RWMutex // held to read while a server is struck, and to write in a quiet period
+	console     sync.RWMutex // held to read by an operator's command, and to write to change lent
+	lent        *cell.Server // the member whose address a restored cell is using, if any
+	copyHost    *cell.Server // the machine on which a copy of a member runs
 
 	// The holder of changing may change the members, and use the three fields after it.
 	changing  sync.Mutex
@@ -79,15 +81,15 @@ type Nemesis struct {
 	lingering bool         // whether that removed member is running
 	namesUsed int
 
-	mu        sync.Mutex
-	members   []*cell.Server
-	names     map[*cell.Server]string // of the member on each machine, or the last that was
-	shrunk    bool                    // whether there may be only four voters
-	busy      map[*cell.Server]bool   // a fault has the sole use of its disk
-	bad       map[*cell.Server]*badDisk
-	damaged   map[*cell.Server]bool // its disk may hold damage that it has yet to find
-	sightings map[*cell.Server]sighting
-	found     Findings
+	mu       sync.Mutex
+	members  []*cell.Server
+	names    map[*cell.Server]string // of the member on each machine, or the last that was
+	shrunk   bool                    // whether there may be only four voters
+	busy     map[*cell.Server]bool   // a fault has the sole use of its disk
+	bad      map[*cell.Server]*badDisk
+	damaged  map[*cell.Server]bool // its disk may hold damage that it has yet to find
+	statuses map[*cell.Server]statusSample
+	found    Findings
 }
 
 // Findings are what was done, and what the servers did that they should not have.
@@ -105,39 +107,45 @@ func New(cfg Config) *Nemesis {
 		Config: cfg, members: slices.Clone(cfg.Cell.Replicas[:founders]), namesUsed: founders,
 		spare: cfg.Cell.Replicas[founders], copyHost: cfg.Cell.Replicas[founders+1],
 		names: map[*cell.Server]string{}, busy: map[*cell.Server]bool{}, bad: map[*cell.Server]*badDisk{},
-		damaged: map[*cell.Server]bool{}, sightings: map[*cell.Server]sighting{},
+		damaged: map[*cell.Server]bool{}, statuses: map[*cell.Server]statusSample{},
 	}
-	n.blameless, n.blame = context.WithCancel(context.Background())
+	n.noViolation, n.onViolation = context.WithCancel(context.Background())
 	for _, m := range n.members {
 		n.names[m] = m.Name
 	}
 	return n
 }
 
-// A fault is one entry in a menu. Its do returns once it is undone.
+// A fault is one entry in a list of faults. Its do returns once it is undone.
 type fault struct {
 	kind     string
 	weight   int
 	silences bool
-	do       func(*striker) error
+	do       func(*injector) error
 }
 
 // errNotNow is returned by a fault that was not done.
 var errNotNow = errors.New("not now")
 
-// A striker does one fault at a time.
-type striker struct {
+// An injector does one fault at a time.
+type injector struct {
 	*Nemesis
 	ctx     context.Context // ends when faults are to stop
 	rng     *rand.Rand
 	note    *record.Fault  // of the one in hand
 	victims []*cell.Server // likewise
 	lasts   func()         // if not nil, it takes the place of hold
-	untried []fault        // those whose trials come next
 }
 
-// Strike does faults until ctx ends or a server misbehaves, and returns when all are undone.
-func (n *Nemesis) Strike(ctx context.Context) error {
+// A scheduler decides which faults one injector does, and when.
+type scheduler struct {
+	*Nemesis
+	injector *injector
+	untried  []fault // those whose trials come next
+}
+
+// InjectFaults does faults until ctx ends or a server misbehaves, and returns when all are undone.
+func (n *Nemesis) InjectFaults(ctx context.Context) error {
 	servers, disks, clients := processFaults, diskFaults, clientFaults
 	if n.Network {
 		servers, clients = slices.Concat(servers, networkFaults), slices.Concat(clients, clientNetworkFaults)
@@ -148,17 +156,18 @@ func (n *Nemesis) Strike(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	defer context.AfterFunc(n.blameless, stop)()
+	defer context.AfterFunc(n.noViolation, stop)()
 	group, ctx := errgroup.WithContext(ctx)
-	var strikers uint64
-	newStriker := func() *striker {
-		strikers++
-		return &striker{Nemesis: n, ctx: ctx, rng: rand.New(rand.NewPCG(n.Seed, strikers-1))}
+	var injectors uint64
+	newScheduler := func() *scheduler {
+		injectors++
+		rng := rand.New(rand.NewPCG(n.Seed, injectors-1))
+		return &scheduler{Nemesis: n, injector: &injector{Nemesis: n, ctx: ctx, rng: rng}}
 	}
 	if len(n.Trials) > 0 {
-		return newStriker().keepTrials()
+		return newScheduler().runTrials()
 	}
-	for _, shift := range []shift{
+	for _, faultSchedule := range []faultSchedule{
 		{servers, 2500 * time.Millisecond, true},
 		{servers, 2500 * time.Millisecond, true},
 		{disks, 4 * time.Second, true},
@@ -168,47 +177,47 @@ func (n *Nemesis) Strike(ctx context.Context) error {
 		{mistakes, 8 * time.Second, true},
 		{twinFaults, time.Minute, false},
 	} {
-		s := newStriker()
-		group.Go(func() error { return s.work(shift) })
+		s := newScheduler()
+		group.Go(func() error { return s.work(faultSchedule) })
 	}
-	group.Go(newStriker().keepLulls)
-	sickener := newStriker()
-	sickener.lasts = sickener.holdSickness
-	group.Go(func() error { return sickener.work(shift{n.sicknesses(), 4 * time.Second, true}) })
+	group.Go(newScheduler().runQuietPeriods)
+	gray := newScheduler()
+	gray.injector.lasts = gray.injector.holdGrayFailure
+	group.Go(func() error { return gray.work(faultSchedule{n.grayFailures(), 4 * time.Second, true}) })
 	return group.Wait()
 }
 
-// A shift is one striker's work.
-type shift struct {
-	menu  []fault
-	rest  time.Duration // at most, between faults
-	lulls bool          // it keeps them
+// A faultSchedule is one injector's work.
+type faultSchedule struct {
+	faults       []fault
+	rest         time.Duration // at most, between faults
+	quietPeriods bool          // it keeps them
 }
 
-func (s *striker) work(shift shift) (err error) {
-	for err == nil && s.wait(shift.rest) {
-		if shift.lulls {
+func (s *scheduler) work(faultSchedule faultSchedule) (err error) {
+	for err == nil && s.injector.wait(faultSchedule.rest) {
+		if faultSchedule.quietPeriods {
 			s.stormy.RLock()
 		}
-		if s.ctx.Err() == nil {
-			err = s.strike(s.draw(shift.menu))
+		if s.injector.ctx.Err() == nil {
+			err = s.injector.inject(s.draw(faultSchedule.faults))
 		}
-		if shift.lulls {
+		if faultSchedule.quietPeriods {
 			s.stormy.RUnlock()
 		}
 	}
 	return err
 }
 
-func (s *striker) draw(menu []fault) fault {
+func (s *scheduler) draw(faults []fault) fault {
 	var weighted []fault
-	for _, f := range menu {
+	for _, f := range faults {
 		weighted = append(weighted, slices.Repeat([]fault{f}, f.weight)...)
 	}
-	return pick(s.rng, weighted)
+	return pick(s.injector.rng, weighted)
 }
 
-func (s *striker) strike(f fault) error {
+func (s *injector) inject(f fault) error {
 	s.note = &record.Fault{Kind: f.kind, Silences: f.silences, Begin: history.Now()}
 	s.victims = nil
 	if err := f.do(s); errors.Is(err, errNotNow) {
@@ -223,8 +232,8 @@ func (s *striker) strike(f fault) error {
 	return nil
 }
 
-// aim notes whom the fault in hand strikes, and returns them.
-func (s *striker) aim(victims ...*cell.Server) []*cell.Server {
+// recordVictims notes whom the fault in hand strikes, and returns them.
+func (s *injector) recordVictims(victims ...*cell.Server) []*cell.Server {
 	s.victims = append(s.victims, victims...)
 	for _, v := range victims {
 		s.note.Victims = strings.TrimSpace(s.note.Victims + " " + v.Name)
@@ -233,12 +242,12 @@ func (s *striker) aim(victims ...*cell.Server) []*cell.Server {
 }
 
 // wait waits for up to longest, and reports whether faults are to go on.
-func (s *striker) wait(longest time.Duration) bool {
+func (s *injector) wait(longest time.Duration) bool {
 	return sleep(s.ctx, time.Duration(s.rng.Int64N(int64(longest))))
 }
 
 // hold waits while a fault is in force. Half are over within about an election timeout.
-func (s *striker) hold() {
+func (s *injector) hold() {
 	if s.lasts != nil {
 		s.lasts()
 		return
@@ -255,10 +264,10 @@ func (n *Nemesis) Findings() Findings {
 }
 
 func (n *Nemesis) violate(promise string, what error) {
-	if n.blameless.Err() == nil {
+	if n.noViolation.Err() == nil {
 		n.Report("no more faults after this: %v", what)
 	}
-	n.blame()
+	n.onViolation()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.found.Violations = append(n.found.Violations, record.Violation{Promise: promise, What: what.Error()})

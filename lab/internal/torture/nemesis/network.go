@@ -9,14 +9,14 @@ import (
 )
 
 var networkFaults = []fault{
-	{"isolate", 3, true, (*striker).isolate},
-	{"partition", 4, true, (*striker).partition},
-	{"one_way_partition", 4, true, (*striker).oneWay},
-	{"partial_partition", 4, true, (*striker).partial},
-	{"flapping_partition", 3, true, (*striker).flap},
+	{"isolate", 3, true, (*injector).isolate},
+	{"partition", 4, true, (*injector).partition},
+	{"one_way_partition", 4, true, (*injector).oneWay},
+	{"partial_partition", 4, true, (*injector).partial},
+	{"flapping_partition", 3, true, (*injector).flap},
 }
 
-var clientNetworkFaults = []fault{{"cut_off_clients", 1, true, (*striker).cutOffClients}}
+var clientNetworkFaults = []fault{{"cut_off_clients", 1, true, (*injector).cutOffClients}}
 
 func addresses(servers []*cell.Server) (ips []netip.Addr) {
 	for _, s := range servers {
@@ -49,13 +49,13 @@ func cut(links []cell.Link, while func()) error {
 }
 
 // split returns a minority of the replicas, and the rest.
-func (s *striker) split() (few, rest []netip.Addr) {
+func (s *injector) split() (few, rest []netip.Addr) {
 	members, n := s.someMembers(), 1+s.rng.IntN(2)
-	return addresses(s.aim(members[:n]...)), addresses(members[n:])
+	return addresses(s.recordVictims(members[:n]...)), addresses(members[n:])
 }
 
-func (s *striker) isolate() error {
-	victim := s.aim(s.someMembers()[0])[0]
+func (s *injector) isolate() error {
+	victim := s.recordVictims(s.someMembers()[0])[0]
 	if err := victim.Isolate(); err != nil {
 		return err
 	}
@@ -65,15 +65,15 @@ func (s *striker) isolate() error {
 
 // partition leaves the minority within reach of clients, and half the time
 // leaves a proxy with nobody else. That is where a deposed master would do harm.
-func (s *striker) partition() error {
+func (s *injector) partition() error {
 	few, rest := s.split()
 	if s.rng.IntN(2) == 0 {
-		few = append(few, addresses(s.aim(pick(s.rng, s.Cell.Proxies)))...)
+		few = append(few, addresses(s.recordVictims(pick(s.rng, s.Cell.Proxies)))...)
 	}
 	return cut(between(few, rest), s.hold)
 }
 
-func (s *striker) oneWay() error {
+func (s *injector) oneWay() error {
 	side, other := s.split()
 	if s.rng.IntN(2) == 0 {
 		s.note.Victims += " (deaf)"
@@ -83,17 +83,17 @@ func (s *striker) oneWay() error {
 }
 
 // partial cuts a few pairs of servers apart, so that each has its own view of who is there.
-func (s *striker) partial() error {
+func (s *injector) partial() error {
 	var links []cell.Link
 	for range 1 + s.rng.IntN(4) {
 		members := s.someMembers()
-		pair := addresses(s.aim(members[0], pick(s.rng, slices.Concat(members[1:], s.Cell.Proxies))))
+		pair := addresses(s.recordVictims(members[0], pick(s.rng, slices.Concat(members[1:], s.Cell.Proxies))))
 		links = append(links, between(pair[:1], pair[1:])...)
 	}
 	return cut(links, s.hold)
 }
 
-func (s *striker) flap() error {
+func (s *injector) flap() error {
 	const longest = 500 * time.Millisecond
 	links := between(s.split())
 	for n := 2 + s.rng.IntN(5); n > 0 && s.wait(longest); n-- {
@@ -105,7 +105,7 @@ func (s *striker) flap() error {
 }
 
 // cutOffClients leaves them running, and reading what they have cached.
-func (s *striker) cutOffClients() error {
+func (s *injector) cutOffClients() error {
 	victim := pick(s.rng, s.Clients)
 	s.note.Victims = victim.Name
 	side, other := []netip.Addr{victim.IP}, addresses(s.Cell.Servers())

@@ -17,17 +17,17 @@ const (
 )
 
 var operatorFaults = []fault{
-	{"handover", 6, false, (*striker).handOver},
-	{"rolling_restart", 1, false, (*striker).rollingRestart},
-	{"add_then_remove_member", 2, false, changing(func(s *striker) error { return s.replaceMember(true) })},
-	{"remove_then_add_member", 1, false, changing(func(s *striker) error { return s.replaceMember(false) })},
+	{"handover", 6, false, (*injector).handOver},
+	{"rolling_restart", 1, false, (*injector).rollingRestart},
+	{"add_then_remove_member", 2, false, changing(func(s *injector) error { return s.replaceMember(true) })},
+	{"remove_then_add_member", 1, false, changing(func(s *injector) error { return s.replaceMember(false) })},
 }
 
 // operate runs one of bastion's commands, and keeps it away from any other cell.
-func (s *striker) operate(args ...string) error {
-	s.console.RLock()
-	defer s.console.RUnlock()
-	return run(slices.Concat([]string{s.Program, "--cell", Addresses(except(s.Members(), s.lent)), "--timeout", commandTimeout.String()}, args))
+func (n *Nemesis) operate(args ...string) error {
+	n.console.RLock()
+	defer n.console.RUnlock()
+	return run(slices.Concat([]string{n.Program, "--cell", Addresses(except(n.Members(), n.lent)), "--timeout", commandTimeout.String()}, args))
 }
 
 // run runs a command that should succeed.
@@ -43,10 +43,10 @@ func except(servers []*cell.Server, not ...*cell.Server) []*cell.Server {
 }
 
 // handOver counts only if it works, which among other faults it need not.
-func (s *striker) handOver() error {
+func (s *injector) handOver() error {
 	args := []string{"handover"}
 	if s.rng.IntN(2) == 0 {
-		args = append(args, s.nameOf(s.aim(s.masterFirst()[1])[0]))
+		args = append(args, s.nameOf(s.recordVictims(s.masterFirst()[1])[0]))
 	}
 	if s.operate(args...) != nil {
 		return errNotNow
@@ -54,10 +54,10 @@ func (s *striker) handOver() error {
 	return nil
 }
 
-func (s *striker) rollingRestart() error {
-	for _, r := range s.aim(s.someMembers()...) {
+func (s *injector) rollingRestart() error {
+	for _, r := range s.recordVictims(s.someMembers()...) {
 		if err := r.Terminate(stopWithin); err != nil {
-			s.excuse(r, err)
+			s.explainExit(r, err)
 		}
 		if err := s.restartAndAwait(r); err != nil {
 			return err
@@ -67,7 +67,7 @@ func (s *striker) rollingRestart() error {
 }
 
 // restartAndAwait gives the replica a while to be proven.
-func (s *striker) restartAndAwait(r *cell.Server) error {
+func (s *injector) restartAndAwait(r *cell.Server) error {
 	stopped := history.Now()
 	err := r.Restart()
 	for err == nil && !s.provenSince(r, stopped) && history.Now().Sub(stopped) < proveWithin && sleep(s.ctx, pollPace) {

@@ -15,11 +15,11 @@ import (
 // Chance seldom lines faults up as these do. Without them, a cell that
 // ignored the rejoin rule or the grace period got through a minute's run.
 
-var diskAndNetworkFaults = []fault{{"amnesiac_majority", 3, true, onDisk(forgets, (*striker).amnesiacMajority)}}
+var diskAndNetworkFaults = []fault{{"amnesiac_majority", 3, true, onDisk(forgets, (*injector).staleMajority)}}
 
-// amnesiacMajority has writes committed by r and two others, makes r forget
+// staleMajority has writes committed by r and two others, makes r forget
 // them, and then leaves it with only the two that never had them (P7).
-func (s *striker) amnesiacMajority(r *cell.Server) error {
+func (s *injector) staleMajority(r *cell.Server) error {
 	others := slices.DeleteFunc(s.masterFirst(), func(m *cell.Server) bool { return m == r })
 	informed, ignorant := addresses(others[:2]), addresses(others[2:])
 	self := addresses([]*cell.Server{r})
@@ -47,7 +47,7 @@ func (s *striker) amnesiacMajority(r *cell.Server) error {
 
 // restartBareMajority kills two members for the time being, and then the processes
 // of the other three, which must serve again with no help (P10).
-func (s *striker) restartBareMajority() error {
+func (s *injector) restartBareMajority() error {
 	members := s.reserveSoon(len(s.Members()), harmless)
 	if members == nil {
 		return errNotNow
@@ -84,7 +84,7 @@ func awaitMaster(ctx context.Context, cell string) error {
 // pauseThroughBlackout has clients miss a failover, and wake when their lease
 // is out and the grace period is not (P6). No other server may be struck
 // meanwhile, as each failover would start the grace period again.
-func (s *striker) pauseThroughBlackout() error {
+func (s *injector) pauseThroughBlackout() error {
 	victim := pick(s.rng, s.Clients)
 	s.note.Victims = victim.Name
 	victim.Pause()

@@ -23,22 +23,22 @@ var trialLengths = []time.Duration{8 * time.Second, 8 * time.Second, 15 * time.S
 
 // trialFaults returns the faults that a trial may have, or those of them that Config.Trials names.
 func (n *Nemesis) trialFaults() []fault {
-	menu := slices.Concat(n.sicknesses(), only(processFaults, "kill_master", "kill_minority", "kill_proxy", "pause_master", "pause_proxy"))
+	faults := slices.Concat(n.grayFailures(), only(processFaults, "kill_master", "kill_minority", "kill_proxy", "pause_master", "pause_proxy"))
 	if n.Network {
-		menu = slices.Concat(menu, only(networkFaults, "isolate", "partition", "one_way_partition"))
+		faults = slices.Concat(faults, only(networkFaults, "isolate", "partition", "one_way_partition"))
 	}
 	if len(n.Trials) == 0 || slices.Contains(n.Trials, AllTrials) {
-		return menu
+		return faults
 	}
-	return only(menu, n.Trials...)
+	return only(faults, n.Trials...)
 }
 
-// keepTrials does trials and nothing else.
-func (s *striker) keepTrials() (err error) {
+// runTrials does trials and nothing else.
+func (s *scheduler) runTrials() (err error) {
 	if len(s.trialFaults()) == 0 {
 		return fmt.Errorf("there is no trial of %v, or this machine does not permit it", s.Trials)
 	}
-	for err == nil && s.Recover(s.ctx) {
+	for err == nil && s.Recover(s.injector.ctx) {
 		err = s.nextTrial()
 	}
 	return err
@@ -46,12 +46,12 @@ func (s *striker) keepTrials() (err error) {
 
 // nextTrial needs a cell that has recovered, and that nothing else strikes. Each
 // kind of fault has its turn before any has a second.
-func (s *striker) nextTrial() error {
-	if !s.soon(s.disksAreSound) {
+func (s *scheduler) nextTrial() error {
+	if !s.injector.soon(s.disksAreSound) {
 		return nil
 	}
 	if len(s.untried) == 0 {
-		s.untried = shuffled(s.rng, s.trialFaults())
+		s.untried = shuffled(s.injector.rng, s.trialFaults())
 	}
 	f := s.untried[0]
 	s.untried = s.untried[1:]
@@ -60,10 +60,10 @@ func (s *striker) nextTrial() error {
 	if err != nil {
 		return err
 	}
-	length := pick(s.rng, trialLengths)
-	s.lasts = func() { meter.outlast(s.ctx, length) }
-	defer func() { s.lasts = nil }()
-	trial, err := s.strikeUnderProbes(f)
+	length := pick(s.injector.rng, trialLengths)
+	s.injector.lasts = func() { meter.outlast(s.injector.ctx, length) }
+	defer func() { s.injector.lasts = nil }()
+	trial, err := s.injectUnderProbes(f)
 	if err = errors.Join(err, meter.close()); err != nil || trial == nil {
 		return err
 	}
@@ -83,33 +83,35 @@ func (n *Nemesis) disksAreSound() bool {
 	return !slices.ContainsFunc(n.members, func(m *cell.Server) bool { return n.bad[m] != nil })
 }
 
-// strikeUnderProbes returns nil if the fault was not done.
-func (s *striker) strikeUnderProbes(f fault) (*record.Trial, error) {
+// injectUnderProbes returns nil if the fault was not done.
+func (s *scheduler) injectUnderProbes(f fault) (*record.Trial, error) {
 	configs := s.probeConfigs()
-	ctx, cancel := context.WithTimeout(s.ctx, RecoverWithin)
+	ctx, cancel := context.WithTimeout(s.injector.ctx, RecoverWithin)
 	defer cancel()
-	probes, err := load.StartProbes(ctx, s.Layout, Addresses(s.Members()), s.ProbeIP, configs)
+	probes, err := load.StartProbes(ctx, s.Layout, Addresses(s.Members()), s.ProbeIP, s.Python, configs)
 	if err != nil {
-		if s.ctx.Err() == nil {
+		if s.injector.ctx.Err() == nil {
 			s.violate("P10", fmt.Errorf("a cell that was well did not serve: %w", err))
 		}
 		return nil, nil
 	}
-	err = s.strike(f)
-	trial := &record.Trial{Fault: *s.note, Probes: probes.Stop()}
+	err = s.injector.inject(f)
+	met, stopErr := probes.Stop()
+	err = errors.Join(err, stopErr)
+	trial := &record.Trial{Fault: *s.injector.note, Probes: met}
 	if trial.End == 0 {
 		return nil, err
 	}
 	for i, cfg := range configs {
 		isItsProxy := func(v *cell.Server) bool { return v.Addr.String() == cfg.Cell }
-		trial.Probes[i].Stranded = cfg.Placement == bastion.Pinned && slices.ContainsFunc(s.victims, isItsProxy)
+		trial.Probes[i].Stranded = cfg.Placement == bastion.Pinned && slices.ContainsFunc(s.injector.victims, isItsProxy)
 	}
 	return trial, nil
 }
 
 // probeConfigs puts busy and idle probes, with short and long leases, at each
 // proxy, at the master and at a follower. Those pinned to a proxy can go nowhere else.
-func (s *striker) probeConfigs() (configs []load.ProbeConfig) {
+func (s *scheduler) probeConfigs() (configs []load.ProbeConfig) {
 	const busy, idle = 50 * time.Millisecond, 2 * time.Second
 	add := func(name string, cfg load.ProbeConfig) {
 		for _, cfg.Lease = range []time.Duration{record.ShortestLease, bastion.DefaultSessionLease} {
@@ -117,7 +119,7 @@ func (s *striker) probeConfigs() (configs []load.ProbeConfig) {
 			configs = append(configs, cfg)
 		}
 	}
-	for _, at := range slices.Concat(s.Cell.Proxies, s.masterFirst()[:2]) {
+	for _, at := range slices.Concat(s.Cell.Proxies, s.injector.masterFirst()[:2]) {
 		add("a busy client of "+at.Name, load.ProbeConfig{Cell: at.Addr.String(), Placement: bastion.Sticky, Pace: busy})
 		add("an idle client of "+at.Name, load.ProbeConfig{Cell: at.Addr.String(), Placement: bastion.Sticky, Pace: idle})
 	}

@@ -13,7 +13,7 @@ import (
 // TwinPrefix begins the names of the directories that hold restored cells' logs.
 const TwinPrefix = "restored-"
 
-var twinFaults = []fault{{"restore_beside_cell", 1, true, (*striker).restoreBeside}}
+var twinFaults = []fault{{"restore_beside_cell", 1, true, (*injector).restoreBeside}}
 
 // A twin is a second cell, restored from a backup while the first lives on. It
 // has the same name, and three of the same members' names. One of its replicas
@@ -26,7 +26,7 @@ type twin struct {
 	failed   chan error
 }
 
-func (s *striker) restoreBeside() error {
+func (s *injector) restoreBeside() error {
 	// The lender's disk must be left alone: an empty one joins whichever cell first calls on it.
 	reserved := s.reserveSoon(1, harmless)
 	if reserved == nil {
@@ -55,7 +55,7 @@ func (s *striker) restoreBeside() error {
 
 // restoreTwin prepares the disks. Restore refuses the name of the backup's own
 // cell, so the backup is that of an empty cell of another name.
-func (s *striker) restoreTwin(lender *cell.Server) (*twin, error) {
+func (s *injector) restoreTwin(lender *cell.Server) (*twin, error) {
 	dir, err := os.MkdirTemp(filepath.Dir(lender.Data), TwinPrefix)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func (s *striker) restoreTwin(lender *cell.Server) (*twin, error) {
 	return t, err
 }
 
-func (s *striker) runTwin(t *twin) error {
+func (s *injector) runTwin(t *twin) error {
 	own := Addresses(t.replicas[1:])
 	if err := restart(t.replicas[1:]); err != nil {
 		return err
@@ -102,14 +102,14 @@ func (s *striker) runTwin(t *twin) error {
 
 // offerTwinsMaster tries to move the twin's master to the shared address. Its epoch
 // then rises, and its proxies and sessions will miss it there when the turn ends.
-func (s *striker) offerTwinsMaster(t *twin) error {
+func (s *injector) offerTwinsMaster(t *twin) error {
 	_ = run([]string{s.Program, "--cell", Addresses(t.replicas[1:]), "--timeout", commandTimeout.String(), "handover", t.replicas[0].Name}) // it may be cut off
 	s.hold()
 	return nil
 }
 
 // lend gives the shared address to the twin while a function runs.
-func (s *striker) lend(t *twin, while func() error) error {
+func (s *injector) lend(t *twin, while func() error) error {
 	s.stormy.RLock()
 	defer s.stormy.RUnlock()
 	s.setLent(t.lender)
@@ -131,7 +131,7 @@ func (n *Nemesis) setLent(r *cell.Server) {
 
 // reclaimProxies restarts each proxy that is not seen to be in the first cell.
 // One that started during the twin's turn belongs to whichever cell it met first.
-func (s *striker) reclaimProxies() (err error) {
+func (s *injector) reclaimProxies() (err error) {
 	for _, p := range s.Cell.Proxies {
 		if _, ok := s.statusAt(context.WithoutCancel(s.ctx), p); !ok {
 			p.Kill()

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/node"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -18,13 +18,13 @@ import (
 )
 
 const (
-	pollPace    = 100 * time.Millisecond
-	pollTimeout = time.Second
-	revivePause = 2 * time.Second
+	pollPace     = 100 * time.Millisecond
+	pollTimeout  = time.Second
+	restartPause = 2 * time.Second
 )
 
-// A sighting is the last status that one replica gave.
-type sighting struct {
+// A statusSample is the last status that one replica gave.
+type statusSample struct {
 	asked history.Time
 	bastion.Status
 }
@@ -44,7 +44,7 @@ func (n *Nemesis) Watch(ctx context.Context) {
 	for {
 		select {
 		case exit := <-n.Cell.Failed():
-			helpers.Go(func() { n.revive(ctx, exit) })
+			helpers.Go(func() { n.restartExited(ctx, exit) })
 		case <-ctx.Done():
 			return
 		}
@@ -67,14 +67,14 @@ func (n *Nemesis) poll(ctx context.Context, r *cell.Server) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.sightings[r] = sighting{asked, status}
-	if disk := n.bad[r]; disk != nil && disk.isMended(n.sightings[r], n.names[r]) {
+	n.statuses[r] = statusSample{asked, status}
+	if disk := n.bad[r]; disk != nil && disk.isRepaired(n.statuses[r], n.names[r]) {
 		delete(n.bad, r)
 	}
 }
 
 // of returns the zero value for a replica that the status does not have.
-func (s sighting) of(name string) bastion.ReplicaStatus {
+func (s statusSample) of(name string) bastion.ReplicaStatus {
 	if i := slices.IndexFunc(s.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == name }); i >= 0 {
 		return s.Replicas[i]
 	}
@@ -84,7 +84,7 @@ func (s sighting) of(name string) bastion.ReplicaStatus {
 func (n *Nemesis) provenSince(r *cell.Server, since history.Time) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.sightings[r].asked > since && proven(n.sightings[r].of(n.names[r]))
+	return n.statuses[r].asked > since && proven(n.statuses[r].of(n.names[r]))
 }
 
 // nameOf returns the name of the member on a machine.
@@ -102,12 +102,12 @@ func (n *Nemesis) Members() []*cell.Server {
 }
 
 // masterFirst returns the members in random order, but the latest master first.
-func (s *striker) masterFirst() []*cell.Server {
+func (s *injector) masterFirst() []*cell.Server {
 	members := shuffled(s.rng, s.Members())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var latest bastion.Status
-	for _, seen := range s.sightings {
+	for _, seen := range s.statuses {
 		if seen.Epoch > latest.Epoch {
 			latest = seen.Status
 		}
@@ -119,7 +119,7 @@ func (s *striker) masterFirst() []*cell.Server {
 }
 
 // someMembers returns the members in random order, the master first more often than not.
-func (s *striker) someMembers() []*cell.Server {
+func (s *injector) someMembers() []*cell.Server {
 	members := s.masterFirst()
 	if s.rng.IntN(2) == 0 {
 		return members
@@ -127,13 +127,13 @@ func (s *striker) someMembers() []*cell.Server {
 	return shuffled(s.rng, members)
 }
 
-// revive starts a server again that has exited by itself.
-func (n *Nemesis) revive(ctx context.Context, exit error) {
+// restartExited starts a server again that has exited by itself.
+func (n *Nemesis) restartExited(ctx context.Context, exit error) {
 	name, _, _ := strings.Cut(exit.Error(), " ")
 	servers := n.Cell.Servers()
 	server := servers[slices.IndexFunc(servers, func(s *cell.Server) bool { return s.Name == name })]
-	n.excuse(server, exit)
-	if server.Kill(); !sleep(ctx, revivePause) {
+	n.explainExit(server, exit)
+	if server.Kill(); !sleep(ctx, restartPause) {
 		return
 	}
 	if err := server.Restart(); err != nil {
@@ -141,9 +141,9 @@ func (n *Nemesis) revive(ctx context.Context, exit error) {
 	}
 }
 
-// excuse lets a replica fail only if we damaged its disk, and it says so. Damage
+// explainExit lets a replica fail only if we damaged its disk, and it says so. Damage
 // that shows only as a state unlike the others' has got past the checksums.
-func (n *Nemesis) excuse(s *cell.Server, failure error) {
+func (n *Nemesis) explainExit(s *cell.Server, failure error) {
 	log := strings.TrimSpace(s.Log())
 	lastWords := log[strings.LastIndexByte(log, '\n')+1:]
 	n.mu.Lock()
@@ -153,7 +153,7 @@ func (n *Nemesis) excuse(s *cell.Server, failure error) {
 		if disk := n.bad[s]; disk != nil {
 			since = max(since, disk.since)
 		}
-		n.bad[s] = &badDisk{harm: loses, since: since}
+		n.bad[s] = &badDisk{diskEffect: loses, since: since}
 	}
 	n.mu.Unlock()
 	if !excused {

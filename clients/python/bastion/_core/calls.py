@@ -1,0 +1,258 @@
+"""Requests, from when they are submitted until they are answered or cancelled."""
+
+import enum
+import heapq
+import random
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from .. import errors
+from . import codec, messages
+from .lease import Leases, State, state_error
+from .protocol import MAX_FRAME_REQUESTS, MAX_LANES, MILLISECOND, NEVER, SECOND, Code, to_error
+
+MAX_READS = 128  # in flight for the application, and as many for watches: all their answers must fit in the proxy's queue
+WINDOW_BYTES = 16 << 20
+FRAME_BYTES = 64 << 10  # where one frame ends and the next begins
+MIN_BACKOFF, MAX_BACKOFF = 10 * MILLISECOND, SECOND
+
+Result = messages.Reply | errors.Error
+
+
+def jitter(rand: random.Random, duration: int) -> int:
+    """Return a time between half of the duration and all of it."""
+    return rand.randint(duration // 2, duration)
+
+
+class Phase(enum.Enum):
+    QUEUED = enum.auto()  # for room in its window
+    JOINED = enum.auto()  # behind another read of its name
+    IN_FLIGHT = enum.auto()
+    FINISHED = enum.auto()
+
+
+@dataclass(eq=False, slots=True)
+class Call:
+    """A request that is sent, on one connection after another, until it is answered or cancelled."""
+
+    request: messages.Request
+    done: Callable[[Result], None]  # called once
+    window: "Window | None" = None  # None if it need not wait its turn
+    deadline: int = NEVER
+    may_block: bool = False  # it may rightly go unanswered for long
+    generation: int = 0  # for a read: its entry's, from before it was sent (C4)
+
+    phase: Phase = Phase.QUEUED
+    size: int = 0
+    lane: int = 0
+    sends: int = 0
+    unanswered: bool = False  # it was sent on this connection, and that has not been answered
+    backoff: int = 0
+
+
+class Window:
+    """Bounds the calls of one kind in flight, and queues the rest.
+
+    Each call in flight has a lane, a small number that no other has meanwhile.
+    The cell remembers each lane's last change, so as to make it only once (P8).
+    """
+
+    def __init__(self, limit: int) -> None:
+        self.limit = limit
+        self.bytes = 0  # of the requests in flight
+        self.queue: OrderedDict[Call, None] = OrderedDict()
+        self._lanes = 0  # ever used
+        # A heap. The lowest goes first, since a cell that is short of memory accepts only lanes that it remembers.
+        self._free: list[int] = []
+
+    def next(self) -> Call | None:
+        """Take the first call from the queue and give it a lane, if there is one and there is room."""
+        if not self.queue or self._lanes - len(self._free) >= self.limit or self.bytes >= WINDOW_BYTES:
+            return None
+        call, _ = self.queue.popitem(last=False)
+        if self._free:
+            call.lane = heapq.heappop(self._free)
+        else:
+            call.lane = self._lanes
+            self._lanes += 1
+        return call
+
+    def release(self, lane: int) -> None:
+        heapq.heappush(self._free, lane)
+
+
+class CallTable:
+    """Numbers calls, packs them into frames, matches replies to them, and sends them again."""
+
+    def __init__(self, leases: Leases, rand: random.Random) -> None:
+        self._leases, self._rand = leases, rand
+        self.last_id = 0
+        self.replies_due = 0  # calls in flight that may not block
+        self.retry_at = NEVER
+
+        self.reads, self.changes = Window(MAX_READS), Window(MAX_LANES)
+        # The polls of watches have windows of their own, and jeopardy does not fail them.
+        # The master may hold back those in long_polls, which must not delay the others.
+        self.polls, self.long_polls = Window(MAX_READS // 2), Window(MAX_READS // 2)
+
+        self._in_flight: dict[int, Call] = {}  # in order of id
+        self._unsent: list[Call] = []  # some may have finished since
+        self._refused: list[Call] = []  # by an overloaded cell; all go again at retry_at
+        # Reads that were cancelled while unanswered. The cell will still
+        # send each answer, so each keeps its place in its window until then.
+        self._abandoned: dict[int, Call] = {}
+
+    def next_id(self) -> int:
+        """Return a number above all earlier ones. Requests and interests share the sequence."""
+        self.last_id += 1
+        return self.last_id
+
+    def submit(self, call: Call) -> Call:
+        """Enqueue a call on the application's behalf, or fail it if the session may not make it."""
+        may_wait = self._leases.state is State.JEOPARDY and call.window is not self.reads
+        error = None if may_wait else state_error(self._leases.state)
+        if error is None:
+            self.enqueue(call)
+        else:
+            call.phase = Phase.FINISHED
+            call.done(error)
+        return call
+
+    def enqueue(self, call: Call) -> None:
+        """Have a call sent as soon as its window has room, whatever the session's state."""
+        call.size = len(codec.encode(call.request))
+        if call.window is None:
+            self._dispatch(call)
+            return
+        call.phase = Phase.QUEUED
+        call.window.queue[call] = None
+        self._fill(call.window)
+
+    def _fill(self, window: Window) -> None:
+        while (call := window.next()) is not None:
+            self._dispatch(call)
+
+    def _dispatch(self, call: Call) -> None:
+        """Put a call in flight. It is numbered only now, so that the numbers in each lane rise."""
+        request = call.request
+        request.id, call.phase = self.next_id(), Phase.IN_FLIGHT
+        if call.deadline != NEVER:
+            request.timeout = min(max(call.deadline - self._leases.now, 1), 3600 * SECOND)
+        if request.change:
+            request.change.lane = call.lane
+        if call.window:
+            call.window.bytes += call.size
+        if not call.may_block:
+            self.replies_due += 1
+        self._in_flight[request.id] = call
+        self._unsent.append(call)
+
+    def take_frames(self) -> tuple[list[messages.ClientFrame], bool]:
+        """Return frames of the unsent calls, and whether any of those is due a prompt reply."""
+        frames: list[messages.ClientFrame] = []
+        size, reply_due = 0, False
+        for call in self._unsent:
+            if call.phase is not Phase.IN_FLIGHT:
+                continue
+            if not frames or size + call.size > FRAME_BYTES or len(frames[-1].requests) == MAX_FRAME_REQUESTS:
+                frames.append(messages.ClientFrame())
+                size = 0
+            frames[-1].requests.append(call.request)
+            size += call.size
+            call.sends += 1
+            call.unanswered = True
+            reply_due = reply_due or not call.may_block
+        self._unsent = []
+        return frames, reply_due
+
+    def drop_unsent(self) -> None:
+        """Stand in for take_frames while there is no connection. The calls stay in flight, for resend."""
+        self._unsent = []
+
+    def resend(self) -> None:
+        """Have all that is in flight sent again, exactly as it was, on a new connection (P8)."""
+        for call in list(self._abandoned.values()):
+            self._free_lane(call)  # its answer went with the old connection
+        self._unsent = list(self._in_flight.values())
+        for call in self._unsent:
+            call.unanswered = False
+        self._refused, self.retry_at = [], NEVER
+
+    def retry_if_due(self) -> None:
+        if self._leases.now >= self.retry_at:
+            self._unsent += self._refused
+            self._refused, self.retry_at = [], NEVER
+
+    def receive(self, reply: messages.Reply) -> bool:
+        """Take a reply. If it says that the session has expired, only report that."""
+        call, error = self._in_flight.get(reply.id), reply.error
+        if call is None:  # cancelled, or answered already
+            if reply.id in self._abandoned:
+                self._free_lane(self._abandoned[reply.id])
+            return False
+        call.unanswered = False
+        if error is None:
+            self.finish(call, reply)
+        elif error.code == Code.EXPIRED:
+            return True
+        elif error.shed and call.request.timeout and call.sends == 1:  # or an earlier sending may yet take effect (P8)
+            self.finish(call, errors.Overloaded("the cell is overloaded; send less, or try again later"))
+        elif error.code == Code.OVERLOADED:
+            call.backoff = min(max(2 * call.backoff, MIN_BACKOFF), MAX_BACKOFF)
+            self._refused.append(call)
+            self.retry_at = min(self.retry_at, self._leases.now + jitter(self._rand, call.backoff))
+        else:
+            self.finish(call, to_error(error, of_change=call.request.change is not None))
+        return False
+
+    def finish(self, call: Call, result: Result) -> None:
+        """Give a call its result, in whatever phase it is, unless it has had one."""
+        phase, call.phase = call.phase, Phase.FINISHED
+        if phase is Phase.FINISHED:
+            return
+        if phase is Phase.QUEUED and call.window:
+            del call.window.queue[call]
+        elif phase is Phase.IN_FLIGHT:
+            self._untrack(call)
+            if call.unanswered and call.request.read:
+                self._abandoned[call.request.id] = call
+            else:
+                self._free_lane(call)
+        call.done(result)
+
+    def _untrack(self, call: Call) -> None:
+        """Take a call out of flight. Its lane is still taken."""
+        del self._in_flight[call.request.id]
+        call.phase = Phase.FINISHED
+        if call.window:
+            call.window.bytes -= call.size
+        if not call.may_block:
+            self.replies_due -= 1
+
+    def _free_lane(self, call: Call) -> None:
+        self._abandoned.pop(call.request.id, None)
+        if call.window:
+            call.window.release(call.lane)
+            self._fill(call.window)
+
+    def supersede(self, call: Call, successor: Call, cause: errors.Error) -> None:
+        """Fail a call that is in flight, and dispatch its successor in the same lane."""
+        self._untrack(call)
+        successor.lane = call.lane
+        self._dispatch(successor)
+        call.done(cause)
+
+    def cancel(self, call: Call, cause: errors.Error) -> None:
+        """Fail a call. A change that has been sent may still take effect (P8)."""
+        change = call.request.change
+        if call.sends > 0 and change and change.txn:
+            cause = errors.UnknownOutcome(f"the change may or may not take effect: {cause}")
+        self.finish(call, cause)
+
+    def cancel_all(self, cause: errors.Error, only: Window | None = None) -> None:
+        # Those that are queued go first, lest they be dispatched into the lanes that the others free.
+        queued = [call for window in (self.reads, self.polls, self.long_polls, self.changes) for call in window.queue]
+        for call in queued + list(self._in_flight.values()):
+            if only is None or call.window is only:
+                self.cancel(call, cause)

@@ -1,0 +1,164 @@
+"""Decides which address to dial next, and whether to use the connection that comes of it.
+
+With no connection it goes round all the addresses that it knows. With one it dials only when the session
+searches or a proxy asks it to move, and the present connection is kept until the next has been made.
+An attempt that is slow is not given up: the next is begun beside it, and the first to be welcomed wins.
+That is done soon if the attempt has no TCP connection, since a firewall may be dropping its packets. A
+handshake is given longer, and longer each time, since a fleet that is short of CPU has too many already.
+"""
+
+import random
+from collections import deque
+
+from .. import errors
+from . import messages
+from .addresses import AddressBook
+from .calls import jitter
+from .monitor import Search
+from .protocol import MILLISECOND, NEVER, SECOND, to_error
+
+STAGGER = 200 * MILLISECOND  # from the start of an attempt that has no TCP connection to that of the next
+MIN_HANDSHAKE_WAIT, MAX_HANDSHAKE_WAIT = SECOND, 6 * SECOND
+MIN_BACKOFF, MAX_BACKOFF = 25 * MILLISECOND, SECOND  # between rounds
+RECONNECT_JITTER = 50 * MILLISECOND  # spreads out the clients of a dead proxy, who all find out at one moment
+MOVE_COOLDOWN = 30 * SECOND  # how long a client that could not move stays where it is
+
+
+class Connector:
+    def __init__(self, book: AddressBook, rand: random.Random) -> None:
+        self.book, self._rand = book, rand
+        self.last_failure = ""  # for people to read
+        # Why to give up opening a session, once a whole round has ended with nobody letting us in: a want of trust,
+        # or that the cell has been replaced. Only given addresses count, since a learned one may have passed to a stranger.
+        self.refusal: errors.Error | None = None
+        self._refusal: errors.Error | None = None  # so far in this round
+        self._other_cell: set[str] = set()  # the given addresses that led to another cell when last tried
+
+        self._present: tuple[str, ...] = ()  # the connection's address, as dialled and as resolved; empty if there is none
+        self._dialling: set[str] = set()
+        self._handshakes: dict[str, int] = {}  # of those, the ones that have connected, each with how long we wait for it
+        self._handshake_wait = MIN_HANDSHAKE_WAIT
+        self._round: deque[str] = deque()  # what is left of it
+        self._rounds = 0  # begun since a connection was last of use
+        self._dial_at = self._pause_until = 0
+
+        self._purpose: Search | messages.Move | None = None  # of dialling while there is a connection
+        self._candidates: deque[str] = deque()  # for that purpose
+        self._cooldown_until = 0
+
+    def deadline(self) -> int:
+        """Return when next_address may next have something."""
+        return max([self._dial_at, *self._handshakes.values()]) if self._candidates or not self._present else NEVER
+
+    def next_address(self, now: int, has_session: bool) -> str | None:
+        """Return an address that the caller is to dial now. It must report the outcome."""
+        while now >= self.deadline():
+            if self._handshakes:
+                self._handshakes.clear()
+                self._handshake_wait = min(self._handshake_wait * 3 // 2, MAX_HANDSHAKE_WAIT)
+            if not self._present and not self._round:
+                self._begin_round(now, has_session)
+                continue
+            address = (self._candidates if self._present else self._round).popleft()
+            if address not in self._dialling:
+                self._dialling.add(address)
+                self.book.tried(address)
+                self._dial_at = now + STAGGER
+                return address
+        return None
+
+    def _begin_round(self, now: int, has_session: bool) -> None:
+        if self._rounds:
+            pause = jitter(self._rand, min(MIN_BACKOFF << min(self._rounds - 1, 8), MAX_BACKOFF))
+        else:
+            pause = self._rand.randrange(RECONNECT_JITTER) if has_session else 0
+        self._dial_at = self._pause_until = now + pause
+        self._round, self._rounds, self.refusal = deque(self.book.round()), self._rounds + 1, self._refusal
+
+    def reached(self, now: int, address: str) -> None:
+        """Note that an attempt has made its TCP connection."""
+        self._handshakes[address] = now + self._handshake_wait
+
+    def failed(self, address: str, error: Exception) -> None:
+        """Note an attempt that made no connection."""
+        self._ended(address)
+        self._note_failure(address, error, other_cell=False)
+
+    def answered(self, address: str, remote: str, welcome: messages.Welcome, *, outdated: bool) -> bool:
+        """Note a server's answer to a hello, and report whether to use that connection in place of any other.
+
+        It is outdated if the session has been opened since, so that the hello did not name it.
+        """
+        self._ended(address)
+        other_cell = self.book.is_other_cell(welcome)
+        error = to_error(welcome.error) if welcome.error else None
+        if other_cell or (error and not isinstance(error, errors.Overloaded)):
+            self._note_failure(address, error or errors.Invalid("this is another cell"), other_cell=other_cell)
+            return False
+        self.book.learn(welcome, address, remote)
+        self.refusal = self._refusal = None
+        self._other_cell.clear()
+        if error or not welcome.cell_id:
+            self.last_failure = f"{address}: {error or 'this server has yet to join a cell, which takes a master'}"
+            return False
+        if outdated or (self._present and not self._suits(address, remote, welcome)):
+            return False
+        if isinstance(self._purpose, messages.Move):
+            self._cooldown_until = 0
+        self._present, self.last_failure = (address, remote), ""
+        self._aim(None, [])
+        return True
+
+    def _ended(self, address: str) -> None:
+        self._dialling.remove(address)
+        self._handshakes.pop(address, None)
+        self._dial_at = self._pause_until
+
+    def _note_failure(self, address: str, error: Exception, *, other_cell: bool) -> None:
+        self.last_failure = f"{address}: {error}"
+        if address not in self.book.given:
+            return
+        if other_cell:
+            self._other_cell.add(address)
+        else:
+            self._other_cell.discard(address)
+        # A minority that lead to another cell is no reason to give up: ours may only be down, and they reused.
+        if other_cell and 2 * len(self._other_cell) > len(self.book.given):
+            self._refusal = errors.Invalid(self.last_failure)
+        elif isinstance(error, errors.PermissionDenied):
+            self._refusal = errors.PermissionDenied(self.last_failure)
+
+    def _suits(self, address: str, remote: str, welcome: messages.Welcome) -> bool:
+        if self._purpose is None or remote in self._present:
+            return False
+        if isinstance(self._purpose, messages.Move):
+            # Unless anywhere will do, an address that from here leads somewhere else is no good.
+            return self._purpose.draining or welcome.addr == address
+        return self._purpose is Search.ANY_SERVER or not welcome.no_master
+
+    def renewed(self) -> None:
+        """Note that the connection has been of use."""
+        self._round.clear()
+        self._rounds, self._handshake_wait = 0, MIN_HANDSHAKE_WAIT
+
+    def disconnected(self) -> None:
+        self._present = ()
+        self._aim(None, [])
+
+    def search(self, search: Search, unreachable: list[str]) -> None:
+        """Start or stop a search, given the replicas that the proxy has just said that it cannot reach."""
+        if search is not Search.STOP:
+            self._aim(search, self.book.alternatives(self._present, unreachable, only_replica=search is Search.REPLICA))
+        elif isinstance(self._purpose, Search):
+            self._aim(None, [])
+
+    def move(self, now: int, move: messages.Move) -> None:
+        """Start to do as a proxy asks, unless there is reason not to."""
+        addresses = [address for address in self.book.destinations(move) if address not in self._present]
+        if addresses and (move.draining or now >= self._cooldown_until):
+            self._cooldown_until = now + MOVE_COOLDOWN  # until it succeeds
+            self._aim(move, addresses)
+
+    def _aim(self, purpose: Search | messages.Move | None, candidates: list[str]) -> None:
+        self._purpose, self._candidates = purpose, deque(candidates)
+        self._dial_at = self._pause_until = 0

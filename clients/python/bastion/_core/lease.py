@@ -1,0 +1,89 @@
+"""What a client knows of how long the master will honour its session and its cache."""
+
+import enum
+
+from .. import errors
+from . import messages
+from .protocol import NEVER, renewal_interval
+
+
+class State(enum.Enum):
+    """Where a session stands."""
+
+    OPENING = "opening"
+    """The cell has yet to open it. A Client is never in this state."""
+    SAFE = "safe"
+    """Its lease is confirmed."""
+    JEOPARDY = "jeopardy"
+    """Its lease has run out unconfirmed. Reads fail, changes wait, and its locks may have gone to others."""
+    EXPIRED = "expired"
+    """It has been given up for good. The cell may keep its locks and ephemeral files for a while yet."""
+    CLOSED = "closed"
+    """The application ended it."""
+
+    @property
+    def final(self) -> bool:
+        return self is State.EXPIRED or self is State.CLOSED
+
+
+def state_error(state: State) -> errors.Error | None:
+    """Return why a session in this state may not read, or act as a holder."""
+    if state is State.SAFE:
+        return None
+    if state is State.EXPIRED:
+        return errors.Expired("the session has expired; open a new one")
+    if state is State.CLOSED:
+        return errors.Closed("the client is closed")
+    return errors.Jeopardy("the session is in jeopardy: its lease cannot be confirmed")
+
+
+def less_drift(duration: int) -> int:
+    """Return how long to count here to be sure that the duration has not passed on another machine."""
+    return duration - duration // 50
+
+
+class Leases:
+    """The ends of the cache lease, the session lease and the grace period. Only the Session changes them."""
+
+    def __init__(self, now: int) -> None:
+        self.now = now  # of the step being taken; it never goes back
+        self.state = State.OPENING  # as of now
+        # Each is counted from when a KeepAlive was sent (L2), and never goes back.
+        self.cache_until = self.session_until = self.grace_until = 0
+        self.granted = self.renew_every = 0  # as of the latest renewal
+        self.renew_at = NEVER
+        self.last_keep_alive = 0
+
+    @property
+    def is_open(self) -> bool:
+        return self.state is State.SAFE or self.state is State.JEOPARDY
+
+    def covers_cache(self, at: int) -> bool:
+        return at < self.cache_until
+
+    def deadline(self) -> int:
+        """Return when the state changes unless there is a renewal."""
+        if self.state is State.OPENING:
+            return NEVER
+        return self.session_until if self.state is State.SAFE else self.grace_until
+
+    def opened(self, asked_at: int, grace: int) -> None:
+        self.last_keep_alive = asked_at
+        # The leases count from the request, and after a long outage have run out already.
+        # The grace period only bounds how long we try for a renewal, so it can start now.
+        self.grace_until = self.now + grace
+
+    def sent_keep_alive(self) -> None:
+        self.last_keep_alive, self.renew_at = self.now, self.now + self.renew_every
+
+    def accepts(self, sent_at: int, leases: messages.Leases) -> bool:
+        """Report whether a renewal can be the answer to a KeepAlive that we sent."""
+        return sent_at <= self.last_keep_alive and leases.cache > 0 and leases.session > 0
+
+    def extend(self, sent_at: int, leases: messages.Leases) -> None:
+        # Count from the send: we cannot know how long the answer travelled (L2).
+        self.cache_until = max(self.cache_until, sent_at + less_drift(leases.cache))
+        self.session_until = max(self.session_until, sent_at + less_drift(leases.session))
+        self.grace_until = max(self.grace_until, sent_at + leases.session + leases.grace)
+        self.granted, self.renew_every = leases.session, renewal_interval(leases, self.now - sent_at)
+        self.renew_at = min(self.renew_at, self.last_keep_alive + self.renew_every)

@@ -1,0 +1,299 @@
+"""The messages of proto/frame.proto and proto/request.proto, with the fields that a client uses.
+
+The schema says what each field means. tests/test_messages.py holds these to it.
+"""
+
+from dataclasses import dataclass
+
+from .codec import optional, repeated, scalar
+
+
+@dataclass(slots=True)
+class Principal:
+    name: str = scalar(1, "string")
+    role: int = scalar(2, "uint")
+
+
+@dataclass(slots=True)
+class Error:
+    code: int = scalar(1, "uint")
+    message: str = scalar(2, "string")
+    shed: bool = scalar(3, "bool")
+
+
+@dataclass(slots=True)
+class Leases:
+    session: int = scalar(1, "uint")
+    cache: int = scalar(2, "uint")
+    grace: int = scalar(3, "uint")
+
+
+@dataclass(slots=True)
+class Open:
+    nonce: int = scalar(1, "fixed64")
+    lease: int = scalar(3, "uint")
+
+
+@dataclass(slots=True)
+class Opened:
+    secret: int = scalar(1, "fixed64")
+    id: int = scalar(2, "uint")
+    leases: Leases | None = optional(3, Leases)
+
+
+@dataclass(slots=True)
+class ACL:
+    read: str = scalar(1, "string")
+    write: str = scalar(2, "string")
+    change: str = scalar(3, "string")
+
+
+@dataclass(slots=True)
+class Stat:
+    dir: bool = scalar(1, "bool")
+    ephemeral: bool = scalar(2, "bool")
+    instance: int = scalar(3, "uint")
+    generation: int = scalar(4, "uint")
+    acl_generation: int = scalar(5, "uint")
+    checksum: int = scalar(6, "fixed64")
+    size: int = scalar(7, "uint")
+    acl: ACL | None = optional(8, ACL)
+
+
+@dataclass(slots=True)
+class DirEntry:
+    name: str = scalar(1, "string")
+    dir: bool = scalar(2, "bool")
+    ephemeral: bool = scalar(3, "bool")
+
+
+@dataclass(slots=True)
+class ListingEdit:
+    at: int = scalar(1, "uint")
+    remove: int = scalar(2, "uint")
+    insert: list[DirEntry] = repeated(3, DirEntry)
+
+
+@dataclass(slots=True)
+class Read:
+    name: str = scalar(1, "string")
+    stat_only: bool = scalar(2, "bool")
+    known: int = scalar(3, "uint")
+    interest: int = scalar(4, "uint")
+    wait: bool = scalar(5, "bool")
+    after: str = scalar(6, "string")
+    first: bool = scalar(7, "bool")
+    accepts_edits: bool = scalar(8, "bool")
+
+
+@dataclass(slots=True)
+class Answer:
+    version: int = scalar(1, "uint")
+    cacheable: bool = scalar(2, "bool")
+    unchanged: bool = scalar(3, "bool")
+    stat: Stat | None = optional(4, Stat)
+    contents: bytes = scalar(5, "bytes")
+    entries: list[DirEntry] = repeated(6, DirEntry)
+    more: bool = scalar(7, "bool")
+    not_dir: bool = scalar(8, "bool")
+    edits: list[ListingEdit] = repeated(9, ListingEdit)
+
+
+@dataclass(slots=True)
+class RevalidateEntry:
+    name: str = scalar(1, "string")
+    version: int = scalar(2, "uint")
+    interest: int = scalar(3, "uint")
+
+
+@dataclass(slots=True)
+class Revalidate:
+    entries: list[RevalidateEntry] = repeated(1, RevalidateEntry)
+
+
+@dataclass(slots=True)
+class Revalidated:
+    good: list[bool] = repeated(1, "bool")
+
+
+@dataclass(slots=True)
+class Forget:
+    name: str = scalar(1, "string")
+    interest: int = scalar(2, "uint")
+
+
+@dataclass(slots=True)
+class Sequencer:
+    path: str = scalar(1, "string")
+    shared: bool = scalar(2, "bool")
+    number: int = scalar(3, "uint")
+    tag: int = scalar(4, "fixed64")
+
+
+@dataclass(slots=True)
+class Op:
+    kind: int = scalar(1, "uint")
+    path: str = scalar(2, "string")
+    contents: bytes = scalar(3, "bytes")
+    parents: bool = scalar(4, "bool")
+    ephemeral: bool = scalar(5, "bool")
+    if_generation: int | None = optional(6, "uint")
+    if_instance: int = scalar(7, "uint")
+    if_held: Sequencer | None = optional(8, Sequencer)
+    acl: ACL | None = optional(9, ACL)
+    if_acl_generation: int = scalar(10, "uint")
+
+
+@dataclass(slots=True)
+class Txn:
+    ops: list[Op] = repeated(1, Op)
+
+
+@dataclass(slots=True)
+class Acquire:
+    path: str = scalar(1, "string")
+    shared: bool = scalar(2, "bool")
+    wait: bool = scalar(3, "bool")
+    lock_delay: int = scalar(4, "uint")
+    if_instance: int = scalar(5, "uint")
+    create: bool = scalar(40, "bool")
+
+
+@dataclass(slots=True)
+class Change:
+    lane: int = scalar(1, "uint")
+    txn: Txn | None = optional(2, Txn)
+    acquire: Acquire | None = optional(3, Acquire)
+    release: int = scalar(4, "uint")
+    close: bool = scalar(5, "bool")
+
+
+@dataclass(slots=True)
+class Await:
+    claim: int = scalar(1, "uint")
+
+
+@dataclass(slots=True)
+class Inspect:
+    path: str = scalar(1, "string")
+
+
+@dataclass(slots=True)
+class LockInfoClaim:
+    session: int = scalar(1, "uint")
+    shared: bool = scalar(2, "bool")
+    number: int = scalar(3, "uint")
+    delayed: bool = scalar(4, "bool")
+
+
+@dataclass(slots=True)
+class LockInfo:
+    generation: int = scalar(1, "uint")
+    holders: list[LockInfoClaim] = repeated(2, LockInfoClaim)
+    waiters: list[LockInfoClaim] = repeated(3, LockInfoClaim)
+
+
+@dataclass(slots=True)
+class Request:
+    id: int = scalar(1, "uint")
+    open: Open | None = optional(2, Open)
+    read: Read | None = optional(3, Read)
+    change: Change | None = optional(4, Change)
+    await_: Await | None = optional(5, Await)
+    check: Sequencer | None = optional(6, Sequencer)
+    inspect: Inspect | None = optional(7, Inspect)
+    timeout: int = scalar(11, "uint")
+    revalidate: Revalidate | None = optional(12, Revalidate)
+    forgets: list[Forget] = repeated(13, Forget)
+
+
+@dataclass(slots=True)
+class Reply:
+    id: int = scalar(1, "uint")
+    error: Error | None = optional(2, Error)
+    opened: Opened | None = optional(3, Opened)
+    answer: Answer | None = optional(4, Answer)
+    revision: int = scalar(5, "uint")
+    grant: Sequencer | None = optional(6, Sequencer)
+    lock: LockInfo | None = optional(7, LockInfo)
+    revalidated: Revalidated | None = optional(11, Revalidated)
+
+
+@dataclass(slots=True)
+class Address:
+    addr: str = scalar(2, "string")
+
+
+@dataclass(slots=True)
+class Move:
+    to: str = scalar(1, "string")
+    draining: bool = scalar(2, "bool")
+
+
+@dataclass(slots=True)
+class Hello:
+    version: int = scalar(1, "uint")
+    cell: str = scalar(3, "string")
+    session: int = scalar(5, "fixed64")
+    principal: Principal | None = optional(6, Principal)
+    cell_id: int = scalar(10, "fixed64")
+
+
+@dataclass(slots=True)
+class Welcome:
+    error: Error | None = optional(1, Error)
+    cell: str = scalar(2, "string")
+    replicas: list[Address] = repeated(4, Address)
+    addr: str = scalar(5, "string")
+    proxies: list[str] = repeated(6, "string")
+    move: Move | None = optional(7, Move)
+    no_master: bool = scalar(8, "bool")
+    cell_id: int = scalar(10, "fixed64")
+
+
+@dataclass(slots=True)
+class Invalidation:
+    epoch: int = scalar(1, "uint")
+    id: int = scalar(2, "uint")
+    name: str = scalar(3, "string")
+    all: bool = scalar(4, "bool")
+
+
+@dataclass(slots=True)
+class Ack:
+    epoch: int = scalar(1, "uint")
+    id: int = scalar(2, "uint")
+
+
+@dataclass(slots=True)
+class Renewal:
+    keep_alive: int = scalar(1, "uint")
+    leases: Leases | None = optional(2, Leases)
+    unacknowledged: list[Invalidation] = repeated(3, Invalidation)
+
+
+@dataclass(slots=True)
+class ClientFrame:
+    requests: list[Request] = repeated(1, Request)
+    keep_alive: int = scalar(2, "uint")
+    acks: list[Ack] = repeated(3, Ack)
+    forgets: list[Forget] = repeated(4, Forget)
+    ping: bool = scalar(5, "bool")
+    routine: bool = scalar(6, "bool")
+
+
+@dataclass(slots=True)
+class ServerFrame:
+    replies: list[Reply] = repeated(1, Reply)
+    renewal: Renewal | None = optional(2, Renewal)
+    invalidations: list[Invalidation] = repeated(3, Invalidation)
+    ended: bool = scalar(4, "bool")
+    pong: bool = scalar(5, "bool")
+    replicas: list[Address] = repeated(6, Address)
+    no_master: bool = scalar(7, "bool")
+    move: Move | None = optional(8, Move)
+    outage: bool = scalar(9, "bool")
+    busy: bool = scalar(10, "bool")
+    cut_off: bool = scalar(40, "bool")
+    receiving: bool = scalar(41, "bool")
+    unreachable: list[str] = repeated(42, "string")

@@ -1,0 +1,198 @@
+"""The failure detector for a session's connection. Safety does not depend on it.
+
+Silence has four causes, and a fleet that moves for the wrong one is a storm that keeps itself going.
+
+- The proxy is dead or hung: it does not answer a ping. Leave at once.
+- The master is slow, or being replaced. The proxy answers. Stay, unless it says for much longer than
+  a failover takes that it has no master. A session that is yet to open has nothing to stay for.
+- The proxy's link is full, and the pong is stuck in it. The proxy says that it is busy in the frames
+  that get through, and we allow it some seconds more.
+- This process is overloaded. Our own timers are then late, and we allow the proxy several times as much.
+
+To leave is a guess, so that takes over a second. A session in a hurry, because a call is waiting or its
+lease is short, pings sooner, and if the pong is late it searches for another server while it keeps this
+one. Whichever answers first wins, so a wrong guess costs only a dial.
+"""
+
+import enum
+from dataclasses import dataclass
+
+from . import messages
+from .protocol import MILLISECOND, NEVER, SECOND
+
+PING_AFTER = 400 * MILLISECOND
+EARLY_PING_AFTER = 100 * MILLISECOND  # in a hurry
+PING_AGAIN = 2 * SECOND  # after a pong
+PONG_TIMEOUT = 800 * MILLISECOND
+SEARCH_AFTER = 200 * MILLISECOND  # from the ping
+SEARCH_AGAIN = SECOND  # while the proxy goes on saying that it is cut off
+SHORT_LEASE = 6 * SECOND  # a shorter one has no room for the usual waits
+
+MAX_RENEWAL_TIMEOUT = 3 * SECOND  # how long a KeepAlive may go unanswered: at most this, and at least half
+WITH_MASTER_FACTOR = 3  # times as long, if the proxy has a master
+MAX_DOUBLINGS = 2  # of these waits, while moving does not help
+LAG_FACTOR = 4
+MAX_LAG = SECOND
+
+
+class Search(enum.Enum):
+    """What the session asks its caller to look for, while it keeps the present connection."""
+
+    STOP = enum.auto()  # nothing: the proxy has answered after all
+    ANY_SERVER = enum.auto()  # the proxy is silent
+    MASTER = enum.auto()  # it is cut off from the cell: find a server that has a master
+    REPLICA = enum.auto()  # other proxies have none either: find a replica that has one
+
+
+class Action(enum.Enum):
+    PING = enum.auto()  # an answer is late, which tells a proxy that it may be busy
+    ROUTINE_PING = enum.auto()  # nothing is late yet
+    LEAVE = enum.auto()
+
+
+@dataclass(slots=True)
+class _Connection:
+    """What is known of the present connection. Each time is zero when nothing of its kind is awaited."""
+
+    renewal_timeout: int
+    round_trip: int = 0  # of the latest renewal, up to MAX_LAG
+    no_master: bool = False  # so the last pong said
+    cannot_open: bool = False  # there is no session yet, and the last frame said that none can be opened here
+    search: Search | None = None  # that is under way
+    search_began: int = 0
+
+    quiet_until: int = 0  # we ping unless we hear something by then
+    pinged_at: int = 0
+    first_keep_alive: int = 0  # the first that has not been answered
+    last_keep_alive: int = 0
+    blocked_at: int = 0  # when a frame was last slowly on its way, with the renewal perhaps behind it
+    stalled_at: int = 0  # when our own timer was last MAX_LAG late
+
+
+class Monitor:
+    """Is told what is sent and received, and says when to ping, to search, and to leave."""
+
+    def __init__(self) -> None:
+        self.up = False
+        self.search_request: Search | None = None  # that the caller has yet to take
+        self._conn = _Connection(MAX_RENEWAL_TIMEOUT)
+        self._moves = 0  # since a renewal last came promptly
+        self._lag = 0  # the latest that our timer has been since then, or MAX_LAG if the proxy was busy
+        self._lease = 0  # that the latest renewal granted; zero until the session is open
+        self._last_chance = 0  # to move, and still be renewed in time; zero once it has passed
+
+    @property
+    def awaits_renewal(self) -> bool:
+        return self._conn.first_keep_alive != 0
+
+    def connected(self, now: int, renewal_timeout: int) -> None:
+        if self._conn.search:
+            self._leave()  # a move that a search has made counts like any other
+        if now >= self._last_chance:
+            self._last_chance = 0
+        self.up, self.search_request, self._conn = True, None, _Connection(renewal_timeout)
+        self.sent_keep_alive(now)  # an Open counts as one
+        if not self._lease:
+            self._conn.last_keep_alive = 0
+
+    def ran_late(self, now: int, late: int) -> None:
+        self._lag = min(max(self._lag, late), MAX_LAG)
+        if late >= MAX_LAG:
+            self._conn.stalled_at = now
+
+    def sent_call(self, now: int) -> None:
+        self._expect(now, reply_due=True)
+
+    def sent_keep_alive(self, now: int) -> None:
+        self._expect(now, reply_due=False)
+        self._conn.first_keep_alive = self._conn.first_keep_alive or now
+        self._conn.last_keep_alive = now
+
+    def renewed(self, now: int, sent_at: int, lease: int) -> None:
+        conn = self._conn
+        self._lease, conn.round_trip, conn.no_master = lease, min(now - sent_at, MAX_LAG), False
+        self._last_chance = max(self._last_chance, sent_at + lease - lease // 6)
+        if now - sent_at < PING_AFTER:
+            self._moves = self._lag = 0
+        conn.first_keep_alive = conn.last_keep_alive if sent_at < conn.last_keep_alive else 0
+
+    def received(self, now: int, frame: messages.ServerFrame, reply_due: bool) -> None:
+        conn = self._conn
+        if frame.busy:
+            self._lag = MAX_LAG
+        if frame.receiving:
+            conn.blocked_at = now
+        conn.quiet_until = conn.pinged_at = 0
+        if reply_due or self.awaits_renewal:
+            conn.quiet_until = now + (PING_AGAIN if frame.pong else self._ping_delay(reply_due))
+            if frame.pong:
+                conn.no_master = frame.no_master and not frame.outage
+        conn.cannot_open = not self._lease and (frame.cut_off or (frame.pong and conn.no_master))
+        if frame.cut_off and self._lease:
+            self._begin_search(now, Search.REPLICA if frame.outage else Search.MASTER)
+        elif conn.search:
+            self.search_request, conn.search = Search.STOP, None
+
+    def deadline(self, reply_due: bool) -> int:
+        return min(_after(self._conn.quiet_until, 0), self._leave_at(), self._search_at(reply_due))
+
+    def tick(self, now: int, reply_due: bool) -> Action | None:
+        """Do what has fallen due. The caller has passed on every frame that had arrived by now."""
+        if now >= self._leave_at():
+            self._leave()
+            return Action.LEAVE
+        if now >= self._search_at(reply_due):
+            self._begin_search(now, Search.ANY_SERVER)
+            return Action.PING  # the first was early, and so routine
+        if now >= _after(self._conn.quiet_until, 0):
+            self._conn.quiet_until, self._conn.pinged_at = 0, now
+            return Action.ROUTINE_PING if self._ping_delay(reply_due) < PING_AFTER else Action.PING
+        return None
+
+    def _expect(self, now: int, reply_due: bool) -> None:
+        """Note that an answer is due. The reply to a call brings the ping forward, unless all is known to be slow."""
+        conn, wait = self._conn, self._ping_delay(reply_due)
+        if not conn.pinged_at and (not conn.quiet_until or (wait < PING_AFTER and now + wait < conn.quiet_until)):
+            conn.quiet_until = now + wait
+
+    def _in_hurry(self, reply_due: bool) -> bool:
+        return reply_due or 0 < self._lease < SHORT_LEASE
+
+    def _slack(self) -> int:
+        """Return what is added to a wait, for what is known to be slow."""
+        return LAG_FACTOR * self._lag + self._conn.round_trip
+
+    def _ping_delay(self, reply_due: bool) -> int:
+        return min(EARLY_PING_AFTER + self._slack(), PING_AFTER) if self._in_hurry(reply_due) else PING_AFTER
+
+    def _search_at(self, reply_due: bool) -> int:
+        if self._conn.search or not self._lease or not self._in_hurry(reply_due):
+            return NEVER
+        return _after(self._conn.pinged_at, (SEARCH_AFTER << self._moves) + self._slack())
+
+    def _begin_search(self, now: int, search: Search) -> None:
+        conn = self._conn
+        if search is not conn.search or now - conn.search_began >= SEARCH_AGAIN:  # or the last may still be dialling
+            self.search_request, conn.search, conn.search_began = search, search, now
+
+    def _leave_at(self) -> int:
+        conn = self._conn
+        if conn.cannot_open:
+            return 0
+        timeout = conn.renewal_timeout * (1 if conn.no_master else WITH_MASTER_FACTOR)
+        unrenewed = max(_after(conn.first_keep_alive, 0), conn.blocked_at) + (timeout << self._moves) + self._slack()
+        # However long its timeouts have become, a client tries another proxy once with a sixth
+        # of its lease left, if this one has had an eighth of it to answer in, with us ready to hear.
+        min_wait = min(MAX_RENEWAL_TIMEOUT // 2, self._lease // 8)
+        last_chance = max(_after(self._last_chance, 0), _after(conn.first_keep_alive, min_wait))
+        unrenewed = max(min(unrenewed, last_chance), conn.stalled_at + min_wait)
+        return min(_after(conn.pinged_at, (PONG_TIMEOUT << self._moves) + self._slack()), unrenewed)
+
+    def _leave(self) -> None:
+        self.up, self._conn.search = False, None
+        self._moves = min(self._moves + 1, MAX_DOUBLINGS)
+
+
+def _after(time: int, duration: int) -> int:
+    """Return the time plus the duration, or NEVER if the time is not set."""
+    return time + duration if time else NEVER

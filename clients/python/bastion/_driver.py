@@ -1,0 +1,265 @@
+"""Runs a session on a thread of its own, against the real clock and the network.
+
+Only that thread changes the session. In Python a signal handler can run, and raise, between any two
+instructions of the main thread. Had the application's threads taken steps under a mutex, as they do in
+Go, a KeyboardInterrupt could leave the session half changed, and a handler that called close could wait
+for its own thread. So they post functions for the driver to run, and hold no lock that it needs.
+
+Two things are read without waiting for the driver: the Status, which is replaced whole, and a cache hit,
+which counts only if no step overlapped it. Both are judged by a fresh reading of the clock, so they are
+right even if the driver's thread has not run for a long time.
+"""
+
+import copy
+import logging
+import os
+import random
+import selectors
+import socket
+import threading
+import weakref
+from collections import deque
+from collections.abc import Callable
+from typing import Generic, NamedTuple, TypeVar
+
+from . import _clock, errors
+from ._core.addresses import AddressBook
+from ._core.cache import Answer
+from ._core.calls import Call
+from ._core.connector import Connector
+from ._core.lease import State, state_error
+from ._core.protocol import NEVER, SECOND
+from ._core.session import Session
+from ._link import Link, Transport
+
+log = logging.getLogger("bastion")
+
+T = TypeVar("T")
+
+# The longest that any thread waits without looking at the clock, in seconds. Timers stand
+# still while the machine sleeps, and on Windows a wait for a lock cannot be interrupted.
+MAX_WAIT = 1.0
+
+_forks = 0  # between the process that first imported this module and this one
+
+
+def _count_fork() -> None:
+    global _forks
+    _forks += 1
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_count_fork)
+
+
+def _this_process() -> tuple[int, int]:
+    # A fork by C code may run no hook, and a descendant may be given its ancestor's pid. One or the other will tell.
+    return os.getpid(), _forks
+
+
+class Signal:
+    """Wakes the threads that wait for something to change. Unlike a Condition, it never blocks whoever notifies."""
+
+    def __init__(self) -> None:
+        self.waiters: set[threading.Lock] = set()  # each is locked until it is to wake
+
+    def notify(self) -> None:
+        for waiter in self.waiters.copy():
+            try:
+                waiter.release()
+            except RuntimeError:
+                pass  # it has been woken already
+
+
+class Outcome(Generic[T]):
+    """Carries one result from the driver's thread to others."""
+
+    def __init__(self) -> None:
+        self.signal = Signal()
+        self.result: T | errors.Error | None = None
+
+    def set(self, result: T | errors.Error) -> None:
+        self.result = result
+        self.signal.notify()
+
+
+class Status(NamedTuple):
+    """The session as of its last change of state or renewal."""
+
+    state: State = State.OPENING
+    safe_until: int = 0
+    granted: int = 0  # the length of the session lease
+    serial: int = 0  # counts statuses
+    doubts: int = 0  # counts those that were not SAFE
+
+    def state_at(self, now: int) -> State:
+        return State.JEOPARDY if self.state is State.SAFE and now >= self.safe_until else self.state  # L3
+
+
+class Driver:
+    def __init__(self, book: AddressBook, transport: Transport, *, cache_bytes: int, lease: int) -> None:
+        self.status = Status()
+        self.changed = Signal()  # the status, or the connector's refusal
+        self.stopped = False  # there will be no more steps
+        self._on_stop = Signal()
+        self._process = _this_process()
+        self._steps = 0  # begun, plus those ended: so it is odd during one
+        self._posted: deque[Callable[[], None]] = deque()
+
+        self._wake_reader, self._wake_writer = socket.socketpair()
+        for end in self._wake_reader, self._wake_writer:
+            end.setblocking(False)
+            weakref.finalize(self, end.close).atexit = False  # no sooner, since any thread may still post
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(self._wake_reader, selectors.EVENT_READ)
+
+        rand = random.SystemRandom()
+        self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease)
+        self.connector = Connector(book, rand)
+        self.link = Link(self.session, self.connector, transport, self._selector, self.post)
+        threading.Thread(target=self._run, name="bastion", daemon=True).start()
+
+    # For any thread.
+
+    @property
+    def forked(self) -> bool:
+        """Whether this is a copy of the driver in a child process, where nothing of the session may be used."""
+        return self._process != _this_process()
+
+    def state(self, status: Status | None = None) -> State:
+        return State.CLOSED if self.forked else (status or self.status).state_at(_clock.now())
+
+    def error(self) -> errors.Error | None:
+        """Return why the session may not act as a holder at this moment."""
+        if self.forked:
+            return errors.Forked("the client belongs to the parent of this process; connect again after a fork")
+        return state_error(self.state())
+
+    def cached(self, name: str, stat_only: bool) -> Answer | None:
+        steps = self._steps
+        if steps % 2 or self.forked:
+            return None
+        answer = self.session.reader.cached(_clock.now(), name, stat_only)
+        return answer if self._steps == steps else None
+
+    def post(self, action: Callable[[], None]) -> None:
+        """Have a function run in the next step, if there is one."""
+        if self.stopped or self.forked:
+            return
+        self._posted.append(action)
+        try:
+            self._wake_writer.send(b"\0")
+        except BlockingIOError:
+            pass  # it has been woken already
+
+    def wait(self, signal: Signal, ready: Callable[[], object], deadline: int, poll: float = MAX_WAIT) -> bool:
+        """Wait until something is ready, the deadline comes, or there will be no more steps. Report whether it is ready."""
+        waiter = threading.Lock()
+        try:
+            signal.waiters.add(waiter)
+            self._on_stop.waiters.add(waiter)
+            while not self.forked and not self.stopped and not ready() and (left := deadline - _clock.now()) > 0:
+                waiter.acquire(timeout=min(left / SECOND, poll))
+        finally:
+            signal.waiters.discard(waiter)
+            self._on_stop.waiters.discard(waiter)
+        return not self.forked and bool(ready())
+
+    def result(self, outcome: Outcome[T], deadline: int) -> T:
+        """Wait for an outcome, and return or raise it."""
+        ready = self.wait(outcome.signal, lambda: outcome.result is not None, deadline)
+        if not ready:
+            raise self.no_answer()
+        if isinstance(outcome.result, errors.Error):
+            raise copy.copy(outcome.result)  # others may raise it too, and each needs its own traceback
+        assert outcome.result is not None
+        return outcome.result
+
+    def no_answer(self) -> errors.Error:
+        """Return why a wait ended with nothing ready."""
+        error = self.error() if self.forked or self.stopped else None
+        return error or errors.Unavailable("no answer from the cell within the timeout")
+
+    def call(self, outcome: Outcome[T], start: Callable[[], Call | None], deadline: int) -> T:
+        """Start a call in a step and wait for its outcome. At the deadline, or if the wait is interrupted, cancel it."""
+        call: Call | None = None
+
+        def begin() -> None:
+            nonlocal call
+            call = start()
+
+        def cancel() -> None:
+            if call:
+                self.session.cancel(call, self.no_answer())
+
+        try:
+            self.post(begin)
+            self.wait(outcome.signal, lambda: outcome.result is not None, deadline)
+        finally:
+            if outcome.result is None:
+                self.post(cancel)
+        return self.result(outcome, NEVER)  # only the session knows whether a change was sent (P8)
+
+    def abandon(self, deadline: int = NEVER) -> None:
+        """End the session without a word to the cell, and wait for the last step."""
+        self.post(self.session.abandon)
+        self.join(deadline)
+
+    def join(self, deadline: int) -> None:
+        self.wait(self._on_stop, lambda: self.stopped, deadline)
+
+    # For the driver's thread.
+
+    def _publish(self) -> None:
+        old, leases = self.status, self.session.leases
+        doubts = old.doubts + (leases.state is not State.SAFE)
+        self.status = Status(leases.state, leases.session_until, leases.granted, old.serial + 1, doubts)
+        # Nothing is logged at a close. It may come from a signal handler, whose thread may hold the log's mutex.
+        if leases.state is not old.state and leases.state is not State.CLOSED:
+            level = logging.INFO if leases.state is State.SAFE else logging.WARNING
+            log.log(level, "session %d is now in state %s", self.session.id, leases.state.value)
+        self.changed.notify()
+
+    def _run(self) -> None:
+        try:
+            while not self.session.finished:
+                due = max(min(self.session.deadline(), self.connector.deadline()), self.session.leases.now)
+                self._selector.select(min(max(due - _clock.now(), 0) / SECOND, MAX_WAIT))
+                self._step(due)
+        except BaseException:
+            log.exception("the client has failed, and gives up its session")
+            self._steps |= 1  # there are no more cache hits
+            self.status = self.status._replace(state=State.EXPIRED)
+            self.session.abandon(State.EXPIRED)
+        finally:
+            self.link.close()
+            self._selector.close()
+            self.stopped = True
+            self._on_stop.notify()
+
+    def _step(self, due: int) -> None:
+        try:
+            self._wake_reader.recv(4096)
+        except BlockingIOError:
+            pass  # something else woke us
+        actions = [self._posted.popleft() for _ in range(len(self._posted))]
+        frames = self.link.read()
+        # The clock is read after all that the step will handle has arrived. With an earlier reading a process
+        # that was paused just here could serve a hit past its lease (P5), or miss that the lease had lapsed (C6).
+        now = _clock.now()
+
+        self._steps += 1
+        self.session.advance(now)
+        self.session.monitor.ran_late(now, now - due)
+        for frame in frames:
+            self.link.receive(frame)
+        for action in actions:
+            action()
+        silent = self.session.tick()
+        if silent:
+            self.link.hang_up("it has been silent, or without a master, for too long")
+        self.link.flush()
+        self._steps += 1
+
+        if self.connector.refusal:
+            self.changed.notify()

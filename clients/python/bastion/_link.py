@@ -1,0 +1,151 @@
+"""Keeps a session on one connection after another. It belongs to the driver's thread."""
+
+import logging
+import selectors
+import socket
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from . import _tls
+from ._connection import Attempt, Connection, Dialer
+from ._core import codec, messages
+from ._core.connector import Connector
+from ._core.session import Session
+
+log = logging.getLogger("bastion")
+
+
+@dataclass(frozen=True)
+class Transport:
+    """How connections are made."""
+
+    dialer: Dialer
+    credentials: _tls.Credentials | None
+    principal: messages.Principal | None
+
+
+class Link:
+    def __init__(
+        self,
+        session: Session,
+        connector: Connector,
+        transport: Transport,
+        selector: selectors.BaseSelector,
+        post: Callable[[Callable[[], None]], None],
+    ) -> None:
+        """Any thread may call post, to have a function run in a step."""
+        self.reconnects = 0
+        self._session, self._connector, self._transport = session, connector, transport
+        self._selector, self._post = selector, post
+        self._connection: Connection | None = None
+        self._asked: messages.Move | None = None  # it waits for the session to open, since the next hello must name that
+        self._unreachable: list[str] = []  # as of the latest frame
+        self._closed = False
+
+    def read(self) -> list[messages.ServerFrame]:
+        try:
+            return self._connection.read() if self._connection else []
+        except (OSError, codec.Malformed) as e:
+            self.hang_up(str(e))
+            return []
+
+    def receive(self, frame: messages.ServerFrame) -> None:
+        assert self._connection
+        self._session.receive(frame)
+        if self._session.secret:
+            self._connector.book.keep_to(self._connection.welcome)
+        if frame.renewal:
+            self._connector.renewed()
+        self._connector.book.learn_replicas(frame.replicas)
+        self._asked, self._unreachable = frame.move or self._asked, frame.unreachable
+
+    def flush(self) -> None:
+        """End a step: send what the session has to send, and dial whatever is due."""
+        session, now = self._session, self._session.leases.now
+        session.flush(self._send)
+        self._write()
+        if session.finished:
+            return
+        search, session.monitor.search_request = session.monitor.search_request, None
+        if search and self._connection:
+            self._connector.search(search, self._unreachable)
+        if self._asked and session.secret:
+            self._connector.move(now, self._asked)
+            self._asked = None
+        address = self._connector.next_address(now, has_session=session.secret != 0)
+        if address:
+            self._dial(address)
+
+    def _send(self, frame: messages.ClientFrame, urgent: bool) -> None:
+        assert self._connection
+        self._connection.send(frame, urgent)
+
+    def _write(self) -> None:
+        if self._connection is None:
+            return
+        try:
+            unsent = self._connection.write()
+        except OSError as e:
+            self.hang_up(str(e))
+            return
+        self._selector.modify(self._connection.sock, selectors.EVENT_READ | (selectors.EVENT_WRITE if unsent else 0))
+
+    def _dial(self, address: str) -> None:
+        """Make an attempt on a thread of its own, since name lookups and dialers block."""
+        attempt = Attempt(address, self._connector.book.hello(address, self._session.secret))
+        attempt.hello.principal = self._transport.principal
+
+        def dial(target: tuple[str, int], timeout: float) -> socket.socket:
+            sock = self._transport.dialer(target, timeout)
+            self._post(lambda: self._connector.reached(self._session.leases.now, address))
+            return sock
+
+        def run() -> None:
+            attempt.run(dial, self._transport.credentials)
+            self._post(lambda: self._attempt_ended(attempt))
+            if self._closed and attempt.connection:  # there will be no such step
+                attempt.connection.close()
+
+        try:
+            threading.Thread(target=run, name="bastion-dial", daemon=True).start()
+        except RuntimeError as e:  # the process can start no more threads just now
+            self._connector.failed(address, e)
+
+    def _attempt_ended(self, attempt: Attempt) -> None:
+        connection = attempt.connection
+        if connection is None:
+            assert attempt.error
+            self._connector.failed(attempt.address, attempt.error)
+            log.info("cannot connect to %s", self._connector.last_failure)
+            return
+        outdated = attempt.hello.session != self._session.secret or self._closed
+        if not self._connector.answered(connection.address, connection.remote, connection.welcome, outdated=outdated):
+            connection.close()
+            return
+        # Only the first Welcome may send us on, or proxies could pass us round for ever.
+        self._asked = None if self._connection else connection.welcome.move
+        self._close_connection()
+        self._connection = connection
+        self._selector.register(connection.sock, selectors.EVENT_READ)
+        self.reconnects += self._session.secret != 0
+        self._session.connected()
+        log.info("connected to %s", connection.address)
+
+    def hang_up(self, reason: str) -> None:
+        if self._connection:
+            log.info("left %s: %s", self._connection.address, reason)
+        self._close_connection()
+        self._asked = None
+        self._session.disconnected()
+        self._connector.disconnected()
+
+    def close(self) -> None:
+        self._closed = True
+        self._close_connection()
+
+    def _close_connection(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection:
+            self._selector.unregister(connection.sock)
+            connection.close()

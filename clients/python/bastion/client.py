@@ -1,0 +1,378 @@
+"""The client: one session with a cell."""
+
+import functools
+import os
+import random
+import socket
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from . import _clock, _tls, errors, op
+from ._connection import Dialer
+from ._core import codec, messages
+from ._core.addresses import AddressBook, Placement
+from ._core.cache import Answer
+from ._core.lease import State
+from ._core.protocol import MAX_REQUEST, NEVER, SECOND, check_path, listing_name
+from ._driver import Driver, Outcome
+from ._link import Transport
+from .lock import Lock
+from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequencer, Stat, Stats, _node
+from .watch import Watcher
+
+LIST_ATTEMPTS = 8  # how often list starts again on a directory that changes between its pages
+STOP_TIMEOUT = 10.0  # seconds for which close waits for the driver's last step
+
+
+def connect(
+    cell: str | Iterable[str],
+    *,
+    certs: str | os.PathLike[str] | None = None,
+    principal: str | None = None,
+    lease: float | None = None,
+    cache_bytes: int = 64 << 20,
+    placement: Placement = Placement.SPREAD,
+    dialer: Dialer = socket.create_connection,
+    timeout: float | None = 10.0,
+) -> "Client":
+    """Open a session, or raise Unavailable after the timeout, or PermissionDenied if credentials are the trouble.
+
+    cell         The addresses of any of the cell's replicas or proxies, as "host:port,host:port" or a list.
+    certs        A directory that 'bastion certs issue' made. With it, every connection is in mutual TLS.
+    principal    Who the client is, in a cell that runs in the clear. Without it, it is an anonymous administrator.
+    lease        The session lease to ask for, in seconds: how long locks outlast this process if it dies, and so
+                 how long it may stall before it loses them. The cell grants the nearest that it allows.
+    cache_bytes  Bounds the cache, watched names aside.
+    dialer       Makes TCP connections, given (host, port) and a timeout.
+    """
+    book = AddressBook(cell.split(",") if isinstance(cell, str) else cell, placement, random.SystemRandom())
+    credentials = None if certs is None else _tls.Credentials(certs)
+    transport = Transport(dialer, credentials, None if principal is None else messages.Principal(principal))
+    return _open(book, _Options(transport, cache_bytes, int((lease or 0) * SECOND)), _clock.deadline(timeout))
+
+
+@dataclass(frozen=True)
+class _Options:
+    transport: Transport
+    cache_bytes: int
+    lease: int
+
+
+def _open(book: AddressBook, options: _Options, deadline: int) -> "Client":
+    while True:
+        driver = Driver(book, options.transport, cache_bytes=options.cache_bytes, lease=options.lease)
+        try:
+            driver.wait(driver.changed, lambda: driver.state() is State.SAFE or driver.connector.refusal, deadline)
+        except BaseException:
+            driver.abandon()
+            raise
+        state = driver.state()
+        if state is State.SAFE:
+            return Client(driver, options)
+        driver.abandon()
+        refusal = driver.session.refusal or driver.connector.refusal
+        if refusal:
+            raise refusal
+        # A session that took longer than a lease to open begins in jeopardy, and
+        # may expire. Nobody has used it, so another can take its place.
+        if state is not State.EXPIRED or _clock.now() >= deadline:
+            failure = driver.connector.last_failure
+            raise errors.Unavailable(f"no session within the timeout ({failure or 'the cell may have no master'})")
+
+
+class Client:
+    """One session with a cell. bastion.connect makes it, and leaving a with block closes it.
+
+    Any number of threads may use it at once. In a forked child every use raises Forked, but for close,
+    which does nothing there. A timeout is in seconds. Without one a call waits, through any number of
+    failovers, until it is answered or the session is lost.
+    """
+
+    def __init__(self, driver: Driver, options: _Options) -> None:
+        self._driver, self._session, self._options = driver, driver.session, options
+
+    # Reading. No answer is ever out of date, whether or not it is from the cache.
+
+    def read(self, path: str, *, timeout: float | None = None) -> File:
+        """Return a whole file, from the cache if it is there. That a name is absent is cached too."""
+        return _file(path, self._lookup(path, path, False, timeout))
+
+    def stat(self, path: str, *, timeout: float | None = None) -> Stat:
+        """Return a file's or a directory's metadata, from the cache if it is there."""
+        return _node(self._lookup(path, path, True, timeout)).stat
+
+    def fetch(self, path: str, *, timeout: float | None = None) -> File:
+        """Read without the cache. Use it for a file that is read once or soon written, so that writers need not wait for us."""
+        return _file(path, self._fetch(path, messages.Read(path), _clock.deadline(timeout)))
+
+    def list(self, path: str, *, timeout: float | None = None) -> Listing:
+        """Return a directory's children, from the cache if they are there.
+
+        Past some 10,000 children a listing comes in pages, of which only the first is cached. If such a
+        directory never holds still for long enough to be read whole, this raises Conflict; entries does not.
+        """
+        deadline = _clock.deadline(timeout)
+        for _ in range(LIST_ATTEMPTS):
+            first = page = self._lookup(path, listing_name(path), False, _clock.remaining(deadline))
+            children = first.message.entries
+            while page.message.more and page.version == first.version:
+                page = self._fetch(path, messages.Read(listing_name(path), after=children[-1].name), deadline)
+                children = children + page.message.entries
+            if page.version == first.version:
+                return Listing(first.version, tuple(Entry(c.name, c.dir, c.ephemeral) for c in children))
+        raise errors.Conflict(f"{path} changes too fast to be listed whole; use entries")
+
+    def entries(self, path: str, *, timeout: float | None = None) -> Iterator[Entry]:
+        """Yield a directory's children in order of name, page by page and without the cache. The timeout is for each page.
+
+        A child that is there throughout is yielded once. One that comes or goes meanwhile may or may not be.
+        """
+        after, more = "", True
+        while more:
+            page = self._fetch(path, messages.Read(listing_name(path), after=after), _clock.deadline(timeout)).message
+            for child in page.entries:
+                yield Entry(child.name, child.dir, child.ephemeral)
+                after = child.name
+            more = page.more
+
+    def _lookup(self, path: str, name: str, stat_only: bool, timeout: float | None) -> Answer:
+        # Only a wrong path, such as "/a/" or "", has the name of another. Hits skip the rest of the check.
+        answer = self._driver.cached(name, stat_only) if path[-1:] not in ("", "/") or path == "/" else None
+        if answer is None:
+            check_path(path)
+            outcome: Outcome[Answer] = Outcome()
+            start = functools.partial(self._session.reader.read, name, stat_only, outcome.set)
+            answer = self._driver.call(outcome, start, _clock.deadline(timeout))
+        return _present(path, answer)
+
+    def _fetch(self, path: str, read: messages.Read, deadline: int) -> Answer:
+        check_path(path)
+        outcome: Outcome[Answer] = Outcome()
+        return _present(path, self._driver.call(outcome, lambda: self._session.fetch(read, outcome.set), deadline))
+
+    def watch(self, path: str, *, timeout: float | None = None) -> Watcher:
+        """Follow a node's creation, contents and deletion. It need not exist. The timeout is for the first event."""
+        return self._watch(path, path, timeout)
+
+    def watch_children(self, path: str, *, timeout: float | None = None) -> Watcher:
+        """Follow the coming and going of a directory and its children."""
+        return self._watch(path, listing_name(path), timeout)
+
+    def _watch(self, path: str, name: str, timeout: float | None) -> Watcher:
+        check_path(path)
+        watcher = Watcher(self._driver, path, name)
+        watcher._start(_clock.deadline(timeout))
+        return watcher
+
+    # Changing. The module bastion.op describes the arguments.
+
+    def commit(self, *ops: op.Op, timeout: float | None = None) -> int:
+        """Do up to 128 steps, of 1 MiB in all, as one atomic change. Each sees the effects of those before it.
+
+        Like every change, it returns once it is on the disks of a majority and no cache holds what it replaced.
+        It returns its revision, which is the new generation of each file that it wrote. It takes effect at most
+        once. After UnknownOutcome, or an interruption, it may have done so or may yet; after any other Error it has not.
+        """
+        deadline, txn = _clock.deadline(timeout), messages.Txn([step._message for step in ops])
+        size = len(codec.encode(txn))  # which also raises here, and not in the driver, if an argument has the wrong type
+        if size > MAX_REQUEST:
+            raise errors.TooLarge(f"a commit of {size} bytes is over the limit of {MAX_REQUEST}; split it")
+        if not ops:
+            raise errors.Invalid("a commit needs at least one step")
+        outcome: Outcome[messages.Reply] = Outcome()
+        return self._driver.call(outcome, lambda: self._session.commit(txn, outcome.set, deadline), deadline).revision
+
+    def write(
+        self,
+        path: str,
+        data: bytes | str,
+        *,
+        parents: bool = False,
+        ephemeral: bool = False,
+        if_generation: int | None = None,
+        if_instance: int | None = None,
+        if_held: Sequencer | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Replace a file's contents, creating it if need be, and return its new generation."""
+        step = op.write(
+            path, data, parents=parents, ephemeral=ephemeral, if_generation=if_generation, if_instance=if_instance, if_held=if_held
+        )
+        return self.commit(step, timeout=timeout)
+
+    def create(
+        self,
+        path: str,
+        data: bytes | str = b"",
+        *,
+        parents: bool = False,
+        ephemeral: bool = False,
+        if_held: Sequencer | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Make a file, or raise Exists."""
+        return self.commit(op.create(path, data, parents=parents, ephemeral=ephemeral, if_held=if_held), timeout=timeout)
+
+    def mkdir(self, path: str, *, parents: bool = False, if_held: Sequencer | None = None, timeout: float | None = None) -> int:
+        """Make a directory, or raise Exists. With parents, it is no error if the directory exists."""
+        return self.commit(op.mkdir(path, parents=parents, if_held=if_held), timeout=timeout)
+
+    def delete(
+        self,
+        path: str,
+        *,
+        if_generation: int | None = None,
+        if_instance: int | None = None,
+        if_held: Sequencer | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Remove a file or an empty directory."""
+        return self.commit(op.delete(path, if_generation=if_generation, if_instance=if_instance, if_held=if_held), timeout=timeout)
+
+    def set_acl(self, path: str, acl: ACL, *, if_acl_generation: int | None = None, timeout: float | None = None) -> int:
+        """Replace a node's ACL. It returns once nobody who loses the right to read can answer from a cache."""
+        return self.commit(op.set_acl(path, acl, if_acl_generation=if_acl_generation), timeout=timeout)
+
+    # Locks.
+
+    def lock(
+        self,
+        path: str,
+        *,
+        shared: bool = False,
+        create: bool = False,
+        wait: bool = True,
+        lock_delay: float = 0.0,
+        if_instance: int | None = None,
+        timeout: float | None = None,
+    ) -> Lock:
+        """Take the lock of a node, waiting behind all who asked before. Use the result in a with statement.
+
+        Each call is a claimant of its own, even within one session. If the timeout passes or the wait is
+        interrupted, the claim is withdrawn, and no grant is left behind.
+
+        shared      Take it beside any other shared holders, instead of alone.
+        create      First make an empty file, and its parents, if there is no node.
+        wait        If false, raise Busy rather than wait.
+        lock_delay  Keep others out for so many seconds, at most 60, if this session expires while it holds the
+                    lock. That protects servers that cannot check sequencers from requests still on their way.
+        """
+        instance = op._revision("if_instance", if_instance)
+        lock = self._new_lock(messages.Acquire(path, shared, wait, int(lock_delay * SECOND), instance, create))
+        try:
+            lock._start()
+            lock.wait(timeout)
+        except BaseException:
+            lock._start_release()
+            raise
+        return lock
+
+    def claim(self, path: str, *, shared: bool = False, create: bool = False, lock_delay: float = 0.0) -> Lock:
+        """Join the queue for a lock, and return at once. Call wait on the result, and in any case release."""
+        lock = self._new_lock(messages.Acquire(path, shared, True, int(lock_delay * SECOND), create=create))
+        lock._start()
+        return lock
+
+    def _new_lock(self, acquire: messages.Acquire) -> Lock:
+        check_path(acquire.path)
+        codec.encode(acquire)  # raises here, and not in the driver, if a number is out of range
+        return Lock(self._driver, acquire)
+
+    def check(self, sequencer: Sequencer, *, timeout: float | None = None) -> None:
+        """Raise Stale unless the grant that a sequencer stands for is in force. It always asks the master."""
+        self._query(sequencer.path, messages.Request(check=sequencer._message()), timeout)
+
+    def lock_info(self, path: str, *, timeout: float | None = None) -> LockInfo:
+        """Return who holds a node's lock, and who waits. It always asks the master."""
+        info = self._query(path, messages.Request(inspect=messages.Inspect(path)), timeout).lock or messages.LockInfo()
+        holders, waiters = (
+            tuple(Claimant(c.session, c.shared, c.number, c.delayed) for c in claims) for claims in (info.holders, info.waiters)
+        )
+        return LockInfo(info.generation, holders, waiters)
+
+    def _query(self, path: str, request: messages.Request, timeout: float | None) -> messages.Reply:
+        check_path(path)
+        codec.encode(request)  # as in _new_lock
+        outcome: Outcome[messages.Reply] = Outcome()
+        return self._driver.call(outcome, lambda: self._session.query(request, outcome.set), _clock.deadline(timeout))
+
+    # The session.
+
+    @property
+    def session_id(self) -> int:
+        """The number by which lock_info and the command line name this session."""
+        return self._session.id
+
+    @property
+    def state(self) -> State:
+        """The session's state at this moment."""
+        return self._driver.state()
+
+    @property
+    def stats(self) -> Stats:
+        reader = self._session.reader
+        return Stats(reader.hits, reader.misses, reader.invalidations, self._driver.link.reconnects)
+
+    def lease(self, *, after: Lease | None = None, timeout: float | None = None) -> Lease:
+        """Return the session's lease. Given an earlier one, first wait for a renewal, a change of state, or the timeout."""
+        driver = self._driver
+        if after is not None:
+            serial = after.serial
+            driver.wait(driver.changed, lambda: driver.status.serial != serial, _clock.deadline(timeout))
+        status = driver.status
+        state = driver.state(status)
+        remaining = max(status.safe_until - _clock.now(), 0) / SECOND if state is State.SAFE else 0.0
+        return Lease(state, remaining, status.granted / SECOND, status.serial)
+
+    def reopen(self, *, timeout: float | None = 10.0) -> "Client":
+        """Open a new session in place of this one, which must have ended, or belong to the parent of this process.
+
+        It is connect with the same arguments, but also tries the replicas that this client has learned of. The new
+        session is with the same cell, never with another of the same name, whose locks would exclude nobody in this
+        one. If most of the addresses now lead to another cell, as after a restore, it raises Invalid.
+        """
+        if not self.state.final:
+            raise errors.Invalid("the session has not ended; use connect for a second one")
+        self._driver.join(NEVER)
+        return _open(self._driver.connector.book.copy(), self._options, _clock.deadline(timeout))
+
+    def close(self, *, timeout: float | None = 10.0) -> None:
+        """End the session, which frees its locks, with no lock-delay, and deletes its ephemeral files.
+
+        If the cell does not confirm that within the timeout it raises Unavailable, and they go when the lease does.
+        With a timeout of 0 it does not tell the cell at all. It may be called more than once, and from a signal handler.
+        """
+        driver = self._driver
+        try:
+            if timeout is None or timeout > 0:
+                driver.post(self._session.close)
+                driver.join(_clock.deadline(timeout))
+        finally:
+            # The driver may be waiting to log, for a mutex that this thread held when a signal interrupted it.
+            driver.abandon(_clock.deadline(STOP_TIMEOUT))
+        if (self._session.left_open or not driver.stopped) and not driver.forked:
+            raise errors.Unavailable("the cell did not confirm the close, so the session lasts until its lease runs out")
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        try:
+            self.close()
+        except errors.Unavailable:
+            pass  # the block could do nothing about it, and the lease will end the session
+
+
+def _present(path: str, answer: Answer) -> Answer:
+    if answer.version == 0:
+        raise errors.NotFound(f"{path} does not exist")
+    if answer.message.not_dir:
+        raise errors.NotDir(f"{path} is not a directory")
+    return answer
+
+
+def _file(path: str, answer: Answer) -> File:
+    file = _node(answer)
+    if file.stat.is_dir:
+        raise errors.IsDir(f"{path} is a directory")
+    return file

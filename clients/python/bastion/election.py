@@ -1,0 +1,304 @@
+"""Chooses one leader among programs, in any language, and tells others where it is.
+
+An election is a directory. The leader is whoever holds its exclusive lock, and candidates queue for
+that. The leader's address is in the ephemeral file "leader" there, which exists only while the grant
+that wrote it stands: it is written under the grant's sequencer, a leader that resigns deletes it before
+it releases the lock, and a session that ends loses both in one step. So observers need read only the file.
+
+A leader can be paused between looking at its guard and acting on what it saw. Whatever it commands
+should check its sequencer.
+"""
+
+import contextlib
+import functools
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent import futures
+from types import TracebackType
+from typing import NamedTuple, TypeVar
+
+from . import errors
+from ._core.lease import State
+from .client import Client
+from .lock import EXIT_TIMEOUT, Guard, Lock
+from .values import Sequencer
+
+__all__ = ["Candidate", "Leader", "Term", "campaign", "current", "observe"]
+
+T = TypeVar("T")
+
+# In seconds.
+_POLL = 0.25  # between an observer's looks at its lease, and between tries of a write that a quota refused
+_QUOTA_TIMEOUT = 30.0
+
+
+class Leader(NamedTuple):
+    """What observers know of a term. Its sequencer is not here, since whoever has that can act as the leader."""
+
+    address: str
+    since: int
+    """It rises from each term to the next, and so tells apart two at one address."""
+
+
+def current(client: Client, path: str, *, timeout: float | None = None) -> Leader | None:
+    """Return a leader that held the lock at some moment during the call, or None if none has published an address.
+
+    It is usually a cache hit, so call it each time rather than keep the answer.
+    """
+    try:
+        file = client.read(_leader_file(path), timeout=timeout)
+    except errors.NotFound:
+        return None
+    return Leader(file.text, file.stat.instance) if file.stat.ephemeral else None  # nothing ties a lasting file to a lock
+
+
+def observe(client: Client, path: str) -> Iterator[Leader | None]:
+    """Yield the current leader, now and whenever that changes. It may skip a short term, but never the latest.
+
+    It yields None while there is no leader, and also while this client is in jeopardy and so cannot know.
+    It ends when the client is closed, and raises Expired if the session is lost.
+    """
+    last: Leader | None = Leader("", 0)  # which no leader is
+    try:
+        with client.watch(_leader_file(path)) as watcher:
+            while True:
+                # An event is only a prompt to read: it may have waited for as long as our caller was busy.
+                try:
+                    leader = current(client, path)
+                except errors.Jeopardy:
+                    leader = None
+                if leader != last:
+                    last = leader
+                    yield leader
+                watcher.get(_POLL)
+    except errors.Forked:
+        raise
+    except errors.Closed:
+        return
+
+
+class Term:
+    """One candidate's time as leader. It outlasts failovers of the cell. Leaving a with block resigns."""
+
+    def __init__(self, client: Client, path: str, lock: Lock) -> None:
+        self._client, self._file, self._lock = client, _leader_file(path), lock
+        # A write that its caller has given up on may yet land, even after a later delete. So the
+        # file's changes are made one at a time and never given up: a timeout ends only the wait.
+        self._turn = threading.Lock()
+        self._resigning = self._published = False
+
+    @property
+    def sequencer(self) -> Sequencer:
+        """The proof of this term. Send it with every command."""
+        return self._lock.sequencer
+
+    @property
+    def leading(self) -> bool:
+        """Whether no other can be leader at this moment. In jeopardy it is false, though it may be true again."""
+        return not self._resigning and self._lock.held
+
+    def guard(self) -> Guard:
+        """Return a guard for the leader's work, which ends as soon as leadership is in doubt."""
+        return self._lock.guard()
+
+    def publish(self, address: str, *, timeout: float | None = None) -> None:
+        """Tell observers where the leader is. Once the term is over it has no effect, however long it was on its way."""
+
+        def publish() -> None:
+            if self._resigning:
+                raise errors.Released("the leader has resigned")
+            self._client.write(self._file, address, ephemeral=True, parents=True, if_held=self.sequencer)
+            self._published = True
+
+        self._in_turn(publish, timeout)
+
+    def resign(self, *, timeout: float | None = None) -> None:
+        """End the term, and let the next candidate lead. If the timeout passes it raises UnknownOutcome, and goes on."""
+
+        def resign() -> None:
+            if self._published:
+                # A session may always delete its own ephemeral file, so each of these means that it has gone already.
+                with contextlib.suppress(errors.NotFound, errors.NotDir, errors.NotEmpty, errors.PermissionDenied):
+                    self._client.delete(self._file)
+                self._published = False
+            self._lock.release()
+
+        self._resigning = True
+        self._in_turn(resign, timeout)
+
+    def _in_turn(self, change: Callable[[], None], timeout: float | None) -> None:
+        if self._client.state.final:
+            change()  # which fails at once. In a forked child the turn may never come.
+            return
+        done: futures.Future[None] = futures.Future()
+
+        def run() -> None:
+            try:
+                with self._turn:
+                    change()
+                done.set_result(None)
+            except Exception as e:
+                done.set_exception(e)
+
+        threading.Thread(target=run, name="bastion-election", daemon=True).start()
+        try:
+            done.result(timeout)
+        except futures.TimeoutError:
+            raise errors.UnknownOutcome("the cell has yet to confirm the change, which goes on") from None
+
+    def __enter__(self) -> "Term":
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None) -> None:
+        """Like a lock's block, this raises if leadership may have been lost during it."""
+        with self._lock._reporting_loss(kind):
+            self.resign(timeout=EXIT_TIMEOUT)
+
+
+def campaign(
+    client: Client, path: str, address: str | None = None, *, wait: bool = True, lock_delay: float = 0.0, timeout: float | None = None
+) -> Term:
+    """Wait to be leader of the election at path, which is made if need be, and then publish the address, if there is one.
+
+    Candidates win in the order in which they came. If wait is false it raises Busy when another leads. The timeout is
+    for each step. A program that is to lead for long should use Candidate, which also survives jeopardy and expiry.
+    """
+    _make_dir(client, path, timeout)
+    term = Term(client, path, client.lock(path, wait=wait, lock_delay=lock_delay, timeout=timeout))
+    try:
+        if address is not None:
+            term.publish(address, timeout=timeout)
+    except BaseException:
+        with contextlib.suppress(errors.Error):
+            term.resign(timeout=0)
+        raise
+    return term
+
+
+class Candidate:
+    """Takes part in an election for as long as the program wants, and runs a function whenever it leads."""
+
+    def __init__(self, client: Client, path: str, address: str | None = None, *, lock_delay: float = 0.0) -> None:
+        self._first, self._path, self._address, self._lock_delay = client, path, address, lock_delay
+        self._stopped = False
+        self._lock: Lock | None = None  # that it is waiting for
+        self._guard: Guard | None = None  # of the function that it is running
+
+    def run(self, serve: Callable[[Client, Guard], T]) -> T | None:
+        """Call serve, with the client whose session holds the lock and a guard, whenever this candidate leads.
+
+        When the guard ends, serve must stop all that it started, and return or raise an Error. Then:
+
+        - If the session survives its jeopardy, serve runs again with the same sequencer. An outage changes no leader.
+        - If the session expires, run opens another, campaigns again, and runs serve with a higher sequencer when it wins.
+
+        If serve returns or raises while its guard holds, run resigns and does the same. After stop it returns None.
+        It also raises if the cell refuses the candidate, if another cell has taken its place, or if the client is closed.
+        """
+        client = self._first
+        try:
+            while True:
+                try:
+                    return self._run_session(client, serve)
+                except errors.Error as e:
+                    if self._stopped:
+                        return None
+                    if client.state is not State.EXPIRED or not isinstance(e, (errors.Expired, errors.UnknownOutcome)):
+                        raise
+                client = self._reopen(client)
+        finally:
+            if client is not self._first:
+                with contextlib.suppress(errors.Unavailable):
+                    client.close()
+
+    def stop(self) -> None:
+        """End serve's guard or the wait for the lock, and have run resign and return. Any thread or signal handler may call it."""
+        self._stopped = True
+        lock, guard = self._lock, self._guard
+        if lock:
+            with contextlib.suppress(errors.Error):
+                lock.release(timeout=0)
+        if guard:
+            guard.end()
+
+    def _run_session(self, client: Client, serve: Callable[[Client, Guard], T]) -> T:
+        _retry_over_quota(lambda: _make_dir(client, self._path, None))
+        lock = _retry_over_quota(lambda: self._await_turn(client))
+        term = Term(client, self._path, lock)
+        try:
+            self._check_stopped()  # or stop might release the lock from under the leader's file
+            if self._address is not None:
+                _retry_over_quota(functools.partial(term.publish, self._address))
+            while True:
+                self._check_stopped()
+                try:
+                    lock.wait(_POLL)  # for jeopardy to pass
+                except errors.Unavailable:
+                    continue
+                guard = self._guard = term.guard()
+                try:
+                    self._check_stopped()
+                    guard.check()
+                    result = serve(client, guard)
+                except errors.Error:
+                    if guard.held:
+                        raise
+                    continue
+                if guard.held:
+                    return result
+        finally:
+            with contextlib.suppress(errors.Error):  # the end of the session lets go of everything
+                term.resign(timeout=EXIT_TIMEOUT)
+
+    def _await_turn(self, client: Client) -> Lock:
+        lock = self._lock = client.claim(self._path, lock_delay=self._lock_delay)
+        try:
+            self._check_stopped()
+            lock.wait()
+        except BaseException:
+            with contextlib.suppress(errors.Error):
+                lock.release(timeout=0)
+            raise
+        finally:
+            self._lock = None
+        return lock
+
+    def _reopen(self, expired: Client) -> Client:
+        """Return a new session, or the expired one after stop."""
+        while not self._stopped:
+            try:
+                return expired.reopen()
+            except errors.Unavailable:
+                pass
+            except errors.LimitExceeded:
+                time.sleep(1)  # the cell may still count the expired session against the quota
+        return expired
+
+    def _check_stopped(self) -> None:
+        if self._stopped:
+            raise errors.Released("the candidate has been stopped")
+
+
+def _retry_over_quota(write: Callable[[], T]) -> T:
+    """Repeat a write that a quota refuses, since a principal's rate is shared by all of its programs.
+
+    It gives up in the end, because a winner that can never publish must let the next one try.
+    """
+    for _ in range(int(_QUOTA_TIMEOUT / _POLL)):
+        try:
+            return write()
+        except errors.LimitExceeded:
+            time.sleep(_POLL)
+    return write()
+
+
+def _make_dir(client: Client, path: str, timeout: float | None) -> None:
+    try:
+        client.mkdir(path, parents=True, timeout=timeout)
+    except errors.Exists:
+        raise errors.NotDir(f"{path} is not a directory; an election needs one") from None
+
+
+def _leader_file(path: str) -> str:
+    return path.removesuffix("/") + "/leader"

@@ -1,0 +1,104 @@
+"""The errors that the client raises. All are subclasses of Error."""
+
+
+class Error(Exception):
+    """Something that a cell refused, or could not be asked."""
+
+
+# Definite answers: the cell has looked, and nothing has changed.
+
+
+class NotFound(Error):
+    """There is no such file or directory."""
+
+
+class Exists(Error):
+    """The name is taken."""
+
+
+class NotDir(Error):
+    """A directory was needed, and the node is a file."""
+
+
+class IsDir(Error):
+    """A file was needed, and the node is a directory."""
+
+
+class NotEmpty(Error):
+    """The directory has children."""
+
+
+class Conflict(Error):
+    """The node's generation is not the one that the guard named."""
+
+
+class Gone(Error):
+    """The instance of the node that the guard named has been deleted."""
+
+
+class Busy(Error):
+    """The lock is held, and the caller would not wait."""
+
+
+class Stale(Error):
+    """The grant that the sequencer stands for is no longer in force."""
+
+
+class PermissionDenied(Error):
+    """An ACL forbids the call, or one end does not trust the other's certificate."""
+
+
+class LimitExceeded(Error):
+    """The call would go over a quota, or one of the cell's limits."""
+
+
+# Bad input, which changes nothing.
+
+
+class Invalid(Error):
+    """An argument is wrong."""
+
+
+class TooLarge(Error):
+    """A file or a commit is larger than the cell allows."""
+
+
+# No answer.
+
+
+class Unavailable(Error):
+    """The timeout passed, and the call had no effect."""
+
+
+class Overloaded(Error):
+    """The cell is too far behind to make the change within its timeout, and has not made it."""
+
+
+class UnknownOutcome(Error):
+    """A change was sent, and the timeout passed or the session ended before its answer came.
+
+    It may have taken effect, or may yet, but not twice.
+    """
+
+
+# The state of a session, or of a lock, forbids the call.
+
+
+class Jeopardy(Error):
+    """The session's lease has run out unconfirmed. It may recover, with all that it held."""
+
+
+class Expired(Error):
+    """The session has been lost for good, and its locks with it."""
+
+
+class Closed(Error):
+    """The client, or the watcher, has been closed."""
+
+
+class Forked(Closed):
+    """The client belongs to the process that this one was forked from."""
+
+
+class Released(Error):
+    """The lock has been released."""

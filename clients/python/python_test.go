@@ -1,0 +1,90 @@
+// Package python_test runs the tests of the Python package, so that go test ./... covers it.
+package python_test
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/bastiontest"
+)
+
+var mutants = flag.Bool("mutants", false, "break each rule in turn, and see that a test catches it")
+
+// findPython returns an interpreter that has the modules. Without one the test is skipped, but in CI it fails.
+func findPython(t *testing.T, modules, packages string) string {
+	t.Helper()
+	t.Parallel()
+	for _, python := range []string{"/usr/bin/python3", "python3"} {
+		if exec.Command(python, "-c", "import sys, "+modules+"; assert sys.version_info >= (3, 10)").Run() == nil {
+			return python
+		}
+	}
+	missing := "this needs Python 3.10 or later; on Debian, install " + packages
+	if os.Getenv("CI") == "true" {
+		t.Fatal(missing)
+	}
+	t.Skip(missing)
+	return ""
+}
+
+// run requires a command to succeed, and returns its output.
+func run(t *testing.T, dir string, env []string, argv ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
+	cmd.Dir, cmd.Env = dir, slices.Concat(os.Environ(), env, []string{"PYTHONDONTWRITEBYTECODE=1"})
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", argv, err, out)
+	}
+	return string(out)
+}
+
+func TestPackage(t *testing.T) {
+	python := findPython(t, "ssl", "python3")
+	program := filepath.Join(t.TempDir(), "bastion")
+	run(t, "", nil, "go", "build", "-o", program, "../../cmd/bastion")
+	t.Log(run(t, "", []string{"BASTION_PROGRAM=" + program}, python, "-m", "unittest"))
+}
+
+func TestMutants(t *testing.T) {
+	if !*mutants {
+		t.Skip("run make mutants")
+	}
+	run(t, "", []string{"BASTION_MUTANTS=1"}, findPython(t, "ssl", "python3"), "-m", "unittest", "tests.test_mutants")
+}
+
+func TestTypes(t *testing.T) {
+	python := findPython(t, "mypy", "mypy")
+	run(t, "", nil, python, "-m", "mypy", "--cache-dir", os.DevNull, "bastion", "examples")
+}
+
+// TestTooz installs the package, which registers its driver, and runs tooz's own tests as they are.
+func TestTooz(t *testing.T) {
+	python := findPython(t, "pip, wheel, tooz.tests", "python3-pip python3-wheel python3-tooz python3-testtools python3-fixtures")
+	source, installed := t.TempDir(), t.TempDir()
+	if err := os.CopyFS(source, os.DirFS(".")); err != nil { // a build writes beside its source
+		t.Fatal(err)
+	}
+	run(t, "", nil, python, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--no-deps", "--no-compile", "--target", installed, source)
+	if _, err := os.Stat(filepath.Join(installed, "bastion", "py.typed")); err != nil {
+		t.Error(err)
+	}
+
+	env := []string{"PYTHONPATH=" + installed, "TOOZ_TEST_URL=bastion://" + bastiontest.Start(t).Addrs()}
+	out := run(t, installed, env, python, "-m", "unittest", "-v", "tooz.tests.test_coordination", "tooz.tests.test_partitioner.TestPartitioner")
+	t.Log(out)
+	// A call that the driver lacks only makes a test skip. docs/python.md says why each of these does.
+	want := []string{"test_get_lock_release_broken", "test_timeout", "test_watch_join_group_booted_out", "test_watch_join_group_disappear"}
+	var skipped []string
+	for _, match := range regexp.MustCompile(`(test_\w+)\)? \.\.\. skipped`).FindAllStringSubmatch(out, -1) {
+		skipped = append(skipped, match[1])
+	}
+	if !slices.Equal(skipped, want) {
+		t.Errorf("skipped %v, want %v", skipped, want)
+	}
+}

@@ -1,0 +1,268 @@
+"""The rules that lie outside the core: threads, the clock and forks. The test plays the cell, on a real socket."""
+
+import ctypes
+import io
+import logging
+import os
+import queue
+import select
+import signal
+import socket
+import sys
+import threading
+import time
+import unittest
+from concurrent import futures
+from unittest import mock
+
+import bastion
+from bastion import _clock
+from bastion._connection import Connection, _framed, _read_exactly, _size
+from bastion._core import codec
+from bastion._core import messages as m
+from bastion._core.protocol import SECOND
+
+from .cell import PATIENCE, eventually
+
+LEASES = m.Leases(session=1200 * SECOND, cache=400 * SECOND, grace=4500 * SECOND)
+
+
+class FakeCell:
+    """Opens a session, answers every read with version 1, and grants every lock but /busy. It renews nothing."""
+
+    def __init__(self):
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.hellos, self.keep_alives, self.changes = queue.Queue(), queue.Queue(), queue.Queue()
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        try:
+            while True:
+                self.sock, _ = self.listener.accept()
+                threading.Thread(target=self.serve, args=[self.sock], daemon=True).start()
+        except OSError:
+            pass  # the test is over
+
+    def serve(self, sock):
+        def receive(kind):
+            return codec.decode(kind, _read_exactly(sock, _size(_read_exactly(sock, 4))))
+
+        try:
+            self.hellos.put(receive(m.Hello))
+            sock.sendall(_framed(m.Welcome(cell="fake", cell_id=5)))
+            while frame := receive(m.ClientFrame):
+                if frame.keep_alive:
+                    self.keep_alives.put(frame.keep_alive)
+                replies = [reply for request in frame.requests if (reply := self.reply(request))]
+                sock.sendall(_framed(m.ServerFrame(replies, pong=frame.ping)))
+        except OSError:
+            sock.close()
+
+    def reply(self, request):
+        if request.open:
+            return m.Reply(request.id, opened=m.Opened(9, 1, LEASES))
+        if request.read:
+            return m.Reply(request.id, answer=m.Answer(1, cacheable=True))
+        if request.change:
+            self.changes.put(request.change)
+        if request.change and request.change.acquire and request.change.acquire.path != "/busy":
+            return m.Reply(request.id, grant=m.Sequencer("/lock", number=3))
+        return None
+
+    def send(self, **fields):
+        self.sock.sendall(_framed(m.ServerFrame(**fields)))
+
+
+class DriverTest(unittest.TestCase):
+    def setUp(self):
+        self.slept, real_now = 0, _clock.now  # the test adds to it, as a suspension would
+        self.patch(_clock, "now", lambda: real_now() + self.slept * SECOND)
+        self.cell = FakeCell()
+        self.addCleanup(self.cell.listener.close)
+        self.client = bastion.connect("127.0.0.1:%d" % self.cell.listener.getsockname()[1])
+        self.addCleanup(self.client._driver.abandon)
+        self.client.read("/f")
+        self.lock = self.client.lock("/lock")
+        self.cell.changes.get()
+
+    def patch(self, *args):
+        patcher = mock.patch.object(*args)
+        patcher.start()
+        self.addCleanup(patcher.stop)
+
+    def hit(self):
+        return self.client._driver.cached("/f", False) is not None
+
+    def sync(self):
+        """Wait for a step that begins after now."""
+        stepped = threading.Event()
+        self.client._driver.post(stepped.set)
+        self.assertTrue(stepped.wait(PATIENCE))
+
+    def freeze_driver(self):
+        """Stop the driver's thread between steps, before it next reads its socket. Return an Event that lets it go on."""
+        frozen, thaw, read = threading.Event(), threading.Event(), Connection.read
+        self.addCleanup(thaw.set)
+        self.patch(Connection, "read", lambda connection: (frozen.set(), thaw.wait(), read(connection))[-1])
+        self.client._driver.post(lambda: None)
+        self.assertTrue(frozen.wait(PATIENCE))
+        return thaw
+
+    def test_a_holder_that_wakes_knows_before_the_driver_has_run(self):
+        guard = self.lock.guard()
+        self.freeze_driver()
+        self.assertTrue(self.hit() and self.lock.held and guard.held)
+        self.slept = 1200
+        self.assertFalse(self.hit() or self.lock.held or guard.sleep(PATIENCE))
+        self.assertRaises(bastion.Jeopardy, self.lock.check)
+
+    def test_a_guard_stays_ended_when_jeopardy_passes_unseen(self):
+        guard = self.lock.guard()
+        self.slept = 1200
+        self.sync()
+        self.cell.send(renewal=m.Renewal(self.cell.keep_alives.get(timeout=PATIENCE), LEASES))
+        self.lock.wait(PATIENCE)
+        self.assertFalse(guard.held)
+        self.assertTrue(self.lock.guard().held)
+
+    def test_a_pause_before_a_renewal_is_read_counts_as_a_lapse(self):
+        self.slept = 390  # past the time for a KeepAlive, and short of the end of the cache lease
+        self.sync()
+        sent_at = self.cell.keep_alives.get(timeout=PATIENCE)
+        thaw, before = self.freeze_driver(), self.client.lease()
+        self.slept = 410
+        renewal, sock = m.Renewal(sent_at, LEASES), self.client._driver.link._connection.sock
+        self.cell.send(renewal=renewal)
+        eventually(lambda: select.select([sock], [], [])[0] and codec.encode(renewal) in sock.recv(4096, socket.MSG_PEEK))
+        thaw.set()
+        self.client.lease(after=before, timeout=PATIENCE)
+        self.freeze_driver()
+        self.assertFalse(self.hit())
+
+    def test_a_hit_that_a_step_overlaps_does_not_count(self):
+        during = queue.Queue()
+        self.client._driver.post(lambda: during.put(self.hit()))
+        self.assertFalse(during.get(timeout=PATIENCE))
+
+        thaw, reader = self.freeze_driver(), self.client._session.reader
+        cached = reader.cached
+        self.patch(reader, "cached", lambda *args: (cached(*args), thaw.set(), self.sync())[0])
+        self.assertFalse(self.hit())
+
+    def test_a_lock_is_let_go_before_the_cell_is_told(self):
+        self.freeze_driver()
+        self.assertRaises(bastion.UnknownOutcome, self.lock.release, timeout=0)
+        self.assertFalse(self.lock.held)
+
+    def test_a_grant_that_comes_in_jeopardy_is_not_returned(self):
+        self.slept = 1200
+        claim = self.client.claim("/lock")
+        self.client._driver.result(claim._grant, _clock.deadline(PATIENCE))
+        self.assertRaises(bastion.Unavailable, claim.wait, timeout=0)
+
+    def test_a_block_reports_that_its_lock_was_lost(self):
+        with self.assertRaises(bastion.Expired), self.lock:
+            self.cell.send(ended=True)
+            self.client._driver.join(_clock.deadline(PATIENCE))
+
+    def test_a_new_connection_names_the_session_and_its_cell(self):
+        self.cell.hellos.get()
+        self.cell.sock.shutdown(socket.SHUT_RDWR)
+        self.assertEqual(self.cell.hellos.get(timeout=PATIENCE), m.Hello(version=1, cell="fake", session=9, cell_id=5))
+
+    def test_a_change_that_times_out_has_an_unknown_outcome(self):
+        def sleep_once_it_is_sent():
+            self.cell.changes.get()
+            self.slept = 101
+            self.client._driver._on_stop.notify()
+
+        threading.Thread(target=sleep_once_it_is_sent).start()
+        with self.assertRaises(bastion.Error) as raised:
+            self.client.write("/f", b"", timeout=100)
+        self.assertIsInstance(raised.exception, bastion.UnknownOutcome)
+
+    def test_an_interrupted_wait_withdraws_its_claim(self):
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.default_int_handler))
+        threading.Thread(target=lambda: (self.cell.changes.get(), os.kill(os.getpid(), signal.SIGUSR1))).start()
+        self.assertRaises(KeyboardInterrupt, self.client.lock, "/busy")
+        self.assertTrue(self.cell.changes.get(timeout=PATIENCE).release)
+
+    def test_a_bug_in_the_driver_ends_the_session(self):
+        with self.assertLogs("bastion", "ERROR"):
+            self.client._driver.post(lambda: 1 / 0)
+            self.assertRaises(bastion.Expired, self.client.fetch, "/f")
+        self.assertFalse(self.hit() or self.lock.held)
+
+    def test_a_close_that_interrupts_logging_does_not_wait_for_ever(self):
+        self.patch(bastion.client, "STOP_TIMEOUT", 0.1)
+        handler, log = logging.StreamHandler(io.StringIO()), logging.getLogger("bastion")
+        log.addHandler(handler)
+        self.addCleanup(log.removeHandler, handler)
+        self.addCleanup(log.setLevel, log.level)
+        log.setLevel(logging.WARNING)
+        closing = futures.ThreadPoolExecutor(1)
+        with handler.lock:  # as the thread that a signal has interrupted would hold it
+            self.slept = 1200
+            self.client._driver.post(lambda: None)
+            eventually(lambda: self.client._driver.status.state is bastion.State.JEOPARDY)  # which it is about to log
+            self.assertRaises(bastion.Unavailable, closing.submit(self.client.close, timeout=0.1).result, PATIENCE)
+        eventually(lambda: self.client.state is bastion.State.CLOSED)
+
+    def check_child(self):
+        """Exit with 0 if this forked child can use nothing of its parent's."""
+        try:
+            self.assertFalse(self.hit() or self.lock.held or self.guard.held)
+            for use in lambda: self.client.read("/f"), lambda: self.client.write("/f", b""), self.watcher.get, self.lock.release:
+                self.assertRaises(bastion.Forked, use)
+            self.lock.__exit__(None, None, None)
+            self.client.close()
+            os._exit(0)
+        finally:
+            os._exit(1)
+
+    def check_fork(self, fork):
+        self.watcher, self.guard = self.client.watch("/f"), self.lock.guard()
+        thaw = self.freeze_driver()
+        pid = fork()
+        if pid == 0:
+            signal.alarm(PATIENCE)
+            self.check_child()
+        self.assertEqual(os.waitpid(pid, 0)[1], 0)
+        thaw.set()
+        self.client.fetch("/f")
+        self.assertTrue(self.lock.held and self.cell.changes.empty())
+        self.assertEqual(self.client.stats.reconnects, 0)
+
+    @unittest.skipUnless(sys.platform == "linux", "it forks")
+    def test_a_child_that_has_its_ancestors_pid_uses_nothing_of_the_session(self):
+        pid = os.getpid()
+        self.patch(os, "getpid", lambda: pid)
+        self.check_fork(os.fork)
+
+    @unittest.skipUnless(sys.platform == "linux", "it forks")
+    def test_a_child_that_c_code_forked_uses_nothing_of_the_session(self):
+        self.check_fork(ctypes.PyDLL(None).fork)
+
+
+class ConnectionTest(unittest.TestCase):
+    def test_urgent_frames_overtake_and_the_queue_is_bounded(self):
+        large = m.ClientFrame([m.Request(change=m.Change(txn=m.Txn([m.Op(contents=bytes(1 << 20))])))])
+        with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()) as sock:
+            connection = Connection(sock, "")
+            sock.setblocking(False)
+            for _ in range(63):
+                connection.send(large, urgent=False)
+            connection.send(m.ClientFrame(keep_alive=1), urgent=True)
+            self.assertTrue(connection.write())
+            with listener.accept()[0] as server:
+                self.assertEqual(_read_exactly(server, 6), _framed(m.ClientFrame(keep_alive=1)))
+                for _ in range(63):
+                    connection.send(large, urgent=False)
+                self.assertRaisesRegex(ConnectionError, "behind", connection.write)
+
+
+class ClockTest(unittest.TestCase):
+    @unittest.skipUnless(sys.platform == "linux", "other systems have other clocks")
+    def test_the_clock_counts_sleep(self):
+        with mock.patch.object(time, "clock_gettime_ns", lambda clock: {time.CLOCK_BOOTTIME: 7}.get(clock)):
+            self.assertEqual(_clock.now(), 7)

@@ -1,0 +1,32 @@
+"""When a session searches for another proxy, and when it leaves its own."""
+
+from bastion._core.monitor import Search
+from bastion._core.protocol import SECOND
+
+from .test_session import SessionTest
+
+
+class Monitor(SessionTest):
+    def run_until_it_leaves(self, on_ping=lambda: None):
+        """Return how many seconds that takes, and when it first searched."""
+        began, searched = self.now, None
+        while not self.step(self.session.tick):
+            if self.session.monitor.search_request is Search.ANY_SERVER:
+                searched = searched or (self.now - began) / SECOND
+            if any(frame.ping for frame in self.frames):
+                on_ping()
+            self.frames.clear()
+            self.now = max(self.now + 1, self.session.deadline())
+        return (self.now - began) / SECOND, searched
+
+    def test_a_call_to_a_hung_proxy_searches_early_and_then_leaves(self):
+        self.read("/f")
+        self.assertEqual(self.run_until_it_leaves(), (0.9, 0.3))
+
+    def test_a_proxy_that_answers_is_left_only_as_the_lease_nears_its_end(self):
+        left, searched = self.run_until_it_leaves(lambda: self.receive(pong=True))
+        self.assertTrue(5 < left <= 10 and searched is None, (left, searched))
+
+    def test_a_proxy_with_no_master_is_left_sooner(self):
+        left, _ = self.run_until_it_leaves(lambda: self.receive(pong=True, no_master=True))
+        self.assertTrue(1.5 < left <= 5.5, left)

@@ -1,0 +1,407 @@
+"""The rules of the session's core, each with the events in the one order that would break it."""
+
+import random
+import unittest
+
+from bastion import State, errors
+from bastion._core import codec
+from bastion._core import messages as m
+from bastion._core.protocol import MILLISECOND, SECOND, Code
+from bastion._core.session import Session
+
+LEASES = m.Leases(session=12 * SECOND, cache=4 * SECOND, grace=45 * SECOND)
+TXN = m.Txn([m.Op(kind=1, path="/f")])
+
+
+class SessionTest(unittest.TestCase):
+    """Plays the cell and the clock. The session asks to open at START, and is answered at once."""
+
+    START = SECOND
+
+    def setUp(self, cache_bytes=1 << 20, open_takes=0):
+        self.now, self.frames, self.results = self.START, [], []
+        self.session = Session(self.now, random.Random(1), lambda: None, cache_bytes=cache_bytes)
+        self.step(self.session.connected)
+        self.now += open_takes
+        self.reply(self.sent(), opened=m.Opened(secret=9, id=1, leases=LEASES))
+
+    def step(self, action=lambda: None, *args):
+        self.session.advance(self.now)
+        result = action(*args)
+        self.session.flush(lambda frame, urgent: self.frames.append(codec.decode(m.ClientFrame, codec.encode(frame))))
+        return result
+
+    def wait(self, seconds):
+        self.now += int(seconds * SECOND)
+        self.step()
+
+    def requests(self):
+        """Return the requests that have been sent since the last call."""
+        frames, self.frames = self.frames, []
+        return [request for frame in frames for request in frame.requests]
+
+    def sent(self):
+        requests = self.requests()
+        self.assertEqual(len(requests), 1, requests)
+        return requests[0]
+
+    def receive(self, **fields):
+        self.step(self.session.receive, m.ServerFrame(**fields))
+
+    def reply(self, request, **fields):
+        self.receive(replies=[m.Reply(id=request.id, **fields)])
+
+    def answer(self, request, version, cacheable=True, **fields):
+        self.reply(request, answer=m.Answer(version=version, cacheable=cacheable, **fields))
+
+    def renew(self, delay=0, unacknowledged=()):
+        """Have a KeepAlive sent now, on a new connection, and answer it after a delay."""
+        self.step(self.session.connected)
+        sent_at = self.now
+        self.now += int(delay * SECOND)
+        self.receive(renewal=m.Renewal(sent_at, LEASES, list(unacknowledged)))
+
+    def invalidate(self, name):
+        self.receive(invalidations=[m.Invalidation(epoch=3, id=7, name=name)])
+
+    def read(self, name, stat_only=False):
+        return self.step(self.session.reader.read, name, stat_only, self.results.append)
+
+    def fill(self, name, version):
+        self.read(name)
+        self.answer(self.sent(), version)
+        self.assertEqual(self.cached(name), version)
+        self.results.clear()
+
+    def cached(self, name, stat_only=False):
+        answer = self.session.reader.cached(self.now, name, stat_only)
+        return answer and answer.version
+
+    def watch(self, name):
+        seen = []
+        self.step(self.session.reader.watch, name, lambda result: seen.append(getattr(result, "version", type(result))))
+        return seen
+
+    def assertState(self, state):
+        self.assertIs(self.session.leases.state, state)
+
+    def assertResults(self, *want):
+        """Each is a version, or the type of an error or a reply."""
+        self.assertEqual([getattr(result, "version", type(result)) for result in self.results], list(want))
+
+
+class Leases(SessionTest):
+    def test_leases_run_from_the_send_less_drift(self):
+        self.wait(1)
+        self.renew(delay=2)
+        self.fill("/f", 1)
+        self.wait(1.919)
+        self.assertEqual(self.cached("/f"), 1)
+        self.now += 2 * MILLISECOND  # with no step: a hit must look at the clock itself
+        self.assertIsNone(self.cached("/f"))
+        self.wait(7.838)
+        self.assertState(State.SAFE)
+        self.wait(0.002)
+        self.assertState(State.JEOPARDY)
+
+    def test_it_renews_shortly_before_the_cache_lease_ends_and_sooner_if_renewals_are_slow(self):
+        for round_trip, interval in (0, 2000), (400, 1500), (900, 1150):
+            self.step(self.session.connected)
+            sent_at = self.now
+            self.now += round_trip * MILLISECOND
+            self.receive(renewal=m.Renewal(sent_at, m.Leases(60 * SECOND, 2300 * MILLISECOND, SECOND)))
+            self.assertEqual(self.session.leases.renew_at - sent_at, interval * MILLISECOND)
+
+    def test_a_slow_open_begins_in_jeopardy(self):
+        self.setUp(open_takes=13 * SECOND)
+        self.assertState(State.JEOPARDY)
+        self.renew()
+        self.assertState(State.SAFE)
+
+    def test_a_renewal_of_no_keep_alive_of_ours_is_ignored(self):
+        self.receive(renewal=m.Renewal(self.now + 100 * SECOND, LEASES))
+        self.wait(12)
+        self.assertState(State.JEOPARDY)
+
+    def test_in_jeopardy_reads_fail_and_changes_wait(self):
+        self.read("/f")
+        self.read("/f")
+        self.wait(12)
+        self.read("/g")
+        self.assertResults(errors.Jeopardy, errors.Jeopardy, errors.Jeopardy)
+        self.requests()
+        self.step(self.session.commit, TXN, self.results.append)
+        self.assertEqual(self.sent().change.txn, TXN)
+        self.wait(45)
+        self.assertState(State.EXPIRED)
+        self.assertIsInstance(self.results[-1], errors.UnknownOutcome)
+
+    def test_a_late_renewal_does_not_end_jeopardy(self):
+        self.renew(delay=12)
+        self.assertState(State.JEOPARDY)
+
+    def test_close_lets_go_before_it_says_so(self):
+        self.fill("/f", 1)
+        self.step(self.session.close)
+        close = self.sent()
+        self.assertTrue(close.change.close)
+        self.assertIsNone(self.cached("/f"))
+        self.renew()
+        self.assertState(State.CLOSED)
+        self.assertTrue(self.session.left_open)
+        self.reply(close)
+        self.assertTrue(self.session.finished and not self.session.left_open)
+
+    def test_the_cell_ends_a_session(self):
+        for end in lambda read: self.receive(ended=True), lambda read: self.reply(read, error=m.Error(Code.EXPIRED)):
+            self.setUp()
+            self.fill("/f", 1)
+            seen = self.watch("/f")
+            self.read("/g")
+            end(self.sent())
+            self.assertState(State.EXPIRED)
+            self.assertEqual((self.cached("/f"), seen), (None, [1, errors.Expired]))
+
+
+class Cache(SessionTest):
+    def test_an_invalidation_is_applied_and_acknowledged_in_its_epoch(self):
+        self.fill("/f", 1)
+        self.invalidate("/f")
+        self.assertIsNone(self.cached("/f"))
+        self.assertEqual(self.frames[0].acks, [m.Ack(epoch=3, id=7)])
+
+    def test_a_revocation_voids_every_name(self):
+        self.fill("/f", 1)
+        self.receive(invalidations=[m.Invalidation(all=True)])
+        self.assertIsNone(self.cached("/f"))
+
+    def test_an_answer_that_is_not_cacheable_is_not_kept(self):
+        self.read("/f")
+        self.answer(self.sent(), 1, cacheable=False)
+        self.assertResults(1)
+        self.assertIsNone(self.cached("/f"))
+
+    def test_an_answer_that_an_invalidation_overtook_is_not_kept(self):
+        self.read("/f")
+        read = self.sent()
+        self.invalidate("/f")
+        self.answer(read, 1)
+        self.assertResults(1)
+        self.assertIsNone(self.cached("/f"))
+
+    def test_a_later_read_shares_an_answer_only_as_a_hit(self):
+        self.read("/f")
+        first = self.sent()
+        self.read("/f")
+        self.assertEqual(self.requests(), [])
+        self.answer(first, 1, cacheable=False)
+        self.answer(self.sent(), 2)
+        self.assertResults(1, 2)
+
+    def test_a_late_answer_that_may_not_be_cached_does_not_replace_one_that_may(self):
+        self.read("/f")
+        self.watch("/f")
+        read, poll = self.requests()
+        self.answer(poll, 2)
+        self.answer(read, 1, cacheable=False)
+        self.assertEqual(self.cached("/f"), 2)
+
+    def test_metadata_is_not_taken_for_the_whole(self):
+        self.read("/f", stat_only=True)
+        self.answer(self.sent(), 1)
+        self.assertEqual((self.cached("/f", stat_only=True), self.cached("/f")), (1, None))
+        self.read("/f")
+        self.assertEqual(self.sent().read.known, 0)
+
+    def test_a_renewal_carries_invalidations(self):
+        self.fill("/f", 1)
+        self.fill("/g", 1)
+        self.renew(unacknowledged=[m.Invalidation(name="/f")])
+        self.assertEqual((self.cached("/f"), self.cached("/g")), (None, 1))
+
+    def test_a_renewal_after_a_lapse_voids_the_cache(self):
+        self.fill("/f", 1)
+        self.read("/g")
+        read = self.sent()
+        self.wait(3)
+        self.renew(delay=1)  # sent in time, and answered too late
+        self.answer(read, 1)
+        self.assertEqual((self.cached("/f"), self.cached("/g")), (None, None))
+
+    def lapse(self, *names):
+        """Cache the names, void them all, and return the request that a read of the first then makes."""
+        for name in names:
+            self.fill(name, 1)
+        self.wait(5)
+        self.renew()
+        self.read(names[0])
+        return self.sent()
+
+    def test_revalidation_restores_only_what_is_good(self):
+        request = self.lapse("/f", "/g", "/h")
+        self.reply(request, revalidated=m.Revalidated([entry.name != "/g" for entry in request.revalidate.entries]))
+        self.assertResults(1)
+        self.assertEqual([self.cached(name) for name in ("/f", "/g", "/h")], [1, None, 1])
+
+    def test_a_revalidation_that_an_invalidation_overtook_is_not_kept(self):
+        request = self.lapse("/f")
+        self.invalidate("/f")
+        self.read("/f")
+        later = self.sent()
+        self.reply(request, revalidated=m.Revalidated([True]))
+        self.assertIsNone(self.cached("/f"))
+        self.answer(later, 2)
+        self.assertResults(1, 2)
+
+    def test_a_failed_revalidation_leads_to_a_read(self):
+        self.reply(self.lapse("/f"), error=m.Error(Code.INVALID))
+        self.assertResults()
+        self.answer(self.sent(), 2)
+        self.assertResults(2)
+
+    def test_the_end_of_a_session_revives_no_answer(self):
+        for end, error in (lambda: self.step(self.session.close), errors.Closed), (lambda: self.receive(ended=True), errors.Expired):
+            self.setUp()
+            self.lapse("/f")  # the read waits for a revalidation
+            end()
+            self.assertResults(error)
+
+            self.setUp()
+            self.wait(5)
+            self.renew()
+            self.fill("/f", 1)
+            self.invalidate("/f")
+            self.read("/f")
+            self.read("/f")  # which waits for the first
+            end()
+            self.assertResults(error, error)
+
+    def test_a_dropped_entry_is_forgotten_but_not_its_successor(self):
+        self.setUp(cache_bytes=0)
+        self.read("/f")
+        first = self.sent()
+        self.answer(first, 1)
+        self.assertIsNone(self.cached("/f"))
+        self.session.reader.forgets.clear()
+        forget = self.sent().forgets[0]
+        self.step(self.session.disconnected)
+        self.invalidate("/f")  # with no entry, and no connection on which to say so
+        self.read("/f")
+        self.step(self.session.connected)
+        second = next(request.read for request in self.requests() if request.read)
+        for interest in forget.interest, self.session.reader.forgets[0].interest:
+            self.assertTrue(first.read.interest <= interest < second.interest)
+
+    def test_a_listing_is_edited(self):
+        a, b, c = (m.DirEntry(name) for name in "abc")
+        self.read("/d/")
+        self.answer(self.sent(), 1, entries=[a, b])
+        for edit in m.ListingEdit(at=1, remove=1, insert=[c]), m.ListingEdit(at=2, remove=1):
+            self.invalidate("/d/")
+            self.read("/d/")
+            read = self.sent()
+            self.assertTrue(read.read.accepts_edits)
+            self.answer(read, read.read.known + 1, edits=[edit])
+        self.assertResults(1, 2, errors.Invalid)
+        self.assertEqual([result.message.entries for result in self.results[:2]], [[a, b], [a, c]])
+
+    def test_a_cancelled_read_keeps_its_place_until_it_is_answered(self):
+        calls = [self.read(f"/{i}") for i in range(129)]
+        first = self.requests()[0]
+        self.step(self.session.cancel, calls[0], errors.Unavailable())
+        self.assertEqual(self.requests(), [])
+        self.answer(first, 1)
+        self.assertEqual(self.sent().read.name, "/128")
+
+
+class Watches(SessionTest):
+    def test_a_watch_is_never_left_void(self):
+        seen = self.watch("/f")
+        self.answer(self.sent(), 1, cacheable=False)
+        poll = self.sent()
+        self.assertEqual((poll.read.wait, poll.read.known), (True, 1))
+        self.answer(poll, 1, unchanged=True)
+        self.assertEqual(self.requests(), [])
+        self.invalidate("/f")
+        self.answer(self.sent(), 2)
+        self.assertEqual(seen, [1, 2])
+
+    def test_a_watch_outlasts_a_lapse_and_jeopardy(self):
+        self.fill("/f", 1)
+        seen = self.watch("/f")
+        self.wait(20)
+        self.renew()
+        self.reply(self.sent(), revalidated=m.Revalidated([False]))
+        self.answer(self.sent(), 2)
+        self.assertEqual(seen, [1, 2])
+
+    def test_a_watch_is_not_given_an_answer_from_before_it_began(self):
+        early = self.watch("/f")
+        poll = self.sent()
+        late = self.watch("/f")
+        self.answer(poll, 1, cacheable=False)
+        self.answer(self.sent(), 2)
+        self.assertEqual((early, late), ([1, 2], [2]))
+
+    def test_held_polls_do_not_starve_other_watches(self):
+        for i in range(65):
+            self.fill(f"/{i}", 1)
+            self.watch(f"/{i}")
+        for i in range(65):
+            self.invalidate(f"/{i}")
+        self.assertEqual(len(self.requests()), 64)
+        self.wait(0.1)
+        self.assertEqual(self.session.deadline(), self.now)
+        self.step(self.session.tick)
+        read = self.sent().read
+        self.assertEqual((read.name, read.wait), ("/64", False))
+
+
+class Changes(SessionTest):
+    def commit(self, **options):
+        return self.step(lambda: self.session.commit(TXN, self.results.append, **options))
+
+    def test_a_change_is_sent_again_exactly_as_it_was(self):
+        self.commit()
+        self.commit()
+        sent = self.requests()
+        self.assertEqual([request.change.lane for request in sent], [0, 1])
+        self.step(self.session.connected)
+        self.assertEqual(self.requests(), sent)
+        self.reply(sent[0], error=m.Error(Code.OVERLOADED))
+        self.wait(1)
+        self.step(self.session.tick)
+        self.assertEqual(self.sent(), sent[0])
+        self.assertResults()
+
+    def test_only_a_change_that_was_sent_has_an_unknown_outcome(self):
+        sent = self.commit()
+        self.step(self.session.disconnected)
+        for call in sent, self.commit():
+            self.step(self.session.cancel, call, errors.Unavailable())
+        self.assertResults(errors.UnknownOutcome, errors.Unavailable)
+
+    def test_a_shed_change_has_no_effect_only_if_it_was_sent_once(self):
+        shed = m.Error(Code.OVERLOADED, shed=True)
+        self.commit(deadline=self.now + SECOND)
+        self.reply(self.sent(), error=shed)
+        self.commit(deadline=self.now + SECOND)
+        self.step(self.session.connected)
+        self.reply(self.requests()[0], error=shed)
+        self.assertResults(errors.Overloaded)
+
+    def test_an_unknown_error_is_an_unknown_outcome(self):
+        self.commit()
+        self.reply(self.sent(), error=m.Error(99))
+        self.assertResults(errors.UnknownOutcome)
+
+    def test_a_release_follows_an_unanswered_acquire_in_its_lane(self):
+        self.commit()
+        other = self.sent()
+        claim = self.step(self.session.acquire, m.Acquire("/l", wait=True), self.results.append)
+        acquire = self.sent()
+        self.reply(other)  # which frees a lower lane
+        self.step(self.session.release, claim, self.results.append)
+        self.assertEqual(self.sent().change, m.Change(lane=acquire.change.lane, release=acquire.id))
+        self.reply(acquire, grant=m.Sequencer("/l"))
+        self.assertResults(m.Reply, errors.Released)

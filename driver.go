@@ -1,0 +1,213 @@
+package bastion
+
+import (
+	"context"
+	crand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A driver runs a session's logic against a real clock and one connection at a time.
+// Calls, frames and the timer each take a step: they change the session under the
+// mutex, and then do what it asks. The Client puts the public API on top.
+type driver struct {
+	stop    context.CancelFunc // ends the context of stayConnected
+	stopped chan struct{}      // stayConnected has returned
+	dialErr error              // why its last attempt failed; read it only once that has
+	done    chan struct{}      // the session has ended
+
+	turn sync.Mutex // see stepInTurn
+
+	mu         sync.Mutex
+	session    *session.Session
+	conn       *wire.Conn // nil between connections
+	searcher   *searcher  // likewise
+	reconnects uint64
+	timer      *time.Timer
+	timerAt    clock.Instant
+	changed    chan struct{} // nil until somebody asks
+	contexts   lockContexts
+}
+
+// newDriver makes a session, which opens once stayConnected runs. It calls stop when the session is finished.
+func newDriver(o options, stop context.CancelFunc) *driver {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	d := &driver{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), timerAt: clock.Never}
+	d.session = session.New(clock.Now(), session.Config{
+		CacheBytes: o.cacheBytes,
+		Lease:      o.lease,
+		IdlePing:   o.idlePing,
+		Rand:       rand.New(rand.NewChaCha8(seed)),
+		Notify:     d.notify,
+		Unread:     func() bool { return d.conn.Unread() },
+	})
+	d.timer = time.AfterFunc(time.Hour, d.tick)
+	return d
+}
+
+// step runs f on the session, and then does what the session asks.
+func (d *driver) step(f func(now clock.Instant)) {
+	var out wire.Outbox
+	defer out.Flush()
+	d.stepInto(&out, f)
+}
+
+// stepInto leaves the writing to its dialer, who holds no lock by then. So
+// what others send meanwhile can share a write.
+func (d *driver) stepInto(out *wire.Outbox, f func(now clock.Instant)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := clock.Now()
+	f(now)
+	d.session.Flush(func(f *pb.ClientFrame, urgent bool) { out.Send(d.conn, f, urgent) })
+	if d.searcher != nil {
+		d.searcher.do(d.session.TakeSearch(), d.session.Secret())
+	}
+	at := min(d.watchLease(now), d.session.Deadline())
+	if d.session.Finished() {
+		d.timer.Stop()
+		d.stop()
+	} else if at < d.timerAt {
+		d.timerAt = at
+		d.timer.Reset(at.Sub(now))
+	}
+}
+
+// stepInTurn is step for the application's calls. Thousands may come at once;
+// they queue here, so that a KeepAlive or a renewal waits behind only one (L5).
+func (d *driver) stepInTurn(f func(now clock.Instant)) {
+	var out wire.Outbox
+	defer out.Flush()
+	d.turn.Lock()
+	defer d.turn.Unlock()
+	d.stepInto(&out, f)
+}
+
+func (d *driver) tick() {
+	d.step(func(now clock.Instant) {
+		d.timerAt = clock.Never
+		if d.session.Tick(now) {
+			d.conn.Hangup()
+		}
+	})
+}
+
+// notify runs before any call fails for the new state. So work that fails for
+// that reason always finds that its lock's context has ended.
+func (d *driver) notify(state session.State) {
+	if state != session.Safe {
+		d.contexts.endAll(State(state).err())
+	}
+	if d.changed != nil {
+		close(d.changed)
+		d.changed = nil
+	}
+	if state >= session.Expired {
+		close(d.done)
+	}
+}
+
+// watchLease ends every step. It tells the lock contexts when the lease ends,
+// and returns when the client must next look at the clock for their sake.
+func (d *driver) watchLease(now clock.Instant) clock.Instant {
+	if len(d.contexts.byLock) == 0 {
+		return clock.Never
+	}
+	_, until := d.session.Lease(now)
+	d.contexts.safeUntil.Store(int64(until))
+	return now.Add(suspensionPoll)
+}
+
+// abandon ends the session without a word to the cell, and waits for the connection to end.
+func (d *driver) abandon() {
+	d.step(d.session.Abandon)
+	<-d.stopped
+}
+
+// stayConnected keeps the session on some connection until ctx ends. It
+// calls giveUp after each round that gave a reason to give up, and goes on trying.
+func (d *driver) stayConnected(ctx context.Context, k *connector, giveUp func(error)) {
+	defer close(d.stopped)
+	for ctx.Err() == nil {
+		l, err := k.connect(ctx, d.secret())
+		if err == nil && l.welcome.CellId == 0 {
+			l.conn.Close()
+			l.conn, err = nil, fmt.Errorf("%s: this server has yet to join a cell, which takes a master", l.addr)
+		}
+		if ctx.Err() == nil {
+			d.dialErr = err
+		}
+		if err := k.finalRefusal(); err != nil {
+			giveUp(err)
+		}
+		// Only the first Welcome may send it on, or proxies could pass it round for ever.
+		for asked := l.welcome.GetMove(); l.conn != nil; asked = nil {
+			l = d.useConnection(ctx, l, k, asked)
+		}
+	}
+}
+
+func (d *driver) secret() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.session.Secret()
+}
+
+// useConnection uses a connection until it ends. If a move or a search ended it, it returns the next.
+func (d *driver) useConnection(ctx context.Context, l dialResult, k *connector, asked *pb.Move) dialResult {
+	defer l.conn.Close()
+	defer context.AfterFunc(ctx, l.conn.Hangup)()
+	l.welcome = nil // which would be kept for as long as the connection
+	searcher := &searcher{connector: k, from: l}
+	l.conn.OnProgress(func() { d.step(func(now clock.Instant) { d.session.Receive(now, &pb.ServerFrame{Receiving: true}) }) })
+	d.step(func(now clock.Instant) {
+		if d.session.Secret() != 0 {
+			d.reconnects++
+		}
+		d.conn, d.searcher = l.conn, searcher
+		d.session.Connected(now)
+	})
+	moving := d.receiveFrames(ctx, l.conn, k, asked)
+	d.step(func(clock.Instant) {
+		d.session.Disconnected()
+		d.conn, d.searcher = nil, nil
+	})
+	return k.finishMove(moving, searcher.end())
+}
+
+// receiveFrames gives the session a connection's frames until it fails. It returns the latest move, if one was begun.
+func (d *driver) receiveFrames(ctx context.Context, conn *wire.Conn, k *connector, asked *pb.Move) (moving *move) {
+	for {
+		f := &pb.ServerFrame{}
+		if conn.Receive(f) != nil {
+			return moving
+		}
+		if f.Renewal != nil {
+			k.succeeded()
+		}
+		var secret uint64
+		d.step(func(now clock.Instant) {
+			k.book.learnReplicas(f.Replicas)
+			d.searcher.unreachable = f.Unreachable
+			d.session.Receive(now, f)
+			secret = d.session.Secret()
+			if k.cellID == 0 && secret != 0 {
+				k.cellID = k.lastCellID
+			}
+		})
+		if f.Move != nil {
+			asked = f.Move
+		}
+		if asked != nil && secret != 0 { // the next hello must name the session
+			moving, asked = k.startMove(ctx, asked, moving, conn, secret), nil
+		}
+	}
+}

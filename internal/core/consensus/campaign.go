@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// This file has the Node's steps in an election, as a candidate and as a voter.
+
+// campaign begins an election, if this replica may. An urgent one was asked for by the last master.
+func (n *Node) campaign(now clock.Instant, urgent bool) {
+	if n.election != nil {
+		n.follower.waitReason = n.election.explain()
+	}
+	n.follower.awaitVotes(now)
+	if n.self.state == lost || !n.log.electorate.isVoter(n.self.identity.member) {
+		return
+	}
+	if n.rejoin.suspectsOwnMembership() {
+		if reason := n.rejoin.suspicionDetail(); reason != n.follower.waitReason { // so that it is logged once
+			n.follower.waitReason = reason
+			n.out.warn(reason)
+		}
+		return
+	}
+	if n.log.installing != nil || n.log.backlogged() {
+		return
+	}
+	n.drain(now) // so that the tail is the whole log
+	n.election = newElection(n.self, n.log, n.out, n.self.term+1, pb.PeerMessage_PRE_VOTE_REPLY)
+	n.election.urgent = urgent
+	// Our own pre-vote waits for our disk, so a stuck one gets no further.
+	must(n.raft.Campaign())
+	n.observe(now)
+	if n.election != nil { // raft declines to campaign while a change of membership waits to be applied
+		n.election.requestVotes(pb.PeerMessage_PRE_VOTE)
+	}
+}
+
+// handleVoteReply takes in a reply to a pre-vote or a vote, our own included.
+func (n *Node) handleVoteReply(now clock.Instant, msg *pb.PeerMessage) {
+	if msg.Reject && msg.Term > n.self.term {
+		n.step(now, toRaft(msg))
+		return
+	}
+	e := n.election
+	if e == nil || !e.awaits(msg) {
+		return
+	}
+	if msg.Reject {
+		e.rejections[msg.From] = msg
+		n.learnMembership(now, msg, n.self.term)
+		return
+	}
+	if !e.addVote(msg) {
+		return
+	}
+	if e.expect == pb.PeerMessage_VOTE_REPLY {
+		if e.askToConfirm() {
+			n.becomeLeader(now)
+		}
+		return
+	}
+	n.election = newElection(n.self, n.log, n.out, e.term, pb.PeerMessage_VOTE_REPLY)
+	n.follower.timer.elections++
+	n.follower.awaitVotes(now)
+	n.step(now, e.ownVote())
+	if n.election != nil {
+		n.election.requestVotes(pb.PeerMessage_VOTE)
+	}
+}
+
+// handleVoteRequest answers a request for a pre-vote or a vote.
+func (n *Node) handleVoteRequest(now clock.Instant, msg *pb.PeerMessage) {
+	n.rejoin.noteEntry(msg.Index, msg.LogTerm)
+	pre := msg.Kind == pb.PeerMessage_PRE_VOTE
+	reply := pb.PeerMessage_VOTE_REPLY
+	if pre {
+		reply = pb.PeerMessage_PRE_VOTE_REPLY
+	}
+	switch {
+	case n.log.diskIsBehind():
+	case pre && !msg.Urgent && n.follower.hasLiveMaster(now):
+		n.follower.deferred = msg
+	case n.self.state == lost:
+		n.out.send(n.self.reply(reply, msg, msg.Term))
+	case msg.Term <= n.self.term:
+		// Raft would vote in its present term if it recalls no vote there, or one
+		// for the same candidate. But we may have forgotten a vote, and the
+		// candidate that it has already led this term.
+		refusal := n.self.reply(reply, msg, n.self.term)
+		refusal.Reject = true
+		n.out.send(refusal)
+	case pre:
+		n.learnMembership(now, msg, msg.Term-1)
+		if n.log.tail.isNoLongerThan(msg.Index, msg.LogTerm) {
+			n.follower.timer.yield(now.Add(n.cfg.heartbeatInterval() + n.peers.roundTrip))
+		}
+		n.stepRequest(now, msg, toRaft(msg))
+	default:
+		n.stepRequest(now, msg, toRaft(msg))
+		if n.raft.BasicStatus().GetVote() == idOf(msg.From) {
+			n.follower.votedFor = candidacy{msg.FromRun, msg.Term}
+			n.follower.timer.elections++
+			n.follower.awaitMaster(now)
+		}
+	}
+}
+
+// retryDeferredPreVote answers a candidate that noticed the master's failure a moment before we did.
+func (n *Node) retryDeferredPreVote(now clock.Instant) {
+	if msg := n.follower.deferred; msg != nil && !n.follower.hasLiveMaster(now) {
+		n.follower.deferred = nil
+		n.handleVoteRequest(now, msg)
+	}
+}
+
+// learnMembership takes the word of a candidate, or of one who refuses us, that a
+// change of membership in our log is committed. Otherwise we might never learn
+// that we are a voter, or that we need not wait for one who was removed.
+func (n *Node) learnMembership(now clock.Instant, msg *pb.PeerMessage, term uint64) {
+	n.drain(now)
+	if n.leader != nil || msg.Commit <= n.log.commit || !n.log.tail.holds(msg.Commit, msg.CommitTerm) ||
+		!slices.ContainsFunc(n.log.tail.between(n.log.commit, msg.Commit), changesMembers) {
+		return
+	}
+	// Raft takes a commit index only from a leader, so we invent one, in a
+	// term that has begun. The reply goes to nobody.
+	n.step(now, &raftpb.Message{
+		Type:   raftpb.MsgHeartbeat.Enum(),
+		From:   new(nobody),
+		Term:   &term,
+		Commit: new(msg.Commit),
+	})
+}

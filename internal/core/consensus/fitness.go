@@ -1,0 +1,103 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// A master that is alive but sick resigns (P10). It can see a bad disk for itself.
+// A slow network or a starved process is better seen from outside: each follower
+// compares the master's round trip with that to a majority of the others, and
+// complains if it is much longer. So a cell that is slow all over keeps its master.
+
+const (
+	// A ping to the master is late by however much its round trip exceeds slowFactor
+	// times that to a majority of the others, plus Config.slowMargin.
+	slowFactor = 3
+
+	// A master that has been Busy pays no heed to complaints for busyFactor times as long,
+	// and at most for busyFor, which is about what they take to die down.
+	busyFactor = 3
+	busyFor    = 3 * time.Second
+
+	// If the load is what made the last master slow, the next will be slow too. So after
+	// a complaint, the next master is left alone for probation, or until it has been well for healthyFor.
+	probation  = time.Minute
+	healthyFor = 2 * time.Second
+)
+
+// A slowMasterDetector is a follower's opinion of its master's speed.
+type slowMasterDetector struct {
+	term uint64 // of the master
+	// suspicion is the sum of its pings' lateness, less their punctuality. It complains at
+	// Config.slowLimit, and goes no higher than twice that.
+	suspicion time.Duration
+	complains bool
+	lateAt    clock.Instant // when suspicion was last above zero, or the term began
+	quietTo   clock.Instant // there is no complaint before then
+}
+
+// weigh takes the delays that pings have shown, to the master of a term and to a majority without it.
+func (d *slowMasterDetector) weigh(now clock.Instant, cfg Config, term uint64, master, others time.Duration) {
+	if term != d.term {
+		if d.complains {
+			d.quietTo = now.Add(probation)
+		}
+		d.term, d.suspicion, d.lateAt = term, 0, now
+	}
+	lateness := min(master-slowFactor*others-cfg.slowMargin(), cfg.slowLimit()/8) // so that one stall is not enough
+	d.suspicion = min(max(d.suspicion+lateness, 0), 2*cfg.slowLimit())
+	if d.suspicion > 0 {
+		d.lateAt = now
+	} else if now.Sub(d.lateAt) >= healthyFor {
+		d.quietTo = 0
+	}
+	d.complains = d.suspicion >= cfg.slowLimit() && now >= d.quietTo
+}
+
+// A stress measures how much longer something has been wrong than right, lately.
+type stress time.Duration
+
+func (s *stress) add(elapsed time.Duration, wrong bool, most time.Duration) {
+	if !wrong {
+		elapsed = -elapsed
+	}
+	*s = stress(min(max(time.Duration(*s)+elapsed, 0), 2*most))
+}
+
+// watchDisk keeps count of the time for which the master's disk holds it back.
+func (ld *leader) watchDisk(now clock.Instant, elapsed time.Duration) {
+	ld.slowLog.add(elapsed, ld.log.writes.lag(now, ld.log.commit) > ld.cfg.normalDelay(), ld.cfg.slowDiskTimeout())
+	ld.stuckStore.add(elapsed, ld.log.storeIsBehind(), ld.cfg.stuckStoreTimeout())
+}
+
+// Busy says that this process has used much of the CPU that it can, for a period that ends now. If it is
+// master and seems slow, the load is then the cause, and no client may depose it so (P11).
+func (n *Node) Busy(now clock.Instant, period time.Duration) {
+	if m := n.leader; m != nil {
+		m.busyUntil = min(max(m.busyUntil, now).Add(busyFactor*period), now.Add(busyFor))
+	}
+}
+
+// ResignReason says why this replica, if it is master, should Resign. It is empty if there is no reason.
+func (n *Node) ResignReason(now clock.Instant) string {
+	if n.leader == nil {
+		return ""
+	}
+	return n.leader.resignReason(now)
+}
+
+func (ld *leader) resignReason(now clock.Instant) string {
+	switch {
+	case time.Duration(ld.slowLog) > ld.cfg.slowDiskTimeout():
+		return "its disk is far slower than the others'"
+	case time.Duration(ld.stuckStore) > ld.cfg.stuckStoreTimeout():
+		return "its store is stuck, and its log is full"
+	case ld.commitsStalled(ld.cfg.commitTimeout()):
+		return stallReason
+	case ld.tracker.complaints(now) >= ld.log.position.members.majority() && now >= ld.busyUntil:
+		return "it answers much more slowly than the other replicas: its network is slow, or its process is short of CPU"
+	}
+	return ""
+}

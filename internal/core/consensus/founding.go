@@ -1,0 +1,87 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A founding is how a cell began, and gives the cell its id.
+//
+// Each of the first members, the founders, draws a random number when its disk is
+// prepared. They exchange these before any of them votes, and the cell's id is the
+// hash of them all. So two cells differ if even one founder's disk was prepared
+// afresh. A token from the operator would not do that, as a script would reuse it.
+//
+// Every Position has its cell's founding, so that any member can tell a founder
+// whose disk has gone back to before the exchange from the founder of another cell.
+type founding struct {
+	configHash uint64   // a hash of the founders' names and of the first state
+	nonces     []uint64 // in order of name; zero if not yet known; never changed in place
+}
+
+// Found returns the Position that the store of the founder called self must hold
+// before its first start; its log may be empty. The nonce must be random, and
+// contents is a hash of what else is in the store.
+//
+// All founders must be given the same members and contents, and all must be up
+// for the first election.
+func Found(members []Member, self string, nonce, contents uint64) (Position, error) {
+	sorted := membership(slices.Clone(members))
+	slices.SortFunc(sorted, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	configHash := binary.BigEndian.AppendUint64(nil, contents)
+	for i, m := range sorted {
+		sorted[i].ID = founderID(m.Name)
+		configHash = binary.BigEndian.AppendUint64(configHash, sorted[i].ID)
+	}
+	if err := sorted.check(); err != nil {
+		return Position{}, err
+	}
+	place := sorted.find(self)
+	if place < 0 {
+		return Position{}, fmt.Errorf("replica %q is not among the founders: add it to the list", self)
+	}
+	f := founding{configHash: xxhash.Sum64(configHash), nonces: make([]uint64, len(sorted))}
+	f.nonces[place] = nonce | 1
+	// No log holds entry 1, so an empty replica always begins with a snapshot,
+	// which tells it who the members are.
+	return Position{Index: 1, Term: 1, founding: f, members: sorted}, nil
+}
+
+// founderID returns a founder's id as a member. That need only be unique within
+// the cell, whose later members get random ones.
+func founderID(name string) uint64 { return idOf(name) }
+
+// cell returns the cell's id, or zero if a nonce is not yet known.
+func (f founding) cell() uint64 {
+	if len(f.nonces) == 0 || slices.Contains(f.nonces, 0) {
+		return 0
+	}
+	return xxhash.Sum64(pb.Encode(f.proto())) | 1
+}
+
+// agrees reports whether other is the same founding, as far as f knows it.
+func (f founding) agrees(other founding) bool {
+	return f.configHash == other.configHash &&
+		slices.EqualFunc(f.nonces, other.nonces, func(known, nonce uint64) bool { return known == 0 || known == nonce })
+}
+
+// only returns f with no nonce but that of the founder in one place.
+func (f founding) only(place int) founding {
+	own := founding{configHash: f.configHash, nonces: make([]uint64, len(f.nonces))}
+	own.nonces[place] = f.nonces[place]
+	return own
+}
+
+func (f founding) proto() *pb.PeerFounding {
+	return &pb.PeerFounding{ConfigHash: f.configHash, Nonces: f.nonces}
+}
+
+func foundingFrom(m *pb.PeerFounding) founding {
+	return founding{configHash: m.GetConfigHash(), nonces: m.GetNonces()}
+}

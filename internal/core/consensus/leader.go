@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A leader is what a replica keeps while raft leads one term. It is the cell's master
+// once it has outwaited the earlier leases: see serving.
+type leader struct {
+	cfg     *Config
+	self    *localReplica
+	log     *raftLog
+	raft    *raftNode
+	peers   *peerHealth
+	streams snapshotStreams
+	out     *output
+
+	term        uint64
+	last        uint64 // the index of the newest entry proposed
+	changed     uint64 // the index of the newest that may change the membership
+	tracker     progressTracker
+	lease       lease
+	handover    *handover // non-nil once the lease is given up
+	heartbeatAt clock.Instant
+
+	began       clock.Instant
+	succeeded   string    // the last master that this replica knew of; empty if none
+	predecessor departure // how the last master went; released only if its term came just before ours
+
+	slowLog, stuckStore stress
+	commits             commitWatch
+	busyUntil           clock.Instant // see Node.Busy
+}
+
+func (ld *leader) propose(now clock.Instant, tag byte, data []byte) bool {
+	if ld.log.backlogged() || !ld.raft.propose(tag, data) {
+		return false
+	}
+	ld.proposed(now)
+	return true
+}
+
+func (ld *leader) proposed(now clock.Instant) {
+	ld.last++
+	ld.lease.propose(now)
+}
+
+// admit proposes that a run speak for a member, unless the log says so already. If the
+// leader is too busy, a later tick tries again. If it reports true, the caller must
+// drain raft, so that the admission is in the electorate before anything more is counted.
+func (ld *leader) admit(now clock.Instant, member uint64, c runInfo) (proposed bool) {
+	if c.run == 0 || c.admittedBy(ld.log.electorate.admissions[member]) || ld.handover != nil {
+		return false
+	}
+	if !ld.propose(now, tagAdmission, pb.Encode(&pb.PeerAdmission{Member: member, Run: c.run})) {
+		return false
+	}
+	ld.tracker.round++
+	return true
+}
+
+// meetRun starts afresh with a follower whose reply comes from a new run.
+func (ld *leader) meetRun(f *progress, msg *pb.PeerMessage) {
+	if f.run != 0 {
+		// Raft never lowers what it believes a follower to hold, except by
+		// forgetting the follower altogether.
+		ld.raft.changeConf(raftpb.ConfChangeRemoveNode, idOf(f.name))
+		ld.raft.configure()
+	}
+	ld.tracker.round++
+	f.runInfo, f.metInRound, f.echo, f.match, f.retryAt = runInfoOf(msg), ld.tracker.round, 0, 0, 0
+}
+
+// isRedundant reports whether a message is an empty append to a follower that was
+// sent entries a moment ago. Raft sends one after every commit, which doubles
+// the messages; the next entry or heartbeat tells of the commit as well. When
+// raft sends one to make up for a loss, it sends another after each heartbeat.
+func (ld *leader) isRedundant(now clock.Instant, msg *pb.PeerMessage) bool {
+	if msg.Kind != pb.PeerMessage_APPEND || ld.tracker.followers[msg.To] == nil {
+		return false
+	}
+	f := ld.tracker.followers[msg.To]
+	if len(msg.Entries) > 0 {
+		f.sentEntriesAt = now
+		return false
+	}
+	// One that is being removed has no later chance to hear of that.
+	return now.Sub(f.sentEntriesAt) < ld.cfg.heartbeatInterval() && ld.log.position.Index >= ld.changed
+}

@@ -1,0 +1,48 @@
+package consensus
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const mib = 1 << 20
+
+// grow appends entries of a MiB each, which share their bytes. After each it compacts
+// as Ready does, with a store that is flushed and a slowest follower so many entries behind.
+// It returns the fewest and the most entries that the log had over the last half of them.
+func grow(l *raftLog, entries int, storeLag, followerLag uint64) (fewest, most int) {
+	data := make([]byte, mib-entryOverhead)
+	fewest = entries
+	for i := range entries {
+		last := l.tail.last() + 1
+		l.tail.append([]*raftpb.Entry{{Index: &last, Term: new(uint64(1)), Data: data}})
+		l.position.Index, l.durable = last, last-min(last, storeLag)
+		l.shorten(last - min(last, followerLag))
+		if i >= entries/2 {
+			fewest, most = min(fewest, len(l.tail.entries)), max(most, len(l.tail.entries))
+		}
+	}
+	return fewest, most
+}
+
+func TestLogKeepsAsMuchAsCanSpareASnapshot(t *testing.T) {
+	for name, c := range map[string]struct {
+		fileMiB, sessionMiB   int
+		storeLag, followerLag uint64
+		fewest                int
+	}{
+		"a large state":                  {fileMiB: 2000, fewest: 192},
+		"a million sessions":             {fileMiB: 2000, sessionMiB: 900, fewest: 576},
+		"a state of middling size":       {fileMiB: 100, fewest: 100},
+		"a small state":                  {fileMiB: 1, fewest: 64},
+		"a store that is seldom flushed": {fileMiB: 1, storeLag: 110, fewest: 110},
+		"a follower that is catching up": {fileMiB: 1, followerLag: 150, fewest: 150},
+	} {
+		l := &raftLog{out: &output{}, limits: logLimits{logBytes: DefaultLogBytes, fileBytes: c.fileMiB * mib, sessionBytes: c.sessionMiB * mib}}
+		fewest, most := grow(l, 2000, c.storeLag, c.followerLag)
+		if fewest != c.fewest || most >= c.fewest+trimStepBytes/mib || l.out.Flush {
+			t.Errorf("with %s the log had %d to %d MiB, want %d and a little more; asked for a flush: %v", name, fewest, most, c.fewest, l.out.Flush)
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Every replica pings every other. The round trips tell it how long an election
+// will take, and whether the master is slower than the rest (fitness.go).
+
+const (
+	// pingEvery is the usual pace of pings. They go with every heartbeat while the master seems slow.
+	pingEvery = 100 * time.Millisecond
+	// maxUnanswered bounds the pings that are remembered for one replica.
+	maxUnanswered = 64
+	// absentAfter is when a replica that answers no ping is no longer taken to be merely slow.
+	absentAfter = 2 * time.Second
+)
+
+// Pong returns a cell's answer to a ping, or nil if that is from another cell.
+//
+// It needs no Node, so that the caller can answer as soon as a ping arrives. The round
+// trip then shows a slow network or a starved process, but not a long queue of work,
+// which any other master would have too.
+func Pong(ping *pb.PeerMessage, cell uint64) *pb.PeerMessage {
+	if ping.Cell != cell {
+		return nil
+	}
+	return &pb.PeerMessage{Kind: pb.PeerMessage_PONG, From: ping.To, To: ping.From, ToRun: ping.FromRun, Round: ping.Round}
+}
+
+// A path is what pings have shown of the way to another replica and back.
+type path struct {
+	roundTrip  time.Duration   // of the last ping to be answered; zero if none has been
+	average    time.Duration   // of the last few round trips, for operators
+	unanswered []clock.Instant // when the pings since that one were sent, oldest first
+}
+
+// delay returns the last round trip, or the wait for the next if that is already longer.
+func (p *path) delay(now clock.Instant) time.Duration {
+	if len(p.unanswered) == 0 {
+		return p.roundTrip
+	}
+	return max(p.roundTrip, now.Sub(p.unanswered[0]))
+}
+
+func (p *path) sent(now clock.Instant) {
+	if len(p.unanswered) < maxUnanswered {
+		p.unanswered = append(p.unanswered, now)
+	}
+}
+
+func (p *path) answered(now, sentAt clock.Instant) {
+	if len(p.unanswered) == 0 || sentAt < p.unanswered[0] || sentAt > now {
+		return
+	}
+	p.roundTrip = max(now.Sub(sentAt), 1)
+	p.average += (min(p.roundTrip, absentAfter) - p.average) / 8
+	p.unanswered = slices.DeleteFunc(p.unanswered, func(at clock.Instant) bool { return at <= sentAt })
+}
+
+// paths holds a path for each other member, by name.
+type paths map[string]*path
+
+// toMajority returns how long it takes to hear from enough voters to make a majority with this
+// one, going by measure, and leaving one voter out. It reports false if too few answer pings.
+func (ps paths) toMajority(now clock.Instant, members membership, except string, measure func(*path) time.Duration) (time.Duration, bool) {
+	var times []time.Duration
+	for _, m := range members {
+		p := ps[m.Name]
+		if p != nil && !m.Learner && m.Name != except && p.roundTrip != 0 && p.delay(now) < absentAfter {
+			times = append(times, measure(p))
+		}
+	}
+	needed := members.majority() - 1
+	if needed == 0 || len(times) < needed {
+		return 0, false
+	}
+	slices.Sort(times)
+	return times[needed-1], true
+}
+
+// describeIfSlow says so if a replica answers pings much more slowly than a majority without it does.
+func (ps paths) describeIfSlow(now clock.Instant, members membership, name string, margin time.Duration) string {
+	others, ok := ps.toMajority(now, members, name, func(p *path) time.Duration { return p.average })
+	p := ps[name]
+	if !ok || p == nil || p.average <= slowFactor*others+2*margin {
+		return ""
+	}
+	return fmt.Sprintf("%s is slow: it answers in %v, and the others in %v", name, p.average.Round(time.Millisecond), others.Round(time.Millisecond/10))
+}
+
+// A peerHealth pings the other members. It knows how long they take to answer, and
+// whether this replica should complain that its master is slow.
+type peerHealth struct {
+	cfg  *Config
+	self *localReplica
+	log  *raftLog
+	out  *output
+
+	paths      paths
+	pingedAt   clock.Instant
+	roundTrip  time.Duration // to a majority, when pings were last sent; zero if not known
+	slowMaster slowMasterDetector
+}
+
+// ping checks the known master, if any, by the pings so far, and sends the next, if it is time.
+func (h *peerHealth) ping(now clock.Instant, master string) {
+	pause := pingEvery
+	if h.slowMaster.suspicion > 0 {
+		pause = h.cfg.heartbeatInterval()
+	}
+	if now.Sub(h.pingedAt) < pause || h.self.identity.cell == 0 {
+		return
+	}
+	h.checkMaster(now, master)
+	h.pingedAt = now
+	h.roundTrip, _ = h.paths.toMajority(now, h.log.position.members, "", func(p *path) time.Duration { return p.roundTrip })
+	current := paths{}
+	for _, m := range h.log.position.members {
+		if m.Name == h.cfg.Name {
+			continue
+		}
+		p := h.paths[m.Name]
+		if p == nil {
+			p = &path{}
+		}
+		p.sent(now)
+		current[m.Name] = p
+		msg := h.self.message(pb.PeerMessage_PING, m.peer(), h.self.term)
+		msg.Round = uint64(now)
+		h.out.send(msg)
+	}
+	h.paths = current
+}
+
+func (h *peerHealth) handlePong(now clock.Instant, msg *pb.PeerMessage) {
+	if p := h.paths[msg.From]; p != nil && msg.ToRun == h.self.run {
+		p.answered(now, clock.Instant(msg.Round))
+	}
+}
+
+func (h *peerHealth) checkMaster(now clock.Instant, name string) {
+	toMaster := h.paths[name]
+	others, ok := h.paths.toMajority(now, h.log.position.members, name, func(p *path) time.Duration { return p.delay(now) })
+	if !ok || toMaster == nil || toMaster.roundTrip == 0 { // an older release answers no pings
+		h.slowMaster.suspicion = 0
+		return
+	}
+	h.slowMaster.weigh(now, *h.cfg, h.self.term, toMaster.delay(now), others)
+}
+
+// complains reports whether this follower finds the master of its term slow.
+func (h *peerHealth) complains() bool {
+	return h.slowMaster.complains && h.slowMaster.suspicion > 0 && h.slowMaster.term == h.self.term
+}
+
+// exchangeTime returns how long a majority takes to answer a message that it must first sync.
+func (h *peerHealth) exchangeTime() time.Duration {
+	return h.roundTrip + min(h.log.writes.took, time.Second)
+}
+
+// RoundTrips returns the average round trip to each replica that answers pings.
+func (n *Node) RoundTrips(now clock.Instant) map[string]time.Duration {
+	trips := map[string]time.Duration{}
+	for name, p := range n.peers.paths {
+		if p.roundTrip != 0 && p.delay(now) < absentAfter {
+			trips[name] = p.average
+		}
+	}
+	return trips
+}

@@ -1,0 +1,264 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A progress is what the leader knows of another member.
+type progress struct {
+	name          string
+	id            uint64
+	runInfo              // that of its latest run; zero until it is first heard in this term
+	metInRound    uint64 // the round that began when we met that run
+	echo          uint64 // the latest round that it has answered
+	heard         clock.Instant
+	sentEntriesAt clock.Instant
+	match         uint64 // the last entry that this run has acknowledged
+
+	pinned  uint64        // the last snapshot asked for was at or past this index
+	retryAt clock.Instant // no snapshot is sent before this
+
+	complains, backlogged, wasSick, idle bool // as of its last reply to a heartbeat
+}
+
+func (f *progress) peer() peer { return peer{f.name, f.id, f.run} }
+
+// isFromEarlierRun reports whether a reply may come from a run before the latest that we
+// know of. Runs are random, so the echoed round puts them in order: one that answers a
+// round begun after we met another is the later of the two.
+func (f *progress) isFromEarlierRun(msg *pb.PeerMessage) bool {
+	return msg.FromRun != f.run && msg.Round < f.metInRound
+}
+
+// update takes in a reply from the latest run.
+func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
+	f.heard = now
+	if msg.Round >= f.echo {
+		f.runInfo, f.echo = runInfoOf(msg), msg.Round
+	}
+	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
+		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
+	}
+	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
+		f.match = max(f.match, msg.Index)
+	}
+}
+
+// isBetterPlacedThan prefers a follower that has not lately resigned as sick, or two such
+// could pass the mastership back and forth. Then it prefers one that finds the master slow,
+// since that has a quicker way to a majority, and then the one with the longer log.
+func (f *progress) isBetterPlacedThan(other *progress) bool {
+	if f.wasSick != other.wasSick {
+		return other.wasSick
+	}
+	if f.complains != other.complains {
+		return f.complains
+	}
+	return f.match > other.match
+}
+
+// A progressTracker holds the leader's knowledge of every member's run and log, and
+// says from that what may be committed and who could take over. It sends and proposes nothing.
+type progressTracker struct {
+	cfg  *Config
+	self *localReplica
+	log  *raftLog
+
+	followers map[string]*progress // one for each other member of the applied membership
+	synced    uint64               // the index of the newest entry on our own disk
+	round     uint64               // rises whenever a run is met or admitted; replies echo it
+}
+
+// trackMembers gives the master one follower for each other member.
+func (t *progressTracker) trackMembers(now clock.Instant) {
+	members, followers := t.log.position.members, t.followers
+	maps.DeleteFunc(followers, func(name string, f *progress) bool { return !members.has(name, f.id) })
+	for _, m := range members {
+		if followers[m.Name] == nil && m.Name != t.cfg.Name {
+			followers[m.Name] = &progress{name: m.Name, id: m.ID, heard: now}
+		}
+	}
+}
+
+// sorted returns the other members, in order of name.
+func (t *progressTracker) sorted() []*progress {
+	all := make([]*progress, 0, len(t.log.position.members))
+	for _, m := range t.log.position.members {
+		if f := t.followers[m.Name]; f != nil {
+			all = append(all, f)
+		}
+	}
+	return all
+}
+
+// address completes a message from the master.
+func (t *progressTracker) address(msg *pb.PeerMessage) {
+	if f := t.followers[msg.To]; f != nil {
+		msg.Round, msg.ToRun = t.round, f.run
+	}
+}
+
+// committable returns the end of the longest part of the log that a quorum holds.
+func (t *progressTracker) committable() uint64 {
+	best := t.log.commit
+	consider := func(index uint64) {
+		if index > best && t.isHeldByQuorum(index) {
+			best = index
+		}
+	}
+	consider(t.synced)
+	for _, f := range t.followers {
+		consider(f.match)
+	}
+	return best
+}
+
+// isHeldByQuorum reports whether the master may commit the entry at index.
+//
+// To hear from every voter proves something only if they all stood behind this
+// master at one moment. Otherwise one after another could forget a later term,
+// answer, and be repaired, with never more than one disk bad. So short of a sure
+// majority, each must have echoed the round that began when the last run was met.
+func (t *progressTracker) isHeldByQuorum(index uint64) bool {
+	sureOnly := func(m Member) support {
+		if t.weighCopy(m, index) == sure {
+			return sure
+		}
+		return absent
+	}
+	confirmed := func(m Member) support {
+		if f := t.followers[m.Name]; f != nil && f.echo < t.round {
+			return absent
+		}
+		return t.weighCopy(m, index)
+	}
+	return !slices.ContainsFunc(t.log.electorate.memberships, func(members membership) bool {
+		return !members.quorum(sureOnly) && !members.quorum(confirmed)
+	})
+}
+
+// weighCopy returns what m adds to the commit of the entry at index. No run
+// counts until it holds the entry that admits it, and so all that came before.
+// But one that is lost is excused meanwhile, or a cell that has restarted would
+// have to wait until that run had been sent a snapshot.
+func (t *progressTracker) weighCopy(m Member, index uint64) support {
+	latest, match := t.latestRun(m)
+	weight := t.weighRun(m)
+	switch {
+	case weight == absent, match >= max(index, t.log.electorate.admissions[m.ID].index):
+		return weight
+	case latest.state == lost:
+		return excused
+	}
+	return absent
+}
+
+// weighRun returns what the master may expect of m, once that has caught up.
+func (t *progressTracker) weighRun(m Member) support {
+	latest, _ := t.latestRun(m)
+	last := t.log.electorate.admissions[m.ID]
+	switch {
+	case !latest.admittedBy(last):
+		return absent
+	case last.index <= t.log.commit:
+		return sure
+	}
+	return t.log.electorate.weighVote(m, latest)
+}
+
+// latestRun returns the latest run of m that the master has met, which may be
+// its own, and the last entry that is known to be on that run's disk.
+func (t *progressTracker) latestRun(m Member) (latest runInfo, match uint64) {
+	if m.ID == t.self.identity.member {
+		return t.self.runInfo, t.synced
+	}
+	if f := t.followers[m.Name]; f != nil && f.id == m.ID {
+		return f.runInfo, f.match
+	}
+	return runInfo{}, 0
+}
+
+// counts reports whether f's acknowledgements are sure.
+func (t *progressTracker) counts(f *progress) bool {
+	return t.weighCopy(Member{Name: f.name, ID: f.id}, 0) == sure
+}
+
+// answers reports whether f has been heard from lately.
+func (t *progressTracker) answers(now clock.Instant, f *progress) bool {
+	return f.run != 0 && now.Sub(f.heard) < t.cfg.ElectionTimeout
+}
+
+// keepsUp reports whether f is proven, and within one window of what we have applied.
+func (t *progressTracker) keepsUp(now clock.Instant, f *progress) bool {
+	return t.counts(f) && t.answers(now, f) && !t.isFarBehind(f)
+}
+
+func (t *progressTracker) isFarBehind(f *progress) bool {
+	return f.match < t.log.tail.base || t.log.tail.bytesAfter(f.match)-t.log.tail.bytesAfter(t.log.position.Index) > maxInflightBytes
+}
+
+// supportedUntil returns when to step down, a timeout after it last had enough followers that count
+// toward a commit, or will once they catch up. Safety does not need this. But
+// followers help no candidate against a master that they hear, even if it cannot hear them.
+func (t *progressTracker) supportedUntil(now clock.Instant, timeout time.Duration) clock.Instant {
+	var until clock.Instant
+	consider := func(since clock.Instant) {
+		prospect := func(m Member) support {
+			switch f := t.followers[m.Name]; {
+			case f != nil && f.heard < since:
+				return absent
+			case f != nil && f.run == 0:
+				return sure // it has some time in which to say otherwise
+			}
+			return t.weighRun(m)
+		}
+		if deadline := since.Add(timeout); deadline > until && t.log.electorate.quorum(prospect) {
+			until = deadline
+		}
+	}
+	consider(now)
+	for _, f := range t.followers {
+		consider(f.heard)
+	}
+	return until
+}
+
+// spare returns how many more of some members' voters could fail before commits stop. It
+// is negative if too few keep up as it is.
+func (t *progressTracker) spare(now clock.Instant, members membership) int {
+	count := 1
+	for _, f := range t.sorted() {
+		if members.isVoter(f.name) && t.keepsUp(now, f) {
+			count++
+		}
+	}
+	return count - members.majority()
+}
+
+// complaints counts the proven voters that answer, and find the leader slow.
+func (t *progressTracker) complaints(now clock.Instant) int {
+	count := 0
+	for _, f := range t.followers {
+		if f.complains && t.answers(now, f) && t.log.position.members.isVoter(f.name) && t.counts(f) {
+			count++
+		}
+	}
+	return count
+}
+
+// successor returns the best placed of the fit followers, among those called name if that is not empty.
+func (t *progressTracker) successor(now clock.Instant, name string) *progress {
+	var best *progress
+	for _, f := range t.sorted() {
+		fit := t.log.position.members.isVoter(f.name) && t.keepsUp(now, f) && !f.backlogged
+		if fit && (name == "" || name == f.name) && (best == nil || f.isBetterPlacedThan(best)) {
+			best = f
+		}
+	}
+	return best
+}

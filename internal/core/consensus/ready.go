@@ -1,0 +1,187 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Ready is what a Node wants done. None of its parts need wait for another.
+type Ready struct {
+	// Messages are to be sent, each to the replica named in To. They must not
+	// be changed.
+	Messages []*pb.PeerMessage
+
+	// Writes are to be done in order, and reported to Written.
+	Writes []Write
+
+	// Committed are to be applied in order, before the Node is called again.
+	// Position is now that of the last. They are on a majority's disks, though
+	// perhaps not yet on this one.
+	Committed []Entry
+
+	// Snapshots are to be streamed, and reported to SnapshotSent.
+	Snapshots []SnapshotRequest
+
+	// Flush asks for the store to be made durable soon, up to and including
+	// Committed, and for that to be reported to Durable.
+	Flush bool
+
+	// More means that further entries are committed: call Ready again without
+	// waiting for an input.
+	More bool
+
+	// Unreadable, unless nil, says that the master has sent what only a later
+	// release can read. This replica can make no progress, and should halt.
+	Unreadable error
+
+	// Notices are changes of role and of rejoin state, worded for the operator's log.
+	Notices []string
+
+	// Warnings are likewise for the log, and tell of mistakes that an operator must put right.
+	Warnings []string
+}
+
+// An output collects the next Ready. All the parts of a Node add to the same one.
+type output struct{ Ready }
+
+func (o *output) send(msg *pb.PeerMessage) {
+	o.Messages = append(o.Messages, msg)
+}
+
+func (o *output) notice(format string, args ...any) {
+	o.Notices = append(o.Notices, fmt.Sprintf(format, args...))
+}
+
+func (o *output) warn(text string) { o.Warnings = append(o.Warnings, text) }
+
+// Ready returns what the inputs since the last call have left to be done.
+func (n *Node) Ready(now clock.Instant) Ready {
+	n.drain(now)
+	if len(n.log.unapplied) > 0 {
+		n.apply(now)
+		n.drain(now)
+	}
+	neededAfter := n.log.position.Index
+	if n.leader != nil {
+		neededAfter = n.leader.neededAfter(now)
+	}
+	n.log.shorten(neededAfter)
+
+	rd := n.out.Ready
+	rd.More = len(n.log.unapplied) > 0
+	n.out.Ready = Ready{}
+	return rd
+}
+
+// Position returns the position of the last entry handed out in Committed, or
+// of the last snapshot installed.
+func (n *Node) Position() Position { return n.log.position }
+
+// drain takes from raft everything that it wants done.
+func (n *Node) drain(now clock.Instant) {
+	for n.raft.HasReady() {
+		for _, m := range n.raft.Ready().Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				n.persist(now, m)
+			case raftpb.MsgStorageApply:
+				n.log.unapplied = append(n.log.unapplied, m.Entries...)
+			case raftpb.MsgSnap:
+				// requestSnapshots sends one when the follower is ready for it.
+			default:
+				if msg := n.fromRaft(m); msg != nil && (n.leader == nil || !n.leader.isRedundant(now, msg)) {
+					n.out.send(msg)
+				}
+			}
+		}
+	}
+}
+
+// apply hands out the next committed entries, except those that a snapshot has
+// overtaken. There must be some.
+func (n *Node) apply(now clock.Instant) {
+	entries := n.log.unapplied[:min(len(n.log.unapplied), maxApplyEntries)]
+	n.log.unapplied = n.log.unapplied[len(entries):]
+	for _, e := range entries {
+		if n.log.installing != nil || e.GetIndex() <= n.log.position.Index {
+			continue
+		}
+		before := n.log.position
+		n.log.handOut(e)
+		if n.leader != nil && e.GetTerm() == n.leader.term {
+			n.leader.extendLease(now, before, n.follower.received)
+		}
+		if changesMembers(e) {
+			n.adoptMembers(now)
+		}
+	}
+	n.step(now, &raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), To: new(n.self.raftID), From: new(raft.LocalApplyThread), Entries: entries})
+	clear(entries) // or the rest of the slice would keep them in memory
+	if n.leader != nil {
+		n.rejoin.proveIfAdmitted(n.log.commit)
+		n.leader.renewLease(now)
+		n.finishHandover(now)
+	}
+}
+
+// persist turns raft's request to its storage into a Write.
+//
+// Raft is told at once that the entries are stored, since the tail has them.
+// It may then apply what the others have committed without waiting for this
+// disk. Only what we promise, to ourselves or others, waits for the sync.
+func (n *Node) persist(now clock.Instant, m *raftpb.Message) {
+	pending := n.log.save(now, m)
+	for _, response := range m.Responses {
+		switch {
+		case response.GetType() != raftpb.MsgStorageAppendResp:
+			reply := n.fromRaft(response)
+			if reply != nil && !n.log.writes.hold(reply) {
+				n.deliver(now, reply)
+			}
+		case m.Snapshot != nil:
+			pending.then = func(now clock.Instant) { n.finishInstall(now, response) }
+		default:
+			n.step(now, response)
+		}
+	}
+}
+
+// deliver passes on a vote or an acknowledgement that the disk has made true. It may be for this replica itself.
+func (n *Node) deliver(now clock.Instant, msg *pb.PeerMessage) {
+	switch {
+	case msg.To != n.self.name:
+		n.out.send(msg)
+	case msg.Kind != pb.PeerMessage_APPEND_REPLY:
+		n.handleVoteReply(now, msg)
+	case n.leader != nil && msg.Term == n.leader.term: // our own disk has entries that we proposed
+		n.leader.tracker.synced = max(n.leader.tracker.synced, msg.Index)
+		n.advanceCommit(now)
+	}
+}
+
+// Written tells the Node that w and every Write before it are done.
+func (n *Node) Written(now clock.Instant, w Write) {
+	for {
+		done, ok := n.log.writes.pop(now, w.seq)
+		if !ok {
+			return
+		}
+		if done.then != nil {
+			done.then(now)
+		}
+		for _, msg := range done.replies {
+			n.deliver(now, msg)
+		}
+	}
+}
+
+// Durable tells the Node that the state store would survive a power cut with
+// all entries up to index applied. The log is never compacted past that.
+func (n *Node) Durable(index uint64) {
+	n.log.durable = max(n.log.durable, min(index, n.log.position.Index))
+}

@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+// A Role is what a replica is doing, in the operator's words.
+type Role string
+
+// The roles. A follower or candidate that is not proven is Unproven. One that has inherited
+// its proof is Behind until it has caught up with a master. One that a working cell will not
+// take for the member that it claims to be is Refused.
+const (
+	Master    Role = "master"
+	Follower  Role = "follower"
+	Candidate Role = "candidate"
+	Unproven  Role = "unproven"
+	Behind    Role = "behind"
+	Refused   Role = "refused"
+)
+
+const vouchCommand = "bastion vouch"
+
+// vouchAdvice names the command that ends a wait for want of proven replicas.
+func vouchAdvice(names ...string) string {
+	return fmt.Sprintf("run '%s %s'", vouchCommand, strings.Join(names, " "))
+}
+
+// IsReady reports whether a replica in this role counts in its cell, and has caught up.
+func (r Role) IsReady() bool { return r == Master || r == Follower || r == Candidate }
+
+// Status describes a replica for operators.
+type Status struct {
+	Role          Role
+	Term, Applied uint64
+	LogBytes      int // in memory
+	// Master is the master that this replica is, or has lately heard from; empty if there is none.
+	Master string
+	// Detail says what the replica is waiting for, if anything.
+	Detail string
+	// AwaitsVouch means that Detail names the command with which an operator can end the wait.
+	AwaitsVouch bool
+	// Refusals says why it has lately refused other replicas, or been refused by them.
+	Refusals []string
+
+	// Spare is how many more voters can fail before commits stop. Only a master
+	// can tell, and it counts no follower that is silent, unproven or far behind.
+	Spare int
+	// Succession is how this replica came to be master, or zero if it is not.
+	Succession Succession
+}
+
+// A Succession is how a replica became master.
+type Succession struct {
+	At          clock.Instant
+	Predecessor string // empty if it knew of no earlier master
+	Reason      string // a clause, such as "r2 fell silent"
+	Sick        bool   // the predecessor resigned for a fault of its own
+}
+
+// Status returns the replica's view of the cell.
+func (n *Node) Status(now clock.Instant) Status {
+	s := Status{Role: Follower, Term: n.self.term, Applied: n.log.position.Index, LogBytes: n.log.tail.bytes()}
+	s.Refusals, s.Master = n.refusals.reasons(now), n.follower.knownMaster(now)
+	switch {
+	case n.leader != nil:
+		s.Detail, s.Succession = n.leader.describe(now), n.leader.succession()
+		s.Spare = max(n.leader.tracker.spare(now, n.log.position.members), 0)
+	case n.log.isFounding():
+		s.Detail = n.founder.describe()
+	default:
+		s.Detail = n.follower.describe(now, n.rejoin)
+	}
+	switch refusal := n.refusals.ofThisReplica(now); {
+	case n.leader != nil:
+		s.Role, s.Master = Master, n.cfg.Name
+	case refusal != "":
+		s.Role, s.Detail = Refused, refusal
+	case !n.rejoin.isProven():
+		s.Role = Unproven
+	case n.rejoin.catchUp.pending:
+		s.Role = Behind
+	case n.election != nil:
+		s.Role = Candidate
+	}
+	s.AwaitsVouch = strings.Contains(s.Detail, vouchCommand)
+	return s
+}
+
+func (ld *leader) succession() Succession {
+	return Succession{At: ld.began, Predecessor: ld.succeeded, Reason: ld.predecessor.reason, Sick: ld.predecessor.sick}
+}
+
+// describe says what a replica that neither leads nor founds is waiting for, if anything.
+func (f *follower) describe(now clock.Instant, r *rejoin) string {
+	master, members := f.knownMaster(now), f.log.position.members
+	switch {
+	case master != "" && (!r.isProven() || r.catchUp.pending):
+		return "catching up with " + master
+	case members == nil:
+		return "the disk is empty, or was damaged and set aside: waiting for a master to send the cell's state; " +
+			"if most disks are so, see 'bastion backup --data'"
+	case f.self.identity.member != 0 && !members.has(f.cfg.Name, f.self.identity.member):
+		return "not a member of the cell: stop this replica, or start it on an empty directory and add it"
+	case !members.isVoter(f.cfg.Name):
+		return "joining: not yet a voter"
+	case f.self.state == lost:
+		return "the disk has lost data: waiting for the others to elect a master and repair it"
+	case master == "" && r.suspectsOwnMembership():
+		return r.suspicionDetail()
+	case master == "" && f.waitReason == "":
+		return "waiting to hear from a master"
+	case f.log.storeIsBehind():
+		return "its store is stuck, and its log is full"
+	case master != "" && f.log.writes.took > f.cfg.normalDelay():
+		return fmt.Sprintf("its disk is slow: the last sync took %v", f.log.writes.took.Round(time.Millisecond))
+	}
+	return f.waitReason
+}
+
+func (ld *leader) describe(now clock.Instant) string {
+	var parts []string
+	switch {
+	case ld.handover != nil:
+		parts = append(parts, "handing over to "+ld.handover.successor.name)
+	case !ld.serving(now):
+		parts = append(parts, "taking over"+ld.describeSnapshotWait())
+	case ld.lease.oldestWait(now) > ld.cfg.ElectionTimeout:
+		parts = append(parts, "commits are slow")
+	}
+	for _, f := range ld.tracker.sorted() {
+		if !ld.tracker.answers(now, f) {
+			parts = append(parts, f.name+" does not answer")
+		} else if !ld.tracker.keepsUp(now, f) {
+			parts = append(parts, f.name+" is catching up")
+		} else if slow := ld.peers.paths.describeIfSlow(now, ld.log.position.members, f.name, ld.cfg.slowMargin()); slow != "" {
+			parts = append(parts, slow)
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// describeSnapshotWait advises the operator if the master's first commit needs every voter, and one needs a snapshot first.
+func (ld *leader) describeSnapshotWait() string {
+	var behind, unsure []string
+	for _, m := range ld.log.position.members {
+		switch weight := ld.tracker.weighRun(m); {
+		case m.Learner, weight != doubtful:
+		case ld.streams[m.Name]:
+			behind = append(behind, m.Name)
+		default:
+			unsure = append(unsure, m.Name)
+		}
+	}
+	if len(behind) == 0 || len(unsure) == 0 || ld.log.position.Term == ld.self.term {
+		return ""
+	}
+	return fmt.Sprintf(": too few replicas can show that their disks are current, so it waits until %s has a snapshot; "+
+		"if you know that no disk of the rest is an old one, %s", strings.Join(behind, ", "), vouchAdvice(unsure...))
+}

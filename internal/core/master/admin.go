@@ -1,0 +1,59 @@
+package master
+
+// A proxy tells the master who its clients are, and can send anything in the name of a
+// session that it carries. So that a stolen proxy's key is not an administrator's, an
+// administrator's session never passes through a proxy that stands alone (revocation).
+// Such a proxy sends administrators to the replicas, and the master does not rely on that.
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var errAdminByProxy = pb.Errorf(pb.Code_PERMISSION, "an administrator must connect to a replica, not to a proxy")
+
+// RefuseAdministrators removes from a batch all that is done as an administrator, and fails
+// those calls. Call it before Receive for a link that was made with a proxy's certificate.
+//
+// A cell at version 1 refuses nothing, since its older proxies may carry administrators' sessions.
+func (m *Master) RefuseAdministrators(from LinkID, up *pb.Uplink) {
+	l := m.links.find(from)
+	if l == nil || up.Epoch != m.epoch || m.state.Version() < 2 {
+		return
+	}
+	m.prefetch.uplink(m.now, up)
+	isAdmin := func(token uint64) bool {
+		sess := m.state.Session(token)
+		return sess != nil && sess.Admin()
+	}
+	wasBulk := up.IsBulk()
+	up.Calls = slices.DeleteFunc(up.Calls, func(call *pb.Call) bool {
+		refused := needsAdministrator(call.Request) || isAdmin(call.Session)
+		if refused {
+			caller{l, call.Client, call.Request.GetId()}.fail(errAdminByProxy)
+		}
+		return refused
+	})
+	up.Forgets = slices.DeleteFunc(up.Forgets, func(i *pb.Interest) bool { return isAdmin(i.Session) })
+	if wasBulk && !up.IsBulk() && !up.Reads {
+		l.takenCalls++ // Receive gives no credit for what is left
+	}
+	up.Locations = slices.DeleteFunc(up.Locations, func(a *pb.SessionLocation) bool { return isAdmin(a.Session) })
+	for _, acks := range up.Acks {
+		acks.Sessions = slices.DeleteFunc(acks.Sessions, isAdmin)
+	}
+	renewing := up.KeepAlives.GetSessions()
+	for i, token := range renewing {
+		m.prefetch.keepAlives(m.now, renewing, i)
+		if isAdmin(token) {
+			renewing[i] = 0 // no session has this token, and the stamps keep their places
+		}
+	}
+}
+
+// needsAdministrator reports whether a request is an administrator's, whichever session it names.
+func needsAdministrator(r *pb.Request) bool {
+	question := r.GetQuestion()
+	return r.GetOpen().GetPrincipal().GetRole() == pb.Principal_ADMIN || question != nil && !question.Stats
+}

@@ -1,0 +1,157 @@
+package master
+
+import (
+	"cmp"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Everything that can hold a call back, or turn it away, for want of room. Each
+// step keeps the queue of the next one short, so overload piles up at the
+// proxies, where clients take turns and it costs the master nothing.
+//
+//	client   session/shed.go     does not send what a proxy would only shed
+//	proxy    relay/admission.go  sheds what is over its bounds, or has no hope of its deadline
+//	         Relay.HoldReads     passes on no reads while their answers cannot leave
+//	link     batcher.hasRoom     gives proxies no more credit while entries wait for the log
+//	arrival  admit               refuses a change past the turn's budget (budget.go),
+//	                             its principal's rate (rate.go) or its share of the pools below,
+//	                             and a write while the disks are behind (space.go)
+//	log      window.go           lets a session have only so much in the log at once
+//	         throttle.go         and a principal only so much of the log's time
+//
+// The master's OVERLOADED promises nothing, and the library asks again. Only
+// shedding is a certain no (P8).
+
+const (
+	// The sizes of the pools, which principals share by the rule of share.Fits.
+	changesPoolBytes = 128 << 20
+	reservePoolBytes = 32 << 20
+	readsPoolBytes   = 128 << 20
+	fetchesPoolBytes = 128 << 20
+
+	// While its principal holds more than this for changes, a session may have only one
+	// accepted. So a few sessions cannot take all from the others of the same principal.
+	contendedBytes = 48 << 20
+
+	// What it takes to hold each of these, beyond its size on the wire.
+	changeOverhead = 1 << 10 // the least that a change is charged
+	opOverhead     = 192
+	nameOverhead   = 192 // a pendingWrite, for a name that a change touches
+	cacherOverhead = 32  // a session's place in an invalidation
+	readOverhead   = 256
+)
+
+var (
+	errOverloaded  = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try again")
+	errChangesFull = poolFull(changesPoolBytes, "changes in progress")
+	errReadsFull   = poolFull(readsPoolBytes, "reads and watches that wait")
+	errFetchesFull = poolFull(fetchesPoolBytes, "reads that wait for the disk")
+)
+
+func poolFull(size int, of string) *pb.Error {
+	return pb.Errorf(pb.Code_OVERLOADED, "this principal has used its share of the master's %d MiB for %s; try again", size>>20, of)
+}
+
+// pools account for the memory that the master holds for calls that it has yet to answer.
+// An Await is not here: there is one at most for each claim, which pays for it (state/memory.go).
+type pools struct {
+	changes *share.Pool // accepted and not yet applied, with their invalidations
+	reserve *share.Pool // the same, for those that free something or set a quota, when changes has no room
+	reads   *share.Pool // that wait for a commit or a change; and removals of interests
+	fetches *share.Pool // reads that wait for contents
+}
+
+func newPools() pools {
+	return pools{share.NewPool(changesPoolBytes), share.NewPool(reservePoolBytes), share.NewPool(readsPoolBytes), share.NewPool(fetchesPoolBytes)}
+}
+
+// admission decides whether the master takes on a call. It has the pools of memory,
+// the budget of time, each principal's rates, and the room on the disks. It keeps
+// no call: what it turns away is refused, or must be sent again.
+type admission struct {
+	state *state.State
+
+	pools  pools
+	cpu    cpuBudget
+	memory sessionMemory
+	rates  rateLimits
+	space  diskSpace
+}
+
+func newAdmission(st *state.State, sessionMemory int) *admission {
+	return &admission{
+		state: st, pools: newPools(), cpu: newCPUBudget(), memory: newSessionMemory(sessionMemory),
+		rates: rateLimits{byPrincipal: map[string]*principalRates{}},
+	}
+}
+
+// changesAhead says which changes are already on their way when another asks to be admitted.
+type changesAhead struct {
+	ofSession bool // one of the same session
+	toDeleted bool // one to a name that this one deletes
+}
+
+// admit charges for a session's change and returns the names that it touches, or else
+// returns why it must be sent again. It may replace the change with its refusal (Q2).
+// The caller releases ch.charge when the change is finished.
+func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ahead changesAhead) (touches []string, retry *pb.Error) {
+	c, pool := ch.command, a.pools.changes
+	ch.principal, ch.size = sess.Principal(), commandWeight(c)
+	if a.space.holdsBack(now, sess, c.Change) {
+		return nil, errDisksBehind
+	}
+	contended := ahead.ofSession && pool.Held(ch.principal) > contendedBytes
+	if contended || !pool.Fits(ch.principal, ch.size) {
+		pool = a.pools.reserve
+	}
+	mayUseReserve := c.Change.Frees() || c.Change.Quota != nil && sess.Admin()
+	if pool == a.pools.reserve && (!mayUseReserve || !pool.Fits(ch.principal, ch.size)) {
+		return nil, errChangesFull
+	}
+	if !a.cpu.admit(now, ch.principal, touchCost*a.state.TouchWork(c)) {
+		return nil, errOverloaded
+	}
+	touches, failure := a.state.Preview(c)
+	frees := c.Change.Frees() && !freesNothing(sess, c.Change, touches, ahead)
+	refusal, retry := a.checkLimits(now, sess, c, preview{touches, failure, frees})
+	if retry != nil {
+		return nil, retry
+	}
+	refusal = cmp.Or(refusal, a.space.refusal(sess, c.Change))
+	if refusal != nil {
+		replaceWithRefusal(c, refusal)
+		touches, ch.size = nil, commandWeight(c)
+	}
+	a.space.spent += ch.size
+	ch.charge = pool.Force(ch.principal, ch.size)
+	return touches, nil
+}
+
+// admitOpen charges for the opening of a session, or returns why it may not be opened.
+func (a *admission) admitOpen(ch *change) *pb.Error {
+	who := ch.command.Open.Principal
+	if err := a.memory.refuseSession(a.state, who); err != nil {
+		return err
+	}
+	ch.principal, ch.size = who.Name, commandWeight(ch.command)
+	var ok bool
+	ch.charge, ok = a.pools.changes.Take(ch.principal, ch.size)
+	if !ok {
+		return errChangesFull
+	}
+	return nil
+}
+
+// replaceWithRefusal has a change refused through the log, so that no copy of it takes effect later (P8, Q2).
+func replaceWithRefusal(c *pb.Command, refusal *pb.Error) {
+	c.Change, c.Refusal = &pb.Change{Lane: c.Change.Lane, Fingerprint: c.Change.Fingerprint}, refusal
+}
+
+// commandWeight returns what a command is charged, before any invalidation.
+func commandWeight(c *pb.Command) int {
+	return max(c.SizeVT()+opOverhead*len(c.Change.GetTxn().GetOps()), changeOverhead)
+}

@@ -1,0 +1,266 @@
+package master
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// proposalBytes is the size at which a batch is full.
+	proposalBytes = 512 << 10
+	// itemOverhead also fills a batch by the work in it, so that no entry keeps
+	// the replicas from their heartbeats for more than some milliseconds.
+	itemOverhead = 512
+	// An interest is less work. Were it charged as much, the entries in flight
+	// would hold too few to keep the loop busy over a slow network.
+	interestOverhead = 128
+	// maxProposed is how many entries may be in flight. While that many are,
+	// the next one grows: batches follow the load, with no timer.
+	maxProposed = 2
+	// maxFull is the same for entries that can grow no more.
+	maxFull = 6
+	// maxBulky is for those that are mostly files' contents. They are little work to
+	// apply but slow to sync, and with fewer the disks would stand idle between syncs.
+	maxBulky = 16
+	// In a large cell entries also keep this far apart, unless they are full.
+	// Each costs every replica a sync and several wakings, whatever it carries.
+	gapPerSession = 200 * time.Nanosecond
+	minGap        = 200 * time.Microsecond
+	maxGap        = 2 * time.Millisecond
+	// With this many changes waiting, half the gap will do.
+	worthAnEntry = 5
+	// maxBacklog is the number of full batches past which the Forgets that
+	// came in frames, not in requests, are dropped.
+	maxBacklog = 1024
+	// While more entries than this wait for the log, proxies may send no more reads, or other calls.
+	readsBacklog = 2
+	callsBacklog = 4
+)
+
+// A proposal is one log entry, with those who wait for it.
+type proposal struct {
+	batch    pb.Batch
+	changes  []*change // one for each of batch.Commands
+	reads    []read    // whose interests become batch.AddedInterests
+	removals []removal // answered, or looked at again, once it is applied
+	size     int
+	contents int // of that size
+	stepWork int // of its paced changes, in the unit of state.Work
+	encoded  int // bytes, once it is proposed
+}
+
+// depth returns how many entries may be in flight, with this full one among them.
+func (p *proposal) depth() int {
+	if p.contents > p.size/2 {
+		return maxBulky
+	}
+	return maxFull
+}
+
+// The batcher packs what is to be logged into entries, in the order in which it is added,
+// and decides when each is proposed. It keeps an entry until it is applied.
+type batcher struct {
+	state *state.State
+
+	// What every entry carries.
+	epoch   uint64
+	version uint32        // the cell version
+	cap     *pb.Footprint // the cell's cap, or nil (B1)
+
+	unproposed, proposed []*proposal // oldest first
+	proposedAt           clock.Instant
+	stepWork             int // the sum of all those proposals'
+
+	encoding   []byte // of the last
+	spareReads []read // room for the next that has any
+}
+
+func newBatcher(epoch uint64, st *state.State) *batcher {
+	return &batcher{state: st, epoch: epoch, version: st.VersionToPropose()}
+}
+
+// reserve returns the proposal that takes the next item, of the given size.
+func (b *batcher) reserve(size int) *proposal {
+	if n := len(b.unproposed); n == 0 || b.unproposed[n-1].size >= proposalBytes {
+		b.unproposed = append(b.unproposed, &proposal{batch: pb.Batch{Epoch: b.epoch}})
+	}
+	p := b.unproposed[len(b.unproposed)-1]
+	p.size += size
+	return p
+}
+
+func (b *batcher) add(changes []*change) {
+	for _, ch := range changes {
+		work := 1 + b.state.Work(ch.command)
+		p := b.reserve(ch.command.SizeVT() + itemOverhead*work)
+		if ch.paced {
+			p.stepWork += work
+			b.stepWork += work
+			p.batch.RemovedInterests = append(p.batch.RemovedInterests, b.state.Interests.NextToRemove(ch.command.Session)...)
+		}
+		p.batch.Commands = append(p.batch.Commands, ch.command)
+		p.changes = append(p.changes, ch)
+		for _, op := range ch.command.Change.GetTxn().GetOps() {
+			p.contents += len(op.Contents)
+		}
+	}
+}
+
+// addInterest logs the interest of a read, which then waits for the entry.
+func (b *batcher) addInterest(r read) {
+	p := b.reserve(len(r.Name) + interestOverhead)
+	if p.reads == nil {
+		p.reads, b.spareReads = b.spareReads, nil
+	}
+	p.reads = append(p.reads, r)
+}
+
+// removeInterest logs the removal of an interest, unless there is no such interest to remove.
+func (b *batcher) removeInterest(sess *state.Session, name string, number uint64) {
+	if b.state.Lookup(name).WouldForget(sess, number) {
+		p := b.reserve(len(name) + interestOverhead)
+		p.batch.RemovedInterests = append(p.batch.RemovedInterests, &pb.Interest{Session: sess.Token, Name: name, Number: number})
+	}
+}
+
+// addRemoval has a removal wait for all that has been added so far.
+func (b *batcher) addRemoval(r removal) {
+	p := b.reserve(interestOverhead)
+	p.removals = append(p.removals, r)
+}
+
+// addWait declares that changes to a name have long been waiting for cachers (F5).
+func (b *batcher) addWait(name string) {
+	p := b.reserve(len(name))
+	p.batch.Waiting = append(p.batch.Waiting, name)
+}
+
+func (b *batcher) addAudit(a *pb.Audit) { b.reserve(a.SizeVT() + itemOverhead).batch.Audit = a }
+
+func (b *batcher) raiseVersion(to uint32) {
+	if to > b.version {
+		b.version = to
+		b.reserve(0) // so that there is a next entry
+	}
+}
+
+// RaiseVersion has the next entry, and all after it, carry a higher cell version.
+// The caller has seen that every member supports it (V1).
+func (m *Master) RaiseVersion(to uint32) { m.batcher.raiseVersion(to) }
+
+// setCap sets the cap that entries carry. The zero Footprint is none.
+func (b *batcher) setCap(limit state.Footprint) {
+	b.cap = nil
+	if limit != (state.Footprint{}) {
+		b.cap = &pb.Footprint{Disk: uint64(limit.Disk), Memory: uint64(limit.Memory)}
+	}
+}
+
+// hasRoom says what proxies may send more of. Reads are held back only by a
+// backlog that they have a part in, or a flood of changes would starve them.
+func (b *batcher) hasRoom() (reads, calls bool) {
+	ofReads := func(p *proposal) bool { return len(p.reads)+len(p.removals)+len(p.batch.RemovedInterests) > 0 }
+	backlog := len(b.unproposed)
+	return backlog <= readsBacklog || !slices.ContainsFunc(b.unproposed, ofReads), backlog <= callsBacklog
+}
+
+// isFarBehind reports whether what need not be logged should be dropped.
+func (b *batcher) isFarBehind() bool { return len(b.unproposed) >= maxBacklog }
+
+// changeCount returns how many changes have been added and not yet applied.
+func (b *batcher) changeCount() (n int) {
+	for _, p := range slices.Concat(b.unproposed, b.proposed) {
+		n += len(p.changes)
+	}
+	return n
+}
+
+// mayPropose reports whether an entry that is not full may join those in flight.
+func (b *batcher) mayPropose() bool { return len(b.proposed) < maxProposed }
+
+// proposeAt returns when the next entry may be proposed.
+func (b *batcher) proposeAt() clock.Instant {
+	gap := min(time.Duration(b.state.Sessions.Len())*gapPerSession, maxGap)
+	switch {
+	case len(b.unproposed) > 1 && len(b.proposed) < b.unproposed[0].depth():
+		return 0
+	case len(b.unproposed) == 0 || !b.mayPropose():
+		return clock.Never
+	case gap < minGap:
+		return 0
+	}
+	if len(b.unproposed[0].changes) >= worthAnEntry {
+		gap /= 2
+	}
+	return b.proposedAt.Add(gap)
+}
+
+// propose offers the log the entries that are due, until it refuses.
+func (b *batcher) propose(now clock.Instant, appendToLog func(data []byte) bool) {
+	for now >= b.proposeAt() && b.offer(b.unproposed[0], appendToLog) {
+		b.unproposed[0], b.proposedAt = nil, now
+		b.unproposed = b.unproposed[1:]
+	}
+}
+
+// proposeAudit offers the log an audit alone, ahead of all that is unproposed.
+func (b *batcher) proposeAudit(a *pb.Audit, appendToLog func(data []byte) bool) {
+	b.offer(&proposal{batch: pb.Batch{Epoch: b.epoch, Audit: a}}, appendToLog)
+}
+
+// offer encodes a proposal, and reports whether the log took it.
+func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
+	p.batch.Version, p.batch.AddedInterests, p.batch.Cap = b.version, interestsOf(p.reads), nil
+	if b.version >= state.CapVersion && len(p.batch.Commands) > 0 {
+		p.batch.Cap = b.cap
+	}
+	p.batch.DropUnknown() // or every follower would halt (V2)
+	p.encoded = p.batch.SizeVT()
+	b.encoding = slices.Grow(b.encoding[:0], p.encoded)[:p.encoded]
+	pb.EncodeInto(b.encoding, &p.batch)
+	if !appendToLog(b.encoding) {
+		return false
+	}
+	b.proposed = append(b.proposed, p)
+	return true
+}
+
+// interestsOf returns the interests of reads, all in two allocations.
+func interestsOf(reads []read) []*pb.Interest {
+	room, all := make([]pb.Interest, len(reads)), make([]*pb.Interest, len(reads))
+	for i, r := range reads {
+		room[i] = pb.Interest{Session: r.session, Name: r.Name, Number: r.Interest}
+		all[i] = &room[i]
+	}
+	return all
+}
+
+// committed returns the batch of the oldest entry in flight, given that entry.
+func (b *batcher) committed(data []byte) *pb.Batch {
+	p := b.proposed[0]
+	if len(data) != p.encoded {
+		panic("master: the entry that was committed is not the one that was proposed")
+	}
+	return &p.batch
+}
+
+// applied removes the oldest entry in flight, and returns it.
+func (b *batcher) applied() *proposal {
+	p := b.proposed[0]
+	b.proposed[0] = nil
+	b.proposed = b.proposed[1:]
+	b.stepWork -= p.stepWork
+	return p
+}
+
+// recycle keeps the room of an applied proposal, which must not be used again.
+func (b *batcher) recycle(p *proposal) {
+	if cap(p.reads) > cap(b.spareReads) {
+		clear(p.reads)
+		b.spareReads = p.reads[:0]
+	}
+}

@@ -1,0 +1,87 @@
+package master
+
+// A batch is bounded by its bytes, but some requests are small and expensive: a listing,
+// an Inspect, a Revalidate, and a change that touches much. A batch of them
+// would keep the master from its heartbeats until it was deposed, and then the
+// proxy would send the same batch to its successor (F3). So the master does only
+// so much of such work between Flushes, and tells the rest to ask again. That
+// work is a pool like any other, so one principal cannot spend it all.
+//
+// That keeps the master in office, but another principal's every call would still wait for
+// such a turn. So while others are calling, each has only a quarter of the time for this work.
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+)
+
+const (
+	// maxTurnCost lets one principal have five to ten milliseconds' worth, at most one request over.
+	maxTurnCost = 3 << 15
+	// listedCost is the cost of an entry in a listing, a claim in an Inspect, or an invalidation in a renewal.
+	listedCost = 3
+	// touchCost is the cost of a unit of state.TouchWork, such as a directory that a change makes without naming it.
+	touchCost = 16
+
+	// While others are calling, a unit of cost is paid for in this time, which is about four
+	// times as long as it takes. A principal may go on until it owes maxTimeOwed.
+	timePerCost = 600 * time.Nanosecond
+	maxTimeOwed = 4 * time.Millisecond
+	// callingFor is how long after its last call a principal counts as calling.
+	callingFor = 100 * time.Millisecond
+)
+
+// The cpuBudget accounts for each principal's expensive work, in units of cost.
+type cpuBudget struct {
+	turn    *share.Pool
+	callers share.Recent
+	paidAt  map[string]clock.Instant // by principal, for those that owed something at the last Flush or have since
+}
+
+func newCPUBudget() cpuBudget {
+	return cpuBudget{turn: share.NewPool(maxTurnCost), paidAt: map[string]clock.Instant{}}
+}
+
+// allows reports whether a principal may do so much now.
+func (b *cpuBudget) allows(now clock.Instant, principal string, n int) bool {
+	return b.turn.Fits(principal, n) && b.paidAt[principal] <= now.Add(maxTimeOwed)
+}
+
+func (b *cpuBudget) charge(now clock.Instant, principal string, n int) {
+	b.turn.Force(principal, n)
+	if n > 0 && b.callers.Besides(now, principal) {
+		b.paidAt[principal] = max(b.paidAt[principal], now).Add(time.Duration(n) * timePerCost)
+	}
+}
+
+func (b *cpuBudget) endTurn(now clock.Instant) {
+	b.turn.Reset()
+	maps.DeleteFunc(b.paidAt, func(_ string, at clock.Instant) bool { return at <= now })
+}
+
+// noteCall counts a principal as calling.
+func (b *cpuBudget) noteCall(now clock.Instant, principal string) {
+	b.callers.Note(principal, now.Add(callingFor))
+}
+
+// admit charges a cost, unless the principal must wait.
+func (b *cpuBudget) admit(now clock.Instant, principal string, n int) bool {
+	if n > 0 && !b.allows(now, principal, n) {
+		return false
+	}
+	b.charge(now, principal, n)
+	return true
+}
+
+// admitRenewal charges for a renewal that carries so many invalidations, unless the
+// principal has used its share of this turn. A lease never waits for the pace (L5).
+func (b *cpuBudget) admitRenewal(principal string, invalidations int) bool {
+	if !b.turn.Fits(principal, 1) {
+		return false
+	}
+	b.turn.Force(principal, listedCost*invalidations)
+	return true
+}

@@ -1,0 +1,133 @@
+package master_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// One batch of each of these once took longer than an election.
+func TestSmallButExpensiveRequestsAreSpreadOverTurns(t *testing.T) {
+	const requests, things = 64, 4096
+	mkdirs := func(format string, i, n int) *pb.Txn {
+		txn := &pb.Txn{}
+		for j := range n {
+			txn.Ops = append(txn.Ops, &pb.Op{Kind: pb.Op_MKDIR, Path: fmt.Sprintf(format, i, j), Parents: true})
+		}
+		return txn
+	}
+	c := newCell(t)
+	c.open("a", administrator)
+	c.settle()
+	s := c.clients[0].session
+	for i := range things {
+		s.Change(c.now, mkdirs("/d/%d-%d", i, 1), func(*pb.Reply, error) {})
+		s.Acquire(c.now, &pb.Acquire{Path: "/d", Shared: true}, func(*pb.Sequencer, error) {})
+	}
+	c.settle()
+
+	for kind, ask := range map[string]func(int, func(*pb.Reply, error)){
+		"listings": func(i int, done func(*pb.Reply, error)) {
+			s.Query(c.now, &pb.Request{Read: &pb.Read{Name: "/d/", After: fmt.Sprint("+", i)}}, done)
+		},
+		"inspections": func(_ int, done func(*pb.Reply, error)) {
+			s.Query(c.now, &pb.Request{Inspect: &pb.Inspect{Path: "/d"}}, done)
+		},
+		"deep changes": func(i int, done func(*pb.Reply, error)) {
+			s.Change(c.now, mkdirs("/%d-%d"+strings.Repeat("/a", 31), i, 16), done)
+		},
+	} {
+		done := 0
+		for i := range requests {
+			ask(i, func(_ *pb.Reply, err error) {
+				if err == nil {
+					done++
+				}
+			})
+		}
+		c.settle()
+		atOnce := done
+		if c.advance(5 * time.Second); atOnce > requests/2 || done != requests {
+			t.Errorf("of %d %s, %d were done in one turn and %d in the end", requests, kind, atOnce, done)
+		}
+	}
+}
+
+// A watcher of many names wakes from a pause in which all were written.
+func BenchmarkAcknowledgeABacklog(b *testing.B) {
+	const txns = 390
+	for range b.N {
+		b.StopTimer()
+		c := newCell(b)
+		c.open("watcher", administrator)
+		c.open("writer", administrator)
+		c.settle()
+		watcher, writer := c.clients[0], c.clients[1]
+		for i := range txns {
+			txn := &pb.Txn{}
+			for j := range pb.MaxOps {
+				path := fmt.Sprintf("/%d-%d", i, j)
+				watcher.session.Watch(c.now, path, func(*session.Answer, error) {})
+				txn.Ops = append(txn.Ops, &pb.Op{Kind: pb.Op_WRITE, Path: path})
+			}
+			writer.frozen = true
+			c.settle()
+			writer.session.Change(c.now, txn, func(*pb.Reply, error) {})
+		}
+		watcher.frozen, writer.frozen = true, false
+		c.settle()
+		up, token := &pb.Uplink{Epoch: c.master.Epoch()}, pb.Token(watcher.session.Secret(), administrator)
+		for round := range uint64(txns * pb.MaxOps) {
+			up.Acks = append(up.Acks, &pb.Acks{Ack: &pb.Ack{Epoch: up.Epoch, Id: round + 1}, Sessions: []uint64{token}})
+		}
+		b.StartTimer()
+		c.master.Receive(c.now, link, up)
+	}
+}
+
+// askForListings has mallory ask for one listing of 1,024 names in each turn, for 100 ms. It returns how many she got.
+func (c *tenants) askForListings(eachTurn func()) (answered int) {
+	for i := range 1000 {
+		eachTurn()
+		if c.call("m0", &pb.Request{Read: &pb.Read{Name: "/mallory/", After: fmt.Sprint("+", i)}}).GetAnswer() != nil {
+			answered++
+		}
+		c.now = c.now.Add(100 * time.Microsecond)
+	}
+	return answered
+}
+
+func TestExpensiveWorkIsPacedOnlyWhileOthersAreCalling(t *testing.T) {
+	c := newTenants(t, 1)
+	for i := range 1024 {
+		c.call("m0", txnIn(0, writeOp(fmt.Sprint("/mallory/", i), nil)))
+	}
+	c.advance(time.Second)
+	if n := c.askForListings(func() {}); n != 1000 {
+		t.Errorf("alone, a principal had %d listings of 1,000", n)
+	}
+	if n := c.askForListings(func() { c.call("a", &pb.Request{Read: &pb.Read{Name: "/alice"}}) }); n < 40 || n > 70 {
+		t.Errorf("beside another it had %d, which is not a quarter of the time", n)
+	}
+}
+
+func TestProxiesAreToldWhileSeveralPrincipalsAreCalling(t *testing.T) {
+	c := newTenants(t, 1)
+	var shared bool
+	c.overhear = func(d *pb.Downlink) { shared = d.Shared }
+	for i, step := range []struct {
+		after  time.Duration
+		client string
+		want   bool
+	}{{time.Second, "m0", false}, {0, "a", true}, {0, "m0", true}, {time.Second, "m0", false}} {
+		c.advance(step.after)
+		c.call(step.client, &pb.Request{Read: &pb.Read{Name: "/absent"}})
+		if shared != step.want {
+			t.Errorf("at call %d the proxy was told %v", i, shared)
+		}
+	}
+}

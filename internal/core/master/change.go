@@ -1,0 +1,202 @@
+package master
+
+// This file has the whole way of a change, from top to bottom. At each stage a
+// part may keep the change, and return it from a later call:
+//
+//	change      drops a duplicate, and asks admission for room
+//	invalidate  has the invalidator clear the caches (C2)
+//	proceed     takes what the invalidator had kept
+//	enqueue     has the scheduler find it a turn, and the batcher an entry
+//	Propose     offers the entries to the log
+//	Applied     takes their outcomes
+//	finish      replies, and lets the names be cached again
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A change is a command on its way from acceptance, through invalidation and
+// the log, to its reply.
+type change struct {
+	command *pb.Command
+	caller  caller
+
+	accepted, enqueued clock.Instant
+
+	// Admission sets these. They are zero for the master's own commands.
+	principal string
+	size      int          // its commandWeight when it was accepted
+	charge    share.Charge // for that size, and for its invalidations
+
+	// The invalidator's.
+	blockedBy int // open invalidations that it waits for
+
+	// The scheduler's.
+	window *sessionWindow  // nil unless it is a session's
+	queue  *principalQueue // once it has passed the window
+	light  bool            // it is in the log, and counted in the queue's light
+
+	paced bool // the stepPacer started it
+}
+
+// change takes a client's change, unless it is one that we have seen (P8).
+func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
+	if reply := sess.PriorReply(c); reply != nil {
+		from.reply(reply)
+		return
+	}
+	id := requestID{c.Session, c.Request}
+	if ch := m.changes[id]; ch != nil {
+		ch.takeDuplicate(from, c.Change)
+		return
+	}
+	if m.sessions.of(sess).expiring {
+		from.fail(errOverloaded) // when it asks again it will have expired
+		return
+	}
+	if refusal := m.state.CheckV1Limits(c.Change); refusal != nil {
+		replaceWithRefusal(c, refusal)
+	}
+	ch := &change{command: c, caller: from, accepted: m.now}
+	ahead := changesAhead{ofSession: m.scheduler.hasChanges(c.Session), toDeleted: m.invalidator.deletesPendingName(c.Change)}
+	touches, retry := m.admission.admit(m.now, sess, ch, ahead)
+	if retry != nil {
+		m.diag.stats.countRetry(retry)
+		from.fail(retry)
+		return
+	}
+	m.changes[id] = ch
+	m.scheduler.track(ch)
+	m.invalidate(ch, touches)
+}
+
+// takeDuplicate takes a request that has the number of a change on its way. If it is
+// the same change, its caller is the one to get the reply. If not, the caller
+// must ask again, and then the state will decide between the two.
+func (ch *change) takeDuplicate(from caller, c *pb.Change) {
+	first := ch.command.Change
+	if c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() {
+		from.fail(errOverloaded)
+		return
+	}
+	ch.caller = ch.caller.replaceWith(from)
+}
+
+// accept starts on its way a command that nothing may refuse, such as the master's own.
+func (m *Master) accept(ch *change) {
+	ch.accepted = m.now
+	m.invalidate(ch, m.state.Touches(ch.command))
+}
+
+// invalidate clears the names that a change touches from every cache, and only
+// then lets it be proposed (C2).
+func (m *Master) invalidate(ch *change, touches []string) {
+	if len(touches) > 0 && m.state.WritesBlocked() { // R1
+		m.restore.hold(ch)
+		return
+	}
+	if m.invalidator.begin(m.now, ch, touches) {
+		m.enqueue(ch)
+	}
+}
+
+// proceed takes what an acknowledgement, the end of a session or the passing of time has made ready.
+func (m *Master) proceed(r *ready) {
+	for _, ch := range r.changes {
+		m.enqueue(ch)
+	}
+	for _, name := range r.longWaits {
+		m.batcher.addWait(name)
+	}
+	for _, slow := range r.slow {
+		m.diag.noteSlow(m.now, slow)
+	}
+}
+
+// enqueue takes a change that waits for no cacher to the log, as soon as it has its turn.
+func (m *Master) enqueue(ch *change) {
+	ch.enqueued = m.now
+	m.batcher.add(m.scheduler.add(m.now, ch))
+}
+
+// ProposeAt returns when Propose will next have something to offer, unless
+// something happens first.
+func (m *Master) ProposeAt() clock.Instant { return m.batcher.proposeAt() }
+
+// Propose offers the log what is ready, in order, until the log refuses. The log must not keep the data.
+func (m *Master) Propose(now clock.Instant, appendToLog func(data []byte) bool) {
+	m.now = now
+	m.batcher.add(m.scheduler.release(now))
+	m.batcher.propose(now, appendToLog)
+}
+
+// Committed returns the oldest batch that this master has proposed and not yet
+// heard of, given its entry, which then need not be decoded.
+func (m *Master) Committed(data []byte) *pb.Batch { return m.batcher.committed(data) }
+
+// Applied takes the outcomes of that batch.
+func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
+	m.now = now
+	p := m.batcher.applied()
+	if len(outcomes) != len(p.changes) {
+		panic("master: the entry that was applied is not the one that was proposed")
+	}
+	for i, ch := range p.changes {
+		m.batcher.add(m.scheduler.applied(now, ch))
+		if out := &outcomes[i]; out.Redo { // it would have touched a name that was not invalidated for it (C2)
+			m.invalidate(ch, out.Touches)
+		} else {
+			m.finish(ch, out)
+		}
+	}
+	m.reader.resumeRemovals(now, p.removals)
+	m.reader.resume(now, p.reads)
+	m.batcher.recycle(p)
+}
+
+// finish gives back all that a change holds, and acts on its outcome.
+func (m *Master) finish(ch *change, out *state.Outcome) {
+	c := ch.command
+	ch.charge.Release()
+	m.scheduler.untrack(ch)
+	delete(m.changes, requestID{c.Session, c.Request})
+	if c.Expire && !ch.paced {
+		m.sessions.expiring--
+	}
+	if out.Ending == nil {
+		m.diag.stats.countChange(m.now, ch)
+	}
+
+	switch {
+	case c.Leases != nil:
+		m.sessions.adoptLengths()
+	case c.UnblockWrites:
+		for _, held := range m.restore.release() {
+			m.invalidate(held, m.state.Touches(held.command))
+		}
+	case c.EndDelay != nil:
+		m.delays.ended(c.EndDelay)
+	case out.Ending != nil:
+		m.continueEnd(out.Ending, ch)
+	case out.Opened != nil:
+		m.opened(out.Opened, out.Secret, ch.caller)
+	case out.Reply != nil:
+		ch.caller.reply(out.Reply)
+	}
+	if out.Ended != nil {
+		m.ended(out.Ended)
+	}
+	for _, claim := range out.Claims {
+		m.waiters.notify(claim)
+		if claim.Delayed {
+			m.delays.addClaim(m.now, claim)
+		}
+	}
+	for _, name := range c.Invalidated {
+		m.invalidator.end(m.now, name)
+		m.reader.resumeIfResident(m.now, name)
+	}
+}

@@ -1,0 +1,195 @@
+package master
+
+// A session may be expired once its lease has ended, if the silence was its own.
+// Where it may not have been, the session has a grace period too:
+//
+//   - F2: after a failover, every session that the new master found has a lease
+//     and a grace period, counted from then.
+//   - contact: the proxy through which a session was last renewed must go on
+//     answering, without a break, until after the lease has ended. If not, the
+//     session has a grace period, counted from the end of its lease.
+//   - L5: a master that stalled waits a while for the KeepAlives that it missed.
+//
+// Only a failover ever starts a new period. Nothing else keeps a session past its
+// lease and one grace period, by when its client has given it up (L3).
+// handover.go passes all of this on, and model/session.pml checks it.
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// stall is a gap between Ticks, or a wait in a queue, in which KeepAlives may have piled up unread.
+	stall = 250 * time.Millisecond
+	// sweepTicks is how many Ticks it takes to look at every session.
+	sweepTicks = 50
+	// When many sessions die together, these leave time and room for clients' changes.
+	maxExpiring = 4096
+	expiryWork  = 1500 // sessions, and things that they leave, for each Tick
+)
+
+// expiry decides when a session that is not renewed may be expired.
+type expiry struct {
+	grace time.Duration // the cell's, as committed
+
+	// Sessions up to inheritedID were opened under earlier masters. Those that
+	// chose no lease may have been granted inheritedLease, until masterSince.
+	inheritedID    uint64
+	inheritedLease time.Duration
+	masterSince    clock.Instant
+
+	// Sessions up to failoverID were open at the last failover. Each is kept
+	// for its lease beyond failoverGrace (F2).
+	failoverID    uint64
+	failoverGrace clock.Instant
+
+	streaks streakTable
+	// inheritedHeardAt stands for the streak of a session that has none. It is brought up to date at each Tick.
+	inheritedHeardAt clock.Instant
+	// unlistedGrace is the end of the grace periods for which the last handover had no room.
+	unlistedGrace clock.Instant
+
+	suspendedUntil clock.Instant // after a stall, sessions are kept until then (L5)
+
+	// counted is from the last whole sweep of the sessions, and counting is from this one.
+	counted, counting graceCount
+}
+
+// graceCount counts the silent sessions that hold or await locks and are in a grace period.
+type graceCount struct {
+	sessions int
+	until    clock.Instant
+}
+
+// deadlines are the times of one session.
+type deadlines struct {
+	lease  clock.Instant // see leaseEnd
+	grace  clock.Instant // the end of the grace period that it has, or zero
+	latest clock.Instant // the end of the one that it would have if it were cut off
+	expire clock.Instant // the earliest at which it may be expired, as far as is known now
+}
+
+func (d deadlines) inGrace(now clock.Instant) bool { return d.lease <= now && now < d.grace }
+
+func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *sessionLease) deadlines {
+	if sess.Ending() {
+		return deadlines{} // an earlier master may have begun its end
+	}
+	length := e.leaseLength(sess)
+	d := deadlines{lease: e.leaseEnd(sess, lease)}
+	d.latest = d.lease.Add(clock.PlusDrift(length+e.grace) - length)
+	if sess.ID <= e.failoverID {
+		d.grace = e.failoverGrace.Add(clock.PlusDrift(length)) // F2
+	}
+	if lease.streak == nil {
+		d.grace = max(d.grace, min(e.unlistedGrace, d.latest))
+	}
+	wait := max(d.lease, e.suspendedUntil)
+	switch heardAt := e.heardAt(lease); {
+	case heardAt >= d.lease:
+	case e.streaks.isBroken(now, heardAt):
+		d.grace = max(d.grace, d.latest)
+	default:
+		wait = max(wait, now+1) // for the proxy's next answer
+	}
+	d.expire = max(d.grace, min(wait, d.latest))
+	return d
+}
+
+// leaseLength returns the length of the session leases that earlier masters may have granted.
+func (e *expiry) leaseLength(sess *state.Session) time.Duration {
+	return cmp.Or(sess.Lease, e.inheritedLease)
+}
+
+// leaseEnd returns when every lease that any master has granted the session will have ended.
+func (e *expiry) leaseEnd(sess *state.Session, lease *sessionLease) clock.Instant {
+	if sess.ID > e.inheritedID || lease.listed {
+		return lease.sessionUntil
+	}
+	return max(lease.sessionUntil, e.masterSince.Add(clock.PlusDrift(e.leaseLength(sess))))
+}
+
+// heardAt returns until when the session's proxy has answered without a break since its last renewal.
+func (e *expiry) heardAt(lease *sessionLease) clock.Instant {
+	if lease.streak == nil {
+		return e.inheritedHeardAt
+	}
+	return lease.streak.heardAt
+}
+
+// isDue reports whether a session may be expired now. The sweep asks it of each
+// one whose lease may have ended, and so it also counts those that are being kept.
+func (e *expiry) isDue(now clock.Instant, sess *state.Session, lease *sessionLease) bool {
+	d := e.deadlines(now, sess, lease)
+	if d.inGrace(now) && sess.HasClaims() {
+		e.counting = graceCount{e.counting.sessions + 1, max(e.counting.until, d.grace)}
+	}
+	return now >= d.expire
+}
+
+// endSweep notes that the sweep has looked at every session.
+func (e *expiry) endSweep() { e.counted, e.counting = e.counting, graceCount{} }
+
+// lagged suspends expiry for a while, if KeepAlives may have gone unread for long (L5).
+func (t *sessionTable) lagged(now clock.Instant, gap time.Duration) {
+	if gap > stall {
+		t.expiry.suspendedUntil = max(t.expiry.suspendedUntil, now.Add(min(8*gap, time.Duration(t.granted.Session))))
+	}
+}
+
+// An expiration is the command that ends a session which will be renewed no more.
+type expiration struct {
+	command   *pb.Command
+	principal string
+	expensive bool // it must be paced as a step; if not, it is counted in the table's expiring
+}
+
+// sweep looks at one Tick's share of the sessions, and returns those that are to be expired.
+func (t *sessionTable) sweep(now clock.Instant) (due []expiration) {
+	t.lagged(now, now.Sub(t.sweptAt))
+	t.sweptAt = now
+	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
+
+	slots, work := t.state.Sessions.Slots(), 0
+	for n := min(len(slots), max(len(slots)/sweepTicks, 256)); n > 0 && t.expiring < maxExpiring && work < expiryWork; n-- {
+		t.sweepSlot = (t.sweepSlot + 1) % len(slots)
+		if t.sweepSlot == 0 {
+			t.expiry.endSweep()
+		}
+		// The leases lie in order, and nearly always say enough. The sessions are all over the heap.
+		sess, lease := slots[t.sweepSlot], t.leases.at(t.sweepSlot)
+		if sess == nil || lease.expiring || now < lease.sessionUntil || !t.expiry.isDue(now, sess, lease) {
+			continue
+		}
+		lease.expiring = true
+		command := &pb.Command{Session: sess.Token, Expire: true}
+		cost := t.state.Work(command)
+		due = append(due, expiration{command, sess.Principal(), cost > smallExpiry})
+		work++
+		if cost <= smallExpiry {
+			t.expiring++
+			work += cost
+		}
+	}
+	return due
+}
+
+// GraceStatus says how many locks a grace period is keeping for silent sessions, or returns "".
+func (m *Master) GraceStatus(now clock.Instant) string {
+	kept := m.sessions.expiry.counted
+	if now >= kept.until {
+		return ""
+	}
+	whose := "1 silent session"
+	if kept.sessions > 1 {
+		whose = fmt.Sprintf("%d silent sessions", kept.sessions)
+	}
+	left := max(kept.until.Sub(now), time.Second).Round(time.Second)
+	return fmt.Sprintf("a grace period is keeping the locks of %s for up to %v more", whose, left)
+}

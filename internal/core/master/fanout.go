@@ -1,0 +1,137 @@
+package master
+
+// A fan-out is one frame for each of many sessions: an invalidation for the cachers of a
+// name, or an answer for its watchers. One may have 30,000 frames. Sent all at once, those
+// would fill every queue between here and the clients, and all other calls would wait
+// behind them. So every fan-out goes a part at a time, and all that are under way share
+// one window. A small one is a single part, and so never waits for a large one.
+//
+// To put off a frame is always safe. A change waits for its cachers whenever they are
+// told, and a renewal tells them if we have not (C5). A watcher is answered afresh.
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+const (
+	// windowPerLink is how many frames may be on their way, for each proxy. One deals with so many in about
+	// two milliseconds. Four times as many made a large fan-out a sixth quicker, and other calls twice as slow.
+	windowPerLink = 256
+	// More proxies than maxLinksCounted add nothing, for then the master is the limit.
+	// Acknowledgements share a queue with KeepAlives there, and must not hold those up.
+	maxLinksCounted = 8
+	// maxTurnFrames bounds the frames of one turn, however many fan-outs there are.
+	maxTurnFrames = 8192
+	// minShare is the part of the window that a fan-out has, however many others there are.
+	minShare = 256
+
+	// An invalidation with more cachers than maxCachersTold is left to their next renewals, which come
+	// evenly and are sent anyway. To tell them takes a second or so even then, and can
+	// fill a proxy's link until TCP's repeats keep it full (journal/million.md).
+	maxCachersTold = 1 << 18
+	// maxOffers bounds how often one invalidation names a session to a proxy that may not have it.
+	maxOffers = 1 << 20
+)
+
+// A fanout is an invalidation that is being sent, or else watchers who are being answered.
+type fanout struct {
+	invalidation *invalidation
+	watchers     []read
+	startAt      clock.Instant
+}
+
+// A fanoutQueue has the fan-outs that are not finished.
+type fanoutQueue struct {
+	maxCachers int // maxCachersTold, unless a test has no room for so many
+
+	running []fanout // in the order of their next turns
+	delayed delayedFanouts
+	woken   []read // in the last turn; kept only for its memory
+}
+
+// addInvalidation starts to send an invalidation that has all its cachers, from the first of them.
+func (q *fanoutQueue) addInvalidation(inv *invalidation) {
+	if !inv.sending && len(inv.cachers) <= q.maxCachers {
+		inv.sending = true
+		q.running = append(q.running, fanout{invalidation: inv})
+	}
+	inv.sent = 0
+}
+
+// addWatchers has watchers looked at again, no sooner than startAt.
+func (q *fanoutQueue) addWatchers(now, startAt clock.Instant, watchers []read) {
+	switch f := (fanout{watchers: watchers, startAt: startAt}); {
+	case len(watchers) == 0:
+	case startAt > now:
+		heap.Push(&q.delayed, f)
+	default:
+		q.running = append(q.running, f)
+	}
+}
+
+// turn gives each fan-out its share of a window. It calls send to have up to so many more cachers
+// told, and learns how many were. It returns the watchers to look at again, which are good until
+// the next turn, and whether that turn could do more.
+func (q *fanoutQueue) turn(now clock.Instant, window int, send func(inv *invalidation, most int) int) (watchers []read, more bool) {
+	for len(q.delayed) > 0 && q.delayed[0].startAt <= now {
+		q.running = append(q.running, heap.Pop(&q.delayed).(fanout))
+	}
+	clear(q.woken)
+	q.woken = q.woken[:0]
+	if len(q.running) == 0 {
+		return nil, false
+	}
+	share := max(window/len(q.running), minShare)
+	served, room := 0, maxTurnFrames
+	for ; served < len(q.running) && room > 0; served++ {
+		f := &q.running[served]
+		if inv := f.invalidation; inv != nil {
+			room -= send(inv, share-inv.inFlight)
+			inv.sending = inv.sent < len(inv.cachers)
+			continue
+		}
+		n := min(len(f.watchers), share)
+		q.woken, f.watchers = append(q.woken, f.watchers[:n]...), f.watchers[n:]
+		room -= n
+		more = more || len(f.watchers) > 0
+	}
+	if served < len(q.running) {
+		q.running, more = slices.Concat(q.running[served:], q.running[:served]), true
+	}
+	q.running = slices.DeleteFunc(q.running, fanout.finished)
+	return q.woken, more
+}
+
+func (f fanout) finished() bool {
+	if f.invalidation != nil {
+		return !f.invalidation.sending
+	}
+	return len(f.watchers) == 0
+}
+
+// tick gives up an eighth of the frames in flight for lost, so that silent cachers cannot keep the rest from being told.
+func (q *fanoutQueue) tick() {
+	for _, f := range q.running {
+		if f.invalidation != nil {
+			f.invalidation.inFlight = f.invalidation.inFlight * 7 / 8
+		}
+	}
+}
+
+// delayedFanouts is a heap, with the earliest start on top.
+type delayedFanouts []fanout
+
+func (h delayedFanouts) Len() int           { return len(h) }
+func (h delayedFanouts) Less(i, j int) bool { return h[i].startAt < h[j].startAt }
+func (h delayedFanouts) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *delayedFanouts) Push(f any)        { *h = append(*h, f.(fanout)) }
+
+func (h *delayedFanouts) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return f
+}

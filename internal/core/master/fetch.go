@@ -1,0 +1,68 @@
+package master
+
+// A read of contents that are not in memory is parked while they are fetched,
+// and is then decided afresh: its session, its right and its leave to cache
+// may all have gone meanwhile. state/contents.go has the design.
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/state"
+)
+
+const (
+	// maxWanted bounds the paths that stay queued after a write has answered their reads.
+	// Those that reads still wait for are fewer, for they are bounded by the pool.
+	maxWanted = fetchesPoolBytes / readOverhead
+	// fetchCost makes principals take turns, whatever the sizes of their files.
+	fetchCost = 4 << 10
+)
+
+// A fetchQueue is the reads that wait for contents.
+type fetchQueue struct {
+	waiting map[string][]read   // by path
+	wanted  share.Queue[string] // paths that have yet to be asked for
+}
+
+func (rd *reader) awaitContents(sess *state.Session, r read) {
+	f := &rd.fetches
+	if f.wanted.Len() >= maxWanted || !rd.park(rd.admission.pools.fetches, sess, &r) {
+		r.caller.fail(errFetchesFull)
+		return
+	}
+	if f.waiting[r.Name] == nil {
+		f.wanted.Push(sess.Principal(), r.Name)
+	}
+	f.waiting[r.Name] = append(f.waiting[r.Name], r)
+}
+
+func (rd *reader) nextFetches(limit int) (next []*state.Fetch) {
+	for f := &rd.fetches; f.wanted.Len() > 0 && len(next) < limit; {
+		f.wanted.Pop(func(path string) int {
+			if f.waiting[path] != nil {
+				next = append(next, rd.state.Contents.Fetch(path))
+			}
+			return fetchCost
+		})
+	}
+	return next
+}
+
+// resumeIfResident is also called for each name that a change has touched. New
+// contents are in memory, so a file that keeps changing cannot outrun its readers.
+func (rd *reader) resumeIfResident(now clock.Instant, name string) {
+	if reads := rd.fetches.waiting[name]; reads != nil && !rd.state.Lookup(name).Spilled() {
+		delete(rd.fetches.waiting, name)
+		rd.resume(now, reads)
+	}
+}
+
+// NextFetches returns up to limit of those that reads are waiting for.
+func (m *Master) NextFetches(limit int) []*state.Fetch { return m.reader.nextFetches(limit) }
+
+// Fetched takes a verified Fetch, which an earlier master may have asked for.
+func (m *Master) Fetched(now clock.Instant, f *state.Fetch) {
+	m.now = now
+	m.state.Contents.Fetched(f)
+	m.reader.resumeIfResident(now, f.Path)
+}

@@ -1,0 +1,75 @@
+package master
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A removal is a request to forget some of a session's interests.
+type removal struct {
+	caller   caller
+	session  uint64
+	forgets  []*pb.Forget
+	charge   share.Charge // while it waits for the log
+	proposed bool         // it has been through the log
+}
+
+// removeInterests answers a removal once its interests are gone. Only those that exist
+// are logged, so to forget costs the log no more than the interests did. But one may still
+// be on its way, so the removal always waits for an entry, and is then checked again.
+func (rd *reader) removeInterests(now clock.Instant, r removal) {
+	sess := rd.state.Session(r.session)
+	if sess == nil {
+		r.caller.fail(state.ErrExpired)
+		return
+	}
+	remains := func(f *pb.Forget) bool { return rd.state.Lookup(f.Name).WouldForget(sess, f.Interest) }
+	if r.proposed && !slices.ContainsFunc(r.forgets, remains) {
+		r.caller.reply(&pb.Reply{})
+		return
+	}
+	size := readOverhead
+	for _, f := range r.forgets {
+		size += f.SizeVT() + opOverhead
+	}
+	var ok bool
+	r.charge, ok = rd.admission.pools.reads.Take(sess.Principal(), size)
+	switch {
+	case !ok:
+		r.caller.fail(errReadsFull)
+		return
+	case !slices.ContainsFunc(r.forgets, remains) && !rd.admission.rates.admitsNoOpRemoval(now, sess.Principal(), rd.state.Accounts.Quota(sess)):
+		r.charge.Release()
+		r.caller.fail(errNoOpRemovalRate)
+		return
+	}
+	for _, f := range r.forgets {
+		rd.batcher.removeInterest(sess, f.Name, f.Interest)
+	}
+	r.proposed = true
+	rd.batcher.addRemoval(r)
+}
+
+// resumeRemovals looks again at removals whose entry has been applied.
+func (rd *reader) resumeRemovals(now clock.Instant, removals []removal) {
+	for _, r := range removals {
+		r.charge.Release()
+		rd.removeInterests(now, r)
+	}
+}
+
+// forget removes interests that came in frames, not in requests. Nobody waits for those, so they may be dropped.
+func (rd *reader) forget(interests []*pb.Interest) {
+	if rd.batcher.isFarBehind() {
+		return
+	}
+	for _, in := range interests {
+		if sess := rd.state.Session(in.Session); sess != nil {
+			rd.batcher.removeInterest(sess, in.Name, in.Number)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package master
+
+// A planned handover starts no grace period and cuts none short. The master gives
+// its successor a note of what is left of each time that it is counting.
+//
+// The note must be small, however many sessions there are. So it lists only those
+// that are overdue for renewal or are cut off, and only so many of them. Each of the
+// rest has its whole lease again, and the successor takes it to be behind any of
+// the note's proxies. If one that is cut off finds no room, the rest are also kept
+// until its grace period ends. So leaving a session out can only keep it longer.
+//
+// A session that the successor never renews is listed at the next handover, and
+// from then on. So handovers start a dead holder's lease again at most once.
+//
+// Remainders are passed on as they are. Each time allowed for drift when it began,
+// and one allowance covers any number of clocks that count it in turn.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxHandedOver bounds the sessions in a note, and the lock-delays, so that it is under 40 KiB.
+const maxHandedOver = 1024
+
+// HandoverState returns the note for a successor. It looks at every session, which takes
+// some milliseconds for a million. No renewal that is made afterwards may be sent.
+func (m *Master) HandoverState(now clock.Instant) *pb.HandoverState {
+	note := m.sessions.handOver(now)
+	note.Delays = m.delays.handOver(now)
+	return note
+}
+
+// handOver returns a note with all but the lock-delays.
+func (t *sessionTable) handOver(now clock.Instant) *pb.HandoverState {
+	e := &t.expiry
+	e.inheritedHeardAt = e.streaks.inheritedHeardAt()
+	n := handoverWriter{now: now, expiry: e, unlistedGrace: e.unlistedGrace}
+	for _, c := range e.streaks.current {
+		if c.heardAt < c.leasesUntil && !e.streaks.isBroken(now, c.heardAt) {
+			n.proxyNumber(c)
+		}
+	}
+	// A session is overdue once three quarters of its cache lease have passed, since its client asks after half.
+	overdue := now.Add(time.Duration(t.granted.Cache) / 4)
+	slots := t.state.Sessions.Slots()
+	scan := func(from, to int) {
+		for slot := from; slot < to; slot++ {
+			lease := t.leases.at(slot)
+			if (lease.cacheUntil <= overdue || n.isCutOff(lease)) && slots[slot] != nil {
+				n.offer(slots[slot], lease)
+			}
+		}
+	}
+	// The start varies, so that the same sessions cannot always take up the room.
+	start := int(now % clock.Instant(max(len(slots), 1)))
+	scan(start, len(slots))
+	scan(0, start)
+	return n.finish()
+}
+
+// A handoverWriter chooses the sessions of a note.
+type handoverWriter struct {
+	now    clock.Instant
+	expiry *expiry
+
+	proxies []*heartbeatStreak
+	// Those that the last note listed come first, so that their times go on running.
+	again, withLocks, others []candidate
+	unlistedGrace            clock.Instant
+}
+
+type candidate struct {
+	session *state.Session
+	lease   *sessionLease
+}
+
+func (n *handoverWriter) isCutOff(lease *sessionLease) bool {
+	return n.expiry.streaks.isBroken(n.now, n.expiry.heardAt(lease))
+}
+
+func (n *handoverWriter) offer(sess *state.Session, lease *sessionLease) {
+	list := &n.others
+	if lease.listed && lease.cacheUntil == 0 {
+		list = &n.again
+	} else if sess.HasClaims() {
+		list = &n.withLocks
+	}
+	if len(*list) < maxHandedOver {
+		*list = append(*list, candidate{sess, lease})
+		return
+	}
+	n.leaveOut(candidate{sess, lease})
+}
+
+func (n *handoverWriter) leaveOut(c candidate) {
+	if n.isCutOff(c.lease) {
+		n.unlistedGrace = max(n.unlistedGrace, n.expiry.deadlines(n.now, c.session, c.lease).latest)
+	}
+}
+
+// proxyNumber adds a streak to the note if need be, and returns its place, counted from 1.
+func (n *handoverWriter) proxyNumber(c *heartbeatStreak) uint32 {
+	if !slices.Contains(n.proxies, c) {
+		n.proxies = append(n.proxies, c)
+	}
+	return uint32(slices.Index(n.proxies, c) + 1)
+}
+
+func (n *handoverWriter) finish() *pb.HandoverState {
+	e, note := n.expiry, &pb.HandoverState{}
+	for i, c := range slices.Concat(n.again, n.withLocks, n.others) {
+		if i >= maxHandedOver {
+			n.leaveOut(c)
+			continue
+		}
+		end := e.deadlines(n.now, c.session, c.lease).lease
+		s := &pb.HandoverState_Session{Id: c.session.ID, Lease: n.left(end), CutOff: n.isCutOff(c.lease)}
+		if !s.CutOff && c.lease.streak != nil {
+			s.Proxy = n.proxyNumber(c.lease.streak)
+		}
+		note.Sessions = append(note.Sessions, s)
+	}
+	for _, c := range n.proxies {
+		note.Proxies = append(note.Proxies, &pb.HandoverState_Proxy{Id: c.proxy.id, Heard: n.left(c.heardAt), Leases: n.left(c.leasesUntil)})
+	}
+	note.Failover = &pb.HandoverState_Failover{LastSession: e.failoverID, Grace: n.left(e.failoverGrace)}
+	note.UnlistedGrace, note.ExpirySuspended = max(n.left(n.unlistedGrace), 0), max(n.left(e.suspendedUntil), 0)
+	return note
+}
+
+func (n *handoverWriter) left(until clock.Instant) int64 { return int64(until.Sub(n.now)) }
+
+// inherit takes up the times of a note, as if it had been written just now.
+func (t *sessionTable) inherit(now clock.Instant, note *pb.HandoverState) {
+	e := &t.expiry
+	at := func(left int64) clock.Instant { return now.Add(time.Duration(left)) }
+	e.failoverID, e.failoverGrace = note.Failover.LastSession, at(note.Failover.Grace)
+	e.unlistedGrace, e.suspendedUntil = at(note.UnlistedGrace), at(note.ExpirySuspended)
+	for _, p := range note.Proxies {
+		c := &heartbeatStreak{proxy: proxyKey{id: p.Id}, heardAt: at(p.Heard), leasesUntil: at(p.Leases)}
+		e.streaks.inherited = append(e.streaks.inherited, c)
+	}
+	e.streaks.current = slices.Clone(e.streaks.inherited)
+
+	for _, s := range note.Sessions {
+		sess := t.state.Sessions.ByID(s.Id)
+		if sess == nil || sess.Ending() {
+			continue
+		}
+		listed := t.of(sess)
+		listed.sessionUntil, listed.listed = at(s.Lease), true
+		if s.CutOff {
+			listed.streak = brokenBefore(min(listed.sessionUntil, now))
+		} else if s.Proxy != 0 {
+			listed.streak = e.streaks.inherited[s.Proxy-1]
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package master
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A proxy answers each of the master's heartbeats, by whatever link it has. An
+// answer shows that the two can reach each other both ways. expiry.go uses that
+// to tell a silent client from a silent proxy.
+
+// These bound how long a proxy may go without answering before its streak is broken.
+const (
+	minStreakTimeout = 3 * pb.Heartbeat
+	maxStreakTimeout = 1500 * time.Millisecond
+)
+
+// A proxyKey says which proxy a link is from. A proxy of an earlier release gives
+// no id, so its link stands for it. The zero key is that of no link.
+type proxyKey struct {
+	id   uint64
+	link *link // nil unless id is zero
+}
+
+// A heartbeatStreak is one unbroken stretch of time in which a proxy has been answering.
+// Once broken it never changes: if the proxy comes back, it begins another.
+type heartbeatStreak struct {
+	proxy       proxyKey
+	heardAt     clock.Instant // its last answer
+	leasesUntil clock.Instant // the end of the last session lease that was granted through it
+}
+
+// A streakTable holds the heartbeatStreaks of a master's proxies.
+type streakTable struct {
+	timeout time.Duration
+	current []*heartbeatStreak // some may be broken, but no two that are not have the same proxy
+
+	// inherited is those that the last master handed over. A session that this
+	// master has not renewed was last renewed through one of them.
+	inherited []*heartbeatStreak
+}
+
+// newStreakTable leaves a session of the shortest lease half of it in which to be renewed after a lesser break.
+func newStreakTable(shortestLease time.Duration) streakTable {
+	return streakTable{timeout: min(max(shortestLease/2, minStreakTimeout), maxStreakTimeout)}
+}
+
+func (t *streakTable) isBroken(now, heardAt clock.Instant) bool { return now.Sub(heardAt) > t.timeout }
+
+// brokenBefore returns a streak with no proxy, which was broken by the time given.
+func brokenBefore(at clock.Instant) *heartbeatStreak {
+	return &heartbeatStreak{heardAt: at.Add(-2 * maxStreakTimeout)}
+}
+
+// unbroken returns the proxy's unbroken streak, or nil.
+func (t *streakTable) unbroken(now clock.Instant, proxy proxyKey) *heartbeatStreak {
+	for _, c := range t.current {
+		if c.proxy == proxy && !t.isBroken(now, c.heardAt) {
+			return c
+		}
+	}
+	return nil
+}
+
+// with returns the streak through which a lease is granted now. If the proxy is
+// not answering that is a broken one, for the client may never hear of the lease.
+func (t *streakTable) with(now clock.Instant, proxy proxyKey) *heartbeatStreak {
+	if c := t.unbroken(now, proxy); c != nil {
+		return c
+	}
+	return brokenBefore(now)
+}
+
+// hear takes a proxy's answer, which is all that can begin a streak.
+func (t *streakTable) hear(now clock.Instant, proxy proxyKey) {
+	if c := t.unbroken(now, proxy); c != nil {
+		c.heardAt = now
+		return
+	}
+	t.current = slices.DeleteFunc(t.current, func(c *heartbeatStreak) bool { return t.isBroken(now, c.heardAt) })
+	t.current = append(t.current, &heartbeatStreak{proxy: proxy, heardAt: now})
+}
+
+// receive takes any batch from a link, and returns its proxy's streak.
+// A proxy of an earlier release answers no heartbeats, so whatever it sends must do.
+func (t *streakTable) receive(now clock.Instant, l *link, up *pb.Uplink) *heartbeatStreak {
+	if up.ProxyId != 0 {
+		l.proxyID = up.ProxyId
+	}
+	if up.Echo || l.proxyID == 0 {
+		t.hear(now, l.proxy())
+	}
+	return t.with(now, l.proxy())
+}
+
+// inheritedHeardAt returns the time by which every inherited streak had last been heard.
+func (t *streakTable) inheritedHeardAt() clock.Instant {
+	at := clock.Never
+	for _, c := range t.inherited {
+		at = min(at, c.heardAt)
+	}
+	return at
+}

@@ -1,0 +1,207 @@
+package master
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxRenewalBytes bounds the invalidations in a renewal, to keep it within a frame.
+const maxRenewalBytes = pb.MaxClientFrame / 4
+
+// An invalidation removes one name from every cache that may hold it.
+//
+// It ends when each cacher has acknowledged, or the cache lease that it held
+// at the start has lapsed (C2). Renewals do not prolong the wait, for each
+// carries the invalidation with it (C5). A session whose lease has lapsed need
+// not be told at all: its next renewal voids its whole cache (C6).
+type invalidation struct {
+	message *pb.Invalidation
+	// cachers is cut short as those at its end are done with, so the invalidation
+	// is open exactly while any are left, or have yet to be registered.
+	cachers []cacher
+	scan    *cacherScan // nil once all are
+	blocked []*change
+	began   clock.Instant
+
+	sending  bool // it is in the fanoutQueue
+	sent     int  // to so many cachers, from the first
+	inFlight int  // about how many of those have yet to answer; the silent are soon forgotten
+	offers   int  // see maxOffers
+
+	declared bool // to the log (F5)
+}
+
+// A cacher is a session that may have a copy of the name.
+type cacher struct {
+	session *state.Session
+	until   clock.Instant // when that copy is certain to have expired; zero once it has acknowledged
+}
+
+// A pendingAck is a session's place among the cachers of an invalidation.
+type pendingAck struct {
+	invalidation *invalidation
+	at           int
+}
+
+func (inv *invalidation) open() bool { return inv != nil && (len(inv.cachers) > 0 || inv.scan != nil) }
+
+// size returns the memory that a new invalidation, which may be nil, will hold.
+func (inv *invalidation) size() int {
+	if inv == nil {
+		return 0
+	}
+	return cap(inv.cachers) * cacherOverhead
+}
+
+func (a pendingAck) compare(id uint64) int { return cmp.Compare(a.invalidation.message.Id, id) }
+
+// awaited reports whether the invalidation still waits for the session.
+func (a pendingAck) awaited(now clock.Instant) bool {
+	return a.at < len(a.invalidation.cachers) && now < a.invalidation.cachers[a.at].until
+}
+
+// start starts an invalidation, or returns nil if no cache can hold the name. It
+// waits for nobody past expiredBy, when all copies are known to have expired.
+func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Instant) *invalidation {
+	switch most := iv.state.Interests.MaxCachers(name); {
+	case most == 0:
+		return nil
+	case !iv.scans.takeAtOnce(most):
+		return iv.startScan(now, name, expiredBy, most)
+	}
+	var cachers []cacher
+	for sess := range iv.state.Interests.Cachers(name) {
+		if c, ok := iv.waitFor(now, sess, expiredBy); ok {
+			cachers = append(cachers, c)
+		}
+	}
+	if len(cachers) == 0 {
+		return nil
+	}
+	inv := iv.newInvalidation(now, name, cachers)
+	iv.stats.CachersInvalidated += uint64(len(cachers))
+	for i, c := range cachers {
+		lease := iv.sessions.of(c.session)
+		lease.pendingAcks = append(lease.pendingAcks, pendingAck{inv, i})
+	}
+	iv.startFanout(now, inv)
+	return inv
+}
+
+// waitFor returns when the session's cached copy is certain to have expired. It
+// reports false if that time has passed, so that the write need not wait for it.
+func (iv *invalidator) waitFor(now clock.Instant, sess *state.Session, expiredBy clock.Instant) (cacher, bool) {
+	until := min(iv.sessions.cacheUntil(sess), expiredBy)
+	return cacher{sess, until}, now < until
+}
+
+func (iv *invalidator) newInvalidation(now clock.Instant, name string, cachers []cacher) *invalidation {
+	iv.lastID++
+	message := &pb.Invalidation{Epoch: iv.epoch, Id: iv.lastID, Name: name, All: state.IsRevocation(name)}
+	inv := &invalidation{message: message, cachers: cachers, began: now}
+	iv.active = append(iv.active, inv)
+	return inv
+}
+
+// startFanout takes an invalidation that has all its cachers.
+func (iv *invalidator) startFanout(now clock.Instant, inv *invalidation) {
+	iv.budget.spend(now, len(inv.cachers), iv.proxies())
+	iv.fanouts.addInvalidation(inv)
+}
+
+// send sends an invalidation to up to so many more of its cachers, and returns how many frames that took.
+//
+// A cacher whose route is not known is offered to every proxy. That is all
+// of them just after a failover, and spares us a roll call.
+func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sent int) {
+	for ; inv.sent < len(inv.cachers) && sent < most; inv.sent++ {
+		c := inv.cachers[inv.sent]
+		if now >= c.until {
+			continue
+		}
+		switch lease := iv.sessions.of(c.session); {
+		case lease.reachable():
+			lease.route.invalidate(inv.message, c.session.Token)
+		case inv.offers < maxOffers:
+			inv.offers += len(iv.links.open)
+			for _, l := range iv.links.open {
+				l.invalidate(inv.message, c.session.Token)
+			}
+		}
+		sent++
+	}
+	inv.inFlight += sent
+	return sent
+}
+
+// resolve stops waiting for one cacher.
+func (iv *invalidator) resolve(now clock.Instant, a pendingAck) {
+	if !a.awaited(now) {
+		return
+	}
+	inv := a.invalidation
+	if a.at < inv.sent {
+		inv.inFlight = max(inv.inFlight-1, 0)
+	}
+	inv.cachers[a.at].until = 0
+	iv.advance(now, inv)
+}
+
+// advance drops the cachers that are done with, and after the last of them
+// makes the invalidation's changes ready.
+func (iv *invalidator) advance(now clock.Instant, inv *invalidation) {
+	if !inv.open() || inv.scan != nil {
+		return
+	}
+	last := inv.cachers[len(inv.cachers)-1]
+	for len(inv.cachers) > 0 && now >= inv.cachers[len(inv.cachers)-1].until {
+		inv.cachers = inv.cachers[:len(inv.cachers)-1]
+	}
+	if inv.open() {
+		return
+	}
+	iv.countEnd(now, inv, last)
+	iv.unblock(inv)
+}
+
+// countEnd takes an invalidation as it ends, with the last cacher that it waited for.
+func (iv *invalidator) countEnd(now clock.Instant, inv *invalidation, last cacher) {
+	timedOut := last.until != 0
+	iv.stats.InvalidationsEnded++
+	if timedOut {
+		iv.stats.InvalidationsTimedOut++
+	}
+	if took := now.Sub(inv.began); took >= slowAfter {
+		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.message.Name, took, len(inv.blocked), last.session, timedOut})
+	}
+}
+
+func (iv *invalidator) unblock(inv *invalidation) {
+	for _, ch := range inv.blocked {
+		ch.blockedBy--
+		if ch.blockedBy == 0 {
+			iv.blocked--
+			iv.ready.changes = append(iv.ready.changes, ch)
+		}
+	}
+	inv.cachers, inv.blocked = nil, nil
+}
+
+// unacknowledged returns the invalidations that a renewal must carry (C5). If they are
+// too many, it reports false: the session must let its cache lease lapse.
+func (l *sessionLease) unacknowledged(now clock.Instant) (messages []*pb.Invalidation, ok bool) {
+	if len(l.pendingAcks) == 0 {
+		return nil, true
+	}
+	l.pendingAcks = slices.DeleteFunc(l.pendingAcks, func(a pendingAck) bool { return !a.awaited(now) })
+	size := 0
+	for _, a := range l.pendingAcks {
+		messages = append(messages, a.invalidation.message)
+		size += a.invalidation.message.SizeVT()
+	}
+	return messages, size <= maxRenewalBytes
+}

@@ -1,0 +1,307 @@
+package master
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// The invalidator clears a name from every cache before a change to it is proposed (C2),
+// and keeps it out of them until that change is applied (C3).
+//
+// It finds the cachers in the state, and their leases and routes in the session table.
+// It queues its messages on the links, and notes in each sessionLease what that session
+// has yet to acknowledge. It keeps changes and watchers while they wait, and does nothing
+// else with them: each method returns those that may go on.
+//
+// This file has what the other parts call. Behind it are one invalidation (invalidation.go),
+// the finding of many cachers (scan.go), the sending to many (fanout.go), the names that
+// change too often to be cached (busy.go), and the waits that outlast a master (wait.go).
+type invalidator struct {
+	epoch    uint64
+	state    *state.State
+	sessions *sessionTable
+	links    *linkTable
+	stats    *Stats
+
+	pending map[string]*pendingWrite // by name
+	active  []*invalidation          // open, or ended since the last tick; oldest first
+	lastID  uint64                   // of the newest invalidation
+	blocked int                      // changes that wait for an open invalidation
+
+	reviews []review // in order of time
+
+	scans   cacherScans
+	fanouts fanoutQueue
+	budget  fanoutBudget
+
+	ready ready // made so by the present call
+}
+
+// A pendingWrite is a name with changes on their way. While it has any the name can be
+// read but not cached, so one invalidation serves them all (C3). If the name has
+// cachers, its pendingWrite is kept for a while after the last change, for its history.
+type pendingWrite struct {
+	name         string
+	changes      int
+	invalidation *invalidation // nil if nobody had to be told
+	watchers     []read        // waiting for the next version, or for leave to cache
+
+	hasHistory bool // and so it is among the invalidator's reviews
+	history    changeHistory
+	inherited  bool // from the last master, and no change has been applied since (F5)
+}
+
+// blocksCaching reports whether the name, of which w may be nil, is being kept out of caches.
+// From the start of its invalidation until this is false, nobody is given leave to cache it.
+func (w *pendingWrite) blocksCaching() bool {
+	return w != nil && (w.changes > 0 || w.history.busy || w.inherited)
+}
+
+// A review is when to look again at a pendingWrite that has a history.
+type review struct {
+	write *pendingWrite
+	at    clock.Instant
+}
+
+// ready is what one call of the invalidator has made ready. It is good until the next call that returns one.
+type ready struct {
+	changes   []*change          // they wait for no cacher, and may be proposed
+	longWaits []string           // names whose waits are to be declared in the log (F5)
+	slow      []slowInvalidation // that have ended, for the diagnostics
+}
+
+func (r *ready) reset() {
+	if len(r.changes)+len(r.longWaits)+len(r.slow) == 0 {
+		return // as after nearly every acknowledgement
+	}
+	clear(r.changes)
+	*r = ready{changes: r.changes[:0]}
+}
+
+func newInvalidator(epoch uint64, st *state.State, sessions *sessionTable, links *linkTable, scanStep int, counts *Stats) *invalidator {
+	return &invalidator{
+		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts,
+		pending: map[string]*pendingWrite{},
+		scans:   cacherScans{step: scanStep},
+		fanouts: fanoutQueue{maxCachers: maxCachersTold},
+	}
+}
+
+// begin invalidates the names that a change touches, but for those that were invalidated for
+// it before, and adds them to its command. It reports whether the change may be proposed at
+// once. If not, a later call returns it. Once it is applied, call end for each of the names.
+func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (isReady bool) {
+	had := ch.command.Invalidated
+	for _, name := range touches {
+		if _, ok := slices.BinarySearch(had, name); ok {
+			continue
+		}
+		w := iv.pendingWrite(name)
+		if !w.blocksCaching() {
+			w.history.noteChange(now < iv.budget.availableAt())
+			if w.history.busy {
+				iv.stats.BecameBusy++
+			}
+			w.invalidation = iv.start(now, name, clock.Never)
+			ch.charge.Grow(w.invalidation.size())
+		}
+		ch.charge.Grow(len(name) + nameOverhead)
+		w.changes++
+		if w.invalidation.open() {
+			w.invalidation.blocked = append(w.invalidation.blocked, ch)
+			ch.blockedBy++
+		}
+		ch.command.Invalidated = append(ch.command.Invalidated, name)
+	}
+	slices.Sort(ch.command.Invalidated)
+	if ch.blockedBy > 0 {
+		iv.blocked++
+	}
+	return ch.blockedBy == 0
+}
+
+// pendingWrite returns that of a name, and makes one if need be.
+func (iv *invalidator) pendingWrite(name string) *pendingWrite {
+	w := iv.pending[name]
+	if w == nil {
+		w = &pendingWrite{name: name}
+		iv.pending[name] = w
+	}
+	return w
+}
+
+// acknowledge takes sessions' word that they have dropped a name.
+func (iv *invalidator) acknowledge(now clock.Instant, acks *pb.Acks) *ready {
+	iv.ready.reset()
+	if acks.Ack.GetEpoch() != iv.epoch {
+		return &iv.ready // C7
+	}
+	for _, token := range acks.Sessions {
+		sess := iv.state.Session(token)
+		if sess == nil {
+			continue
+		}
+		// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
+		pending := iv.sessions.of(sess).pendingAcks
+		if i, ok := slices.BinarySearchFunc(pending, acks.Ack.Id, pendingAck.compare); ok {
+			iv.resolve(now, pending[i])
+		}
+	}
+	return &iv.ready
+}
+
+// sessionEnded stops waiting for a session, which dropped its cache before it closed (L4).
+func (iv *invalidator) sessionEnded(now clock.Instant, sess *state.Session, pending []pendingAck) *ready {
+	iv.ready.reset()
+	iv.scans.remove(sess)
+	for _, ack := range pending {
+		iv.resolve(now, ack)
+	}
+	return &iv.ready
+}
+
+// tick goes on with the scans, and stops waiting for the cachers whose leases have lapsed.
+func (iv *invalidator) tick(now clock.Instant) *ready {
+	iv.ready.reset()
+	iv.continueScans(now)
+	for _, inv := range iv.active {
+		iv.advance(now, inv)
+		iv.declareWait(now, inv)
+	}
+	iv.active = slices.DeleteFunc(iv.active, func(inv *invalidation) bool { return !inv.open() })
+	iv.review(now)
+	iv.fanouts.tick()
+	return &iv.ready
+}
+
+// end notes that a change to a name has been applied. Its watchers are returned by a later endTurn.
+func (iv *invalidator) end(now clock.Instant, name string) {
+	w := iv.pending[name]
+	w.changes--
+	w.inherited = false
+	// A revocation is never busy, since its pending write counts only beside that of its list (A2).
+	hadCachers := w.invalidation != nil && !w.invalidation.message.All
+	if hadCachers && !w.hasHistory && len(iv.reviews) < maxHistories {
+		iv.keepHistory(now, w)
+	}
+	if w.hasHistory {
+		w.history.changedAt, w.history.cachers, w.history.reads = now, iv.state.Interests.MaxCachers(name), 0
+	} else if w.changes == 0 {
+		delete(iv.pending, name)
+	}
+	iv.wake(now, w)
+}
+
+func (iv *invalidator) keepHistory(now clock.Instant, w *pendingWrite) {
+	w.hasHistory = true
+	iv.reviews = append(iv.reviews, review{w, now.Add(reviewEvery)})
+}
+
+// review forgets the names that have been quiet for long enough, which can then be cached.
+func (iv *invalidator) review(now clock.Instant) {
+	for len(iv.reviews) > 0 && iv.reviews[0].at <= now {
+		w := iv.reviews[0].write
+		iv.reviews[0], iv.reviews = review{}, iv.reviews[1:]
+		if w.changes > 0 || now < w.history.changedAt.Add(quietAfter) {
+			iv.keepHistory(now, w)
+			continue
+		}
+		delete(iv.pending, w.name)
+		if w.history.busy {
+			iv.stats.CalmedByQuiet++
+		}
+		w.history.busy, w.inherited = false, false
+		iv.wake(now, w)
+	}
+}
+
+// noteAnswer takes the answer to a read that asked for leave to cache.
+func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool) {
+	if w := iv.pending[name]; w != nil && w.changes == 0 && w.history.noteAnswer(cacheable) {
+		iv.stats.CalmedByReads++
+		iv.wake(now, w)
+	}
+}
+
+// wake has a name's watchers looked at again: at once, unless it is still out of caches and fan-outs are over their budget.
+func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
+	if len(w.watchers) == 0 {
+		return
+	}
+	startAt, frames := now, len(w.watchers)
+	if w.blocksCaching() {
+		startAt, frames = iv.budget.answerAt(now, len(w.watchers)), uncachedAnswerFrames*len(w.watchers)
+	}
+	if startAt > now {
+		iv.stats.WatchersDelayed += uint64(len(w.watchers))
+	}
+	iv.budget.spend(now, frames, iv.proxies())
+	iv.fanouts.addWatchers(now, startAt, w.watchers)
+	w.watchers = nil
+}
+
+// chargeLateWatcher counts the answer to a watcher that asks only after the change that it would have waited
+// for, and returns when it is due. If those were always answered at once, the watchers of a name that changes
+// faster than they can ask would never wait, and would fill the cell with as many answers as it can make.
+func (iv *invalidator) chargeLateWatcher(now clock.Instant, w *pendingWrite) clock.Instant {
+	at := iv.budget.answerAt(now, w.history.cachers)
+	iv.budget.spend(now, uncachedAnswerFrames, iv.proxies())
+	return at
+}
+
+// putOff keeps a watcher until a given time, when endTurn returns it.
+func (iv *invalidator) putOff(now, until clock.Instant, r read) {
+	iv.stats.WatchersDelayed++
+	iv.fanouts.addWatchers(now, until, []read{r})
+}
+
+// proxies returns how many proxies' worth of frames fan-outs may take.
+func (iv *invalidator) proxies() int { return min(max(iv.links.withClients(), 1), maxLinksCounted) }
+
+// endTurn does one turn's part of the fan-outs. It returns the watchers to look at
+// again, and whether another turn could do more.
+func (iv *invalidator) endTurn(now clock.Instant) (watchers []read, more bool) {
+	iv.scans.registered = 0
+	return iv.fanouts.turn(now, windowPerLink*iv.proxies(), func(inv *invalidation, most int) int {
+		return iv.send(now, inv, most)
+	})
+}
+
+// resend starts every invalidation again for the cachers that have yet to acknowledge
+// it. Call it when there is a new link, which may reach some that could not be reached.
+func (iv *invalidator) resend() {
+	for _, inv := range iv.active {
+		if inv.open() && inv.scan == nil {
+			iv.fanouts.addInvalidation(inv)
+		}
+	}
+}
+
+// blocker returns the pending write, if any, that keeps a name out of a session's cache: one
+// to the name, or to the session's right to it, which it has by the given list, if any (C3, A2).
+func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingWrite {
+	if w := iv.pending[name]; w.blocksCaching() {
+		return w
+	}
+	if list == "" || iv.pending[list] == nil {
+		return nil
+	}
+	return cmp.Or(iv.pending[state.Revocation(list, sess.Principal())], iv.pending[state.Revocation(list, pb.Everyone)])
+}
+
+// addWatcher keeps a watcher until the next of the changes is applied.
+func (w *pendingWrite) addWatcher(r read) { w.watchers = append(w.watchers, r) }
+
+// deletesPendingName reports whether a change deletes a name to which another is already on its way.
+func (iv *invalidator) deletesPendingName(c *pb.Change) bool {
+	for _, op := range c.GetTxn().GetOps() {
+		if w := iv.pending[op.Path]; op.Kind == pb.Op_DELETE && w != nil && w.changes > 0 {
+			return true
+		}
+	}
+	return false
+}

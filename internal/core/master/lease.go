@@ -1,0 +1,161 @@
+package master
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// LeaseBounds are the shortest and the longest session lease that a session may choose.
+type LeaseBounds struct{ Min, Max time.Duration }
+
+// grant returns the lease of a session that asks for one, or zero for the cell's own.
+func (b LeaseBounds) grant(asked time.Duration) time.Duration {
+	if asked == 0 {
+		return 0
+	}
+	return min(max(asked, b.Min), b.Max)
+}
+
+// The sessionTable has all that this master knows of each session, beyond the replicated
+// state: the leases that it has promised, or assumes that earlier masters have, and where
+// the session is. It decides when a session may be expired (expiry.go), and writes and
+// reads the sessions' part of a handover (handover.go).
+type sessionTable struct {
+	state *state.State
+
+	// By the session's slot.
+	leases    paged[sessionLease]
+	locations paged[location]
+
+	// The lengths of leases.
+	configured *pb.Leases
+	granted    *pb.Leases // no longer than those committed (L1); they never shrink
+	bounds     LeaseBounds
+	shortened  bool // the configured lengths have been proposed
+
+	inheritedCache clock.Instant // the cache leases of earlier masters may run until then (F1)
+	expiry         expiry
+
+	sweepSlot int // the last that the sweep looked at
+	sweptAt   clock.Instant
+	expiring  int // expiries on their way that are not paced as steps
+}
+
+// A sessionLease is what this master knows of one session. The zero value is
+// right for a session that it has not heard from.
+type sessionLease struct {
+	sessionUntil clock.Instant
+	cacheUntil   clock.Instant    // zero until this master renews it
+	expiring     bool             // it will be renewed no more (L4)
+	listed       bool             // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
+	streak       *heartbeatStreak // through which it was last renewed; nil if that is not known
+
+	route *link // where it was last heard
+	stamp int64 // of its newest KeepAlive
+
+	pendingAcks []pendingAck // the invalidator's, oldest first; some may no longer be awaited
+}
+
+// reachable reports whether route is an open link, having first brought it up to date.
+func (l *sessionLease) reachable() bool {
+	for l.route != nil && l.route.successor != nil {
+		l.route = l.route.successor
+	}
+	return l.route != nil && !l.route.closed
+}
+
+// newSessionTable assumes the most that earlier masters can have promised, unless a handover says what they did.
+func newSessionTable(now clock.Instant, st *state.State, cfg Config, handover *pb.HandoverState) *sessionTable {
+	want, old := cfg.Leases, st.Leases()
+	t := &sessionTable{
+		state: st, configured: want, bounds: cfg.LeaseBounds, sweptAt: now,
+		inheritedCache: now.Add(time.Duration(old.GetCache())),
+		expiry: expiry{
+			inheritedID: st.Revision(), inheritedLease: time.Duration(old.GetSession()), masterSince: now,
+			failoverID: st.Revision(), failoverGrace: now.Add(clock.PlusDrift(time.Duration(old.GetGrace()))),
+			streaks: newStreakTable(cmp.Or(cfg.LeaseBounds.Min, time.Duration(want.Session))),
+		},
+	}
+	if handover != nil {
+		t.inherit(now, handover)
+	}
+	t.expiry.inheritedHeardAt = t.expiry.streaks.inheritedHeardAt()
+	t.adoptLengths()
+	return t
+}
+
+func (t *sessionTable) of(sess *state.Session) *sessionLease { return t.leases.at(sess.Slot) }
+
+// add takes a session that has just been opened through a link, and returns the leases that it has granted.
+func (t *sessionTable) add(now clock.Instant, sess *state.Session, by *link) *pb.Leases {
+	lease := t.of(sess)
+	lease.route = by
+	return t.extend(now, sess, lease, t.expiry.streaks.with(now, by.proxy()))
+}
+
+// remove clears the slot of a session that has ended, and returns what was in it.
+func (t *sessionTable) remove(sess *state.Session) sessionLease {
+	old := *t.of(sess)
+	*t.of(sess) = sessionLease{}
+	return old
+}
+
+// initialLengths returns the lengths for a new master to commit. They cover both its own leases and those that may still be running.
+func (t *sessionTable) initialLengths() *pb.Leases {
+	want, old := t.configured, t.state.Leases()
+	return &pb.Leases{
+		Session: max(want.Session, old.GetSession()),
+		Cache:   max(want.Cache, old.GetCache()),
+		Grace:   max(want.Grace, old.GetGrace()),
+	}
+}
+
+// shorterLengths returns the configured lengths once, when no longer lease can be running. At all other times it returns nil.
+func (t *sessionTable) shorterLengths(now clock.Instant) *pb.Leases {
+	e := &t.expiry
+	if t.shortened || now < max(e.masterSince, e.failoverGrace).Add(clock.PlusDrift(e.inheritedLease)) {
+		return nil
+	}
+	t.shortened = true
+	return t.configured
+}
+
+// adoptLengths starts to grant what has been committed.
+func (t *sessionTable) adoptLengths() {
+	want, committed := t.configured, t.state.Leases()
+	t.granted = &pb.Leases{
+		Session: min(want.Session, committed.GetSession()),
+		Cache:   min(want.Cache, committed.GetCache()),
+		Grace:   min(want.Grace, committed.GetGrace()),
+	}
+	t.expiry.grace = time.Duration(committed.GetGrace())
+}
+
+// cacheUntil returns when the session will stop trusting its cache, unless renewed.
+func (t *sessionTable) cacheUntil(sess *state.Session) clock.Instant {
+	lease := t.of(sess)
+	until := lease.cacheUntil
+	if sess.ID <= t.expiry.inheritedID && until < t.inheritedCache {
+		// No cache lease outlasts its session lease. Without that bound, frequent handovers
+		// could keep a dead session's expiry waiting for ever for its own cache.
+		until = max(until, min(t.inheritedCache, t.expiry.leaseEnd(sess, lease))) // F1
+	}
+	return until
+}
+
+// extend renews a session through a proxy, and returns the leases that it has granted.
+// It counts them from now, which is after the client asked (L2).
+func (t *sessionTable) extend(now clock.Instant, sess *state.Session, lease *sessionLease, via *heartbeatStreak) *pb.Leases {
+	granted := t.granted
+	if own := int64(sess.Lease); own != 0 {
+		granted = &pb.Leases{Session: own, Cache: min(granted.Cache, own), Grace: granted.Grace}
+	}
+	lease.sessionUntil = max(lease.sessionUntil, now.Add(time.Duration(granted.Session)))
+	lease.cacheUntil = max(lease.cacheUntil, now.Add(time.Duration(granted.Cache)))
+	lease.streak, via.leasesUntil = via, max(via.leasesUntil, lease.sessionUntil)
+	return granted
+}

@@ -1,0 +1,40 @@
+package master
+
+import (
+	"net/netip"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A location is where a session last connected from. It stays when the
+// connection goes, for it is the dead that operators ask about. It is apart
+// from the sessionLease, which every KeepAlive touches, and holds no pointer.
+type location struct {
+	session uint64 // its ID, since slots are used again
+	stamp   int64  // of the connection's newest KeepAlive
+	ip      [16]byte
+	port    uint16
+}
+
+// locate notes the addresses that a proxy reports.
+func (t *sessionTable) locate(locations []*pb.SessionLocation) {
+	for _, a := range locations {
+		var from netip.AddrPort
+		sess := t.state.Session(a.Session)
+		if sess == nil || from.UnmarshalBinary(a.Address) != nil {
+			continue
+		}
+		if loc := t.locations.at(sess.Slot); loc.session != sess.ID || pb.Supersedes(a.Stamp, loc.stamp) {
+			*loc = location{sess.ID, a.Stamp, from.Addr().As16(), from.Port()}
+		}
+	}
+}
+
+func (t *sessionTable) address(sess *state.Session) string {
+	loc := t.locations.at(sess.Slot)
+	if loc.session != sess.ID {
+		return ""
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16(loc.ip).Unmap(), loc.port).String()
+}

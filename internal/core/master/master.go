@@ -1,0 +1,249 @@
+// Package master decides everything that depends on time or on who caches
+// what: leases, invalidation, and the order of changes.
+//
+// A Master lives for one term, and none of it is replicated. It reads the
+// replicated state, but changes it only through the log. It is made of parts that
+// own their data. A part uses only parts in the rows below it, and never the Master:
+//
+//	reader        read.go         answers reads, and parks those that must wait
+//	diagnostics   diag.go         counts what happens, and answers operators
+//
+//	invalidator   invalidator.go  clears a name from every cache before it changes
+//	admission     admission.go    refuses what there is no room or time for
+//	scheduler     scheduler.go    divides the log fairly among sessions and principals
+//	batcher       batcher.go      packs changes into log entries
+//
+//	sessionTable  lease.go        each session's leases and route, and when it may expire
+//	linkTable     link.go         the connections from proxies, and what is to be sent on each
+//
+// Smaller ones keep the lock-delays, the callers who wait for locks, the pace of
+// the master's own work, the audits, and the waits of a restored cell.
+//
+// No part passes a change to the next. Each returns the changes that are ready,
+// and change.go has the whole way of a write, in order:
+//
+//	Receive ─ admission ─ invalidator ─ scheduler ─ batcher ─ Propose ┄ log ┄ Applied ─ Flush
+//
+// A Master does not know of the master lease (L1). Its caller does, and holds back what
+// Flush hands over until the lease covers that moment. Nothing else that is decided
+// or read here is seen by anyone, unless the log commits it.
+package master
+
+import (
+	"cmp"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var errUnopened = pb.Errorf(pb.Code_EXPIRED, "this connection has no session; open one, or give its secret in the hello")
+
+// Master is the master's part of a replica.
+type Master struct {
+	epoch uint64
+	state *state.State
+	now   clock.Instant // of the step being taken
+
+	changes map[requestID]*change // clients' changes that are accepted and not yet applied
+
+	links       *linkTable
+	sessions    *sessionTable
+	admission   *admission
+	invalidator *invalidator
+	scheduler   *scheduler
+	batcher     *batcher
+	reader      *reader
+	diag        *diagnostics
+
+	waiters  lockWaiters
+	delays   lockDelays
+	steps    stepPacer
+	restore  restoreWait
+	auditor  auditor
+	prefetch prefetcher
+}
+
+// A requestID names one request of one session.
+type requestID struct{ session, id uint64 }
+
+// Config is what a master starts with.
+type Config struct {
+	Leases         *pb.Leases  // to grant
+	LeaseBounds    LeaseBounds // if zero, no session has a lease of its own
+	CacherScanStep int         // cachers to register in one step; zero, unless a test has too few for the default
+	FanoutRate     int         // frames a second that fan-outs may take for each proxy; zero likewise
+
+	SessionMemory int // bytes for the pool of memory.go; zero, unless a test needs it smaller
+
+	// AuditedSession is the ID of the last session that was audited, if that is known. The audits go on from there.
+	AuditedSession uint64
+}
+
+// New takes over at now, which must be after the L1 wait. The handover state is nil
+// unless this is a planned handover. It does no work for each session or file
+// (F1), but for those in the handover state and those that changes were waiting for (F5).
+func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover *pb.HandoverState, waits *WaitHistory) *Master {
+	m := &Master{
+		epoch: epoch, state: st, now: now,
+		changes:   map[requestID]*change{},
+		links:     &linkTable{},
+		sessions:  newSessionTable(now, st, cfg, handover),
+		admission: newAdmission(st, cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
+		scheduler: newScheduler(),
+		batcher:   newBatcher(epoch, st),
+		waiters:   lockWaiters{state: st, byClaim: map[requestID]caller{}},
+		delays:    newLockDelays(now, st, handover.GetDelays()),
+		auditor:   auditor{state: st, lastSession: cfg.AuditedSession},
+	}
+	m.prefetch = prefetcher{state: st, sessions: m.sessions}
+	m.diag = newDiagnostics(now, epoch, st, m.sessions)
+	m.invalidator = newInvalidator(epoch, st, m.sessions, m.links, cmp.Or(cfg.CacherScanStep, defaultScanStep), m.diag.stats.Stats)
+	m.invalidator.budget.rate = cfg.FanoutRate
+	m.reader = newReader(st, m.invalidator, m.admission, m.batcher)
+
+	m.commitLeases(m.sessions.initialLengths())
+	m.delays.inherit(now, st)
+	m.restore = newRestoreWait(cmp.Or(waits.restoredBy, now), st, &m.delays)
+	m.invalidator.inherit(now, waits.takePrevious())
+	return m
+}
+
+// Epoch returns the number of this master's term.
+func (m *Master) Epoch() uint64 { return m.epoch }
+
+// LinkUp notes a new connection from a proxy.
+func (m *Master) LinkUp(now clock.Instant, id LinkID) {
+	m.now = now
+	m.links.add(id)
+	m.invalidator.resend()
+}
+
+// LinkDown notes its end, which says nothing about the sessions behind it (L4).
+func (m *Master) LinkDown(id LinkID) { m.links.remove(id) }
+
+// ReplaceLink ends a link, if it is still open, whose proxy has turned to another. Its sessions are found there
+// from now on, and are told again what they have yet to acknowledge. The proxy repeats their calls itself.
+func (m *Master) ReplaceLink(old, next LinkID) {
+	if m.links.replace(old, next) != nil {
+		m.invalidator.resend()
+	}
+}
+
+// Receive takes a batch from a proxy.
+func (m *Master) Receive(now clock.Instant, from LinkID, up *pb.Uplink) {
+	m.now = now
+	l := m.links.find(from)
+	if l == nil || up.Epoch != m.epoch {
+		return // the proxy sends it again when it hears of us
+	}
+	via := m.sessions.expiry.streaks.receive(now, l, up)
+	m.prefetch.uplink(now, up)
+	for _, acks := range up.Acks {
+		m.proceed(m.invalidator.acknowledge(now, acks))
+	}
+	if ka := up.KeepAlives; len(ka.GetSessions()) == len(ka.GetStamps()) {
+		for i, token := range ka.GetSessions() {
+			m.prefetch.keepAlives(now, ka.Sessions, i)
+			m.keepAlive(l, via, token, ka.Stamps[i])
+		}
+	}
+	for _, call := range up.Calls {
+		m.call(l, call)
+	}
+	m.sessions.locate(up.Locations)
+	m.reader.forget(up.Forgets)
+	if up.Reads {
+		l.takenReads++
+	} else if up.IsBulk() {
+		l.takenCalls++
+	}
+}
+
+// call takes one request.
+func (m *Master) call(l *link, call *pb.Call) {
+	from, r := caller{l, call.Client, call.Request.GetId()}, call.Request
+	switch err := r.Validate(); {
+	case err != nil:
+		from.fail(err)
+	case r.Question != nil:
+		from.reply(m.diagnose(r.Question))
+	case r.Open != nil:
+		m.open(from, r.Open)
+	case call.Session == 0:
+		from.fail(errUnopened)
+	default:
+		m.sessionCall(from, call)
+	}
+}
+
+// sessionCall takes a valid request that is made in the name of a session.
+func (m *Master) sessionCall(from caller, call *pb.Call) {
+	token, r := call.Session, call.Request
+	sess := m.state.Session(token)
+	m.diag.countCall(sess, r)
+	if sess == nil {
+		from.fail(state.ErrExpired)
+		return
+	}
+	m.admission.cpu.noteCall(m.now, sess.Principal())
+	if isFirst(r.Read) && m.reader.parkFirst(sess, newRead(from, call)) {
+		return
+	}
+	if lease := m.sessions.of(sess); !lease.reachable() {
+		lease.route = from.link
+	}
+	switch {
+	case r.Read != nil:
+		m.reader.read(m.now, newRead(from, call))
+	case r.Revalidate != nil:
+		m.reader.revalidate(m.now, from, sess, r.Revalidate.Entries)
+	case len(r.Forgets) > 0:
+		m.reader.removeInterests(m.now, removal{caller: from, session: token, forgets: r.Forgets})
+	case r.Change != nil:
+		m.change(from, sess, &pb.Command{Session: token, Request: r.Id, Change: r.Change})
+	case r.Await != nil:
+		m.waiters.await(from, requestID{token, r.Await.Claim})
+	case r.Check != nil:
+		from.reply(&pb.Reply{Error: m.state.Locks.Check(r.Check)})
+	case r.Inspect != nil:
+		m.reader.inspect(m.now, from, sess, r.Inspect.Path)
+	case r.Usage != nil:
+		from.reply(m.diag.usage(sess, r.Usage.Principal))
+	default:
+		from.fail(pb.Errorf(pb.Code_INVALID, "status is for a proxy to answer"))
+	}
+}
+
+// Tick does what has fallen due. Call it every few milliseconds.
+func (m *Master) Tick(now clock.Instant) {
+	m.now = now
+	m.proceed(m.invalidator.tick(now))
+	m.delays.inherit(now, m.state)
+	m.delays.queueEnded(now, &m.steps.queue)
+	m.expireSessions()
+	for _, ch := range m.steps.start(m.state, m.batcher.stepWork) {
+		m.accept(ch)
+	}
+	m.commitLeases(m.sessions.shorterLengths(now))
+	m.admission.rates.prune(now)
+	m.scheduler.throttle.prune(now)
+	if m.auditor.isDue(now) {
+		m.batcher.addAudit(m.auditor.next(now))
+	}
+	m.diag.tick(now)
+}
+
+// Flush hands over what is to be sent, and reports whether another would have more.
+// A turn is the time from one Flush to the next. Several parts bound their work by it.
+func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
+	watchers, more := m.invalidator.endTurn(m.now)
+	m.reader.resume(m.now, watchers)
+	m.reader.endTurn()
+	m.admission.cpu.endTurn(m.now)
+	m.diag.endTurn()
+	reads, calls := m.batcher.hasRoom()
+	m.links.grantCredit(reads, calls)
+	m.links.flush(m.epoch, m.admission.cpu.callers.Several(m.now), send)
+	return more
+}

@@ -1,0 +1,191 @@
+package master
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// These tests take the parts one at a time, with no Master.
+
+const (
+	term                = 1
+	start clock.Instant = 1
+)
+
+// A fixture is a state in which every session caches /f, and the two tables, with one link.
+type fixture struct {
+	state    *state.State
+	epoch    uint64
+	links    *linkTable
+	sessions *sessionTable
+	opened   []*state.Session
+}
+
+func newFixture(sessions uint64) *fixture {
+	f := &fixture{state: state.New(), links: &linkTable{}}
+	f.epoch = f.state.Epoch(term)
+	leases := &pb.Leases{Session: int64(12 * time.Second), Cache: int64(8 * time.Second), Grace: int64(45 * time.Second)}
+	f.state.Apply(term, &pb.Batch{Epoch: f.epoch, Commands: []*pb.Command{{Leases: leases}}})
+	f.sessions = newSessionTable(start, f.state, Config{Leases: leases}, nil)
+	l := f.links.add(1)
+	f.sessions.expiry.streaks.hear(start, l.proxy())
+	for i := range sessions {
+		open := &pb.Open{Nonce: i, Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}
+		sess := f.state.Apply(term, &pb.Batch{Epoch: f.epoch, Commands: []*pb.Command{{Open: open}}})[0].Opened
+		f.state.Apply(term, &pb.Batch{Epoch: f.epoch, AddedInterests: []*pb.Interest{{Session: sess.Token, Name: "/f", Number: 1}}})
+		f.sessions.add(start, sess, l)
+		f.opened = append(f.opened, sess)
+	}
+	return f
+}
+
+func (f *fixture) invalidator() *invalidator {
+	return newInvalidator(f.epoch, f.state, f.sessions, f.links, defaultScanStep, &Stats{})
+}
+
+func (f *fixture) ack(sess *state.Session) *pb.Acks {
+	return &pb.Acks{Ack: &pb.Ack{Epoch: f.epoch, Id: 1}, Sessions: []uint64{sess.Token}}
+}
+
+func expectChanges(t *testing.T, when string, got []*change, want ...*change) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Fatalf("%s: the changes that are ready are %v, not %v", when, got, want)
+	}
+}
+
+func TestInvalidatorReturnsChangesAtTheLastAcknowledgement(t *testing.T) {
+	f := newFixture(2)
+	iv, first, second := f.invalidator(), &change{command: &pb.Command{}}, &change{command: &pb.Command{}}
+	if !iv.begin(start, &change{command: &pb.Command{}}, []string{"/uncached"}) {
+		t.Error("a change to a name that nobody caches has to wait")
+	}
+	if iv.begin(start, first, []string{"/f"}) || iv.begin(start, second, []string{"/f"}) {
+		t.Fatal("a change did not wait for its cachers")
+	}
+	iv.endTurn(start)
+	if sent := f.links.find(1).urgent.Fanouts; len(sent) != 1 || len(sent[0].Sessions) != 2 {
+		t.Errorf("two changes should share one invalidation of two cachers, but this was sent: %v", sent)
+	}
+	expectChanges(t, "after one acknowledgement", iv.acknowledge(start, f.ack(f.opened[0])).changes)
+	expectChanges(t, "after both", iv.acknowledge(start, f.ack(f.opened[1])).changes, first, second)
+	expectChanges(t, "after a repeat", iv.acknowledge(start, f.ack(f.opened[1])).changes)
+
+	iv.end(start, "/f")
+	if iv.blocker(f.opened[0], "/f", "") == nil {
+		t.Error("the name may be cached while the second change is on its way")
+	}
+	iv.end(start, "/f")
+	if iv.blocker(f.opened[0], "/f", "") != nil {
+		t.Error("the name may not be cached, though both changes are applied")
+	}
+}
+
+func TestInvalidatorWaitsOutASilentCacher(t *testing.T) {
+	f := newFixture(1)
+	iv, ch := f.invalidator(), &change{command: &pb.Command{}}
+	iv.begin(start, ch, []string{"/f"})
+	lapse := f.sessions.cacheUntil(f.opened[0])
+	r := iv.tick(lapse - 1)
+	expectChanges(t, "within the cache lease", r.changes)
+	if !slices.Equal(r.longWaits, []string{"/f"}) {
+		t.Errorf("the waits to declare are %q", r.longWaits)
+	}
+	r = iv.tick(lapse)
+	expectChanges(t, "at its end", r.changes, ch)
+	if len(r.longWaits) != 0 || len(r.slow) != 1 || !r.slow[0].timedOut {
+		t.Errorf("it should be reported as slow, and not declared again: %+v", r)
+	}
+}
+
+func TestSweepReturnsASilentSessionOnce(t *testing.T) {
+	f := newFixture(2)
+	silent, living, proxy := f.opened[0], f.opened[1], f.links.find(1).proxy()
+	leaseEnd, streaks, expired := f.sessions.of(silent).sessionUntil, &f.sessions.expiry.streaks, 0
+	for now := start; now < leaseEnd.Add(time.Minute); now = now.Add(100 * time.Millisecond) {
+		streaks.hear(now, proxy)
+		f.sessions.extend(now, living, f.sessions.of(living), streaks.with(now, proxy))
+		for _, e := range f.sessions.sweep(now) {
+			expired++
+			if e.command.Session != silent.Token || now != leaseEnd {
+				t.Errorf("%v came %v after the end of the silent session's lease", e.command, now.Sub(leaseEnd))
+			}
+		}
+	}
+	if expired != 1 {
+		t.Errorf("there were %d expiries", expired)
+	}
+}
+
+func TestRouteFollowsAReplacedLink(t *testing.T) {
+	links := &linkTable{}
+	lease := &sessionLease{route: links.add(1)}
+	if links.replace(1, 2) != nil || !lease.reachable() {
+		t.Error("a link gave way to one that is not open")
+	}
+	next := links.add(2)
+	if links.replace(1, 2) != next || links.find(1) != nil || !lease.reachable() || lease.route != next {
+		t.Error("the route did not move to the next link")
+	}
+	links.remove(2)
+	if lease.reachable() {
+		t.Error("a session is reachable by a closed link")
+	}
+}
+
+func TestSchedulerKeepsASessionWithinItsWindow(t *testing.T) {
+	s := newScheduler()
+	tracked := func(session uint64, size int) *change {
+		ch := &change{command: &pb.Command{Session: session}, principal: "p", size: size}
+		s.track(ch)
+		return ch
+	}
+	large, behind, another, own := tracked(1, windowBytes), tracked(1, 1), tracked(2, 1), &change{command: &pb.Command{}}
+	expectChanges(t, "into an empty window", s.add(start, large), large)
+	expectChanges(t, "into a full one", s.add(start, behind))
+	expectChanges(t, "another session's", s.add(start, another), another)
+	expectChanges(t, "the master's own", s.add(start, own), own)
+	expectChanges(t, "once the window is empty", s.applied(start, large), behind)
+}
+
+func TestBatcherGrowsTheNextEntryWhileOthersAreInFlight(t *testing.T) {
+	b := newBatcher(1, state.New())
+	var entries int
+	propose := func() { b.propose(start, func([]byte) bool { entries++; return true }) }
+	for range maxProposed + 3 {
+		b.add([]*change{{command: &pb.Command{Evict: 1}}})
+		propose()
+	}
+	if entries != maxProposed {
+		t.Fatalf("%d entries are in flight", entries)
+	}
+	for range maxProposed {
+		b.applied()
+		propose()
+	}
+	if last := b.applied(); len(last.changes) != 3 || b.changeCount() != 0 {
+		t.Errorf("the last entry has %d changes, and %d are left", len(last.changes), b.changeCount())
+	}
+}
+
+func TestAdmissionChargesOnlyForWhatItAdmits(t *testing.T) {
+	f := newFixture(1)
+	a, sess := newAdmission(f.state, defaultSessionMemory), f.opened[0]
+	write := &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, 64<<10)}}}}
+	ch := &change{command: &pb.Command{Session: sess.Token, Request: 1, Change: write}}
+
+	a.setSpace(start, Space{Limited: true})
+	if _, retry := a.admit(start, sess, ch, changesAhead{}); retry != errDisksBehind || a.pools.changes.Used() != 0 {
+		t.Errorf("with no room on the disks: %v, and %d bytes charged", retry, a.pools.changes.Used())
+	}
+	a.setSpace(start, Space{})
+	touches, retry := a.admit(start, sess, ch, changesAhead{})
+	if retry != nil || !slices.Contains(touches, "/f") || a.pools.changes.Used() != commandWeight(ch.command) {
+		t.Errorf("with room: %v, %q, and %d bytes charged", retry, touches, a.pools.changes.Used())
+	}
+}

@@ -1,0 +1,130 @@
+package master
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A change that is over its principal's rate cannot simply be refused: a copy
+// of it may be in another proxy, and take effect after its client was told that
+// it had not (P8). So the refusal goes through the log in its place, and into
+// its lane (Q2). Lest refusals be a flood in their turn, they have a rate too.
+// Past that the client is told to ask again, which promises nothing. So it is
+// for deletions and releases that would do nothing, since none may be refused.
+//
+// A large change that would fail is replaced by its failure in the same way. The
+// failure was true of the state at a moment during the call, so it is linearizable.
+const (
+	refusalsPerSecond = 100
+	// burst is how much of its rate a principal can save up.
+	burst = time.Second
+	// largestFailure is the size of the largest command that is logged though it
+	// is expected to fail. Its refusal, which names a path, might be no smaller.
+	largestFailure = 2 << 10
+	// A larger one that would succeed and yet touch nothing, such as one of guards
+	// alone, needs no rights. A principal may log so many bytes a second of those.
+	noOpBytesPerSecond = pb.MaxRequest
+)
+
+var (
+	errRefusalRate     = pb.Errorf(pb.Code_OVERLOADED, "this principal has had over %d changes a second refused; try again", refusalsPerSecond)
+	errNoOpBytesRate   = pb.Errorf(pb.Code_OVERLOADED, "this principal has sent over %d MiB a second of changes that alter nothing; try again", noOpBytesPerSecond>>20)
+	errNoOpRemovalRate = pb.Errorf(pb.Code_OVERLOADED, "this principal has made over %d requests a second that remove nothing; try again", refusalsPerSecond)
+)
+
+// rateLimits is what this master has let each limited principal do of late.
+type rateLimits struct {
+	byPrincipal map[string]*principalRates
+	sweepAt     clock.Instant
+}
+
+type principalRates struct{ writes, refusals, noOpRemovals, noOpBytes limiter }
+
+func (rs *rateLimits) of(principal string) *principalRates {
+	r := rs.byPrincipal[principal]
+	if r == nil {
+		r = &principalRates{}
+		rs.byPrincipal[principal] = r
+	}
+	return r
+}
+
+// admitsNoOpRemoval counts a request that would remove nothing. Those have a rate only under a quota of writes.
+func (rs *rateLimits) admitsNoOpRemoval(now clock.Instant, principal string, q *pb.Quota) bool {
+	return q.GetWrites() == 0 || rs.of(principal).noOpRemovals.admits(now, refusalsPerSecond)
+}
+
+// A limiter is a token bucket, kept as the time by which all that it has admitted will have been paid for.
+type limiter struct{ paidAt clock.Instant }
+
+func (l *limiter) admits(now clock.Instant, perSecond uint64) bool {
+	return l.spend(now, time.Duration(uint64(time.Second)/perSecond), burst)
+}
+
+// spend admits something that takes so long to pay for, unless more than most would then be owed.
+func (l *limiter) spend(now clock.Instant, cost, most time.Duration) bool {
+	next := max(l.paidAt, now).Add(cost)
+	if next > now.Add(most) {
+		return false
+	}
+	l.paidAt = next
+	return true
+}
+
+// A preview is what a change would do if it were applied now.
+type preview struct {
+	touches []string
+	failure *pb.Error
+	frees   bool // it only frees, and is likely to have an effect
+}
+
+// checkLimits decides what is logged for a change: the change itself, a refusal, or nothing until it is sent again.
+func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Command, p preview) (refusal, retry *pb.Error) {
+	principal, quota := sess.Principal(), a.state.Accounts.Quota(sess)
+	refusal, retry = a.memory.refuseChange(a.state.MemoryOf(sess), sess, c.Change, p.frees)
+	if retry != nil {
+		return nil, retry
+	}
+	forbidden := refusal != nil || p.failure.GetCode() == pb.Code_PERMISSION
+	if refusal == nil && len(p.touches) == 0 && c.SizeVT() > largestFailure {
+		refusal = p.failure
+		cost := time.Duration(c.Change.SizeVT()) * time.Second / noOpBytesPerSecond
+		if p.failure == nil && !a.rates.of(principal).noOpBytes.spend(now, cost, burst) {
+			return nil, errNoOpBytesRate
+		}
+	}
+	switch limit := quota.GetWrites(); {
+	case c.Change.Frees():
+		if !p.frees && !a.rates.admitsNoOpRemoval(now, principal, quota) {
+			return nil, errNoOpRemovalRate
+		}
+	case limit != 0 && !a.rates.of(principal).writes.admits(now, limit):
+		refusal, forbidden = state.OverQuota(principal, limit, "writes a second"), true
+	}
+	if forbidden && !a.rates.of(principal).refusals.admits(now, refusalsPerSecond) {
+		return nil, errRefusalRate
+	}
+	return refusal, nil
+}
+
+// freesNothing reports whether a change that only frees is likely to have no effect.
+func freesNothing(sess *state.Session, c *pb.Change, touches []string, ahead changesAhead) bool {
+	if c.Txn == nil {
+		return !c.Close && sess.Claim(c.Release) == nil
+	}
+	return len(touches) == 0 || ahead.toDeleted
+}
+
+// prune drops the principals that owe nothing.
+func (rs *rateLimits) prune(now clock.Instant) {
+	if now >= rs.sweepAt {
+		rs.sweepAt = now.Add(10 * burst)
+		maps.DeleteFunc(rs.byPrincipal, func(_ string, r *principalRates) bool {
+			return max(r.writes.paidAt, r.refusals.paidAt, r.noOpRemovals.paidAt, r.noOpBytes.paidAt) <= now
+		})
+	}
+}

@@ -1,0 +1,76 @@
+package master_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestFloodOverTheRateStaysOutOfTheLog(t *testing.T) {
+	c := newCell(t)
+	for _, line := range []string{"open root", "as alice a", "root acl / write=*", "root quota alice writes=10"} {
+		c.run(strings.Fields(line))
+		c.settle()
+	}
+	const flood = 500
+	var written, refused int
+	for range flood {
+		c.client("a").session.Change(c.now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(_ *pb.Reply, err error) {
+			if err == nil {
+				written++
+			} else if errors.Is(err, &pb.Error{Code: pb.Code_LIMIT}) {
+				refused++
+			}
+		})
+	}
+	if c.settle(); written != 10 || refused != 100 {
+		t.Fatalf("at once %d were written and %d refused", written, refused)
+	}
+	if c.advance(10 * time.Second); written+refused != flood || written > 110 {
+		t.Fatalf("after ten seconds %d were written and %d refused, of %d", written, refused, flood)
+	}
+}
+
+func TestFloodOfNoOpRemovalsStaysOutOfTheLog(t *testing.T) {
+	const flood = 500
+	deletion := func(path string) *pb.Change {
+		return &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: path}}}}
+	}
+	for what, change := range map[string]*pb.Change{
+		"deletions of nothing":  deletion("/absent"),
+		"deletions of one file": deletion("/f"),
+		"releases of nothing":   {Release: 1},
+	} {
+		c := newCell(t)
+		c.script("open root\nas alice a\nroot acl / write=*\nroot quota alice writes=10\na write /f one")
+		before := c.commands
+		for i := range uint32(flood) {
+			change := &pb.Change{Lane: i, Txn: change.Txn, Release: change.Release}
+			c.relay.FromClient(c.now, c.client("a").conn, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1000 + uint64(i), Change: change}}})
+		}
+		if c.settle(); c.commands-before < 100 || c.commands-before > 101 {
+			t.Errorf("of %d %s, %d went into the log at once", flood, what, c.commands-before)
+		}
+	}
+}
+
+// Or a principal could fill the log whatever its quota of sessions.
+func TestNothingIsLoggedForAConnectionWithNoSession(t *testing.T) {
+	for what, frame := range map[string]*pb.ClientFrame{
+		"a first read":        {Requests: []*pb.Request{{Id: 1, Read: &pb.Read{Name: "/f", Interest: 1, First: true}}}},
+		"a request to forget": {Requests: []*pb.Request{{Id: 1, Forgets: []*pb.Forget{{Name: "/f", Interest: 1}}}}},
+		"a Forget":            {Forgets: []*pb.Forget{{Name: "/f", Interest: 1}}},
+	} {
+		c := newCell(t)
+		c.settle()
+		before := c.index
+		c.relay.Connect(1, &pb.Principal{Name: "mallory"}, 12345)
+		c.relay.FromClient(c.now, 1, frame)
+		if c.settle(); c.index != before {
+			t.Errorf("%s went into the log", what)
+		}
+	}
+}

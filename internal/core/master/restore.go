@@ -1,0 +1,69 @@
+package master
+
+// A cell that was restored from a backup knows nothing of the old cell's clients,
+// and cannot reach them. Until their leases run out they may still read their caches
+// and act as holders. Nor does the backup say how long those leases are, since the
+// old cell may have been given longer ones afterwards. So the new cell waits for the
+// longest that any cell may grant (R1): it makes no write for pb.MaxCacheLease, and
+// grants no lock for pb.MaxSessionLease and pb.MaxLockDelay. Reads do not wait.
+//
+// Each replica counts the waits from the first entry of the new cell that it applies, by
+// when the operator has stopped the old cell. So a change of master does not start them
+// again, but a restart of the successor does. The end of each is written in the log.
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// restoreWait is what a master keeps while the old cell's leases may be running.
+type restoreWait struct {
+	writesAt, locksAt clock.Instant
+	held              []*change // accepted, and waiting for writesAt
+}
+
+// newRestoreWait adds to the delays the end of each wait that the state still has, counted from since.
+func newRestoreWait(since clock.Instant, st *state.State, delays *lockDelays) (w restoreWait) {
+	// A backup from before leases had an upper bound may name longer ones.
+	known := st.Leases()
+	cache := max(pb.MaxCacheLease, time.Duration(known.GetCache()))
+	session := max(pb.MaxSessionLease, time.Duration(known.GetSession()))
+	if st.WritesBlocked() {
+		w.writesAt = delays.add(since, cache, stepOwner{}, &pb.Command{UnblockWrites: true})
+	}
+	if st.LocksBlocked() {
+		w.locksAt = delays.add(since, session+pb.MaxLockDelay, stepOwner{}, &pb.Command{UnblockLocks: true})
+	}
+	return w
+}
+
+// hold keeps back a change to names that the old cell's clients may have cached.
+func (w *restoreWait) hold(ch *change) { w.held = append(w.held, ch) }
+
+// release returns all that was held, once the log has the end of the wait for writes.
+func (w *restoreWait) release() []*change {
+	held := w.held
+	w.held = nil
+	return held
+}
+
+// RestoreStatus says what a restored cell is still waiting for, or returns "".
+func (m *Master) RestoreStatus(now clock.Instant) string {
+	left := func(until clock.Instant) time.Duration { return max(until.Sub(now), time.Second).Round(time.Second) }
+	var waits []string
+	if m.state.WritesBlocked() {
+		waits = append(waits, fmt.Sprintf("writes wait %v more", left(m.restore.writesAt)))
+	}
+	if m.state.LocksBlocked() {
+		waits = append(waits, fmt.Sprintf("locks wait %v more", left(m.restore.locksAt)))
+	}
+	if len(waits) == 0 {
+		return ""
+	}
+	return "restored from a backup: " + strings.Join(waits, " and ") + ", until the old cell's leases have run out"
+}

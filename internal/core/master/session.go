@@ -1,0 +1,136 @@
+package master
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A session begins and ends by a log entry (L4). This file has its life in order.
+// lease.go has the table that keeps it alive, and expiry.go says when it may be expired.
+
+// manyPendingAcks is the number of invalidations past which a renewal is charged to the cpuBudget.
+const manyPendingAcks = 1024
+
+func (m *Master) open(from caller, o *pb.Open) {
+	if o.Principal == nil {
+		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
+		return
+	}
+	o.Lease = int64(m.sessions.bounds.grant(time.Duration(o.Lease)))
+	if m.batcher.version < state.OwnLeaseVersion {
+		o.Lease = 0 // the field would halt a replica of an earlier release (V2)
+	}
+	ch := &change{command: &pb.Command{Open: o}, caller: from}
+	if err := m.admission.admitOpen(ch); err != nil {
+		from.fail(err)
+		return
+	}
+	m.accept(ch)
+}
+
+func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
+	granted := m.sessions.add(m.now, sess, by.link)
+	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted}})
+}
+
+func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp int64) {
+	from.renews = true
+	out := from.urgentBatch()
+	sess := m.state.Session(token)
+	if sess == nil {
+		out.Ended = append(out.Ended, token)
+		return
+	}
+	lease := m.sessions.of(sess)
+	if pb.Supersedes(stamp, lease.stamp) {
+		lease.route, lease.stamp = from, stamp
+	}
+	m.invalidator.registerEarly(m.now, sess)
+	if n := len(lease.pendingAcks); n > manyPendingAcks && !m.admission.cpu.admitRenewal(sess.Principal(), n) {
+		return // it is renewed at a later KeepAlive
+	}
+	owed, ok := lease.unacknowledged(m.now)
+	if lease.expiring || sess.Ending() || sess.Evicted || !ok {
+		return
+	}
+	m.diag.stats.Renewals++
+	granted := m.sessions.extend(m.now, sess, lease, via)
+	if len(owed) > 0 || sess.Lease != 0 { // the short form has no room for invalidations (C5), or for a lease of its own
+		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed}
+		out.Renewals = append(out.Renewals, &pb.SessionRenewal{Session: token, Renewal: renewal})
+		return
+	}
+	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
+		out.Leases = granted
+	}
+	out.Renewed.Sessions = append(out.Renewed.Sessions, token)
+	out.Renewed.Stamps = append(out.Renewed.Stamps, stamp)
+}
+
+// commitLeases logs lengths of leases, unless they are nil or the log has them already.
+func (m *Master) commitLeases(l *pb.Leases) {
+	if l == nil {
+		return
+	}
+	if old := m.state.Leases(); l.Session != old.GetSession() || l.Cache != old.GetCache() || l.Grace != old.GetGrace() {
+		m.accept(&change{command: &pb.Command{Leases: l}})
+	}
+}
+
+// Lagged notes that KeepAlives may have gone unread for so long. Silence counts
+// against a client only if we were listening (L5).
+func (m *Master) Lagged(now clock.Instant, gap time.Duration) { m.sessions.lagged(now, gap) }
+
+// Evict starts to be rid of a session, and reports whether that is now certain:
+// the log has marked it, or it has ended. Until then, ask again.
+//
+// An eviction takes away nothing that the session holds. It ends the renewals
+// (keepAlive) and the granting of further locks, so the session expires as one
+// that had fallen silent would: after every lease that it may hold, an earlier
+// master's too (F2), and with its lock-delay. That is why it can break no
+// promise. The mark is replicated so that a successor does not renew the session again.
+func (m *Master) Evict(now clock.Instant, id uint64) (certain bool) {
+	m.now = now
+	sess := m.state.Sessions.ByID(id)
+	if sess == nil || sess.Evicted {
+		return true
+	}
+	m.accept(&change{command: &pb.Command{Evict: id}})
+	return false
+}
+
+// expireSessions starts one Tick's expiries. One that is expensive waits for its turn, and so delays no other.
+func (m *Master) expireSessions() {
+	for _, e := range m.sessions.sweep(m.now) {
+		if e.expensive {
+			m.steps.queue.push(stepOwner{principal: e.principal}, &change{command: e.command})
+		} else {
+			m.accept(&change{command: e.command})
+		}
+	}
+}
+
+// continueEnd queues the next step in the end of a session, given the one that was just applied.
+// If that was a client's Close, the last step answers it.
+func (m *Master) continueEnd(sess *state.Session, last *change) {
+	m.sessions.of(sess).expiring = true
+	c := last.command
+	next := &change{caller: last.caller, command: &pb.Command{Session: c.Session, Request: c.Request, Change: c.Change, Expire: c.Expire}}
+	if c.Change != nil {
+		m.changes[requestID{c.Session, c.Request}] = next
+	}
+	m.steps.queue.push(stepOwner{principal: sess.Principal()}, next)
+}
+
+// ended tells a client of its session's end, now that the log has it (L4).
+func (m *Master) ended(sess *state.Session) {
+	lease := m.sessions.remove(sess)
+	if lease.reachable() {
+		out := lease.route.urgentBatch()
+		out.Ended = append(out.Ended, sess.Token)
+	}
+	m.proceed(m.invalidator.sessionEnded(m.now, sess, lease.pendingAcks))
+}

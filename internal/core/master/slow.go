@@ -1,0 +1,78 @@
+package master
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// An invalidation that lasts slowAfter is remembered, since it is over within a cache
+	// lease: sooner than anybody can ask about it.
+	slowAfter     = 100 * time.Millisecond
+	maxSlowWrites = 32 // current, and as many recent
+	maxNamed      = 8  // cachers for each
+	// maxCounted bounds the cachers of one invalidation that a question looks at.
+	maxCounted = 1 << 15
+)
+
+// A slowInvalidation is one that has just ended, after slowAfter or more.
+type slowInvalidation struct {
+	name     string
+	took     time.Duration
+	changes  int            // that waited for it
+	last     *state.Session // the last cacher that it waited for
+	timedOut bool           // that one never acknowledged
+}
+
+// A pastSlowWrite is a slowInvalidation as an operator is told of it.
+type pastSlowWrite struct {
+	*pb.SlowWrite
+	ended clock.Instant
+}
+
+func (d *diagnostics) noteSlow(now clock.Instant, s slowInvalidation) {
+	h := &pb.SlowWrite{
+		Name: s.name, WaitedSeconds: seconds(s.took), Changes: uint32(s.changes), Lapsed: s.timedOut,
+		Cachers: []*pb.SlowWrite_Cacher{{Session: d.summary(now, s.last)}},
+	}
+	d.slow = append(d.slow[max(len(d.slow)-maxSlowWrites+1, 0):], pastSlowWrite{h, now})
+}
+
+// slowWrites lists those of the active invalidations that are open, and the recent ones that were slow.
+func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.SlowWrites {
+	found := &pb.SlowWrites{}
+	for _, inv := range active {
+		if len(found.Current) == maxSlowWrites {
+			break
+		}
+		if inv.open() {
+			found.Current = append(found.Current, d.slowWrite(now, inv))
+		}
+	}
+	for _, h := range slices.Backward(d.slow) {
+		found.Recent = append(found.Recent, &pb.SlowWrite{
+			Name: h.Name, WaitedSeconds: h.WaitedSeconds, Changes: h.Changes, Cachers: h.Cachers, Lapsed: h.Lapsed,
+			EndedSecondsAgo: seconds(now.Sub(h.ended)),
+		})
+	}
+	return found
+}
+
+func (d *diagnostics) slowWrite(now clock.Instant, inv *invalidation) *pb.SlowWrite {
+	h := &pb.SlowWrite{Name: inv.message.Name, WaitedSeconds: seconds(now.Sub(inv.began)), Changes: uint32(len(inv.blocked))}
+	// From the end, where there is always one that has not answered.
+	for _, c := range slices.Backward(inv.cachers[max(len(inv.cachers)-maxCounted, 0):]) {
+		if now >= c.until {
+			continue
+		}
+		h.Silent++
+		if h.Silent <= maxNamed {
+			h.Cachers = append(h.Cachers, &pb.SlowWrite_Cacher{Session: d.summary(now, c.session), LapsesInSeconds: seconds(c.until.Sub(now))})
+		}
+	}
+	return h
+}

@@ -1,0 +1,116 @@
+package master
+
+// The cap (state/cap.go) bounds what the files take, but not how fast they are overwritten.
+// Each write is in the log until the store has it, and its old value is in the store until
+// that is compacted. If the replicas fell behind with either, their logs would reach their
+// bound and take no more entries, and the master would lose its lease. So the master accepts
+// only as many writes as a majority have said that they have room for (B2).
+//
+// Deletions, locks and the small changes of elections go on when there is no room. They take
+// the last part of the log, so they are then held to a rate that it can bear for a while.
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// largeWrite is the size above which a write may use only the first half of an allowance.
+	largeWrite = 8 << 10
+	// lowSpaceBytesPerSecond is the rate of a lowSpaceLimiter. A quarter of it takes the largest change.
+	lowSpaceBytesPerSecond = 8 << 20
+)
+
+var (
+	errDisksBehind = pb.Errorf(pb.Code_OVERLOADED, "the replicas' disks are catching up with earlier writes; try again")
+	errDisksFull   = pb.Errorf(pb.Code_LIMIT, "the cell is full: most replicas' disks have no room for writes; see 'bastion status'")
+)
+
+// Space is the room that a majority of the voters have. Its zero value sets no limit.
+type Space struct {
+	Cap      state.Footprint
+	Limited  bool // whether Writable counts
+	Writable int  // bytes
+	Full     bool // waiting will not make room
+}
+
+// diskSpace is the latest Space, and what has been spent since.
+type diskSpace struct {
+	Space
+
+	allowance int // bytes of changes that may be accepted until the next Space
+	spent     int // of that; it starts with the changes that are still on their way
+
+	// With no room, the changes that free something or set a quota have a lowSpaceLimiter to themselves.
+	repairs, others lowSpaceLimiter
+}
+
+// SetSpace tells the master how much room there is. Call it after each audit.
+func (m *Master) SetSpace(s Space) {
+	m.admission.setSpace(m.now, s)
+	m.batcher.setCap(s.Cap)
+}
+
+func (a *admission) setSpace(now clock.Instant, s Space) {
+	// The followers' figures are one audit old, so the last allowance may have been spent since.
+	a.space.Space, a.space.allowance, a.space.spent = s, s.Writable/2, a.pools.changes.Used()
+	a.space.repairs.prune(now)
+	a.space.others.prune(now)
+	a.memory.fit(s.Cap)
+}
+
+// holdsBack reports whether a change must be sent again, when the disks may have caught up.
+func (s *diskSpace) holdsBack(now clock.Instant, sess *state.Session, c *pb.Change) bool {
+	if !s.Full && (!s.Limited || s.spent < s.allowance/2) {
+		return false
+	}
+	size, needsRoom := c.SizeVT(), state.NeedsSpace(c, sess.Admin())
+	switch {
+	case s.Full && needsRoom:
+		size = 0 // only its refusal is logged
+	case !s.Full && s.spent < s.allowance:
+		return needsRoom && size > largeWrite
+	case needsRoom:
+		return true
+	}
+	if c.Frees() || c.Quota != nil && sess.Admin() {
+		return !s.repairs.admit(now, sess.Principal(), size)
+	}
+	return !s.others.admit(now, sess.Principal(), size)
+}
+
+// A lowSpaceLimiter lets changes through at a low rate, of which no principal can take more than a quarter.
+type lowSpaceLimiter struct {
+	all         limiter
+	byPrincipal map[string]limiter // only those that owe something, as of the last prune
+}
+
+func (t *lowSpaceLimiter) admit(now clock.Instant, principal string, size int) bool {
+	const least = 128
+	cost := time.Duration(max(size, least)) * time.Second / lowSpaceBytesPerSecond
+	own := t.byPrincipal[principal]
+	if !own.spend(now, 4*cost, burst) || !t.all.spend(now, cost, burst) {
+		return false
+	}
+	if t.byPrincipal == nil {
+		t.byPrincipal = map[string]limiter{}
+	}
+	t.byPrincipal[principal] = own
+	return true
+}
+
+func (t *lowSpaceLimiter) prune(now clock.Instant) {
+	maps.DeleteFunc(t.byPrincipal, func(_ string, p limiter) bool { return p.paidAt <= now })
+}
+
+// refusal returns what to log in place of a change that it would not help to hold back (Q2), or nil.
+func (s *diskSpace) refusal(sess *state.Session, c *pb.Change) *pb.Error {
+	if s.Full && state.NeedsSpace(c, sess.Admin()) {
+		return errDisksFull
+	}
+	return nil
+}

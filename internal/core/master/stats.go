@@ -1,0 +1,91 @@
+package master
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/stats"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// historySeconds is how many seconds a CellStats looks back.
+const historySeconds = 180
+
+// A Stats counts what masters have done. No decision depends on it.
+type Stats struct {
+	Reads, Renewals                           uint64
+	Opened, Expired                           uint64 // sessions
+	CachersInvalidated                        uint64 // one for each cacher of each invalidation
+	HeldWrites                                uint64 // times that one had to ask again, because the disks were behind
+	InvalidationsEnded, InvalidationsTimedOut uint64 // that have ended; that ended with a cacher still silent
+	BecameBusy, CalmedByReads, CalmedByQuiet  uint64 // names (C9)
+	WatchersDelayed                           uint64 // because fan-outs were over their budget
+
+	// Clients' changes: from acceptance to the end of their invalidation, from
+	// there until they were applied, and both together.
+	Cachers, Commit, Change stats.Histogram
+}
+
+// A Backlog is the work that a master has in hand.
+type Backlog struct {
+	Invalidations, Changes, Reads int
+
+	ChangeBytes, ReserveBytes, ReadBytes, FetchBytes int // taken from each pool
+}
+
+// A statsRecorder adds to a Stats, and keeps a summary of each recent second.
+type statsRecorder struct {
+	*Stats
+	last     Stats         // as it was a second ago
+	longest  time.Duration // wait for cachers since then
+	secondAt clock.Instant // when the present second ends
+	seconds  []*pb.CellStats_Second
+}
+
+// RecordStatsIn makes the master add to counts that outlive it.
+func (m *Master) RecordStatsIn(s *Stats) {
+	m.diag.stats.Stats, m.diag.stats.last = s, *s
+	m.invalidator.stats = s
+}
+
+// Backlog takes constant time.
+func (m *Master) Backlog() Backlog {
+	p := m.admission.pools
+	return Backlog{len(m.invalidator.active), len(m.changes), m.reader.parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
+}
+
+// countRetry takes the reason for which a change must be sent again.
+func (r *statsRecorder) countRetry(why *pb.Error) {
+	if why == errDisksBehind {
+		r.HeldWrites++
+	}
+}
+
+// countChange takes a change that has been applied.
+func (r *statsRecorder) countChange(now clock.Instant, ch *change) {
+	switch c := ch.command; {
+	case c.Change != nil:
+		r.longest = max(r.longest, ch.enqueued.Sub(ch.accepted))
+		r.Cachers.Observe(ch.enqueued.Sub(ch.accepted))
+		r.Commit.Observe(now.Sub(ch.enqueued))
+		r.Change.Observe(now.Sub(ch.accepted))
+	case c.Open != nil:
+		r.Opened++
+	case c.Expire:
+		r.Expired++
+	}
+}
+
+// tick closes each second as it ends. Those that a stall skips are empty.
+func (r *statsRecorder) tick(now clock.Instant, sessions int) {
+	r.secondAt = max(r.secondAt, now.Add(-historySeconds*time.Second))
+	for ; now >= r.secondAt; r.secondAt = r.secondAt.Add(time.Second) {
+		commit := r.Commit.Since(&r.last.Commit)
+		r.seconds = append(r.seconds[max(len(r.seconds)-historySeconds+1, 0):], &pb.CellStats_Second{
+			Changes: uint32(commit.Count()), Reads: uint32(r.Reads - r.last.Reads), Sessions: uint32(sessions),
+			CachersLongestSeconds: r.longest.Seconds(),
+			CommitP99Seconds:      commit.Quantile(0.99).Seconds(),
+		})
+		r.last, r.longest = *r.Stats, 0
+	}
+}

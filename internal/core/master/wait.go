@@ -1,0 +1,94 @@
+package master
+
+// A new master assumes that every cache lease has just been renewed (F1). So a
+// change that had waited nearly a lease for a silent cacher would wait another.
+//
+// But once an invalidation has begun, no renewal prolongs a copy of its name (C5), and no
+// new copy is made until a change to the name is applied (C3). So a master says in
+// the log which invalidations are keeping changes waiting, and each replica notes when it
+// heard. Unless a change to the name follows in the log, every copy is gone a
+// cache lease after that. The next master keeps it so, by giving the name a pending write
+// before it answers anything, and waits only for the rest of that lease (F5).
+// journal/lapse.md has the argument in full.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// An invalidation is declared once it has lasted this part of the cache lease.
+	declareAfter = 32
+
+	maxWaits = 4096 // past it, a change may wait twice
+)
+
+// A WaitHistory is what a replica has learned from the log of changes that wait for
+// cachers, and of a restore's waits. It has times in it, and so is no part of
+// the replicated state. The zero WaitHistory knows of none, which is always safe.
+type WaitHistory struct {
+	index, epoch uint64 // of the last entry
+
+	// By name, when all copies will have gone: as declared in that epoch, and in the one before it in the log.
+	current, previous map[string]clock.Instant
+
+	// restoredBy is when it first applied an entry of a restored cell that was still waiting (R1), or zero.
+	restoredBy clock.Instant
+}
+
+// Observe takes each entry, once it is applied to the state. The batch is nil if it has none.
+func (w *WaitHistory) Observe(now clock.Instant, index, term uint64, b *pb.Batch, st *state.State) {
+	if index != w.index+1 {
+		*w = WaitHistory{} // a snapshot may have had the changes
+	}
+	if epoch := st.Epoch(term); epoch != w.epoch {
+		w.epoch, w.previous, w.current = epoch, w.current, map[string]clock.Instant{}
+	}
+	if w.restoredBy == 0 && st.LocksBlocked() {
+		w.restoredBy = now
+	}
+	w.index = index
+	for _, name := range b.GetWaiting() {
+		if b.Epoch == w.epoch && len(w.current) < maxWaits {
+			w.current[name] = now.Add(time.Duration(st.Leases().GetCache()))
+		}
+	}
+	for _, c := range b.GetCommands() {
+		for _, name := range c.Invalidated {
+			delete(w.current, name)
+		}
+	}
+}
+
+// takePrevious returns the waits that the last master declared, which only one successor may use.
+func (w *WaitHistory) takePrevious() map[string]clock.Instant {
+	waits := w.previous
+	w.previous = nil
+	return waits
+}
+
+// inherit takes over the last master's waits: by name, when all copies will have expired.
+// Each name stays out of caches until its change has come again, or it is found to be quiet.
+func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant) {
+	for _, name := range slices.Sorted(maps.Keys(waits)) {
+		w := iv.pendingWrite(name)
+		w.inherited, w.history.changedAt = true, now
+		w.invalidation = iv.start(now, name, waits[name])
+		iv.keepHistory(now, w)
+	}
+}
+
+// declareWait has the log told of an invalidation that has grown old, if only the log can end its pending write.
+// A revocation is left out: its pending write counts only beside that of its list (A2).
+func (iv *invalidator) declareWait(now clock.Instant, inv *invalidation) {
+	if inv.declared || len(inv.blocked) == 0 || inv.message.All || now.Sub(inv.began) < time.Duration(iv.sessions.granted.Cache)/declareAfter {
+		return
+	}
+	inv.declared = true
+	iv.ready.longWaits = append(iv.ready.longWaits, inv.message.Name)
+}

@@ -1,0 +1,109 @@
+package node
+
+// An operator moves a cell by starting its replicas with new addresses in --members. Those must
+// reach the log, from which later members and all proxies learn them. But one replica's list proves
+// nothing: it may be out of date, or belong to a copy of a member that runs elsewhere (P13). So the
+// master logs a member's new address once the lists of a majority of the voters have it, and the member's own does.
+//
+// A replica goes by its own list only while the log has its address wrong (see Replicas). So a
+// move is logged whole or not at all: those that it moves must find every other member in the log.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// A replica whose list differs from the log sends it this often, and it counts for listLife.
+	listEvery = 250 * time.Millisecond
+	listLife  = 4 * listEvery
+)
+
+// addressLists holds the members' --members lists, where those differ from the log.
+type addressLists struct {
+	name string        // this replica's
+	own  []*pb.Address // its list
+
+	byMember map[string]addressList
+	dueAt    clock.Instant
+}
+
+type addressList struct {
+	memberID  uint64 // of its sender, whose name may since have passed to another
+	addresses []*pb.Address
+	until     clock.Instant
+}
+
+func (l *addressLists) record(now clock.Instant, from string, id uint64, addresses []*pb.Address) {
+	if l.byMember == nil {
+		l.byMember = map[string]addressList{}
+	}
+	l.byMember[from] = addressList{id, addresses, now.Add(listLife)}
+}
+
+// says returns the address that one member's list has for another, or "".
+func (l *addressLists) says(now clock.Instant, who consensus.Member, of string) string {
+	if list := l.byMember[who.Name]; list.memberID == who.ID && now < list.until {
+		return pb.FindAddress(list.addresses, of).GetAddr()
+	}
+	return ""
+}
+
+// agreed returns the members' new addresses, by name, or none if the move is not yet whole.
+func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map[string]string {
+	moved := map[string]string{}
+	for _, m := range members {
+		addr, margin := l.says(now, m, m.Name), 0
+		for _, voter := range members {
+			switch {
+			case voter.Learner:
+			case l.says(now, voter, m.Name) == addr:
+				margin++
+			default:
+				margin--
+			}
+		}
+		if addr != "" && addr != m.Addr && margin > 0 {
+			moved[m.Name] = addr
+		}
+	}
+	for _, mover := range members {
+		for _, m := range members {
+			listed := l.says(now, mover, m.Name)
+			if moved[mover.Name] != "" && listed != "" && listed != cmp.Or(moved[m.Name], m.Addr) {
+				return nil
+			}
+		}
+	}
+	return moved
+}
+
+// exchange sends this replica's list, if it is time and that differs from the log. It returns the new addresses that are agreed.
+func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effects) (moved map[string]string) {
+	if now < l.dueAt {
+		return nil
+	}
+	l.dueAt = now.Add(listEvery)
+	members := c.Position().Members()
+	differs := slices.ContainsFunc(members, func(m consensus.Member) bool {
+		given := pb.FindAddress(l.own, m.Name)
+		return given != nil && given.Addr != m.Addr
+	})
+	for _, m := range members {
+		switch {
+		case !differs:
+		case m.Name == l.name:
+			l.record(now, m.Name, m.ID, l.own)
+		default:
+			msg := c.Envelope(m)
+			msg.Addresses = l.own
+			out.ToPeer(msg)
+		}
+	}
+	return l.agreed(now, members)
+}

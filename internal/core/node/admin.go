@@ -1,0 +1,91 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// AddMember starts to add a replica. It is a voter once it has caught up.
+func (n *Node) AddMember(now clock.Instant, name, addr string) error {
+	return n.consensus.AddMember(now, name, addr)
+}
+
+// RemoveMember starts to remove a replica other than the master.
+func (n *Node) RemoveMember(now clock.Instant, name string) error {
+	return n.consensus.RemoveMember(now, name)
+}
+
+// Vouch takes an operator's word that this replica's disk has forgotten nothing.
+func (n *Node) Vouch(now clock.Instant) error { return n.consensus.Vouch(now) }
+
+// errPending says that a change of members has begun, and is not yet complete.
+var errPending = errors.New("the change has begun: it is complete when the replicas have caught up")
+
+var errUncommitted = errors.New("the eviction is on its way to the log")
+
+// Administer answers an operator's request, other than for a backup, that came at askedAt.
+// It returns nil, and does nothing, until the master lease covers that moment: call it again.
+func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
+	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
+	if n.serving(now) && !leaves && !r.Vouch && !n.consensus.Mastership(now).Holds(askedAt) {
+		n.consensus.EnsureLease(now, askedAt)
+		return nil
+	}
+	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
+	switch err := n.administer(now, r); {
+	case err == nil:
+	case errors.Is(err, errPending), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
+		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
+		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
+	default:
+		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)
+	}
+	return reply
+}
+
+func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
+	members := n.consensus.Position().Members()
+	switch {
+	case r.Vouch && n.halted != nil:
+		return n.halted
+	case r.Vouch:
+		return n.Vouch(now)
+	case !n.serving(now):
+		return consensus.ErrNotMaster
+	case r.Locate:
+		return nil
+	case r.RaiseVersion != nil && n.state.Version() >= r.RaiseVersion.Version:
+		return nil
+	case r.RaiseVersion != nil:
+		if err := n.audits.checkSupport(members, r.RaiseVersion); err != nil {
+			return err
+		}
+		n.master.RaiseVersion(r.RaiseVersion.Version)
+		return errNotRaised // until that is committed
+	case r.Evict != 0:
+		if !n.master.Evict(now, r.Evict) {
+			return errUncommitted
+		}
+		return nil
+	case r.HandOver != nil:
+		return n.HandOver(now, *r.HandOver)
+	case r.Add != nil:
+		if slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Add.Name && m.Addr == r.Add.Addr && !m.Learner }) {
+			return nil
+		}
+		return cmp.Or(n.AddMember(now, r.Add.Name, r.Add.Addr), errPending)
+	case r.Remove == n.cfg.Consensus.Name:
+		return cmp.Or(n.HandOver(now, ""), errPending)
+	case r.Remove != "":
+		if !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Remove }) {
+			return nil
+		}
+		return cmp.Or(n.RemoveMember(now, r.Remove), errPending)
+	}
+	return errors.New("this replica does not know that request; upgrade it")
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Written reports that a Write is done, with all before it.
+func (n *Node) Written(now clock.Instant, w consensus.Write) {
+	if w.Install {
+		n.state, n.incoming, n.saves.savedIndex = n.incoming, nil, w.Reset.Index
+		n.audits.forget()
+	}
+	n.consensus.Written(now, w)
+}
+
+// save hands over the state's changes together with the position that they
+// bring it to, so that no crash can part an entry from its effects.
+func (n *Node) save(now clock.Instant) {
+	if n.halted != nil {
+		return // the position may be past entries that were not applied
+	}
+	if n.incoming != nil || !n.saves.due(now, n.state) {
+		return
+	}
+	if save, ok := n.saves.begin(now, n.state, n.consensus.Position()); ok {
+		n.out.Save(save)
+	}
+}
+
+// Saved reports that the Save is done.
+func (n *Node) Saved() {
+	n.saves.saving = false
+	n.state.Saved()
+	reportStateSize(n.consensus, n.state)
+}
+
+// reportStateSize tells consensus what a snapshot would cost, by which it decides how much log to keep.
+func reportStateSize(c *consensus.Node, st *state.State) {
+	size := st.Size()
+	c.SetStateSize(size.Footprint.Disk, size.SessionMemory)
+}
+
+// Durable reports how far the store would reach after a power cut.
+func (n *Node) Durable(index uint64) {
+	n.saves.flushes.durable = index
+	n.consensus.Durable(index)
+}
+
+// OfferSnapshot offers a snapshot that is staged on disk, with the state that
+// it holds. If it is accepted, a Write will install it; that must come after
+// any Save that is under way.
+func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at consensus.Position, st *state.State) bool {
+	if n.halted != nil || !n.consensus.OfferSnapshot(now, header, at) {
+		return false
+	}
+	n.incoming = st
+	return true
+}
+
+// sendSnapshot lets no copy be made of a state that is in doubt. The copy would side
+// with its source in the next audit, and the two could outvote a correct replica (V4).
+func (n *Node) sendSnapshot(now clock.Instant, s consensus.SnapshotRequest) {
+	if n.audits.inDoubt() || n.halted != nil {
+		n.consensus.SnapshotSent(now, s.Header.To, false)
+		return
+	}
+	n.out.SendSnapshot(s)
+}
+
+// SnapshotSent reports the end of a SendSnapshot.
+func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
+	n.consensus.SnapshotSent(now, peer, ok)
+}

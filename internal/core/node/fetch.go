@@ -1,0 +1,123 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
+)
+
+const (
+	// So many Fetches for reads may be under way, of so many files each.
+	maxFetches = 16
+	fetchFiles = 16
+	// fetchTimeouts is how many election timeouts a master waits for one.
+	fetchTimeouts = 10
+
+	// At this pace the scrub goes round 2 GB in half a million files in twenty minutes.
+	scrubEvery = 100 * time.Millisecond
+	scrubBytes = 256 << 10
+)
+
+// A Fetch reads some files' contents from the store, as of its last Save or later.
+type Fetch struct {
+	Files  []*state.Fetch
+	waited time.Duration // while this process was running
+}
+
+// A fetcher keeps track of the Fetches that are under way, and paces the scrub. That finds
+// contents that have rotted before anybody needs them, while the others still have theirs.
+type fetcher struct {
+	timeout time.Duration // after which a Fetch for reads is taken to be stuck
+	reading []*Fetch      // oldest first; at most maxFetches
+	ticked  clock.Instant // when their waits were last brought up to date
+
+	scrubbing *Fetch // nil between steps
+	scrubAt   clock.Instant
+}
+
+// nextForReads returns a Fetch of contents that a master's reads are waiting for, or nil if there is none or too many are under way.
+func (fs *fetcher) nextForReads(m *master.Master) *Fetch {
+	if len(fs.reading) >= maxFetches {
+		return nil
+	}
+	files := m.NextFetches(fetchFiles)
+	if len(files) == 0 {
+		return nil
+	}
+	f := &Fetch{Files: files}
+	fs.reading = append(fs.reading, f)
+	return f
+}
+
+// nextForScrub returns the next step of the scrub, or nil if none is due.
+func (fs *fetcher) nextForScrub(now clock.Instant, st *state.State) *Fetch {
+	if fs.scrubbing != nil || now < fs.scrubAt {
+		return nil
+	}
+	fs.scrubAt = now.Add(scrubEvery)
+	if files := st.Contents.Scrub(scrubBytes); len(files) > 0 {
+		fs.scrubbing = &Fetch{Files: files}
+	}
+	return fs.scrubbing
+}
+
+// finish forgets a Fetch that is done, and reports whether it was a step of the scrub.
+func (fs *fetcher) finish(f *Fetch) (scrubbed bool) {
+	if f == fs.scrubbing {
+		fs.scrubbing = nil
+		return true
+	}
+	fs.reading = slices.DeleteFunc(fs.reading, func(other *Fetch) bool { return other == f })
+	return false
+}
+
+// tick adds to the waits. A gap between ticks counts for at most an election timeout,
+// since the store cannot answer while the whole process is paused.
+func (fs *fetcher) tick(now clock.Instant) {
+	for _, f := range fs.reading {
+		f.waited += min(now.Sub(fs.ticked), fs.timeout/fetchTimeouts)
+	}
+	fs.ticked = now
+}
+
+// resignReason says why to resign if the store does not answer. Consensus sees only a disk that will not write.
+func (fs *fetcher) resignReason() string {
+	if len(fs.reading) == 0 || fs.reading[0].waited < fs.timeout {
+		return ""
+	}
+	return "a read of its store is stuck"
+}
+
+// startFetches asks for the contents that reads are waiting for, and for the scrub's.
+func (n *Node) startFetches(now clock.Instant) {
+	for n.master != nil {
+		f := n.fetches.nextForReads(n.master)
+		if f == nil {
+			break
+		}
+		n.out.Fetch(f)
+	}
+	if f := n.fetches.nextForScrub(now, n.state); f != nil {
+		n.out.Fetch(f)
+	}
+}
+
+// Fetched reports that a Fetch is done.
+func (n *Node) Fetched(now clock.Instant, f *Fetch) {
+	scrubbed := n.fetches.finish(f)
+	if n.incoming != nil || n.halted != nil {
+		return // a snapshot may have taken the store ahead of our state
+	}
+	for _, file := range f.Files {
+		if err := n.state.Contents.Verify(file); err != nil {
+			n.diverge(now, err)
+			return
+		}
+		if n.master != nil && !scrubbed {
+			n.master.Fetched(now, file)
+		}
+	}
+}

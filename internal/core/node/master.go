@@ -1,0 +1,93 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A replica is master, and has a master.Master, from when it has outwaited the
+// earlier masters' leases until it stops leading. It is serving while it is master
+// and its state is not in doubt. Whether its own lease holds at the moment matters
+// only to when its answers leave.
+
+// maxHold bounds the renewals that pile up while nothing commits. Once an answer has waited
+// so long, KeepAlives are dropped until it has been sent. The proxies' windows bound the rest.
+const maxHold = 30 * time.Second
+
+func (n *Node) serving(now clock.Instant) bool { return n.isMaster(now) && !n.audits.inDoubt() }
+
+func (n *Node) isMaster(now clock.Instant) bool {
+	m := n.consensus.Mastership(now)
+	return n.master != nil && m.Serving && n.masterOf(m.Term)
+}
+
+// masterOf reports whether the master, which must exist, is that of a term.
+func (n *Node) masterOf(term uint64) bool { return n.master.Epoch() == n.state.Epoch(term) }
+
+// sendAnswers is the one way out for what the master decides or reads, and so the one
+// place where the master lease is checked (L1). It reports whether the master has more to say.
+func (n *Node) sendAnswers(now clock.Instant) (more bool) {
+	if !n.serving(now) {
+		return false
+	}
+	more = n.master.Flush(func(to master.LinkID, batch *pb.Downlink) { n.outbox.put(now, to, batch) })
+	if len(n.outbox.held) == 0 {
+		return more
+	}
+	n.consensus.EnsureLease(now, n.outbox.newest)
+	n.master.Lagged(now, n.outbox.wait(now)) // a client cannot renew again until it has had its answer
+	n.outbox.release(n.consensus.Mastership(now).Until, n.out.ToProxy)
+	return more
+}
+
+// becomeMaster makes a master, if there is none and consensus allows one.
+func (n *Node) becomeMaster(now clock.Instant) {
+	m := n.consensus.Mastership(now)
+	if n.master != nil || !m.Serving || n.halted != nil {
+		return
+	}
+	cfg := master.Config{
+		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession,
+		CacherScanStep: n.cfg.CacherScanStep, FanoutRate: n.cfg.FanoutRate,
+	}
+	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note), &n.waits)
+	n.master.RecordStatsIn(&n.masterStats)
+	n.spaces.share(n.consensus, n.master)
+	n.electionsWon++
+	n.proxies.reportAt = now // which announces it (F3)
+	for _, p := range n.proxies.links {
+		n.master.LinkUp(now, p.link)
+	}
+}
+
+func (n *Node) dropMasterIfDeposed(now clock.Instant) {
+	if n.master != nil && !n.isMaster(now) {
+		n.dropMaster(now)
+	}
+}
+
+// dropMaster drops the master with all its work: proxies send the next one what is unanswered (F3).
+func (n *Node) dropMaster(now clock.Instant) {
+	n.master, n.outbox, n.proxies.reportAt = nil, outbox{}, now
+}
+
+// Busy says that the process has used much of the CPU that it can, for a period: see consensus.Busy.
+func (n *Node) Busy(now clock.Instant, period time.Duration) { n.consensus.Busy(now, period) }
+
+// resignIfUnfit passes the mastership on if this replica is sick (P10), or its state has been
+// in doubt for long. If no other can take over, it goes on serving what it can, and auditing.
+func (n *Node) resignIfUnfit(now clock.Instant) {
+	if n.ticked && n.serving(now) {
+		if reason := cmp.Or(n.consensus.ResignReason(now), n.fetches.resignReason()); reason != "" {
+			_ = n.consensus.Resign(now, reason, func() []byte { return n.noteForSuccessor(now) })
+		}
+	}
+	if n.audits.shouldResign(now, n.master != nil) {
+		noNote := func() []byte { return nil } // it would come from the state that is in doubt
+		_ = n.consensus.Resign(now, "its state was in doubt after an audit", noNote)
+	}
+}

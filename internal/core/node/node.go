@@ -1,0 +1,282 @@
+// Package node joins a replica's three cores: consensus orders entries, the
+// state applies them, and while this replica leads, a master proposes them.
+//
+// It is as pure as they are. The caller gives it inputs, then calls Process,
+// and carries out the effects with real disks and sockets or simulated ones.
+package node
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// Config is what a node starts with.
+type Config struct {
+	Consensus   consensus.Config
+	Leases      *pb.Leases
+	LeaseBounds master.LeaseBounds
+	Seeds       []*pb.Address // the replicas, until the log says who they are
+	Release     string        // names the program; see version.Release
+	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
+	Disputed error
+
+	CacherScanStep, FanoutRate int // see master.Config
+}
+
+// Effects is what a Node asks of its caller. No method may block or call back.
+type Effects interface {
+	ToPeer(*pb.PeerMessage)
+	ToProxy(master.LinkID, *pb.Downlink)
+	// Write is to be done in order, and reported to Written.
+	Write(consensus.Write)
+	// Save is to be done, and reported to Saved. There is one at a time.
+	Save(Save)
+	// Fetch is to be done, and reported to Fetched. There may be several, in any order.
+	Fetch(*Fetch)
+	// SendSnapshot is to be done, and reported to SnapshotSent.
+	SendSnapshot(consensus.SnapshotRequest)
+	// Notice is for the operator's log.
+	Notice(string)
+	// Warn is too, and tells of a mistake that an operator must put right.
+	Warn(string)
+	// Diverged says that the state or the store is wrong. The replica must stop, and its disk must not be used again.
+	Diverged(error)
+	// Halted says that the node takes no further part in the cell, and that its data must be kept as
+	// it is. If the cause is ErrDisputed, the caller must record it for the next start's Config.
+	Halted(error)
+}
+
+// A Save brings the store up to a position, atomically.
+type Save struct {
+	Position consensus.Position
+	Version  uint32 // the cell version there
+	Changes  state.Changes
+	Flush    bool // start to make it durable
+}
+
+// Node is one replica. It is not safe for concurrent use.
+type Node struct {
+	cfg       Config
+	out       Effects
+	consensus *consensus.Node
+	state     *state.State
+	incoming  *state.State // a snapshot that is being installed
+	halted    error        // why it has stopped for good, if it has
+	ticked    bool         // since the last Process
+
+	master       *master.Master // nil unless this replica is master
+	outbox       outbox         // empty unless it is
+	waits        master.WaitHistory
+	masterStats  master.Stats // of all its terms as master
+	electionsWon uint64
+
+	commits commitHistory
+	audits  auditor
+	fetches fetcher
+	saves   saver
+	lists   addressLists
+	spaces  spaceTracker
+	proxies proxyLinks
+}
+
+// New starts a node from its disk, and the state that the disk's store holds.
+func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, out Effects) (n *Node, err error) {
+	if cfg.Consensus, err = cfg.Consensus.WithDefaults(); err != nil {
+		return nil, err
+	}
+	for _, seed := range cfg.Seeds {
+		cfg.Consensus.Listed = append(cfg.Consensus.Listed, seed.Name)
+	}
+	c, err := consensus.New(cfg.Consensus, disk, now)
+	if err != nil {
+		return nil, err
+	}
+	reportStateSize(c, st)
+	return &Node{
+		cfg: cfg, out: out, consensus: c, state: st, halted: cfg.Disputed,
+		commits: commitHistory{replayed: disk.BaseIndex + uint64(len(disk.Entries))},
+		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout),
+		fetches: fetcher{timeout: fetchTimeouts * cfg.Consensus.ElectionTimeout},
+		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
+		saves:   saver{savedIndex: disk.Position.Index},
+	}, nil
+}
+
+// Tick lets time pass. Call it every few milliseconds.
+func (n *Node) Tick(now clock.Instant) {
+	if n.halted != nil {
+		return
+	}
+	n.consensus.Tick(now)
+	n.fetches.tick(now)
+	n.ticked = true
+}
+
+// Disconnected says that the last connection from a run of another replica has closed.
+func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
+	if n.halted == nil {
+		n.consensus.Disconnected(now, name, run)
+	}
+}
+
+// FromPeer takes a message from another replica.
+func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
+	switch {
+	case n.halted != nil:
+	case len(m.Addresses) > 0:
+		if n.consensus.FromMember(m) {
+			n.lists.record(now, m.From, m.FromId, m.Addresses)
+		}
+	case m.Digest == nil:
+		n.consensus.Step(now, m)
+	case n.consensus.FromMember(m):
+		if !m.Digest.NoMajority {
+			n.spaces.record(m.From, m.Digest)
+		}
+		n.actOnAudit(now, n.audits.add(m.From, m.Digest, n.state.Sessions.Len()))
+	}
+}
+
+// Process works out all that follows from the inputs so far. The caller must
+// read now after the last of them arrived. It reports whether there is more to
+// do without waiting for another.
+func (n *Node) Process(now clock.Instant) (more bool) {
+	if digest := n.audits.digestToRepeat(now); digest != nil {
+		n.broadcast(digest)
+	}
+	if n.halted != nil {
+		n.report(now)
+		return false
+	}
+	if now >= n.consensus.Deadline() {
+		n.consensus.Tick(now)
+	}
+	n.resignIfUnfit(now)
+	if moved := n.lists.exchange(now, n.consensus, n.out); n.master != nil && len(moved) > 0 {
+		_ = n.consensus.MoveMembers(now, moved) // if it cannot be done now, it is tried again
+	}
+	n.dropMasterIfDeposed(now)
+	n.propose(now)
+	more = n.handleReady(now)
+	n.becomeMaster(now)
+	n.propose(now) // what the entries just applied have made room for
+	n.report(now)
+	more = n.sendAnswers(now) || more
+	if n.master != nil {
+		more = n.handleReady(now) || more
+	}
+	n.ticked = false
+	n.startFetches(now)
+	n.save(now)
+	return more
+}
+
+// Deadline returns when Process is next needed, if that may be before the next Tick.
+func (n *Node) Deadline() clock.Instant {
+	if n.master == nil {
+		return n.consensus.Deadline()
+	}
+	return n.master.ProposeAt()
+}
+
+// propose gives the log the master's work.
+func (n *Node) propose(now clock.Instant) {
+	if !n.isMaster(now) {
+		return
+	}
+	appendToLog := func(data []byte) bool { return n.consensus.Propose(now, data) }
+	if n.audits.inDoubt() {
+		n.master.ProposeAudit(now, appendToLog)
+		return
+	}
+	if n.ticked {
+		n.ticked = false
+		n.master.Tick(now)
+	}
+	n.master.Propose(now, appendToLog)
+}
+
+// handleReady does what consensus asks.
+func (n *Node) handleReady(now clock.Instant) (more bool) {
+	rd := n.consensus.Ready(now)
+	for _, m := range rd.Messages {
+		n.out.ToPeer(m)
+	}
+	for _, w := range rd.Writes {
+		n.out.Write(w)
+	}
+	for _, e := range rd.Committed {
+		if n.halted == nil {
+			n.apply(now, e)
+		}
+	}
+	for _, s := range rd.Snapshots {
+		n.sendSnapshot(now, s)
+	}
+	for _, text := range rd.Notices {
+		n.out.Notice(text)
+	}
+	if rd.Unreadable != nil {
+		n.Halt(now, fmt.Errorf("%w: %w", version.ErrUnsupported, rd.Unreadable))
+	}
+	for _, text := range rd.Warnings {
+		n.out.Warn(text)
+	}
+	n.saves.flush = n.saves.flush || rd.Flush
+	n.dropMasterIfDeposed(now)
+	return rd.More
+}
+
+func (n *Node) apply(now clock.Instant, e consensus.Entry) {
+	if n.master != nil && !n.masterOf(e.Term) {
+		n.dropMaster(now) // a successor's entry must not meet our bookkeeping
+	}
+	n.commits.observe(now, e.Index)
+	if e.Data == nil {
+		n.waits.Observe(now, e.Index, e.Term, nil, n.state)
+		return
+	}
+	defer explainPanic(e.Index)
+	batch, err := n.batchOf(e)
+	if err != nil {
+		n.Halt(now, fmt.Errorf("cannot apply log entry %d: %w", e.Index, err))
+		return
+	}
+	if batch.Version > n.state.Version() {
+		n.out.Notice(fmt.Sprintf("the cell's version is %d, from log entry %d on", batch.Version, e.Index))
+	}
+	outcomes := n.state.Apply(e.Term, batch)
+	n.waits.Observe(now, e.Index, e.Term, batch, n.state)
+	if n.master != nil {
+		n.master.Applied(now, outcomes)
+		for i := range outcomes {
+			if text := outcomes[i].Notice; text != "" {
+				n.out.Notice(text)
+			}
+		}
+	}
+	if batch.Audit != nil {
+		n.audit(now, e, batch.Audit)
+	}
+}
+
+func (n *Node) batchOf(e consensus.Entry) (*pb.Batch, error) {
+	if n.master != nil {
+		return n.master.Committed(e.Data), nil
+	}
+	return state.DecodeEntry(e.Data)
+}
+
+// explainPanic, deferred, adds to a panic the index of the entry that caused it.
+// Such an entry stops every replica at every start, and the way out needs its index.
+func explainPanic(index uint64) {
+	if cause := recover(); cause != nil {
+		panic(fmt.Sprintf("node: cannot apply log entry %d: %v; the data is intact: see \"An entry that cannot be applied\" in docs/runbook.md", index, cause))
+	}
+}

@@ -1,0 +1,282 @@
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const link = master.LinkID(1)
+
+// A cell is a few nodes whose network and disks take a millisecond.
+type cell struct {
+	t        *testing.T
+	now      clock.Instant
+	replicas []*replica
+	syncTime time.Duration // what a Write takes, beyond that millisecond
+	// network, if set, returns what arrives in place of a message, or nil to lose it.
+	network func(*pb.PeerMessage) *pb.PeerMessage
+}
+
+// A replica is a node, and its node.Effects.
+type replica struct {
+	*cell
+	name    string
+	node    *node.Node
+	inbox   []func()
+	paused  bool
+	answers int // batches that it has sent as master
+
+	state     *state.State // with no room for contents
+	store     map[string][]byte
+	saved     uint64 // the index that the store has reached
+	flushes   int    // that it has been asked for
+	readsHang bool
+	served    []string       // the contents in its answers
+	sent      []*pb.Downlink // as master
+	damage    error          // which fails a test that leaves it here
+	halt      error          // likewise
+}
+
+func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
+
+func newCellOf(t *testing.T, size int) *cell {
+	c := &cell{t: t, now: 1}
+	var members []consensus.Member
+	for _, name := range []string{"a", "b", "c", "d", "e"}[:size] {
+		members = append(members, consensus.Member{Name: name, Addr: name + ":1"})
+	}
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	for i, m := range members {
+		founding, err := consensus.Found(members, m.Name, uint64(i), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := &replica{cell: c, name: m.Name, state: state.NewWith(state.ContentsLimits{}), store: map[string][]byte{}}
+		t.Cleanup(func() {
+			if err := errors.Join(r.damage, r.halt); err != nil {
+				t.Error(err)
+			}
+		})
+		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i)}, Leases: leases}
+		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, r.state, r); err != nil {
+			t.Fatal(err)
+		}
+		r.node.LinkUp(c.now, link)
+		c.replicas = append(c.replicas, r)
+	}
+	return c
+}
+
+// run runs the replicas that are not paused.
+func (c *cell) run(d time.Duration) {
+	for end := c.now.Add(d); c.now < end; {
+		c.now = c.now.Add(time.Millisecond)
+		for _, r := range c.replicas {
+			if r.paused {
+				continue
+			}
+			inbox := r.inbox
+			r.inbox = nil
+			for _, input := range inbox {
+				input()
+			}
+			r.node.Tick(c.now)
+			r.node.Process(c.now)
+		}
+	}
+}
+
+// awaitMaster runs them until one of them is master.
+func (c *cell) awaitMaster() *replica {
+	for end := c.now.Add(10 * time.Second); c.now < end; c.run(time.Millisecond) {
+		for _, r := range c.replicas {
+			if !r.paused && r.epoch() != 0 {
+				return r
+			}
+		}
+	}
+	c.t.Fatal("no master was elected")
+	return nil
+}
+
+func (r *replica) epoch() uint64 { return r.node.Status(r.now).Epoch }
+
+// answersKeepAlive puts one to the node, ahead of its inbox and its next tick.
+func (r *replica) answersKeepAlive(epoch uint64) bool {
+	before := r.answers
+	r.node.FromProxy(r.now, link, &pb.Uplink{Epoch: epoch, KeepAlives: &pb.KeepAlives{Sessions: []uint64{1}, Stamps: []int64{1}}})
+	r.node.Process(r.now)
+	r.run(10 * time.Millisecond) // long enough to renew the lease
+	return r.answers > before
+}
+
+func (r *replica) ToPeer(m *pb.PeerMessage) {
+	if r.network != nil {
+		m = r.network(m)
+	}
+	if m == nil {
+		return
+	}
+	to := r.replicas[slices.IndexFunc(r.replicas, func(to *replica) bool { return to.name == m.To })]
+	to.inbox = append(to.inbox, func() { to.node.FromPeer(r.now, m) })
+}
+
+// administer runs the cell until an operator's request is answered.
+func (r *replica) administer(request *pb.AdminRequest) *pb.AdminReply {
+	for askedAt := r.now; ; r.run(time.Millisecond) {
+		if reply := r.node.Administer(r.now, askedAt, request); reply != nil {
+			return reply
+		}
+	}
+}
+
+func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
+	if d.Epoch != 0 {
+		r.answers++
+		r.sent = append(r.sent, d)
+	}
+	for _, replies := range d.Replies {
+		if a := replies.Reply.Answer; a != nil {
+			r.served = append(r.served, string(a.Contents))
+		}
+	}
+}
+
+func (r *replica) Write(w consensus.Write) {
+	due := r.now.Add(r.syncTime)
+	var finish func()
+	finish = func() {
+		if r.now < due {
+			r.inbox = append(r.inbox, finish)
+			return
+		}
+		r.node.Written(r.now, w)
+	}
+	r.inbox = append(r.inbox, finish)
+}
+
+func (r *replica) Save(s node.Save) {
+	if s.Flush {
+		r.flushes++
+	}
+	r.saved = s.Position.Index
+	for record := range s.Changes.Records() {
+		r.store[string(record.Key)] = record.Value
+	}
+	r.inbox = append(r.inbox, r.node.Saved)
+}
+
+func (r *replica) Fetch(f *node.Fetch) {
+	for _, file := range f.Files {
+		file.Found = r.store[file.Key()]
+	}
+	if !r.readsHang {
+		r.inbox = append(r.inbox, func() { r.node.Fetched(r.now, f) })
+	}
+}
+
+func (r *replica) SendSnapshot(consensus.SnapshotRequest) { r.t.Errorf("%s sends a snapshot", r.name) }
+func (r *replica) Warn(text string)                       { r.t.Error(r.name, text) }
+func (r *replica) Notice(text string)                     { r.t.Log(r.name, text) }
+func (r *replica) Diverged(err error)                     { r.damage = err }
+func (r *replica) Halted(err error)                       { r.halt = err }
+
+// L1: a master that wakes has heard of no successor, and no timer has yet made it
+// step down. Only its lease stands between it and a stale answer. With real
+// processes that lasts microseconds, so no test of them can be relied on to see it.
+func TestMasterThatWakesPastItsLeaseSaysNothing(t *testing.T) {
+	c := newCell(t)
+	old := c.awaitMaster()
+	epoch := old.epoch()
+	if !old.answersKeepAlive(epoch) {
+		t.Fatal("the master does not answer under its lease")
+	}
+	old.paused = true
+	successor := c.awaitMaster()
+	if old.answersKeepAlive(epoch) {
+		t.Errorf("%s answers as master, though %s has taken over", old.name, successor.name)
+	}
+}
+
+// The same goes for a renewal, which would let a client cache what the successor may change.
+func TestMasterThatWakesPastItsLeaseRenewsNothing(t *testing.T) {
+	c, old, _ := withFile(t)
+	renews := func() bool {
+		before, keepAlives := old.answers, &pb.KeepAlives{Sessions: []uint64{old.state.Sessions.Slots()[0].Token}, Stamps: []int64{1}}
+		old.node.FromProxy(c.now, link, &pb.Uplink{Epoch: old.epoch(), KeepAlives: keepAlives})
+		old.node.Process(c.now)
+		c.run(10 * time.Millisecond)
+		return old.answers > before
+	}
+	if !renews() {
+		t.Fatal("the master does not renew a session")
+	}
+	old.paused = true
+	c.awaitMaster()
+	if renews() {
+		t.Error("it renews a session, though its successor has taken over")
+	}
+}
+
+// The master's answer is held while it cannot commit, and it is deposed meanwhile. The
+// acknowledgements of its earlier entries then arrive, which must not let the answer out.
+func TestEarlierCommitDoesNotLetAnAnswerOut(t *testing.T) {
+	c := newCell(t)
+	old := c.awaitMaster()
+	c.run(time.Second)
+	var late []*pb.PeerMessage
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.To == old.name && m.Kind == pb.PeerMessage_APPEND_REPLY && m.Term == old.node.Metrics(c.now).Term {
+			late = append(late, m)
+		}
+		if m.To == old.name {
+			return nil
+		}
+		return m
+	}
+	c.run(consensus.DefaultElectionTimeout)
+	old.paused = true
+	c.awaitMaster()
+
+	applied := old.node.Status(c.now).Applied
+	old.answersKeepAlive(old.epoch())
+	for _, m := range late {
+		old.node.FromPeer(c.now, m)
+	}
+	old.node.Process(c.now)
+	if old.node.Status(c.now).Applied == applied || old.epoch() == 0 {
+		t.Fatal("the old master was to commit its earlier entries, and stay master")
+	}
+	if old.answers > 0 {
+		t.Error("it answered after its successor had taken over")
+	}
+}
+
+func TestLapsedLeaseCostsOnlyTime(t *testing.T) {
+	c := newCell(t)
+	m := c.awaitMaster()
+	c.run(time.Second)
+	epoch := m.epoch()
+	c.syncTime = 300 * time.Millisecond // far longer than the lease
+	c.run(100 * time.Millisecond)
+	if m.answersKeepAlive(epoch) {
+		t.Fatal("the lease was to have lapsed")
+	}
+	c.run(c.syncTime)
+	if m.answers == 0 || m.epoch() != epoch {
+		t.Fatal("the answer did not follow the next commit")
+	}
+	c.run(3 * time.Second)
+	if !m.answersKeepAlive(epoch) {
+		t.Error("the lease has not grown to fit the commits")
+	}
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// LinkUp notes a new connection from a proxy.
+func (n *Node) LinkUp(now clock.Instant, link master.LinkID) {
+	n.proxies.add(now, link)
+	if n.master != nil {
+		n.master.LinkUp(now, link)
+	}
+}
+
+// LinkDown notes its end.
+func (n *Node) LinkDown(link master.LinkID) {
+	n.proxies.remove(link)
+	n.outbox.forget(link)
+	if n.master != nil {
+		n.master.LinkDown(link)
+	}
+}
+
+// FromProxy takes a batch from a proxy.
+func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
+	if !up.IsAboutLink() {
+		if n.master != nil && (up.IsBulk() || n.outbox.wait(now) < maxHold) {
+			n.master.Receive(now, link, up)
+		}
+		return
+	}
+	p := n.proxies.find(link)
+	switch {
+	case p == nil:
+	case up.Ping:
+		n.out.ToProxy(link, &pb.Downlink{Pong: true})
+	case up.Claim != nil:
+		older, newer := n.proxies.takeClaim(p, up.Claim)
+		if n.master != nil {
+			n.master.ReplaceLink(older, newer)
+		}
+		n.LinkDown(older)
+	case up.Proxy != nil:
+		n.proxies.takeAnnouncement(now, p, up.Proxy)
+	default:
+		n.proxies.takeProbe(now, p, up.Probe)
+	}
+}
+
+// FromStandaloneProxy is FromProxy for a link that was made with a proxy's certificate, and not
+// with a replica's. Nothing that comes by it is an administrator's (revocation).
+func (n *Node) FromStandaloneProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
+	if n.master != nil {
+		n.master.RefuseAdministrators(link, up)
+	}
+	n.FromProxy(now, link, up)
+}
+
+// TunnelTo returns the address of the replica named, if that is the master which this one follows.
+func (n *Node) TunnelTo(now clock.Instant, name string) *pb.Address {
+	if name == n.cfg.Consensus.Name || name != n.consensus.Status(now).Master {
+		return nil
+	}
+	return pb.FindAddress(n.Replicas(), name)
+}
+
+// Lagged says how long a batch of KeepAlives waited for its turn.
+func (n *Node) Lagged(now clock.Instant, wait time.Duration) {
+	if n.master != nil {
+		n.master.Lagged(now, wait)
+	}
+}
+
+// report tells the proxies how this replica is. That is also how a new master
+// announces itself (F3).
+func (n *Node) report(now clock.Instant) {
+	if now < n.proxies.reportAt {
+		return
+	}
+	n.proxies.reportAt = now.Add(pb.Heartbeat)
+	status, replicas, proxyList := n.Status(now), n.Replicas(), n.proxies.proxyList(now)
+	followed := n.consensus.Status(now).Master
+	for _, p := range n.proxies.links {
+		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed}
+		n.out.ToProxy(p.link, &pb.Downlink{Report: report})
+	}
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
+)
+
+// saveEvery is how far the store trails the log. The log alone makes a change
+// durable, so this only trades the store's work against the length of a replay.
+const saveEvery = 100 * time.Millisecond
+
+// maxSaveDelay is how much further it trails while the same files are written over and over.
+const maxSaveDelay = 900 * time.Millisecond
+
+// A saver decides when the state's changes go to the store, and when that is flushed.
+type saver struct {
+	saving     bool   // a Save is under way; there is one at a time
+	flush      bool   // the next must ask for a flush
+	savedIndex uint64 // where the last brings the store
+	saveAt     clock.Instant
+	flushes    flushTimer
+}
+
+// due reports whether a Save may begin. If so, st has prepared its changes.
+func (s *saver) due(now clock.Instant, st *state.State) bool {
+	if s.saving || now < s.saveAt {
+		return false
+	}
+	s.flush = s.flushes.due(now, s.savedIndex) || s.flush
+	if st.MostlyOverwrites() && !s.flush && now < s.saveAt.Add(maxSaveDelay) {
+		return false
+	}
+	return st.PrepareChanges() // if it has not finished, the next call goes on
+}
+
+// begin returns the Save that is due, of a state that is at a position. It reports false if there is nothing to do.
+func (s *saver) begin(now clock.Instant, st *state.State, at consensus.Position) (Save, bool) {
+	if at.Index <= s.savedIndex && !s.flush {
+		return Save{}, false
+	}
+	save := Save{Position: at, Version: st.Version(), Changes: st.TakeChanges(), Flush: s.flush}
+	s.saving, s.flush, s.savedIndex, s.saveAt = true, false, at.Index, now.Add(saveEvery)
+	return save, true
+}
+
+// flushWithin bounds the time of log that a start must replay. The store flushes itself only
+// after so many bytes, which an idle cell's audits never save, though each takes work to apply.
+const flushWithin = 30 * time.Second
+
+// A flushTimer asks for a flush of a store that has not had one for flushWithin.
+type flushTimer struct {
+	durable uint64        // how far the store is flushed
+	seen    uint64        // what that was at since
+	since   clock.Instant // when it last advanced, was up to date, or was asked to advance
+}
+
+// due reports whether to flush a store that has been saved up to an index.
+func (t *flushTimer) due(now clock.Instant, saved uint64) bool {
+	if t.durable != t.seen || t.durable >= saved {
+		t.seen, t.since = t.durable, now
+	}
+	if now.Sub(t.since) < flushWithin {
+		return false
+	}
+	t.since = now
+	return true
+}

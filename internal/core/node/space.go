@@ -1,0 +1,187 @@
+package node
+
+// Each replica says in its audit digests how much room it has. The master goes by what a majority
+// of the voters have, so one replica with a small or full disk holds nobody back.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// StateFull is the state, in a status, of a replica that can do nothing until its disk has room.
+const StateFull = "full"
+
+// ErrDiskFull is why a node is halted whose replica could not open its data.
+var ErrDiskFull = errors.New("the disk is full")
+
+// staleAfter is for how many audits a replica's last word on its store counts.
+const staleAfter = 5
+
+// nearlyFullPercent is how much of its cap a cell may use before status mentions it.
+const nearlyFullPercent = 80
+
+// Space is the room that this replica has, in bytes.
+type Space struct {
+	Cap   state.Footprint // that suits it
+	Log   int             // what its disk can spare for the log
+	Store int             // how much more its store can take for now
+	// Full means that its store has no room, and cannot make any.
+	Full bool
+	// Stuck means that its disk has none at all.
+	Stuck bool
+	// Problem, unless empty, tells an operator what is wrong with the disk.
+	Problem string
+}
+
+// A spaceTracker is what a replica knows of its own room and of the others'.
+type spaceTracker struct {
+	own     *Space                 // nil until it is known
+	reports map[string]spaceReport // each replica's newest, ours included
+	audits  int                    // that this replica has applied
+}
+
+type spaceReport struct {
+	space   *pb.PeerSpace // nil from a release that does not say
+	index   uint64        // of the audit
+	heardAt int           // spaceTracker.audits when it came
+}
+
+// SetSpace tells the node how much room it has. A node that is never told sets no limits.
+func (n *Node) SetSpace(s Space) {
+	n.spaces.own = &s
+	n.consensus.LimitLog(s.Log)
+}
+
+// report returns what to tell the others.
+func (s *spaceTracker) report(logRoom int) *pb.PeerSpace {
+	if s.own == nil {
+		return nil
+	}
+	return &pb.PeerSpace{
+		DiskCap: uint64(s.own.Cap.Disk), MemoryCap: uint64(s.own.Cap.Memory),
+		Writable: uint64(max(0, min(logRoom, s.own.Store))), Full: s.own.Full || s.own.Stuck,
+	}
+}
+
+func (s *spaceTracker) record(from string, d *pb.PeerDigest) {
+	if s.reports == nil {
+		s.reports = map[string]spaceReport{}
+	}
+	if d.Index > s.reports[from].index {
+		s.reports[from] = spaceReport{d.Space, d.Index, s.audits}
+	}
+}
+
+// ofMajority returns the room that a majority of the voters have. One that has not said is taken to be like this one.
+//
+// A voter that is away counts toward the cap, so that this does not move as replicas come and go. But entries
+// must be committed without it, so only those that have lately been heard count toward what can be written.
+func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int) master.Space {
+	own := s.report(logRoom)
+	if own == nil {
+		return master.Space{}
+	}
+	var disk, memory, writable []uint64
+	withRoom, full := 0, 0
+	for _, m := range members {
+		if m.Learner {
+			continue
+		}
+		report := s.reports[m.Name]
+		space := cmp.Or(report.space, own)
+		disk, memory = append(disk, noLimitIfZero(space.DiskCap)), append(memory, noLimitIfZero(space.MemoryCap))
+		switch {
+		case s.audits > report.heardAt+staleAfter:
+		case space.Full:
+			writable = append(writable, 0)
+			full++
+		default:
+			writable = append(writable, space.Writable)
+			withRoom++
+		}
+	}
+	majority := len(disk)/2 + 1
+	return master.Space{
+		Cap:     state.Footprint{Disk: zeroIfNoLimit(reachedBy(majority, disk)), Memory: zeroIfNoLimit(reachedBy(majority, memory))},
+		Limited: true,
+		// The master's own log must have room whatever the others have, or it could propose nothing.
+		Writable: min(reachedBy(majority, writable), logRoom),
+		Full:     withRoom < majority && withRoom+full >= majority,
+	}
+}
+
+const noLimit = math.MaxInt / 2
+
+func noLimitIfZero(limit uint64) uint64 { return cmp.Or(limit, noLimit) }
+
+func zeroIfNoLimit(limit int) int {
+	if limit == noLimit {
+		return 0
+	}
+	return limit
+}
+
+// reachedBy returns the highest figure that n of them reach, or the lowest if there are fewer. It is at most noLimit.
+func reachedBy(n int, figures []uint64) int {
+	if len(figures) == 0 {
+		return noLimit
+	}
+	slices.Sort(figures)
+	return int(min(figures[max(len(figures)-n, 0)], noLimit))
+}
+
+// forgetAllBut drops the figures of replicas that are no longer members.
+func (s *spaceTracker) forgetAllBut(members []consensus.Member) {
+	maps.DeleteFunc(s.reports, func(name string, _ spaceReport) bool {
+		return !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == name })
+	})
+}
+
+// ofCell is ofMajority for the present members.
+func (s *spaceTracker) ofCell(c *consensus.Node) master.Space {
+	return s.ofMajority(c.Position().Members(), c.LogRoom())
+}
+
+// share tells m, unless it is nil, how much room the cell has.
+func (s *spaceTracker) share(c *consensus.Node, m *master.Master) {
+	s.forgetAllBut(c.Position().Members())
+	if m != nil {
+		m.SetSpace(s.ofCell(c))
+	}
+}
+
+// describeOwn adds to a status what is wrong with this replica's disk. halted is why the replica has halted, if it has.
+func (s *spaceTracker) describeOwn(status *pb.ReplicaStatus, halted error) {
+	if s.own == nil {
+		return
+	}
+	if s.own.Stuck && (halted == nil || errors.Is(halted, ErrDiskFull)) {
+		status.State, status.Detail = StateFull, ""
+	}
+	status.Detail = addDetail(status.Detail, s.own.Problem)
+}
+
+// describeCell says what is wrong with the room that the cell has, if anything.
+func describeCell(used state.Footprint, cell master.Space) string {
+	detail := addDetail(describeUse("disk", used.Disk, cell.Cap.Disk), describeUse("memory", used.Memory, cell.Cap.Memory))
+	if cell.Full {
+		return addDetail(detail, "most replicas' disks are full, so writes are refused")
+	}
+	return detail
+}
+
+func describeUse(resource string, used, limit int) string {
+	if limit == 0 || used < limit/100*nearlyFullPercent {
+		return ""
+	}
+	return fmt.Sprintf("the files take %d%% of the cell's %s cap of %s", 100*used/limit, resource, state.MiB(limit))
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func TestCellHasTheRoomThatAMajorityHave(t *testing.T) {
+	const logRoom = 1000
+	room := func(n uint64) *pb.PeerSpace { return &pb.PeerSpace{DiskCap: n, MemoryCap: 2 * n, Writable: 3 * n} }
+	full := &pb.PeerSpace{DiskCap: 1, MemoryCap: 2, Full: true}
+	cell := func(n, writable int, isFull bool) master.Space {
+		return master.Space{Cap: state.Footprint{Disk: n, Memory: 2 * n}, Limited: true, Writable: writable, Full: isFull}
+	}
+	for what, c := range map[string]struct {
+		heard, away []*pb.PeerSpace
+		want        master.Space
+	}{
+		"two small":             {[]*pb.PeerSpace{room(1), room(2), room(30), room(40), room(50)}, nil, cell(30, 90, false)},
+		"two full":              {[]*pb.PeerSpace{full, full, room(30), room(40), room(50)}, nil, cell(30, 90, false)},
+		"three full":            {[]*pb.PeerSpace{full, full, full, room(40), room(50)}, nil, cell(1, 0, true)},
+		"two large are away":    {[]*pb.PeerSpace{room(10), room(20), room(30)}, []*pb.PeerSpace{room(40), room(50)}, cell(30, 30, false)},
+		"one full and one away": {[]*pb.PeerSpace{full, room(20)}, []*pb.PeerSpace{room(30)}, cell(20, 0, true)},
+		"older releases":        {[]*pb.PeerSpace{room(7), nil, nil}, nil, cell(7, 21, false)},
+		"our log is behind":     {[]*pb.PeerSpace{room(500)}, nil, cell(500, logRoom, false)},
+	} {
+		s := spaceTracker{own: &Space{Cap: state.Footprint{Disk: 7, Memory: 14}, Store: 21}}
+		members := []consensus.Member{{Name: "learner", Learner: true}}
+		s.record("learner", &pb.PeerDigest{Index: 1, Space: full})
+		for _, reports := range [][]*pb.PeerSpace{c.away, c.heard} {
+			s.audits += staleAfter + 1
+			for _, report := range reports {
+				name := fmt.Sprint(len(members))
+				members = append(members, consensus.Member{Name: name})
+				s.record(name, &pb.PeerDigest{Index: 1, Space: report})
+			}
+		}
+		if got := s.ofMajority(members, logRoom); got != c.want {
+			t.Errorf("%s: %+v, want %+v", what, got, c.want)
+		}
+	}
+}

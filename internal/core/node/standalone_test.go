@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A heard is what a master has sent back for one batch.
+type heard struct {
+	code    pb.Code
+	renewed bool
+	credit  uint32
+}
+
+func (r *replica) fromStandalone(up *pb.Uplink) (h heard) {
+	up.Epoch, r.sent = r.epoch(), nil
+	r.node.FromStandaloneProxy(r.now, link, up)
+	r.run(100 * time.Millisecond)
+	for _, d := range r.sent {
+		for _, replies := range d.Replies {
+			h.code = replies.Reply.Error.GetCode()
+		}
+		h.renewed = h.renewed || len(d.Renewed.GetSessions())+len(d.Renewals) > 0
+		h.credit += d.Taken
+	}
+	return h
+}
+
+func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
+	for _, version := range []uint32{1, 2} {
+		c := newCell(t)
+		for _, r := range c.replicas {
+			r.state.Apply(0, &pb.Batch{Version: version})
+		}
+		m := c.awaitMaster()
+		open := func(role pb.Principal_Role) *pb.Request {
+			return &pb.Request{Id: 1, Open: &pb.Open{Nonce: uint64(c.now), Principal: &pb.Principal{Name: "root", Role: role}}}
+		}
+		for _, role := range []pb.Principal_Role{pb.Principal_ADMIN, pb.Principal_CLIENT} { // at a replica
+			m.node.FromProxy(c.now, link, &pb.Uplink{Epoch: m.epoch(), Calls: []*pb.Call{{Request: open(role)}}})
+			c.run(time.Second)
+		}
+		admin, client := m.state.Sessions.Slots()[0].Token, m.state.Sessions.Slots()[1].Token
+		usage := &pb.Request{Id: 2, Usage: &pb.UsageQuery{}}
+		ofAdministrators := []*pb.Call{{Request: open(pb.Principal_ADMIN)}, {Request: &pb.Request{Question: &pb.Question{SlowWrites: true}}}, {Session: admin, Request: usage}}
+		ofClients := []*pb.Call{{Request: open(pb.Principal_CLIENT)}, {Request: &pb.Request{Question: &pb.Question{Stats: true}}}, {Session: client, Request: usage}}
+		for i, call := range slices.Concat(ofAdministrators, ofClients) {
+			want := heard{credit: 1}
+			if version >= 2 && i < len(ofAdministrators) {
+				want.code = pb.Code_PERMISSION
+			}
+			if got := m.fromStandalone(&pb.Uplink{Calls: []*pb.Call{call}}); got != want {
+				t.Errorf("version %d, %v: %+v, want %+v", version, call, got, want)
+			}
+		}
+		for token, want := range map[uint64]bool{admin: version < 2, client: true} {
+			up := &pb.Uplink{
+				KeepAlives: &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}},
+				Acks:       []*pb.Acks{{Ack: &pb.Ack{}, Sessions: []uint64{token}}},
+				Forgets:    []*pb.Interest{{Session: token}},
+				Locations:  []*pb.SessionLocation{{Session: token}},
+			}
+			renewed := m.fromStandalone(up).renewed
+			kept := len(up.Acks[0].Sessions) + len(up.Forgets) + len(up.Locations)
+			if renewed != want || (kept > 0) != want {
+				t.Errorf("version %d, administrator=%v: renewed=%v, and %d other parts were kept", version, token == admin, renewed, kept)
+			}
+		}
+	}
+}

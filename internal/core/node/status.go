@@ -1,0 +1,81 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Status describes this replica.
+func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
+	cs := n.consensus.Status(now)
+	status := &pb.ReplicaStatus{
+		Name: n.cfg.Consensus.Name, State: string(cs.Role), Applied: cs.Applied, Detail: cs.Detail,
+		Sessions: uint64(n.state.Sessions.Len()), LogBytes: uint64(cs.LogBytes), Refusals: cs.Refusals,
+		Version: n.state.Version(), Program: n.audits.program,
+	}
+	if n.halted != nil {
+		status.State, status.Detail = StateHalted, n.halted.Error()
+	} else if n.audits.inDoubt() {
+		status.Detail = n.audits.describeDoubt()
+	}
+	if n.master != nil {
+		status.Epoch, status.Spare = n.master.Epoch(), uint32(cs.Spare)
+	}
+	if s := cs.Succession; s.Predecessor != "" {
+		status.Succession = fmt.Sprintf("%s took over %v ago: %s", status.Name, now.Sub(s.At).Round(time.Second), s.Reason)
+	}
+	if n.master != nil {
+		status.Detail = addDetail(addDetail(status.Detail, n.master.RestoreStatus(now)), n.master.GraceStatus(now))
+	}
+	if tunnels := n.proxies.describeTunnels(); tunnels != "" {
+		status.Detail = addDetail(status.Detail, tunnels)
+	}
+	n.spaces.describeOwn(status, n.halted)
+	if n.master != nil {
+		status.Detail = addDetail(status.Detail, describeCell(n.state.Size().Footprint, n.spaces.ofCell(n.consensus)))
+	}
+	return status
+}
+
+// addDetail joins two parts of a status's detail, either of which may be empty.
+func addDetail(detail, more string) string {
+	if detail == "" || more == "" {
+		return detail + more
+	}
+	return detail + "; " + more
+}
+
+// Cell returns the id of this replica's cell, or zero if it has none yet.
+func (n *Node) Cell() uint64 { return n.consensus.Cell() }
+
+// IsMember reports whether the member of that name has that id, as far as this replica knows.
+func (n *Node) IsMember(name string, id uint64) bool {
+	return n.consensus.Position().HasMember(name, id)
+}
+
+// Replicas returns the cell's members, as far as this one knows.
+//
+// Their addresses are the log's. But if this replica has been started at an
+// address other than its own there, the whole cell has been moved, and the
+// addresses that it was started with are the newer, until they reach the log (addresses.go).
+func (n *Node) Replicas() []*pb.Address {
+	members := n.consensus.Position().Members()
+	if len(members) == 0 {
+		return n.cfg.Seeds
+	}
+	replicas := make([]*pb.Address, len(members))
+	for i, m := range members {
+		replicas[i] = &pb.Address{Name: m.Name, Addr: m.Addr}
+	}
+	given := func(name string) string { return pb.FindAddress(n.cfg.Seeds, name).GetAddr() }
+	if self := pb.FindAddress(replicas, n.cfg.Consensus.Name); self.GetAddr() != "" && self.Addr != given(self.Name) {
+		for _, r := range replicas {
+			r.Addr = cmp.Or(given(r.Name), r.Addr)
+		}
+	}
+	return replicas
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+var errNotRaised = errors.New("the cell's version has not been raised yet")
+
+func thisProgram(release string) *pb.Program {
+	return &pb.Program{Release: release, OldestVersion: version.Cell.Oldest, NewestVersion: version.Cell.Newest}
+}
+
+func supported(p *pb.Program) version.Range {
+	return version.Range{Oldest: p.GetOldestVersion(), Newest: p.GetNewestVersion()}
+}
+
+// checkSupport returns nil if every member, learners included, supports the version to which
+// the cell is to be raised (V1). It returns errNotRaised while it has yet to hear from some.
+//
+// A member says what it runs in each of its digests. One from after the request
+// also shows that it is up, that it has caught up, and that its state is ours.
+func (as *auditor) checkSupport(members []consensus.Member, r *pb.RaiseVersion) error {
+	var silent []string
+	for _, m := range members {
+		program := as.programAfter(r.After, m.Name)
+		switch {
+		case program == nil:
+			silent = append(silent, m.Name)
+		case !supported(program).Has(r.Version):
+			return fmt.Errorf("%s supports cell version %v, not %d; upgrade it, or remove it from the cell", m.Name, supported(program), r.Version)
+		}
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("%w: waiting to hear from %s; every member must be up", errNotRaised, strings.Join(silent, ", "))
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package relay
+
+// When the master cannot keep up, calls wait here. Were they all passed on in
+// the end, it would soon be doing nothing but work whose callers had given up.
+// So a call that says how long its caller will wait is shed if it has no hope,
+// and the caller is told for certain that it had no effect.
+//
+// A caller that will wait for ever is never shed: it would only send again,
+// and that costs more than to hold its call. master/admission.go has the steps after this one.
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// Past these, any request of one connection is refused.
+	maxClientCalls = 1 << 15
+	maxClientBytes = 32 << 20
+
+	// Principals share a pool for their unanswered requests. When that has no
+	// room, those that free something or repair the cell draw on the reserve.
+	callsPoolBytes = 512 << 20
+	reserveBytes   = 32 << 20
+
+	callOverhead = 256
+	opOverhead   = 192 // in memory, though it may be two bytes on the wire
+)
+
+// backlogCalls is how many of one client's make a queue. Clients take turns,
+// so only those who send more than their share come to have one.
+const backlogCalls = 8
+
+// stalledAfter is how lately a master that is only busy has taken a batch. One that
+// has not is stalled: it may be replaced in a moment, and the queue then gone.
+const stalledAfter = 100 * time.Millisecond
+
+var (
+	errOverloaded = shedReply("the cell is overloaded; try again")
+	errClientFull = shedReply("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
+	errPoolFull   = shedReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", callsPoolBytes>>20)
+	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
+)
+
+func shedReply(format string, args ...any) *pb.Reply {
+	err := pb.Errorf(pb.Code_OVERLOADED, format, args...)
+	err.Shed = true
+	return &pb.Reply{Error: err}
+}
+
+// admission decides which requests a relay keeps, and accounts for the memory of all that are unanswered.
+type admission struct{ calls, reserve *share.Pool }
+
+func newAdmission() admission {
+	return admission{share.NewPool(callsPoolBytes), share.NewPool(reserveBytes)}
+}
+
+func (a admission) usedBytes() int { return a.calls.Used() + a.reserve.Used() }
+
+// admit returns a call that is charged for a new request, or else the reply that turns the request away.
+// The size is that on the wire, and creditAt is when the master last took a batch.
+func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size int, creditAt clock.Instant) (*call, *pb.Reply) {
+	size += overhead(request)
+	switch q := request.Question; {
+	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
+		return nil, errNotAdmin
+	case len(c.calls) >= maxClientCalls, c.callBytes+size > maxClientBytes:
+		return nil, errClientFull
+	case now.Sub(creditAt) < stalledAfter && wouldTimeOut(now, request, c.unsent.calls[classOf(request)]):
+		return nil, errOverloaded
+	}
+	charge, ok := a.calls.Take(c.principal.GetName(), size)
+	if !ok && mayUseReserve(request) {
+		charge, ok = a.reserve.Take(c.principal.GetName(), size)
+	}
+	if !ok {
+		return nil, errPoolFull
+	}
+	return &call{Request: request, size: size, charge: charge, queuedAt: now}, nil
+}
+
+func mayUseReserve(request *pb.Request) bool {
+	return request.Status || request.Question != nil || request.Change.GetQuota() != nil || request.Change.Frees()
+}
+
+// overhead is what it takes to hold a request, beyond its size on the wire.
+func overhead(request *pb.Request) int {
+	return callOverhead + opOverhead*(len(request.Change.GetTxn().GetOps())+len(request.Revalidate.GetEntries())+len(request.Forgets))
+}
+
+// wouldTimeOut reports whether a new request should be shed at once, given its client's calls that are ahead of it.
+func wouldTimeOut(now clock.Instant, request *pb.Request, ahead []*call) bool {
+	return request.Timeout > 0 && len(ahead) >= backlogCalls && now.Sub(ahead[0].queuedAt) > time.Duration(request.Timeout/8)
+}
+
+// tooLate reports whether a call should be shed now that its turn has come.
+func (k *call) tooLate(now clock.Instant) bool {
+	return k.Timeout > 0 && !k.sent && now.Sub(k.queuedAt) > time.Duration(k.Timeout/2)
+}

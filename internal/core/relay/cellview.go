@@ -1,0 +1,97 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A cellView is what a relay has learned of its cell from the replicas' reports.
+type cellView struct {
+	id       uint64 // zero until known
+	replicas []*pb.Address
+	applied  uint64                // the index as of which those are the members
+	reports  map[string]*pb.Report // the last from each linked replica
+	proxies  []*pb.ProxyStatus     // the latest list of proxies
+}
+
+func newCellView() cellView { return cellView{reports: map[string]*pb.Report{}} }
+
+// setID forgets whatever may have come from another cell.
+func (v *cellView) setID(id uint64) {
+	v.id = id
+	maps.DeleteFunc(v.reports, func(_ string, report *pb.Report) bool { return v.isForeign(report) })
+	v.replicas, v.applied = nil, 0
+}
+
+// isForeign reports whether a report is known to come from another cell of the same name.
+func (v *cellView) isForeign(report *pb.Report) bool {
+	return v.id != 0 && report.CellId != 0 && report.CellId != v.id
+}
+
+// linked returns the names of the replicas that can be heard, in order.
+func (v *cellView) linked() []string { return slices.Sorted(maps.Keys(v.reports)) }
+
+// newestMaster returns the linked replica that claims the highest epoch, if any.
+func (v *cellView) newestMaster() (name string, epoch uint64) {
+	for replica, report := range v.reports {
+		if e := report.Status.GetEpoch(); e > epoch { // no two replicas have one epoch
+			name, epoch = replica, e
+		}
+	}
+	return name, epoch
+}
+
+// ownMaster is newestMaster, but only if that is known to be of this cell.
+func (v *cellView) ownMaster() (name string, epoch uint64) {
+	name, epoch = v.newestMaster()
+	if v.reports[name].GetCellId() != v.id {
+		return "", 0
+	}
+	return name, epoch
+}
+
+// learnMembers believes the master. With none it believes whoever has applied the
+// most: the master may have joined while we were away, so that we have no link to it.
+func (v *cellView) learnMembers(from, master string, report *pb.Report) {
+	if applied := report.Status.GetApplied(); from == master || master == "" && applied >= v.applied {
+		v.replicas, v.applied = report.Replicas, applied
+	}
+	if report.ProxyList != nil && (from == master || master == "") {
+		v.proxies = report.ProxyList.Proxies
+	}
+}
+
+// allAnswered reports whether every linked replica has answered a probe, and there is at least one.
+func (v *cellView) allAnswered(probe uint64) bool {
+	for _, report := range v.reports {
+		if report.Probe < probe {
+			return false
+		}
+	}
+	return len(v.reports) > 0
+}
+
+// status describes the cell. A replica that has not answered the probe is unreachable.
+func (v *cellView) status(probe uint64) *pb.CellStatus {
+	status := &pb.CellStatus{Proxies: v.proxies}
+	master, epoch := v.newestMaster()
+	for _, a := range v.replicas {
+		rs := &pb.ReplicaStatus{Name: a.Name, Addr: a.Addr, State: "unreachable"}
+		if report := v.reports[a.Name]; report.GetProbe() >= probe && report.Status != nil {
+			rs.State, rs.Applied, rs.Detail = report.Status.State, report.Status.Applied, report.Status.Detail
+			rs.Version, rs.Program = report.Status.Version, report.Status.Program
+			status.Version = max(status.Version, rs.Version)
+			status.Refusals = append(status.Refusals, report.Status.Refusals...)
+			if a.Name == master {
+				status.Master, status.Epoch, status.Sessions = a.Name, epoch, report.Status.Sessions
+				status.Spare, status.Succession = report.Status.Spare, report.Status.Succession
+			}
+		}
+		status.Replicas = append(status.Replicas, rs)
+	}
+	slices.Sort(status.Refusals)
+	status.Refusals = slices.Compact(status.Refusals)
+	return status
+}

@@ -1,0 +1,156 @@
+package relay
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// sessionlessTimeout is how long a new connection has to open a session, or to renew one.
+const sessionlessTimeout = 2 * time.Second
+
+// A ClientID names one client's connection. It is never used again.
+type ClientID uint64
+
+// A clientTable holds a relay's connections, and knows which one each session is using.
+// A session that has connected again has two for a while, and its newest KeepAlive decides.
+type clientTable struct {
+	byID      map[ClientID]*client
+	bySession map[uint64]*client // by token; each is also in byID
+}
+
+// A client is one connection.
+type client struct {
+	id        ClientID
+	principal *pb.Principal
+	addr      netip.AddrPort
+	token     uint64 // 0 until its session is open
+
+	connectedAt clock.Instant
+	leaseUntil  clock.Instant // the end of the last session lease that was granted by this connection
+
+	calls     map[uint64]*call // unanswered, by id
+	callBytes int              // the sum of their sizes
+
+	stamp       int64 // of its newest KeepAlive
+	unrenewed   bool  // which has not been answered
+	pendingAcks int   // invalidations passed to it, less acknowledgements passed on
+
+	// Other parts keep these here, to save a lookup for each frame.
+	unsent         unsent        // the uplink's
+	lastPingPeriod clock.Instant // the busyDetector's
+}
+
+// A call is a request that has not been answered.
+type call struct {
+	*pb.Request
+	size     int
+	charge   share.Charge // for that size
+	queuedAt clock.Instant
+	paced    bool       // it has waited for its principal's pace of large changes
+	sent     bool       // to any master
+	cached   *pb.Answer // what the master has been told that the contentCache has
+}
+
+// A callRef names a call by its id, so that the call is freed if its client leaves.
+type callRef struct {
+	client *client
+	id     uint64
+}
+
+func newClientTable() clientTable {
+	return clientTable{byID: map[ClientID]*client{}, bySession: map[uint64]*client{}}
+}
+
+func (t *clientTable) len() int { return len(t.byID) }
+
+// ids returns every connection's, in order.
+func (t *clientTable) ids() []ClientID { return slices.Sorted(maps.Keys(t.byID)) }
+
+func (t *clientTable) add(now clock.Instant, id ClientID, principal *pb.Principal, token uint64) {
+	t.byID[id] = &client{id: id, principal: principal, token: token, connectedAt: now, calls: map[uint64]*call{}}
+}
+
+// remove forgets a connection, and frees its calls.
+func (t *clientTable) remove(id ClientID) {
+	c := t.byID[id]
+	delete(t.byID, id)
+	if t.isCurrent(c) {
+		delete(t.bySession, c.token)
+	}
+	for _, k := range c.calls {
+		k.charge.Release()
+	}
+	c.calls, c.unsent.calls = nil, [classes][]*call{} // it may stay in the uplink's queues for a while
+}
+
+// isCurrent reports whether a connection is the one that its session is using.
+func (t *clientTable) isCurrent(c *client) bool { return t.bySession[c.token] == c }
+
+// noteOpened records that the master has opened a session for a connection.
+func (t *clientTable) noteOpened(now clock.Instant, c *client, opened *pb.Opened) {
+	c.token = pb.Token(opened.Secret, c.principal)
+	t.bySession[c.token] = c
+	c.extendLease(now, opened.Leases)
+}
+
+// noteKeepAlive records a connection's newest KeepAlive.
+func (t *clientTable) noteKeepAlive(c *client, stamp int64) {
+	c.stamp, c.unrenewed = stamp, true
+	if other := t.bySession[c.token]; other == nil || pb.Supersedes(c.stamp, other.stamp) {
+		t.bySession[c.token] = c
+	}
+}
+
+// sessionless returns, in order, the connections that serve no live session.
+//
+// A fleet may share one principal, so no number of connections is too many for
+// one. But sessions have a quota. So a crowded proxy hangs up on these. A client
+// that was only frozen, or slow, connects again and loses nothing by it (L4).
+func (t *clientTable) sessionless(now clock.Instant) (ids []ClientID) {
+	for id, c := range t.byID {
+		live := t.isCurrent(c) && now < c.leaseUntil
+		if !live && now.Sub(c.connectedAt) > sessionlessTimeout {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// noteLeaseFrame records that the client is being sent invalidations, a renewal or the end of its session.
+func (c *client) noteLeaseFrame(now clock.Instant, f *pb.ServerFrame) {
+	c.pendingAcks += len(f.Invalidations) + len(f.Renewal.GetUnacknowledged())
+	c.extendLease(now, f.Renewal.GetLeases())
+	if f.Ended || f.Renewal.GetKeepAlive() >= c.stamp {
+		c.unrenewed = false
+	}
+}
+
+func (c *client) extendLease(now clock.Instant, leases *pb.Leases) {
+	c.leaseUntil = max(c.leaseUntil, now.Add(time.Duration(leases.GetSession())))
+}
+
+// findCall returns an unanswered call, or nil. The client may be nil.
+func (c *client) findCall(id uint64) *call {
+	if c == nil {
+		return nil
+	}
+	return c.calls[id]
+}
+
+func (c *client) addCall(k *call) {
+	c.calls[k.Id] = k
+	c.callBytes += k.size
+}
+
+func (c *client) removeCall(k *call) {
+	delete(c.calls, k.Id)
+	c.callBytes -= k.size
+	k.charge.Release()
+}

@@ -1,0 +1,112 @@
+package relay
+
+import "github.com/tallowmere/bastion/internal/pb"
+
+const (
+	contentCacheBytes = 64 << 20
+	answerOverhead    = 384 // for each answer, and a quarter of that for each entry of a listing
+)
+
+// A contentCache keeps the last answer for each name, so that its bytes cross from the
+// master once. It answers nothing by itself, and needs no invalidation. Every read goes
+// to the master, which decides who may read and which version is current, and one
+// version of a name never has two answers.
+//
+// It is emptied with each change of master, lest that be of a cell founded anew.
+type contentCache struct {
+	// When young is half the cache, it becomes old. What is used moves up again.
+	young, old map[string]*content
+	bytes      int // of young
+}
+
+// A content is what a contentCache has of one name.
+type content struct {
+	answer  *pb.Answer
+	history listingHistory
+	size    int
+}
+
+// isWholeRead reports whether a read, which may be nil, asks for all that a name has.
+func isWholeRead(r *pb.Read) bool { return r != nil && !r.StatOnly && r.After == "" }
+
+// get returns the last answer that would do for a read, or nil.
+func (s *contentCache) get(r *pb.Read) *pb.Answer {
+	if !isWholeRead(r) {
+		return nil
+	}
+	if c := s.find(r.Name); c != nil {
+		return c.answer
+	}
+	return nil
+}
+
+// find returns the content of a name, which is then young, or nil.
+func (s *contentCache) find(name string) *content {
+	c := s.young[name]
+	if c == nil && s.old[name] != nil {
+		c = s.old[name]
+		delete(s.old, name)
+		s.add(name, c)
+	}
+	return c
+}
+
+func (s *contentCache) add(name string, c *content) {
+	if s.young == nil || s.bytes > contentCacheBytes/2 {
+		s.young, s.old, s.bytes = map[string]*content{}, s.young, 0
+	}
+	s.young[name] = c
+	s.bytes += c.size
+}
+
+// put keeps the answer to a read, unless its client did not think it worth caching.
+func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
+	if !isWholeRead(r) || r.Interest == 0 || a.Version == 0 {
+		return
+	}
+	c := s.find(r.Name)
+	if c == nil {
+		c = &content{}
+	} else if c.answer.Version >= a.Version {
+		return
+	}
+	s.bytes -= c.size
+	c.history.extend(c.answer, a)
+	c.answer = a
+	c.size = len(r.Name) + a.SizeVT() + answerOverhead + len(a.Entries)*answerOverhead/4 + c.history.size()
+	s.add(r.Name, c)
+}
+
+// shorten returns a reply in which a listing is given as edits of the version that the
+// client knows, if the read accepts that and they are at hand. Otherwise it returns the reply as it is.
+func (s *contentCache) shorten(r *pb.Read, reply *pb.Reply) *pb.Reply {
+	a := reply.GetAnswer()
+	if len(a.GetEntries()) == 0 || !isWholeRead(r) || !r.AcceptsEdits {
+		return reply
+	}
+	c := s.find(r.Name)
+	if c == nil {
+		return reply
+	}
+	edits := c.history.between(r.Known, a)
+	if edits == nil {
+		return reply
+	}
+	return &pb.Reply{Answer: &pb.Answer{Version: a.Version, Cacheable: a.Cacheable, More: a.More, Edits: edits}}
+}
+
+// answerAt returns the answer to a read, given the version that the master says is current. It returns nil if
+// neither the client nor the call has that version. The master then spoke of an earlier sending, and will answer the later too.
+func (k *call) answerAt(version uint64, cacheable bool) *pb.Answer {
+	a := &pb.Answer{Version: version, Cacheable: cacheable}
+	switch cached := k.cached; version {
+	case 0:
+	case k.Read.Known:
+		a.Unchanged = true
+	case cached.GetVersion():
+		a.Stat, a.Contents, a.Entries, a.More, a.NotDir = cached.Stat, cached.Contents, cached.Entries, cached.More, cached.NotDir
+	default:
+		return nil
+	}
+	return a
+}

@@ -1,0 +1,73 @@
+package relay
+
+// How a relay finds the master in the replicas' reports, and gives a new one all that is unanswered (F3).
+
+import "github.com/tallowmere/bastion/internal/pb"
+
+// BelongTo says which cell this is. The relay follows no master of any other (P13).
+func (r *Relay) BelongTo(cell uint64) {
+	r.cell.setID(cell)
+	r.follow()
+}
+
+// Cell returns what BelongTo was told, or zero.
+func (r *Relay) Cell() uint64 { return r.cell.id }
+
+// Replicas returns the members that the caller should keep links to; none until a replica of this cell has reported.
+func (r *Relay) Replicas() []*pb.Address { return r.cell.replicas }
+
+// LinkDown notes that a replica can no longer be heard.
+func (r *Relay) LinkDown(name string) {
+	delete(r.cell.reports, name)
+	r.follow()
+}
+
+// takeReport takes a replica's report, which is also its heartbeat.
+func (r *Relay) takeReport(name string, report *pb.Report) {
+	r.cell.reports[name] = report
+	r.follow()
+	r.cell.learnMembers(name, r.uplink.master, report)
+	r.answerStatus()
+	r.echo(name)
+}
+
+// echo answers the master's heartbeat. It goes after the KeepAlives that a new master is sent again.
+func (r *Relay) echo(to string) {
+	if to == r.uplink.master && r.id != 0 {
+		r.out.ToReplica(to, &pb.Uplink{Epoch: r.uplink.epoch, ProxyId: r.id, Echo: true})
+	}
+}
+
+// follow turns to the newest master, and gives it all that is unanswered.
+func (r *Relay) follow() {
+	master, epoch := r.cell.ownMaster()
+	if master == r.uplink.master && epoch == r.uplink.epoch {
+		return
+	}
+	r.connectivity.outage = false
+	r.contents = contentCache{}
+	r.resend(master, epoch)
+}
+
+// relink notes that a replica is reached by a new link. The report is
+// taken first, since the link may not lead to the process that the last one did.
+func (r *Relay) relink(name string, report *pb.Report) {
+	epoch := r.uplink.epoch
+	r.FromReplica(name, &pb.Downlink{Report: report})
+	if name == r.uplink.master && epoch == r.uplink.epoch {
+		r.resend(name, epoch)
+	}
+}
+
+// resend starts afresh with a master that has had nothing by the present link, or with none.
+func (r *Relay) resend(master string, epoch uint64) {
+	r.uplink = uplink{master: master, epoch: epoch, startedAt: r.now}
+	if master == "" {
+		return
+	}
+	for _, id := range r.clients.ids() {
+		c := r.clients.byID[id]
+		r.uplink.requeue(r.now, c, r.clients.isCurrent(c))
+	}
+	r.toMaster(r.uplink.takeKeepAlives(r.id))
+}

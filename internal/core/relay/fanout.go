@@ -1,0 +1,112 @@
+package relay
+
+// The way from the master to its clients: one batch becomes a frame for each client that it concerns.
+
+import "github.com/tallowmere/bastion/internal/pb"
+
+// FromReplica takes a batch from a replica. A master that has since been
+// replaced checked its lease before it sent, so its word on leases is passed on too.
+func (r *Relay) FromReplica(name string, d *pb.Downlink) {
+	if d.Report != nil && r.cell.isForeign(d.Report) {
+		r.LinkDown(name)
+		return
+	}
+	if d.Report != nil {
+		r.takeReport(name, d.Report)
+	}
+	r.deliverLeases(d)
+	// A call must have one reply, so the old master's are dropped once a new one is asked. Or a
+	// client could use its id again between the two, and have one read's answer cached as another's.
+	if r.uplink.master == "" || d.Epoch == r.uplink.epoch {
+		for _, replies := range d.Replies {
+			r.deliverReplies(replies)
+		}
+		r.deliverVersions(d.Versions)
+	}
+	for _, token := range d.Ended {
+		r.toSession(token, &pb.ServerFrame{Ended: true})
+	}
+	if name == r.uplink.master && d.Epoch == r.uplink.epoch {
+		r.uplink.credit(r.now, d)
+	}
+}
+
+// deliverLeases passes on invalidations and renewals.
+func (r *Relay) deliverLeases(d *pb.Downlink) {
+	for _, f := range d.Fanouts {
+		frame := &pb.ServerFrame{Invalidations: []*pb.Invalidation{f.Invalidation}}
+		for _, token := range f.Sessions {
+			r.toSession(token, frame)
+		}
+	}
+	busy := r.busy.isBusy(r.now)
+	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
+		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}, Busy: busy})
+	}
+	for _, sr := range d.Renewals {
+		r.toSession(sr.Session, &pb.ServerFrame{Renewal: sr.Renewal, Busy: busy})
+	}
+}
+
+// toSession sends a frame about a session's leases, if the session is here.
+func (r *Relay) toSession(token uint64, f *pb.ServerFrame) {
+	c := r.clients.bySession[token]
+	if c == nil {
+		return
+	}
+	r.stats.Invalidations += uint64(len(f.Invalidations))
+	c.noteLeaseFrame(r.now, f)
+	r.out.ToClient(c.id, f, !f.Ended) // the end must not overtake the last replies
+}
+
+// deliverReplies passes on a reply to all who asked for it.
+func (r *Relay) deliverReplies(replies *pb.Replies) {
+	for i, id := range replies.Ids[:min(len(replies.Ids), len(replies.Clients))] {
+		c := r.clients.byID[ClientID(replies.Clients[i])]
+		k := c.findCall(id)
+		if k == nil {
+			continue
+		}
+		if a := replies.Reply.GetAnswer(); a != nil {
+			r.contents.put(k.Read, a)
+		}
+		if replies.Reply.GetError().GetCode() == pb.Code_OVERLOADED {
+			r.uplink.noteRefused(r.now, c, k)
+		}
+		r.finishCall(c, id, replies.Reply)
+	}
+}
+
+// deliverVersions makes whole answers of the master's word on what is current.
+func (r *Relay) deliverVersions(v *pb.Versions) {
+	for i := range min(len(v.GetClients()), len(v.GetIds()), len(v.GetVersions()), len(v.GetCacheable())) {
+		c, id := r.clients.byID[ClientID(v.Clients[i])], v.Ids[i]
+		k := c.findCall(id)
+		if k == nil || k.Read == nil {
+			continue
+		}
+		if a := k.answerAt(v.Versions[i], v.Cacheable[i]); a != nil {
+			r.finishCall(c, id, &pb.Reply{Answer: a})
+		}
+	}
+}
+
+// finishCall passes on the first reply to a call, if the client (maybe nil) is still here.
+func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
+	k := c.findCall(id)
+	if k == nil || reply == nil {
+		return
+	}
+	c.removeCall(k)
+	if reply.Opened != nil && c.token == 0 {
+		r.clients.noteOpened(r.now, c, reply.Opened)
+		r.uplink.queueLocation(c)
+	}
+	r.sendReply(c, id, r.contents.shorten(k.Read, reply))
+}
+
+// sendReply gives a client a reply that others may share.
+func (r *Relay) sendReply(c *client, id uint64, shared *pb.Reply) {
+	r.stats.countReply(shared)
+	r.out.ToClient(c.id, &pb.ServerFrame{Replies: []*pb.Reply{shared.For(id)}, Busy: r.busy.isBusy(r.now)}, false)
+}

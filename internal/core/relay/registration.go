@@ -1,0 +1,84 @@
+package relay
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Registration is how a proxy that stands alone appears in the cell's list of proxies.
+type Registration struct {
+	Addr       string
+	Hidden     bool // no client is to be sent to it, or away from it
+	MaxClients int
+}
+
+// A registration is what a relay tells the replicas of itself, and when it last did.
+// A replica's own relay has a zero Registration, and tells nothing.
+type registration struct {
+	Registration
+	draining bool
+
+	announced  string // the state
+	announceAt clock.Instant
+}
+
+// isEmbedded reports whether the relay is a replica's own.
+func (g *registration) isEmbedded() bool { return g.Addr == "" }
+
+func (g *registration) state(clients int, hasMaster bool) string {
+	switch {
+	case g.draining:
+		return pb.ProxyDraining
+	case !hasMaster:
+		return pb.ProxyNoMaster
+	case g.Hidden:
+		return pb.ProxyHidden
+	case clients >= g.MaxClients:
+		return pb.ProxyFull
+	}
+	return pb.ProxyReady
+}
+
+// takeAnnouncement returns what to tell the replicas, or nil if they have been told it lately.
+func (g *registration) takeAnnouncement(now clock.Instant, clients int, hasMaster bool, via string) *pb.ProxyStatus {
+	state := g.state(clients, hasMaster)
+	if g.isEmbedded() || now < g.announceAt && state == g.announced {
+		return nil
+	}
+	g.announced, g.announceAt = state, now.Add(pb.AnnounceEvery)
+	return &pb.ProxyStatus{Addr: g.Addr, State: state, Clients: uint32(clients), Via: via}
+}
+
+// Register starts to announce the proxy to the replicas.
+func (r *Relay) Register(g Registration) { r.self.Registration = g }
+
+func (r *Relay) announce() {
+	status := r.self.takeAnnouncement(r.now, r.clients.len(), r.uplink.master != "", r.connectivity.via)
+	if status != nil {
+		r.toReplicas(&pb.Uplink{Proxy: status})
+	}
+}
+
+// Drain starts to send every client away.
+func (r *Relay) Drain() {
+	if !r.self.draining {
+		r.self.draining = true
+		r.balancer.unasked = r.clients.ids()
+	}
+}
+
+// Draining reports whether Drain has been called.
+func (r *Relay) Draining() bool { return r.self.draining }
+
+// Remaining returns how many clients are here, and how many Drain has yet to tell.
+func (r *Relay) Remaining() (clients, untold int) { return r.clients.len(), len(r.balancer.unasked) }
+
+// FillWelcome fills in what a Welcome says of proxies.
+func (r *Relay) FillWelcome(w *pb.Welcome) { r.balancer.fillWelcome(w, r.loads()) }
+
+func (r *Relay) loads() loads {
+	return loads{
+		self: r.self.Registration, draining: r.self.draining, hasMaster: r.uplink.master != "",
+		clients: r.clients.len(), proxyList: r.cell.proxies,
+	}
+}

@@ -1,0 +1,100 @@
+// Package relay is a proxy's logic: it gathers many clients' frames into
+// batches for the master, and fans the master's batches out again.
+//
+// Nothing here is needed for safety. A relay never renews a lease or
+// acknowledges for a client, so it may die, hang or replay at any moment.
+// What it adds is that clients need not notice a failover: it remembers what
+// is unanswered, and sends that to the next master (F3).
+//
+// A Relay is made of parts that each own their data and send nothing. The Relay
+// moves messages among them: upstream.go has the way from a client to the master,
+// fanout.go the way back, and failover.go the change of master.
+package relay
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An Outbox takes what a Relay sends. It must not block or call back.
+type Outbox interface {
+	ToClient(id ClientID, f *pb.ServerFrame, urgent bool)
+	ToReplica(name string, batch *pb.Uplink)
+}
+
+// Relay is the state of one proxy. It is not safe for concurrent use.
+type Relay struct {
+	out         Outbox
+	id          uint64        // see SetID
+	now         clock.Instant // of the last Tick, or frame from a client
+	readsPaused bool          // see HoldReads
+
+	clients   clientTable
+	admission admission
+	uplink    uplink       // made afresh for each master, and for each new link to it
+	contents  contentCache // made afresh for each master
+
+	cell          cellView
+	statusQueries statusQueries
+	connectivity  connectivity
+
+	self     registration
+	balancer balancer
+	busy     busyDetector
+	stats    Stats
+}
+
+// New returns a relay with no clients and no replicas.
+func New(out Outbox) *Relay {
+	return &Relay{out: out, clients: newClientTable(), admission: newAdmission(), cell: newCellView()}
+}
+
+// SetID gives the proxy an id, which must be random and not zero. By it the
+// master knows the proxy on any link, and so whether its clients can be heard (P6).
+func (r *Relay) SetID(id uint64) { r.id = id }
+
+// Master returns the name of the replica that is being sent to, or "".
+func (r *Relay) Master() string { return r.uplink.master }
+
+// Shared reports whether several principals have lately made calls, here or through other proxies.
+func (r *Relay) Shared() bool { return r.uplink.shared(r.now) }
+
+// HoldReads says whether answers come faster than they can be sent on. If so
+// the reads wait here, where clients take turns, and cost the master nothing.
+func (r *Relay) HoldReads(paused bool) { r.readsPaused = paused }
+
+// Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
+func (r *Relay) Tick(now clock.Instant) {
+	r.advance(now)
+	r.toMaster(r.uplink.takeKeepAlives(r.id))
+	r.toMaster(r.uplink.takeLocations())
+	r.uplink.releaseLargeChanges(now)
+	r.answerStatus()
+	if probe := r.statusQueries.nextProbe(); probe != 0 {
+		r.toReplicas(&pb.Uplink{Probe: probe})
+	}
+	r.announce()
+	for _, m := range r.balancer.tick(now, &r.clients, r.loads()) {
+		r.out.ToClient(m.client, &pb.ServerFrame{Move: &pb.Move{To: m.to, Draining: r.self.draining}}, true)
+	}
+}
+
+// advance begins a step at now.
+func (r *Relay) advance(now clock.Instant) {
+	r.busy.noteStep(r.now, now)
+	r.now = now
+}
+
+// toMaster sends a batch, unless it is nil.
+func (r *Relay) toMaster(batch *pb.Uplink) {
+	if batch != nil {
+		r.out.ToReplica(r.uplink.master, batch)
+	}
+}
+
+// toReplicas sends a batch to every linked replica.
+func (r *Relay) toReplicas(batch *pb.Uplink) {
+	for _, name := range r.cell.linked() {
+		r.out.ToReplica(name, batch)
+	}
+}

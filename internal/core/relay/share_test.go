@@ -1,0 +1,169 @@
+package relay
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const bystander ClientID = 1 << 20
+
+// newTenants connects so many clients of one principal, numbered from 0, and the bystander of another.
+func newTenants(clients int) *recorder {
+	w := newRecorder(0)
+	for id := range ClientID(clients) {
+		w.Connect(id, &pb.Principal{Name: "mallory"}, 100+uint64(id))
+	}
+	w.Connect(bystander, &pb.Principal{Name: "alice"}, 1)
+	w.announce("r1", 1)
+	return w
+}
+
+func writeOf(id uint64, contents []byte) *pb.Request {
+	return &pb.Request{Id: id, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: contents}}}}}
+}
+
+func TestAPrincipalGetsNoMoreTurnsForHavingMoreSessions(t *testing.T) {
+	const sessions = 3000
+	for kind, request := range map[string]func(uint64) *pb.Request{
+		"changes": func(id uint64) *pb.Request { return writeOf(id, nil) },
+		"reads":   func(id uint64) *pb.Request { return &pb.Request{Id: id, Read: &pb.Read{Name: "/", Interest: 1}} },
+	} {
+		w := newTenants(sessions)
+		for id := range uint64(sessions) {
+			w.ask(ClientID(id), request(1))
+		}
+		for id := range uint64(sessions) {
+			w.ask(bystander, request(id))
+		}
+		var sent []uint64
+		for range 100 {
+			sent = append(sent, w.callers()...)
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: 1, Bulk: kind == "reads"})
+		}
+		all := len(sent)
+		if own := len(slices.DeleteFunc(sent, func(id uint64) bool { return ClientID(id) != bystander })); own < all*45/100 {
+			t.Errorf("of %d %s sent, %d were the bystander's", all, kind, own)
+		}
+	}
+}
+
+func TestLittleOfAFloodIsSentAheadOfAnotherPrincipal(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	credit := func() { w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight}) }
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, nil))
+	}
+	w.ask(bystander, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+	if sent := len(w.callers()); sent > 10 {
+		t.Errorf("beside another principal, %d calls were sent at once", sent)
+	}
+	w.Tick(clock.Instant(40 * time.Millisecond))
+	if sent := len(w.callers()); sent < 150 || sent > 250 {
+		t.Errorf("after 40 ms with no credit, %d calls were sent; want 2 MiB a second", sent)
+	}
+	credit()
+	w.ask(0, writeOf(2, nil)) // with a time before the Tick's, which once made Flush loop for ever
+	if sent := len(w.callers()); sent == 0 {
+		t.Error("nothing was sent for a credit")
+	}
+	credit()
+	w.Tick(clock.Instant(time.Second))
+	if sent := len(w.callers()); sent != maxInflight*maxBatchCalls {
+		t.Errorf("once the principal was alone, %d calls were sent", sent)
+	}
+}
+
+func TestLittleOfAFloodIsSentAheadOfAPrincipalAtAnotherProxy(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true})
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, nil))
+	}
+	if sent := len(w.callers()); sent > 10 || !w.Shared() {
+		t.Errorf("while others were calling on the master, %d calls were sent at once", sent)
+	}
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight})
+	w.Tick(clock.Instant(time.Second))
+	if sent := len(w.callers()); sent != maxInflight*maxBatchCalls || w.Shared() {
+		t.Errorf("once the principal was alone, %d calls were sent", sent)
+	}
+}
+
+func TestAFullProxyTakesOtherPrincipalsCallsAndReleases(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	contents := make([]byte, pb.MaxFile)
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, contents))
+	}
+	for id := uint64(2); w.refused[0] == 0; id++ {
+		w.ask(0, writeOf(id, nil))
+	}
+	if message := w.last.Replies[0].Error.Message; !strings.Contains(message, "share of the proxy's 512 MiB") {
+		t.Errorf("the refusal does not name the limit: %s", message)
+	}
+	padding := strings.Repeat("/x", 400) // so that it is not the small size that lets them in
+	w.ask(bystander, writeOf(1, contents))
+	w.ask(1, &pb.Request{Id: 2, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: padding}}}}})
+	for id := range uint64(10) {
+		w.ask(1, &pb.Request{Id: 10 + id, Change: &pb.Change{Release: 1}})
+		w.ask(1, &pb.Request{Id: 20 + id, Status: true})
+	}
+	if w.refused[bystander]+w.refused[1] > 0 {
+		t.Errorf("refused %d of the bystander's, and %d that would free something", w.refused[bystander], w.refused[1])
+	}
+	for id := range ClientID(sessions) {
+		w.Disconnect(id)
+	}
+	w.Disconnect(bystander)
+	if held := w.Stats().WaitingBytes; held != 0 {
+		t.Errorf("with no clients, %d bytes are charged", held)
+	}
+}
+
+func TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal(t *testing.T) {
+	const sessions = 100
+	contents := make([]byte, pb.MaxFile)
+	for _, when := range []string{"alone", "refused", "beside another"} {
+		w, sent, reply := newTenants(sessions), 0, &pb.Reply{}
+		if when == "refused" {
+			reply.Error = &pb.Error{Code: pb.Code_OVERLOADED}
+		}
+		answerAll := func() {
+			for ids := w.callers(); len(ids) > 0; ids = w.callers() {
+				sent += len(ids)
+				replies := &pb.Replies{Reply: reply, Clients: ids, Ids: slices.Repeat([]uint64{1}, len(ids))}
+				w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight, Replies: []*pb.Replies{replies}})
+			}
+		}
+		for id := range ClientID(sessions) {
+			w.ask(id, writeOf(1, contents))
+		}
+		if when == "beside another" {
+			w.ask(bystander, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+			sent--
+		}
+		answerAll()
+		if when == "alone" && sent != sessions || when != "alone" && sent > 20 {
+			t.Errorf("%s, %d of %d were sent at once", when, sent, sessions)
+		}
+		w.ask(sessions-1, &pb.Request{Id: 2, Change: &pb.Change{Release: 1}})
+		if len(w.callers()) != 1 {
+			t.Errorf("%s, a release waits behind its client's large change", when)
+		}
+		for second := range clock.Instant(sessions) {
+			w.Tick(second * clock.Instant(time.Second))
+			answerAll()
+		}
+		if sent != sessions {
+			t.Errorf("%s, %d of %d were ever sent", when, sent, sessions)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package relay
+
+import "github.com/tallowmere/bastion/internal/pb"
+
+// A link that drops large packets still makes new connections, which work until they carry one. Any proxy can tell
+// that from its failed links. It admits to being stalled well before it takes itself to be cut off, so that if the
+// fault is one that all proxies share, each finds the others stalled too, and none sends all its clients to them.
+const (
+	stalledAfterLinks = 2
+	cutOffAfterLinks  = 5
+)
+
+// stuckRounds is stuckAfter in rounds of pings.
+const stuckRounds = int(stuckAfter / pingEvery)
+
+// isStuck reports whether a replica's own proxy cannot get calls to a master that others can reach,
+// though small packets may pass: its link is too narrow for them, or drops large ones (P10). A proxy that
+// stands alone goes only by its failed links, for the cause may be a busy master, and it has thousands of clients to move.
+func (r *Router) isStuck(stalled bool) bool {
+	unserved := r.unservedRounds >= stuckRounds && (stalled || r.hasCallsOut())
+	return r.relay.self.isEmbedded() && (unserved || r.relay.uplink.priority.isStuck(r.relay.now))
+}
+
+func (r *Router) hasCallsOut() bool { return r.relay.uplink.priority.inflight > 0 }
+
+// showsProgress reports whether a batch from the master shows that the relay is getting through to it.
+func (r *Router) showsProgress(d *pb.Downlink) bool {
+	if r.hasCallsOut() {
+		return d.Taken > 0 && !d.Bulk
+	}
+	return isAnswer(d)
+}
+
+// hasMaster reports whether a replica of this cell has lately said that it has a master.
+func (r *Router) hasMaster(rt *route) bool {
+	return r.hears(rt) && rt.active != nil && rt.active.report.Master != "" && rt.active.report.CellId == r.relay.Cell()
+}

@@ -1,0 +1,137 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func (w *world) hasSentClientsAway() bool { return len(w.frames) > 0 && w.frames[0].CutOff }
+
+func TestAReplicaThatAloneCannotReachTheMasterSendsItsClientsAway(t *testing.T) {
+	w := newWorld()
+	for range 5 { // short silences do not add up
+		w.paused = true
+		w.run(700 * time.Millisecond)
+		w.paused = false
+		w.run(300 * time.Millisecond)
+	}
+	if len(w.frames) != 0 {
+		t.Fatalf("it sent %v", w.frames)
+	}
+	w.paused = true // though the followers go on naming it
+	if took := w.until(w.hasSentClientsAway); took > 2300*time.Millisecond {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestAReplicaKeepsItsClientsWhileNobodyHasAMaster(t *testing.T) {
+	w := newWorld()
+	w.paused, w.vacant = true, true
+	if took := w.until(w.hasSentClientsAway); took < time.Minute {
+		t.Errorf("it sent them away after %v", took)
+	}
+}
+
+// The master sends pongs while a large frame is on its way, so this link never falls silent.
+func TestAReplicaWhoseCallsAreStuckSendsItsClientsAway(t *testing.T) {
+	for _, addr := range []string{"", "proxy:1"} {
+		w := newWorld()
+		w.relay.Register(Registration{Addr: addr})
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+		w.run(1900 * time.Millisecond)
+		if w.relay.NoMaster() {
+			t.Errorf("listed as %q, it has given up on a master that may only be far away", addr)
+		}
+		w.run(200 * time.Millisecond)
+		if w.hasSentClientsAway() != (addr == "") {
+			t.Errorf("listed as %q, it sent %v", addr, w.frames)
+		}
+		w.Receive(w.calls[0], &pb.Downlink{Epoch: 1, Taken: 1})
+		if w.relay.NoMaster() {
+			t.Errorf("listed as %q, it has not recovered", addr)
+		}
+	}
+}
+
+// Each change of master or of link sends the calls afresh, on a link that answers pings until they block it.
+func TestNewLinksDoNotHideThatCallsAreStuck(t *testing.T) {
+	w := newWorld()
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	for range 5 {
+		w.run(500 * time.Millisecond)
+		w.Closed(w.route("r1").active.id)
+	}
+	if !w.hasSentClientsAway() {
+		t.Errorf("it sent %v", w.frames)
+	}
+}
+
+// dropLarge makes every link that carries a call fall silent, as TCP does behind a packet that never passes.
+func (w *world) dropLarge(request *pb.Request) {
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	w.callsBlock = true
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{request}})
+}
+
+func TestAProxyWhoseLinksKeepFailingSendsItsClientsAway(t *testing.T) {
+	for name, request := range map[string]*pb.Request{
+		"a change": {Id: 1, Change: &pb.Change{}},
+		"a read":   {Id: 1, Read: &pb.Read{Name: "/"}},
+	} {
+		w := newWorld()
+		w.dropLarge(request)
+		toldPeers := w.until(func() bool { return w.relay.NoMaster() && len(w.calls) > 2 })
+		noticed := toldPeers + w.until(w.relay.NeedsPeerCheck)
+		if noticed > 1500*time.Millisecond || noticed-toldPeers < 500*time.Millisecond {
+			t.Fatalf("%s: it told other proxies after %v, and asked them after %v", name, toldPeers, noticed)
+		}
+		w.relay.SetPeerCheck(false) // they share its link
+		w.relay.SetOutage(true)
+		w.run(cutOffTimeout)
+		if took := w.until(func() bool { return !w.relay.pong().CutOff }); took < time.Minute {
+			t.Errorf("%s: after %v its pongs do not say that it is cut off", name, took)
+		}
+		w.callsBlock = false
+		if took := w.until(func() bool { return !w.relay.NoMaster() }); took > 1500*time.Millisecond {
+			t.Errorf("%s: it took %v to recover", name, took)
+		}
+	}
+}
+
+// It may be taking no calls for want of room, and then it takes none through any other proxy either.
+func TestAProxyKeepsItsClientsWhileTheMasterIsOnlyBusy(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	if took := w.until(w.relay.NoMaster); took < time.Minute {
+		t.Errorf("it gave up after %v", took)
+	}
+}
+
+func TestLinksThatFailNowAndThenDoNotAddUp(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	for range 10 {
+		w.conns[w.route("r1").active.id].blocked = true
+		w.run(500 * time.Millisecond)
+		if w.relay.NoMaster() {
+			t.Fatalf("it has given up, after the claims %v", w.claims)
+		}
+		w.run(1500 * time.Millisecond)
+	}
+}
+
+// The replicas that it cannot reach are then only those that are down, and its clients would try no others.
+func TestAProxyWhoseLinksKeepFailingDoesNotSendItsClientsToADeadReplica(t *testing.T) {
+	w := newWorld()
+	w.down = "r3"
+	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{}})
+	w.until(w.relay.NeedsPeerCheck)
+	w.relay.SetPeerCheck(false)
+	w.run(2 * cutOffTimeout)
+	if pong := w.relay.pong(); !pong.CutOff || pong.Unreachable != nil {
+		t.Errorf("it says %v", pong)
+	}
+}

@@ -1,0 +1,106 @@
+package relay
+
+// The way from a client to the master: a frame comes in, its requests are admitted and
+// queued on the uplink, and Flush sends the batches for which the master has given credit.
+
+import (
+	"net/netip"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Connect adds a client, with the secret of its session if it has one.
+func (r *Relay) Connect(id ClientID, principal *pb.Principal, secret uint64) {
+	r.stats.Connects++
+	r.clients.add(r.now, id, principal, pb.Token(secret, principal))
+}
+
+// SetClientAddr says where a client has connected from, for the master to tell operators.
+func (r *Relay) SetClientAddr(id ClientID, addr netip.AddrPort) { r.clients.byID[id].addr = addr }
+
+// Disconnect removes a client. Its session is the master's business (L4).
+func (r *Relay) Disconnect(id ClientID) { r.clients.remove(id) }
+
+// SessionlessConns returns, in order, the connections that serve no live session.
+// Nobody can prove to have one until a master has had time to renew it, and so long it returns none.
+func (r *Relay) SessionlessConns() []ClientID {
+	if r.uplink.master == "" || r.now.Sub(r.uplink.startedAt) <= sessionlessTimeout {
+		return nil
+	}
+	return r.clients.sessionless(r.now)
+}
+
+// FromClient takes a frame from a client.
+func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
+	r.advance(now)
+	c := r.clients.byID[id]
+	if f.Ping && !f.Routine {
+		r.busy.notePing(now, &c.lastPingPeriod, r.clients.len(), r.uplink.master != "")
+	}
+	if f.Ping {
+		r.out.ToClient(id, r.pong(), true)
+	}
+	if f.KeepAlive > c.stamp && c.token != 0 {
+		if c.stamp == 0 {
+			r.uplink.queueLocation(c)
+		}
+		r.clients.noteKeepAlive(c, f.KeepAlive)
+		r.uplink.queueKeepAlive(c)
+	}
+	for _, ack := range f.Acks[:min(len(f.Acks), c.pendingAcks)] { // so that a flood goes no further
+		c.pendingAcks--
+		r.uplink.queueAck(c.token, ack)
+	}
+	r.uplink.queueForgets(c.token, f.Forgets)
+	for _, request := range f.Requests {
+		r.startCall(c, request)
+	}
+}
+
+// startCall keeps a request until it is answered, unless it has it already.
+func (r *Relay) startCall(c *client, request *pb.Request) {
+	if c.calls[request.Id] != nil {
+		return
+	}
+	if request.Open != nil {
+		request.Open.Principal = c.principal
+	}
+	if request.Read != nil && r.now >= c.leaseUntil {
+		request.Read.First = false // the master would log it without asking if there is a session
+	}
+	r.uplink.noteCaller(r.now, c) // even if it is refused, or is for status
+	size := request.SizeVT()
+	r.stats.Requests++
+	r.stats.RequestBytes += uint64(size)
+	k, refusal := r.admission.admit(r.now, c, request, size, r.uplink.creditAt)
+	if refusal != nil {
+		r.sendReply(c, request.Id, refusal)
+		return
+	}
+	c.addCall(k)
+	if request.Status {
+		r.statusQueries.add(r.now, c.id, request.Id)
+	} else {
+		r.uplink.queueCall(r.now, c, k)
+	}
+}
+
+// Flush sends what somebody is waiting for. KeepAlives wait for Tick.
+func (r *Relay) Flush() {
+	r.toMaster(r.uplink.takeAcks())
+	for r.uplink.canSendPriority(r.now) {
+		r.sendCalls(r.uplink.takePriority(r.now))
+	}
+	for !r.readsPaused && r.uplink.canSendReads(r.now) {
+		r.sendCalls(r.uplink.takeReads(r.now, &r.contents, len(r.cell.proxies)))
+	}
+}
+
+// sendCalls sends a batch, which may be nil, and refuses the calls that were shed from it.
+func (r *Relay) sendCalls(batch *pb.Uplink, shed []callRef) {
+	for _, ref := range shed {
+		r.finishCall(ref.client, ref.id, errOverloaded)
+	}
+	r.toMaster(batch)
+}

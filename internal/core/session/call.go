@@ -1,0 +1,321 @@
+package session
+
+import (
+	"container/list"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// maxReads is how many reads may be in flight for the application, and how many
+	// for watches. All their answers together must fit in the proxy's queue.
+	maxReads = 128
+	// frameBytes is where one frame ends and the next begins.
+	frameBytes = 64 << 10
+
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// ErrUnknownOutcome is wrapped by the error of a Txn that was sent and never answered (P8).
+var ErrUnknownOutcome = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change may or may not take effect")
+
+// ErrOverloaded says that a Txn could not have been done by its deadline, and has had no effect.
+var ErrOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; send less, or try again later")
+
+// A Call is a request that is sent, on one connection after another, until it
+// is answered or cancelled.
+type Call struct {
+	request    *pb.Request
+	done       func(*pb.Reply, error) // called once
+	window     *window                // nil if it need not wait its turn
+	deadline   clock.Instant          // zero if it has none
+	mayBlock   bool                   // it may rightly go unanswered for long
+	generation uint64                 // for a read: its entry's, from before it was sent (C4)
+
+	phase      phase
+	place      *list.Element // while queued
+	size       int
+	lane       uint32
+	sends      int  // how often it has been sent
+	unanswered bool // it was sent on this connection, and that has not been answered
+	backoff    time.Duration
+}
+
+type phase int
+
+const (
+	queued phase = iota // for room in its window
+	joined              // behind another read of its name
+	inFlight
+	finished
+)
+
+// A callTable has every call from when it is submitted until it finishes. It
+// numbers calls, packs them into frames, matches replies to them, and sends them
+// again after a refusal or on a new connection. It knows nothing of what they are for.
+type callTable struct {
+	lease *lease // only read
+	rand  *rand.Rand
+
+	lastID     uint64
+	inFlight   map[uint64]*Call // by id
+	repliesDue int              // how many of them may not block
+	unsent     []*Call          // for the next flush; some may have finished since
+
+	reads, changes window
+	// The polls of watches have windows of their own, and jeopardy does not fail them.
+	// The master may hold back those in longPolls, which must not delay the others.
+	polls, longPolls window
+	// abandoned has, by id, the reads that were cancelled while they were unanswered. The cell
+	// still holds each and will send its answer, so it keeps its place in its window until then.
+	abandoned map[uint64]*Call
+
+	refused   []*Call // by an overloaded cell; all go again at retryAt
+	retryAt   clock.Instant
+	shedLimit shedLimit
+}
+
+func newCallTable(l *lease, r *rand.Rand) callTable {
+	return callTable{
+		lease:     l,
+		rand:      r,
+		inFlight:  map[uint64]*Call{},
+		abandoned: map[uint64]*Call{},
+		reads:     window{limit: maxReads},
+		polls:     window{limit: maxReads / 2},
+		longPolls: window{limit: maxReads / 2},
+		changes:   window{limit: pb.MaxLanes},
+		retryAt:   clock.Never,
+	}
+}
+
+// nextID returns a number above all earlier ones. Requests and interests share the sequence.
+func (t *callTable) nextID() uint64 {
+	t.lastID++
+	return t.lastID
+}
+
+// submit enqueues a call on the application's behalf, or fails it if the session may not make it.
+func (t *callTable) submit(c *Call) *Call {
+	err := c.request.Validate().Err()
+	if err == nil && (t.lease.state != Jeopardy || c.window == &t.reads) {
+		err = t.lease.err()
+	}
+	if err == nil && t.shedLimit.refuses(t.lease.now, c.deadline, t.changes.taken()) {
+		err = ErrOverloaded
+	}
+	if err != nil {
+		c.phase = finished
+		c.done(nil, err)
+		return c
+	}
+	t.enqueue(c)
+	return c
+}
+
+// enqueue has a call sent as soon as its window has room, whatever the session's state.
+func (t *callTable) enqueue(c *Call) {
+	c.size = c.request.SizeVT()
+	if c.window == nil {
+		t.dispatch(c)
+		return
+	}
+	c.phase = queued
+	c.window.push(c)
+	t.fill(c.window)
+}
+
+// fill dispatches the calls for which a window has room.
+func (t *callTable) fill(w *window) {
+	for c := w.next(); c != nil; c = w.next() {
+		t.dispatch(c)
+	}
+}
+
+// dispatch puts a call in flight. It is numbered only now, so that the numbers in each lane rise.
+func (t *callTable) dispatch(c *Call) {
+	c.request.Id, c.phase = t.nextID(), inFlight
+	if c.deadline != 0 {
+		c.request.Timeout = max(int64(c.deadline.Sub(t.lease.now)), 1)
+	}
+	if c.request.Change != nil {
+		c.request.Change.Lane = c.lane
+	}
+	if c.window != nil {
+		c.window.bytes += c.size
+	}
+	if !c.mayBlock {
+		t.repliesDue++
+	}
+	t.inFlight[c.request.Id] = c
+	t.unsent = append(t.unsent, c)
+}
+
+// flush sends the calls that are unsent. Unless it is nil, the frame f goes first, and is urgent.
+// It reports whether it sent a call that may not block, to which a reply is therefore due.
+func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent bool)) (replyDue bool) {
+	urgent, size := f != nil, f.SizeVT()
+	for _, c := range t.unsent {
+		if c.phase != inFlight {
+			continue
+		}
+		if size > 0 && size+c.size > frameBytes || len(f.GetRequests()) == pb.MaxFrameRequests {
+			send(f, urgent)
+			f, urgent, size = nil, false, 0
+		}
+		if f == nil {
+			f = &pb.ClientFrame{}
+		}
+		f.Requests = append(f.Requests, c.request)
+		size += c.size
+		c.sends++
+		c.unanswered = true
+		replyDue = replyDue || !c.mayBlock
+	}
+	if f != nil {
+		send(f, urgent)
+	}
+	t.unsent = nil
+	return replyDue
+}
+
+// dropUnsent is flush while there is no connection. The calls stay in flight, for resend.
+func (t *callTable) dropUnsent() { t.unsent = nil }
+
+// receive takes a reply. If that says that the session has expired, it only reports so.
+func (t *callTable) receive(r *pb.Reply) (expired bool) {
+	c := t.inFlight[r.Id]
+	if c == nil { // cancelled, or answered already
+		if read := t.abandoned[r.Id]; read != nil {
+			t.freeLane(read)
+		}
+		return false
+	}
+	c.unanswered = false
+	switch code := r.Error.GetCode(); {
+	case code == pb.Code_EXPIRED:
+		return true
+	case r.Error.GetShed() && c.request.Timeout > 0 && c.sends == 1: // or an earlier sending may yet take effect (P8)
+		t.finish(c, nil, ErrOverloaded)
+		t.shedLimit = newShedLimit(t.lease.now, t.changes.taken(), time.Duration(c.request.Timeout))
+	case code == pb.Code_OVERLOADED:
+		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
+		t.refused = append(t.refused, c)
+		t.retryAt = min(t.retryAt, t.lease.now.Add(jitter(t.rand, c.backoff)))
+	default:
+		t.finish(c, r, r.Error.Err())
+	}
+	return false
+}
+
+// finish gives a call its result, in whatever phase it is, unless it has had one.
+func (t *callTable) finish(c *Call, r *pb.Reply, err error) {
+	switch c.phase {
+	case finished:
+		return
+	case joined:
+		c.phase = finished
+	case queued:
+		c.window.remove(c)
+		c.phase = finished
+	case inFlight:
+		t.untrack(c)
+		if c.unanswered && c.request.Read != nil {
+			t.abandoned[c.request.Id] = c
+		} else {
+			t.freeLane(c)
+		}
+	}
+	c.done(r, err)
+}
+
+// untrack takes a call out of flight. Its lane is still taken.
+func (t *callTable) untrack(c *Call) {
+	delete(t.inFlight, c.request.Id)
+	if c.window != nil {
+		c.window.bytes -= c.size
+	}
+	if !c.mayBlock {
+		t.repliesDue--
+	}
+	c.phase = finished
+}
+
+func (t *callTable) freeLane(c *Call) {
+	delete(t.abandoned, c.request.Id)
+	if w := c.window; w != nil {
+		w.release(c.lane)
+		t.fill(w)
+	}
+}
+
+// supersede fails a call in flight for the given cause, and dispatches the next in the same lane.
+func (t *callTable) supersede(c, next *Call, cause error) {
+	t.untrack(c)
+	next.lane = c.lane
+	t.dispatch(next)
+	c.done(nil, cause)
+}
+
+// cancel fails a call for the given cause. A change that has been sent may still take effect (P8).
+func (t *callTable) cancel(c *Call, cause error) {
+	if change := c.request.Change; c.sends > 0 && (change.GetTxn() != nil || change.GetQuota() != nil) {
+		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
+	}
+	t.finish(c, nil, cause)
+}
+
+// cancelReads cancels the calls in the application's window of reads.
+func (t *callTable) cancelReads(cause error) {
+	for _, c := range t.all() {
+		if c.window == &t.reads {
+			t.cancel(c, cause)
+		}
+	}
+}
+
+func (t *callTable) cancelAll(cause error) {
+	for _, c := range t.all() {
+		t.cancel(c, cause)
+	}
+}
+
+// all returns the calls in the order in which to cancel them: first those that are
+// queued, lest they be dispatched into the lanes that the others free.
+func (t *callTable) all() []*Call {
+	return slices.Concat(t.reads.queued(), t.polls.queued(), t.longPolls.queued(), t.changes.queued(), byID(t.inFlight))
+}
+
+// byID returns calls in the order of their ids.
+func byID(calls map[uint64]*Call) (sorted []*Call) {
+	for _, id := range slices.Sorted(maps.Keys(calls)) {
+		sorted = append(sorted, calls[id])
+	}
+	return sorted
+}
+
+// resend has all that is in flight sent again, on a new connection.
+func (t *callTable) resend() {
+	for _, c := range byID(t.abandoned) {
+		t.freeLane(c) // its answer went with the old connection
+	}
+	t.unsent = byID(t.inFlight)
+	for _, c := range t.unsent {
+		c.unanswered = false
+	}
+	t.refused, t.retryAt = nil, clock.Never
+}
+
+func (t *callTable) retryIfDue() {
+	if t.lease.now >= t.retryAt {
+		t.unsent = append(t.unsent, t.refused...)
+		t.refused, t.retryAt = nil, clock.Never
+	}
+}

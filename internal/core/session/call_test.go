@@ -1,0 +1,37 @@
+package session_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Or an impatient caller could have the cell hold, and then send, any number of answers.
+func TestACancelledReadKeepsItsPlaceUntilItIsAnswered(t *testing.T) {
+	const window = 128
+	c := open(1 << 20)
+	var sent []*pb.Request
+	for i := range 3 * window {
+		call := c.Read(c.now, fmt.Sprint("/", i), false, func(*session.Answer, error) {})
+		requests, _ := c.sent()
+		sent = append(sent, requests...)
+		c.Cancel(call, context.Canceled)
+	}
+	if len(sent) != window {
+		t.Fatalf("%d reads are out, with a window of %d", len(sent), window)
+	}
+	for i := range 10 {
+		c.Read(c.now, fmt.Sprint("/later", i), false, func(*session.Answer, error) {})
+	}
+	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: sent[0].Id, Answer: &pb.Answer{}}}})
+	if requests, _ := c.sent(); len(requests) != 1 {
+		t.Errorf("one answer let %d reads go", len(requests))
+	}
+	c.Connected(c.now)
+	if requests, _ := c.sent(); len(requests) != 10 {
+		t.Errorf("on a new connection %d of 10 reads were sent", len(requests))
+	}
+}

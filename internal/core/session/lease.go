@@ -1,0 +1,80 @@
+package session
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A lease is what a client knows of how long the master will honour its session and
+// its cache. It has two ends, one for each, and after the session's comes the grace
+// period. Only the Session changes it; the other parts read the time and the state here.
+type lease struct {
+	now   clock.Instant // of the step being taken; it never goes back
+	state State         // as of now
+
+	// Each is counted from when a KeepAlive was sent, less drift (L2), and never goes back.
+	cacheUntil, sessionUntil clock.Instant
+	graceUntil               clock.Instant
+
+	granted, renewEvery time.Duration // as of the latest renewal
+	renewAt             clock.Instant // of the next KeepAlive
+	lastKeepAlive       clock.Instant
+}
+
+// isOpen reports whether the session has been opened, and has not ended.
+func (l *lease) isOpen() bool { return l.state == Safe || l.state == Jeopardy }
+
+// err returns nil if the session is Safe.
+func (l *lease) err() error {
+	switch l.state {
+	case Safe:
+		return nil
+	case Expired:
+		return ErrExpired
+	case Closed:
+		return ErrClosed
+	}
+	return ErrJeopardy
+}
+
+// coversCache reports whether the cache may be used at a given time (P5).
+func (l *lease) coversCache(at clock.Instant) bool { return at < l.cacheUntil }
+
+// deadline returns when the state changes unless there is a renewal.
+func (l *lease) deadline() clock.Instant {
+	switch l.state {
+	case Opening:
+		return clock.Never
+	case Safe:
+		return l.sessionUntil
+	}
+	return l.graceUntil
+}
+
+// opened prepares for the first renewal, which answers the Open that was made at askedAt.
+func (l *lease) opened(askedAt clock.Instant, grace time.Duration) {
+	l.lastKeepAlive = askedAt
+	// The leases count from the request, and after a long outage have run out already.
+	// The grace period only bounds how long we try for a renewal, so it can start now.
+	l.graceUntil = l.now.Add(grace)
+}
+
+func (l *lease) sentKeepAlive() { l.lastKeepAlive, l.renewAt = l.now, l.now.Add(l.renewEvery) }
+
+// accepts reports whether a renewal can be the answer to a KeepAlive that we sent.
+func (l *lease) accepts(r *pb.Renewal) bool {
+	return clock.Instant(r.KeepAlive) <= l.lastKeepAlive && r.Leases.GetCache() > 0 && r.Leases.Session > 0
+}
+
+// extend applies a renewal that it accepts.
+func (l *lease) extend(r *pb.Renewal) {
+	// Count from the send: we cannot know how long the answer travelled (L2).
+	sentAt := clock.Instant(r.KeepAlive)
+	l.cacheUntil = max(l.cacheUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Cache))))
+	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session))))
+	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))
+	l.granted, l.renewEvery = time.Duration(r.Leases.Session), r.Leases.RenewalInterval(l.now.Sub(sentAt))
+	l.renewAt = min(l.renewAt, l.lastKeepAlive.Add(l.renewEvery))
+}

@@ -1,0 +1,294 @@
+package session
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Silence has four causes, and a fleet that moves for the wrong one is a storm
+// that keeps itself going.
+//
+//   - The proxy is dead or hung: it does not answer a ping. Leave at once.
+//   - The master is slow, or being replaced. The proxy answers. Stay, unless it
+//     says for much longer than a failover takes that it has no master, for then
+//     it may be cut off; and even then stay longer if others have none either.
+//     A client that has yet to open its session has nothing to stay for, and leaves at once.
+//   - The proxy's link is full, and the pong is stuck in it. The proxy says that it
+//     is busy in the frames that get through, and we allow it some seconds more.
+//   - This machine is overloaded, and the answer is here unread. Our own timers
+//     are then late too, and we allow the proxy several times as much. But
+//     timers can be prompt while sockets wait, so we also look before we ping or leave.
+//     And if we have stalled, a move would take us longer than a KeepAlive does.
+//
+// A large frame on a slow link holds up all that is behind it, so its bytes count as an answer too.
+// search.go says how a session in a hurry leaves sooner than this.
+const (
+	pingAfter     = 400 * time.Millisecond
+	pingAgain     = 2 * time.Second // after a pong
+	pongTimeout   = 800 * time.Millisecond
+	idlePingAfter = 1100 * time.Millisecond // with Config.IdlePing, though no answer is due
+
+	// How long a KeepAlive may go unanswered: at most this, and at least half.
+	maxRenewalTimeout = 3 * time.Second
+	withMasterFactor  = 3 // times as long, if the proxy has a master
+
+	maxDoublings = 2 // of all these waits, while moving does not help
+	// However long its timeouts have become, a client tries a new connection once with a sixth of its lease left,
+	// if this one has had an eighth of it to answer in, with the client ready to hear.
+	lastChanceDivisor = 6
+	minWaitDivisor    = 8
+	lagFactor         = 4
+	maxLag            = time.Second
+)
+
+// A connMonitor is the failure detector for the connection to the proxy. It is told what is
+// sent and received, and says when to ping, to search for another server, and to leave.
+type connMonitor struct {
+	idlePing bool        // Config.IdlePing
+	unread   func() bool // Config.Unread
+
+	// These outlast a connection.
+	moves      int           // since a renewal last came promptly
+	lag        time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
+	lease      time.Duration // that the latest renewal granted; zero until the session is open
+	lastChance clock.Instant // to move, and still be renewed in time; zero once it has passed
+
+	up             bool
+	calledAt       clock.Instant // when it last sent a call to which a reply is due
+	receivedAt     clock.Instant
+	noMaster       bool          // so the last pong said
+	cannotOpen     bool          // there is no session yet, and the last frame said that none can be opened here
+	renewalTimeout time.Duration // maxRenewalTimeout, with this connection's jitter
+	roundTrip      time.Duration // of the latest renewal, up to maxLag
+	search         searchState
+
+	// Each is zero when nothing of the kind is awaited.
+	quietUntil     clock.Instant // we ping unless we hear something by then
+	pingedAt       clock.Instant
+	firstKeepAlive clock.Instant // the first that has not been answered
+	lastKeepAlive  clock.Instant
+	blockedAt      clock.Instant // when a frame was last slowly on its way, with the renewal perhaps behind it
+	stalledAt      clock.Instant // when a timer was last maxLag late, or bytes were unread as we were about to leave
+}
+
+// A demand is what the session needs of its connection at some moment.
+type demand struct {
+	opened   bool // there is a session to keep
+	replyDue bool // a call that may not block is in flight
+}
+
+// A connAction is what the monitor asks of the session at a tick.
+type connAction int
+
+const (
+	noAction        connAction = iota
+	sendPing                   // an answer is late, which tells a proxy that it may be busy
+	sendRoutinePing            // nothing is late yet
+	leaveProxy
+)
+
+// connected starts afresh on a new connection. If opening, the first request on it is an Open.
+func (m *connMonitor) connected(now clock.Instant, renewalTimeout time.Duration, opening bool) {
+	if m.search.active != NoSearch {
+		m.leave() // a move that a search has made counts like any other
+	}
+	old := *m
+	*m = connMonitor{
+		idlePing: old.idlePing, unread: old.unread,
+		moves: old.moves, lag: old.lag, lease: old.lease,
+		up: true, renewalTimeout: renewalTimeout,
+	}
+	if now < old.lastChance {
+		m.lastChance = old.lastChance
+	}
+	m.sentKeepAlive(now) // an Open counts as one
+	if opening {
+		m.lastKeepAlive = 0
+	}
+}
+
+// deadline returns when tick is next needed.
+func (m *connMonitor) deadline(d demand) clock.Instant {
+	return min(m.pingAt(), m.leaveAt(), m.searchAt(d), m.lastChanceAt())
+}
+
+// tick does what has fallen due on a connection that is up.
+func (m *connMonitor) tick(now clock.Instant, d demand) connAction {
+	if m.mustLeave(now) {
+		m.leave()
+		return leaveProxy
+	}
+	if now >= m.lastChanceAt() {
+		m.lastChance = 0
+		m.search.begin(now, SearchNewConnection)
+	}
+	action := noAction
+	began := m.searchIfDue(now, d)
+	if began {
+		action = sendPing // the first was early, and so routine
+	}
+	if m.mustPing(now) {
+		action = sendPing
+		if now < after(m.quietUntil, 0) || m.pingDelay(d.replyDue) < pingAfter {
+			action = sendRoutinePing
+		}
+		m.pinged(now)
+	}
+	return action
+}
+
+func (m *connMonitor) mustLeave(now clock.Instant) bool {
+	if now >= min(m.leaveAt(), m.lastChanceAt()) && m.hasUnread() { // the renewal or the pong may be among those bytes
+		m.stalledAt = now
+		if m.pingedAt != 0 {
+			m.pinged(now)
+		}
+	}
+	return now >= m.leaveAt()
+}
+
+// mustPing is false while an answer may be here unread: to ask again would
+// double the traffic of a machine that is already behind with it.
+func (m *connMonitor) mustPing(now clock.Instant) bool {
+	if now >= after(m.quietUntil, 0) && m.hasUnread() {
+		m.quietUntil = now.Add(pingAfter)
+	}
+	return now >= m.pingAt()
+}
+
+func (m *connMonitor) hasUnread() bool { return m.unread != nil && m.unread() }
+
+// expect notes that an answer is due. The reply to a call brings the ping forward, unless all is known to be slow.
+func (m *connMonitor) expect(now clock.Instant, replyDue bool) {
+	wait := m.pingDelay(replyDue)
+	if m.pingedAt == 0 && (m.quietUntil == 0 || wait < pingAfter && now.Add(wait) < m.quietUntil) {
+		m.quietUntil = now.Add(wait)
+	}
+}
+
+// pingDelay returns how long a silence may last before a ping.
+func (m *connMonitor) pingDelay(replyDue bool) time.Duration {
+	if m.inHurry(replyDue) {
+		return min(earlyPingAfter+m.slack(), pingAfter)
+	}
+	return pingAfter
+}
+
+// slack is added to a wait, for what is known to be slow.
+func (m *connMonitor) slack() time.Duration { return lagFactor*m.lag + m.roundTrip }
+
+// sentCall notes a call to which a reply is due.
+func (m *connMonitor) sentCall(now clock.Instant) {
+	m.calledAt = now
+	m.expect(now, true)
+}
+
+func (m *connMonitor) sentKeepAlive(now clock.Instant) {
+	m.expect(now, false)
+	if !m.awaitsRenewal() {
+		m.firstKeepAlive = now
+	}
+	m.lastKeepAlive = now
+}
+
+func (m *connMonitor) awaitsRenewal() bool { return m.firstKeepAlive != 0 }
+
+// renewed notes the answer to the KeepAlive of sentAt, and the session lease that it grants.
+func (m *connMonitor) renewed(now, sentAt clock.Instant, lease time.Duration) {
+	m.lease, m.roundTrip = lease, min(now.Sub(sentAt), maxLag)
+	m.lastChance = max(m.lastChance, sentAt.Add(lease-lease/lastChanceDivisor))
+	m.noMaster = false
+	if now.Sub(sentAt) < pingAfter {
+		m.moves, m.lag = 0, 0
+	}
+	m.firstKeepAlive = 0
+	if sentAt < m.lastKeepAlive {
+		m.firstKeepAlive = m.lastKeepAlive
+	}
+}
+
+func (m *connMonitor) pinged(now clock.Instant) { m.quietUntil, m.pingedAt = 0, now }
+
+// received notes a frame, and what the session still needs after it.
+func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
+	m.receivedAt = now
+	if f.Busy {
+		m.lag = maxLag
+	}
+	if f.Receiving {
+		m.blockedAt = now
+	}
+	m.quietUntil, m.pingedAt = 0, 0
+	switch {
+	case !d.replyDue && !m.awaitsRenewal():
+	case f.Pong:
+		m.noMaster = f.NoMaster && !f.Outage
+		m.quietUntil = now.Add(pingAgain)
+	default:
+		m.quietUntil = now.Add(m.pingDelay(d.replyDue))
+	}
+	m.cannotOpen = !d.opened && (f.CutOff || f.Pong && m.noMaster)
+	m.search.received(now, f, d.opened)
+}
+
+func (m *connMonitor) pingAt() clock.Instant {
+	if m.idlePing && m.pingedAt == 0 {
+		return min(after(m.quietUntil, 0), after(m.receivedAt, idlePingAfter))
+	}
+	return after(m.quietUntil, 0)
+}
+
+func (m *connMonitor) leaveAt() clock.Instant {
+	if m.cannotOpen {
+		return m.receivedAt
+	}
+	timeout, slack := m.renewalTimeout, m.slack()
+	if !m.noMaster {
+		timeout *= withMasterFactor
+	}
+	unrenewed := max(after(m.firstKeepAlive, 0), m.blockedAt)
+	if unrenewed != clock.Never {
+		unrenewed = unrenewed.Add(timeout<<m.moves + slack)
+	}
+	if m.blockedAt >= m.firstKeepAlive { // a large frame fills the link, and would hold up a handshake too
+		unrenewed = min(unrenewed, m.lastChanceAt())
+	}
+	unrenewed = max(unrenewed, m.stalledAt.Add(m.minWait()))
+	// A frame can shorten the timeout, and a deadline before it came would be taken for a late timer.
+	return max(min(after(m.pingedAt, pongTimeout<<m.moves+slack), unrenewed), m.receivedAt)
+}
+
+// lastChanceAt returns when to try a new connection to save the lease, or Never. The present one is kept until
+// that is made, unless it is in the way: on a slow machine a handshake takes far longer than a renewal.
+func (m *connMonitor) lastChanceAt() clock.Instant {
+	return max(after(m.lastChance, 0), after(m.firstKeepAlive, m.minWait()), m.stalledAt.Add(m.minWait()), m.receivedAt)
+}
+
+// minWait is the least time that a proxy is given to answer a KeepAlive.
+func (m *connMonitor) minWait() time.Duration {
+	return min(maxRenewalTimeout/2, m.lease/minWaitDivisor)
+}
+
+// ranLate notes that what was due at some time is being done only now.
+func (m *connMonitor) ranLate(now, due clock.Instant) {
+	late := now.Sub(due)
+	m.lag = min(max(m.lag, late), maxLag)
+	if late >= maxLag {
+		m.stalledAt = now
+	}
+}
+
+func (m *connMonitor) leave() {
+	m.up, m.search.active = false, NoSearch
+	m.moves = min(m.moves+1, maxDoublings)
+}
+
+// after returns t plus d, or Never if t is not set.
+func after(t clock.Instant, d time.Duration) clock.Instant {
+	if t == 0 {
+		return clock.Never
+	}
+	return t.Add(d)
+}

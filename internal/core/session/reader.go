@@ -1,0 +1,167 @@
+package session
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A reader answers reads and watches. It owns the cache, and makes the calls that
+// fill it: as few as it can, since reads of one name wait for one another, or for a
+// revalidation (revalidate.go). They never wait for a watch, whose read the master may hold.
+type reader struct {
+	lease *lease // only read
+	calls *callTable
+
+	cache         cache
+	revalidations revalidationQueue
+	stats         Stats
+
+	shortenAt clock.Instant // when the long polls that wait for room have waited long enough
+}
+
+func newReader(l *lease, calls *callTable, c cache) reader {
+	return reader{lease: l, calls: calls, cache: c, shortenAt: clock.Never}
+}
+
+// cached returns the answer under a name if that is a hit, or nil.
+func (r *reader) cached(now clock.Instant, name string, statOnly bool) *Answer {
+	e := r.cache.byName[name]
+	a := r.current(now, e, statOnly)
+	if a != nil {
+		e.lastUsed = now
+		r.stats.Hits++
+	}
+	return a
+}
+
+// current returns an entry's answer if it is sure to be current, or nil. The entry may be nil.
+func (r *reader) current(now clock.Instant, e *entry, statOnly bool) *Answer {
+	if e == nil || !r.lease.coversCache(now) || !r.cache.valid(e) { // P5
+		return nil
+	}
+	return e.lastAnswer(statOnly)
+}
+
+// entry returns the entry for a name that is being used, and makes one if need be.
+func (r *reader) entry(name string) *entry {
+	e := r.cache.byName[name]
+	if e == nil {
+		e = r.cache.add(name, r.calls.nextID())
+	}
+	e.lastUsed = r.lease.now
+	return e
+}
+
+// read handles a miss.
+func (r *reader) read(name string, statOnly bool, done func(*Answer, error)) *Call {
+	r.stats.Misses++
+	e := r.entry(name)
+	switch {
+	case e.canRevalidate(statOnly):
+		c := r.join(e, &r.revalidations.add(e).reads, statOnly, done)
+		r.revalidate()
+		return c
+	case e.sharedRead != nil:
+		return r.join(e, &e.waiters, statOnly, done)
+	}
+	return r.startSharedRead(e, statOnly, done)
+}
+
+// newRead makes, but does not submit, a call that fills an entry. The known answer may be nil.
+func (r *reader) newRead(e *entry, read *pb.Read, known *Answer, w *window, done func(*Answer, error)) *Call {
+	read.Name, read.Interest = e.name, e.interest
+	read.First, e.interestSent = !e.interestSent, true
+	if known != nil {
+		read.Known, read.AcceptsEdits = known.Version, len(known.Entries) > 0
+	}
+	e.pendingReads++
+	c := &Call{request: &pb.Request{Read: read}, window: w, mayBlock: read.Wait, generation: r.cache.generation(e)}
+	c.done = func(reply *pb.Reply, err error) {
+		e.pendingReads--
+		a, err := newAnswer(read, known, reply, err)
+		switch {
+		case err != nil:
+		case reply.Answer.Cacheable:
+			r.cache.keep(e, a, c.generation, r.calls.lastID)
+		default:
+			r.cache.remember(e, a, r.calls.lastID)
+		}
+		done(a, err)
+	}
+	return c
+}
+
+// startSharedRead sends a read for which later reads of the entry will wait.
+func (r *reader) startSharedRead(e *entry, statOnly bool, done func(*Answer, error)) *Call {
+	e.sharedRead = r.newRead(e, &pb.Read{StatOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, func(a *Answer, err error) {
+		e.sharedRead = nil
+		done(a, err)
+		r.resumeWaiters(e)
+	})
+	return r.calls.submit(e.sharedRead)
+}
+
+// join makes a read that is not sent, but waits among others.
+func (r *reader) join(e *entry, others *[]*Call, statOnly bool, done func(*Answer, error)) *Call {
+	c := r.newRead(e, &pb.Read{StatOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, done)
+	c.phase, *others = joined, append(*others, c)
+	return c
+}
+
+func (r *reader) resumeWaiters(e *entry) {
+	waiters := e.waiters
+	e.waiters = nil
+	r.resume(e, waiters)
+}
+
+// resume goes on with reads that waited for another call. Its answer may be from
+// before they began, so they can have it only as a cache hit, or ask for themselves.
+func (r *reader) resume(e *entry, reads []*Call) {
+	for _, c := range reads {
+		if c.phase != joined {
+			continue // cancelled, or answered
+		}
+		if a := r.current(r.lease.now, r.cache.byName[e.name], c.request.Read.StatOnly); a != nil {
+			r.calls.finish(c, &pb.Reply{Answer: a.Answer}, nil)
+		} else {
+			c.generation = r.cache.generation(e)
+			r.calls.submit(c)
+		}
+	}
+}
+
+// invalidate applies an invalidation from the master, after which it may be acknowledged.
+func (r *reader) invalidate(inv *pb.Invalidation) {
+	r.stats.Invalidations++
+	if inv.All {
+		r.invalidateAll() // A2
+	} else if e := r.cache.byName[inv.Name]; e != nil {
+		r.cache.invalidate(e)
+		r.pollIfNeeded(e)
+	} else {
+		r.cache.forgets.add(inv.Name, r.calls.lastID)
+	}
+}
+
+// invalidateAll voids the cache, and every answer on its way to it (C6).
+func (r *reader) invalidateAll() {
+	r.cache.invalidateAll()
+	for _, e := range r.cache.all {
+		if !e.watchers.empty() && e.answer != nil {
+			r.revalidations.add(e) // F4
+		}
+	}
+}
+
+// maintain does the work that is due with each KeepAlive.
+func (r *reader) maintain() { r.cache.sweep(r.lease.now, r.calls.lastID) }
+
+// stop ends every watch for the given cause, and empties the cache.
+func (r *reader) stop(cause error) {
+	for _, e := range r.cache.all {
+		for !e.watchers.empty() {
+			r.endWatch(e.watchers.watches[0], cause)
+		}
+	}
+	r.cache = newCache(0, r.cache.rand)
+}

@@ -1,0 +1,81 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// sendsKeepAlive flushes the session, and reports whether that sent one.
+func sendsKeepAlive(s *Session) (sent bool) {
+	s.Flush(func(f *pb.ClientFrame, _ bool) { sent = sent || f.KeepAlive != 0 })
+	return sent
+}
+
+// In a starved process a timer can wait for many seconds while calls and frames get their turn.
+func TestAKeepAliveThatIsDueDoesNotWaitForTheTimer(t *testing.T) {
+	for name, step := range map[string]func(*Session, clock.Instant){
+		"a call":  func(s *Session, now clock.Instant) { s.Read(now, "/f", false, func(*Answer, error) {}) },
+		"a frame": func(s *Session, now clock.Instant) { s.Receive(now, &pb.ServerFrame{}) },
+	} {
+		s, _ := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+		due := s.lease.renewAt
+		for _, c := range []struct {
+			at   clock.Instant
+			want bool
+		}{{due - 1, false}, {due.Add(time.Second), true}, {due.Add(time.Second + 1), false}} {
+			step(s, c.at)
+			if sent := sendsKeepAlive(s); sent != c.want {
+				t.Errorf("with %s %v after one was due, a KeepAlive was sent: %v", name, c.at.Sub(due), sent)
+			}
+		}
+		if s.monitor.lag != time.Second {
+			t.Errorf("after %s, it takes its timers to be %v late", name, s.monitor.lag)
+		}
+	}
+}
+
+// pongUntil runs a session whose timers are prompt, and whose proxy answers only pings.
+// It returns when the session leaves, or Never if it has not by the end.
+func pongUntil(s *Session, end clock.Instant) clock.Instant {
+	for now := s.Deadline(); now < end; now = s.Deadline() {
+		if s.Tick(now) {
+			return now
+		}
+		s.Receive(now, &pb.ServerFrame{Pong: true})
+	}
+	return clock.Never
+}
+
+// A move takes several turns on the CPU, which a starved client will not get in what is left of its lease.
+func TestAClientThatStalledRenewsWhereItIs(t *testing.T) {
+	const minWait = pb.DefaultSessionLease / minWaitDivisor
+	s, began := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	s.Tick(s.Deadline())
+	if !sendsKeepAlive(s) {
+		t.Fatal("it sent no KeepAlive before it stalled")
+	}
+	woke := began.Add(pb.DefaultSessionLease - time.Second)
+	if s.Tick(woke) || !sendsKeepAlive(s) {
+		t.Fatal("on waking, it did not send a KeepAlive by the connection that it has")
+	}
+	if left := pongUntil(s, woke.Add(time.Minute)); left != woke.Add(minWait) {
+		t.Errorf("prompt again and not renewed, it left %v after waking, want %v", left.Sub(woke), minWait)
+	}
+}
+
+func TestAClientDoesNotLeaveForARenewalThatItHasYetToRead(t *testing.T) {
+	s, began := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	unread := true
+	s.monitor.unread = func() bool { return unread }
+	caughtUp := began.Add(2 * pb.DefaultSessionLease)
+	if left := pongUntil(s, caughtUp); left != clock.Never {
+		t.Fatalf("it left after %v", left.Sub(began))
+	}
+	unread = false
+	if pongUntil(s, caughtUp.Add(pb.DefaultSessionLease/minWaitDivisor+1)) == clock.Never {
+		t.Error("it has read everything and is not renewed, yet it stays")
+	}
+}

@@ -1,0 +1,181 @@
+package session
+
+// This file has the events of the connection and the clock, and what is sent in return.
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Connected starts afresh on a new connection, on which the session has said
+// hello with its Secret.
+func (s *Session) Connected(now clock.Instant) {
+	s.advance(now)
+	s.monitor.connected(s.lease.now, jitter(s.rand, maxRenewalTimeout), s.lease.state == Opening)
+	s.calls.resend()
+	s.keepAlive() // tells the master where we are, and fetches what we missed
+}
+
+// Disconnected notes the end of the connection. The session goes on (L4).
+func (s *Session) Disconnected() { s.monitor.up = false }
+
+// TakeSearch returns what the session has asked for since the last call.
+func (s *Session) TakeSearch() Search { return s.monitor.search.take() }
+
+// Receive takes a frame from the present connection.
+func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
+	s.advance(now)
+	if s.Finished() {
+		return
+	}
+	for _, inv := range f.Invalidations {
+		s.invalidate(inv)
+	}
+	if f.Renewal != nil {
+		s.renew(f.Renewal)
+	}
+	for _, r := range f.Replies {
+		expired := s.calls.receive(r)
+		if expired {
+			s.endedByCell()
+		}
+	}
+	if f.Ended {
+		s.endedByCell()
+	}
+	s.reader.revalidate()
+	if f.NoMaster && !s.monitor.awaitsRenewal() && !s.Finished() {
+		s.keepAlive() // the renewal timeout on this proxy runs from then
+	}
+	s.monitor.received(s.lease.now, f, s.demand())
+}
+
+// invalidate stops trusting a name, or all of them, then acknowledges.
+func (s *Session) invalidate(inv *pb.Invalidation) {
+	s.reader.invalidate(inv)
+	f := s.frame()
+	f.Acks = append(f.Acks, &pb.Ack{Epoch: inv.Epoch, Id: inv.Id})
+}
+
+// renew applies the master's answer to a KeepAlive.
+func (s *Session) renew(r *pb.Renewal) {
+	l := &s.lease
+	if !l.accepts(r) {
+		return
+	}
+	// While our lease had lapsed the master was free to write without telling us (C6).
+	lapsed := !l.coversCache(l.now)
+	l.extend(r)
+	s.monitor.renewed(l.now, clock.Instant(r.KeepAlive), time.Duration(r.Leases.Session))
+
+	if lapsed {
+		s.reader.invalidateAll()
+	}
+	for _, inv := range r.Unacknowledged {
+		s.invalidate(inv) // before anything can be read under the new lease (C5)
+	}
+	switch {
+	case l.state == Closed:
+	case l.now < l.sessionUntil:
+		s.enter(Safe)
+	default:
+		s.enter(Jeopardy) // the answer was too long on its way
+	}
+}
+
+// Tick does what has fallen due. It reports whether the connection has been
+// silent for too long, in which case the caller should find another.
+func (s *Session) Tick(now clock.Instant) (leave bool) {
+	s.monitor.ranLate(now, s.Deadline())
+	s.advance(now)
+	if s.Finished() {
+		return false
+	}
+	s.calls.retryIfDue()
+	s.reader.shortenQueuedPolls()
+	if !s.monitor.up {
+		return false
+	}
+	switch action := s.monitor.tick(s.lease.now, s.demand()); action {
+	case leaveProxy:
+		return true
+	case sendPing, sendRoutinePing:
+		s.frame().Ping = true // with no KeepAlive: a slow master must not be sent more for being slow
+		s.frame().Routine = action == sendRoutinePing
+	}
+	s.keepAliveIfDue()
+	return false
+}
+
+// Deadline returns when Tick is next needed.
+func (s *Session) Deadline() clock.Instant {
+	if s.Finished() {
+		return clock.Never
+	}
+	next := min(s.calls.retryAt, s.reader.shortenAt, s.lease.deadline())
+	if s.monitor.up {
+		next = min(next, s.lease.renewAt, s.monitor.deadline(s.demand()))
+	}
+	return next
+}
+
+func (s *Session) demand() demand {
+	return demand{opened: s.secret != 0, replyDue: s.calls.repliesDue > 0}
+}
+
+func (s *Session) keepAliveIfDue() {
+	if l := &s.lease; l.now >= l.renewAt {
+		s.monitor.ranLate(l.now, l.renewAt)
+		s.keepAlive()
+	}
+}
+
+func (s *Session) keepAlive() {
+	if s.secret == 0 {
+		return
+	}
+	s.frame().KeepAlive = int64(s.lease.now)
+	s.lease.sentKeepAlive()
+	s.monitor.sentKeepAlive(s.lease.now)
+	s.reader.maintain()
+}
+
+// Flush hands over what is to be sent. Urgent frames may overtake others (L5).
+func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
+	if !s.monitor.up || s.Finished() {
+		s.calls.dropUnsent() // Connected sends them all
+		return
+	}
+	s.keepAliveIfDue() // in a starved process, the timer may be the last to get its turn
+	s.sendForgets()
+	replyDue := s.calls.flush(s.out, send)
+	if replyDue {
+		s.monitor.sentCall(s.lease.now)
+	}
+	s.out = nil
+}
+
+// sendForgets starts the call for the next batch of removals of interest, unless one is in flight.
+func (s *Session) sendForgets() {
+	forgets := &s.reader.cache.forgets
+	if !forgets.ready() || !s.lease.isOpen() {
+		return
+	}
+	batch := forgets.takeBatch()
+	s.calls.enqueue(&Call{request: &pb.Request{Forgets: batch}, mayBlock: true, done: func(reply *pb.Reply, _ error) {
+		forgets.batchDone()
+		if reply.GetError().GetCode() == pb.Code_INVALID { // the master is too old to know this request
+			f := s.frame()
+			f.Forgets = append(f.Forgets, batch...)
+		}
+	}})
+}
+
+func (s *Session) frame() *pb.ClientFrame {
+	if s.out == nil {
+		s.out = &pb.ClientFrame{}
+	}
+	return s.out
+}

@@ -1,0 +1,55 @@
+package session
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+)
+
+// windowBytes bounds the requests that a window has in flight.
+const windowBytes = 16 << 20
+
+// A window bounds the calls of one kind in flight, and queues the rest. Each call in flight has
+// a lane, a small number that no other has meanwhile. The cell remembers each lane's last change (F3).
+type window struct {
+	limit int
+	lanes uint32    // ever used
+	free  []uint32  // of those, highest first
+	bytes int       // of the requests in flight
+	queue list.List // of *Call; any may be cancelled
+}
+
+func (w *window) taken() int { return int(w.lanes) - len(w.free) }
+func (w *window) full() bool { return w.taken() >= w.limit || w.bytes >= windowBytes }
+
+func (w *window) push(c *Call)   { c.place = w.queue.PushBack(c) }
+func (w *window) remove(c *Call) { w.queue.Remove(c.place) }
+
+// next takes the first call from the queue and gives it a lane. It returns nil if there is no call, or no room.
+func (w *window) next() *Call {
+	if w.queue.Len() == 0 || w.full() {
+		return nil
+	}
+	c := w.queue.Remove(w.queue.Front()).(*Call)
+	if n := len(w.free); n > 0 {
+		c.lane, w.free = w.free[n-1], w.free[:n-1]
+	} else {
+		c.lane = w.lanes
+		w.lanes++
+	}
+	return c
+}
+
+// release frees a lane. The lowest is taken first, since a cell that is short
+// of memory accepts changes only in the lanes that it already remembers.
+func (w *window) release(lane uint32) {
+	at, _ := slices.BinarySearchFunc(w.free, lane, func(a, b uint32) int { return cmp.Compare(b, a) })
+	w.free = slices.Insert(w.free, at, lane)
+}
+
+func (w *window) queued() (all []*Call) {
+	for e := w.queue.Front(); e != nil; e = e.Next() {
+		all = append(all, e.Value.(*Call))
+	}
+	return all
+}

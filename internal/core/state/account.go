@@ -1,0 +1,122 @@
+package state
+
+import (
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An AccountTable knows what each principal uses, and what it may use. The other parts
+// charge it as nodes, sessions and interests come and go. Only the quotas are saved.
+type AccountTable struct {
+	changes *changeSet
+
+	byName map[string]*account  // each has a session or a node
+	quotas map[string]*pb.Quota // by principal; that of pb.Everyone is the default
+
+	// The sums over all accounts:
+	footprints    footprints
+	sessionMemory int
+}
+
+func newAccountTable(changes *changeSet) AccountTable {
+	return AccountTable{changes: changes, byName: map[string]*account{}, quotas: map[string]*pb.Quota{}}
+}
+
+// An account is what the principals of one name have in the cell. It follows
+// from the rest of the state, and so has no record.
+type account struct {
+	name      string
+	sessions  []*Session // in no order
+	interests int        // of all those
+	fileUsage
+	footprints footprints // of the same nodes
+
+	memory, unreadable int // see Memory
+}
+
+// fileUsage counts the nodes that a principal was the last to write.
+type fileUsage struct{ files, bytes int }
+
+func (u *fileUsage) count(n *node, sign int) {
+	u.files += sign
+	u.bytes += sign * n.size()
+}
+
+// Principal returns the name of whoever opened the session.
+func (sess *Session) Principal() string { return sess.account.name }
+
+// Admin reports whether an administrator opened the session.
+func (sess *Session) Admin() bool { return sess.role == pb.Principal_ADMIN }
+
+// account returns the account of a principal, and starts one if there is none.
+func (at *AccountTable) account(principal string) *account {
+	a := at.byName[principal]
+	if a == nil {
+		a = &account{name: principal}
+		at.byName[principal] = a
+	}
+	return a
+}
+
+// prune forgets an account that has nothing in it.
+func (at *AccountTable) prune(a *account) {
+	if len(a.sessions) == 0 && a.files == 0 {
+		delete(at.byName, a.name)
+	}
+}
+
+// chargeNode moves the cost of a path from its old node's writer to its new one's. Either node may be nil.
+func (at *AccountTable) chargeNode(path string, old, n *node) {
+	if n != nil {
+		at.countNode(path, n, +1)
+	}
+	if old != nil {
+		at.countNode(path, old, -1)
+		at.prune(old.writer)
+	}
+}
+
+// countNode adds a node to its writer's account and the cell's footprints, or with a sign of -1 takes it away.
+func (at *AccountTable) countNode(path string, n *node, sign int) {
+	n.writer.count(n, sign)
+	if path != name.Root {
+		class, f := n.class(), n.footprint(path)
+		at.footprints[class].add(f, sign)
+		n.writer.footprints[class].add(f, sign)
+	}
+}
+
+// legacyPrincipal opened the sessions in a store from before there were principals,
+// when anybody could do anything.
+var legacyPrincipal = &pb.Principal{Role: pb.Principal_ADMIN}
+
+func (at *AccountTable) addSession(sess *Session, p *pb.Principal) {
+	if p == nil {
+		p = legacyPrincipal
+	}
+	a := at.account(p.Name)
+	sess.account, sess.role, sess.accountIndex = a, p.Role, int32(len(a.sessions))
+	a.sessions = append(a.sessions, sess)
+	for _, r := range sess.lanes { // of a session that is being restored
+		sess.errorBytes += messageBytes(r)
+	}
+	at.chargeSession(sess)
+}
+
+func (at *AccountTable) removeSession(sess *Session) {
+	a := sess.account
+	at.charge(a, -int(sess.charged))
+	last := len(a.sessions) - 1
+	moved := a.sessions[last]
+	a.sessions[sess.accountIndex], moved.accountIndex = moved, sess.accountIndex
+	a.sessions[last], a.sessions = nil, a.sessions[:last]
+	at.prune(a)
+}
+
+// clearSessionCharges is for when all sessions are gone at once, without giving up their interests.
+func (at *AccountTable) clearSessionCharges() {
+	at.sessionMemory = 0
+	for _, a := range at.byName {
+		a.interests, a.memory, a.unreadable = 0, 0, 0
+	}
+}

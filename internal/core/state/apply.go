@@ -1,0 +1,155 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// An Outcome is what came of one command.
+type Outcome struct {
+	// Redo is set if the command had no effect because it was not prepared for
+	// the state that it met (C2). Touches then has the names that it needed.
+	Redo    bool
+	Touches []string
+
+	Reply  *pb.Reply // for a client's change; not to be modified
+	Opened *Session
+	Secret uint64 // of that session, for its client; the cell does not keep it
+	Ended  *Session
+	Ending *Session // if its end needs more commands; there is then no Reply yet
+	Notice string   // for the operator's log
+	Claims []*Claim // those granted, delayed or withdrawn
+}
+
+// Apply applies the entry that was committed in the given term, and returns
+// an outcome for each of its commands. The state keeps parts of the batch.
+func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
+	s.meta.raiseVersion(b.Version)
+	s.Locks.beginEntry()
+	s.cap = capOf(b)
+	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
+	outcomes := make([]Outcome, len(b.Commands))
+	for i, c := range b.Commands {
+		if i%PrefetchBatch == 0 {
+			s.prefetchCommands(b.Commands[i:min(i+PrefetchBatch, len(b.Commands))])
+		}
+		if b.Epoch != s.Epoch(term) {
+			outcomes[i].Redo = true // its invalidations were another master's (C2)
+			continue
+		}
+		s.apply(c, &outcomes[i])
+	}
+	s.Interests.compactLog(b)
+	return outcomes
+}
+
+func (s *State) apply(c *pb.Command, out *Outcome) {
+	switch {
+	case c.Open != nil:
+		s.Sessions.open(c.Open, out)
+	case c.Leases != nil:
+		s.meta.setLeases(c.Leases)
+	case c.UnblockLocks:
+		s.meta.unblockLocks()
+		s.Locks.promoteAfterUnblock(out)
+	case c.UnblockWrites:
+		s.meta.unblockWrites()
+	case c.Evict != 0:
+		s.evict(c.Evict, out)
+	case c.EndDelay != nil:
+		s.Locks.endDelay(c.EndDelay, out)
+	case c.Promote != "":
+		s.Locks.promote(c.Promote, out)
+	default:
+		s.applyForSession(c, out)
+	}
+}
+
+func (s *State) applyForSession(c *pb.Command, out *Outcome) {
+	sess := s.Session(c.Session)
+	out.Reply = sess.PriorReply(c)
+	if out.Reply != nil {
+		return
+	}
+	d, err := s.draft(sess, c)
+	if refusal := d.checkCap(); refusal != nil {
+		d, err = nil, refusal
+	}
+	touches := d.touched()
+	for _, name := range touches {
+		if _, ok := slices.BinarySearch(c.Invalidated, name); !ok {
+			out.Redo, out.Touches = true, touches // somebody may still cache that name (C2)
+			return
+		}
+	}
+	s.commit(d)
+
+	out.Reply = &pb.Reply{Id: c.Request, Error: err, Fingerprint: c.Change.GetFingerprint()}
+	switch {
+	case c.Refusal != nil:
+		out.Reply.Error = c.Refusal
+	case ends(c):
+		s.end(sess, c.Expire, out)
+		return
+	case err != nil:
+	case c.Change.Acquire != nil:
+		out.Reply.Grant, out.Reply.Error = s.Locks.acquire(sess, c.Request, c.Change.Acquire)
+	case c.Change.Release != 0:
+		s.Locks.release(sess, c.Change, out)
+	case c.Change.Quota != nil:
+		out.Reply.Error = s.Accounts.setQuota(sess, c.Change.Quota, out)
+	default:
+		out.Reply.Revision, out.Notice = s.meta.revision, describeAdminChange(sess, c.Change.Txn)
+	}
+	s.Sessions.remember(sess, c.Change.Lane, out.Reply)
+}
+
+// commit makes the edits of a draft, which may be nil.
+func (s *State) commit(d *draft) {
+	if d == nil {
+		return
+	}
+	s.meta.nextRevision()
+	for e := range d.edits.made {
+		if n := e.next; n != nil && !n.dir && n.generation == d.revision {
+			n.checksum = xxhash.Sum64(n.contents) // only now, or the master would work it out twice
+		}
+		s.Contents.markEdit(e)
+		s.replace(e.path, e.old, e.next)
+		if e.next == nil {
+			s.Locks.prune(e.path)
+		}
+	}
+}
+
+// replace puts a node in the tree where old is, and brings the other parts in step. Either node may be nil.
+func (s *State) replace(path string, old, n *node) {
+	s.tree.replace(path, old, n)
+	s.Access.reloadList(path, old, n)
+	s.Accounts.chargeNode(path, old, n)
+	s.Sessions.trackEphemeral(path, old, n)
+	s.Interests.topics.setNode(path, n)
+}
+
+// Touches returns, in order, the names whose answers the command would change
+// if it were applied now, and the revocations that it would bring.
+func (s *State) Touches(c *pb.Command) []string {
+	touches, _ := s.Preview(c)
+	return touches
+}
+
+// Preview is Touches, and also returns the error if the command's change to the tree would fail.
+func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
+	sess := s.Session(c.Session)
+	if sess.PriorReply(c) != nil {
+		return nil, nil
+	}
+	d, err := s.draft(sess, c)
+	return d.touched(), err
+}
+
+// ends reports whether the command ends its session.
+func ends(c *pb.Command) bool { return c.Expire || c.Change.GetClose() }

@@ -1,0 +1,219 @@
+package state
+
+// The cell has a cap on the disk and on the memory that its files take at each replica (B1).
+// The master chooses it from what the replicas have, and puts it in each entry. So every
+// replica refuses the same changes, and a refusal is remembered like any other result.
+//
+// The cap refuses only what would add to the footprint. Beyond it lies a reserve, an eighth
+// as large, so that whoever fills the cell cannot stop the others:
+//
+//   - A principal may make any change that leaves it with no more than is left of the reserve.
+//   - Small changes may make directories and empty files, as locks need, while the principal's
+//     take no more than a third of what is left. So may an administrator's ACLs and lists.
+//   - Small changes may make ephemeral files, as leaders need, however far over the cap the other
+//     files are. They have a whole reserve, of which a principal may have as much as it leaves free.
+//
+// Whatever is borrowed in one of these ways cannot be traded for a class of node that could not have been.
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// CapVersion is the first cell version whose entries may carry a cap.
+const CapVersion = 2
+
+// These decide what an entry does, so they are fixed for each cell version.
+const (
+	nodeOverhead   = 256 // a node's fields, and its places in the tree
+	inlineBytes    = 256 // contents up to this size are always in memory
+	listExpansion  = 16  // memory for each byte of a list, whose members are kept in a set
+	reserveDivisor = 8
+	maxReserveUse  = 8 << 10 // the most disk that a change may add and still use the reserve
+)
+
+// A Footprint is the bytes that nodes are reckoned to take at each replica.
+type Footprint struct{ Disk, Memory int }
+
+func (f *Footprint) add(g Footprint, sign int) {
+	f.Disk += sign * g.Disk
+	f.Memory += sign * g.Memory
+}
+
+// footprint counts the path twice: it is in two keys on disk, and may be in two strings in memory.
+func (n *node) footprint(path string) Footprint {
+	if n == nil {
+		return Footprint{}
+	}
+	fixed := nodeOverhead + 2*len(path) + len(n.writer.name) + len(n.acl.GetRead()) + len(n.acl.GetWrite()) + len(n.acl.GetChange())
+	size := n.size()
+	_, isList := listName(path)
+	switch {
+	case isList:
+		return Footprint{fixed + size, fixed + listExpansion*size}
+	case size <= inlineBytes:
+		return Footprint{fixed + size, fixed + size}
+	}
+	return Footprint{fixed + size, fixed}
+}
+
+// A nodeClass is how much right a node has to the reserve. Each class has more than those before it.
+type nodeClass int
+
+const (
+	ordinary nodeClass = iota
+	empty              // a directory too
+	ephemeral
+	nodeClasses
+)
+
+func (n *node) class() nodeClass {
+	switch {
+	case n.owner != 0:
+		return ephemeral
+	case n.size() == 0:
+		return empty
+	}
+	return ordinary
+}
+
+// footprints are those of some nodes, by class.
+type footprints [nodeClasses]Footprint
+
+// count adds a node, which may be nil, or with a sign of -1 takes it away.
+func (f *footprints) count(path string, n *node, sign int) {
+	if n != nil && path != name.Root {
+		f[n.class()].add(n.footprint(path), sign)
+	}
+}
+
+func (f *footprints) total() (sum Footprint) {
+	for _, g := range f {
+		sum.add(g, +1)
+	}
+	return sum
+}
+
+// growth takes f for what a change adds. It is the total, but that nothing
+// which is freed makes up for nodes that have less right to the reserve.
+func (f *footprints) growth() (most Footprint) {
+	var sum Footprint
+	for _, g := range f {
+		sum.add(g, +1)
+		most = Footprint{max(most.Disk, sum.Disk), max(most.Memory, sum.Memory)}
+	}
+	return most
+}
+
+func capOf(b *pb.Batch) Footprint {
+	if b.Version < CapVersion {
+		return Footprint{}
+	}
+	return Footprint{int(b.Cap.GetDisk()), int(b.Cap.GetMemory())}
+}
+
+// A demand is what a change asks of one resource, disk or memory.
+type demand struct {
+	cap       int
+	added     int // by the change: see growth
+	changed   amounts
+	cell, own amounts // before it; own is its principal's
+}
+
+// amounts are footprints in one resource.
+type amounts struct{ total, empty, ephemeral int }
+
+func (f *footprints) disk() amounts {
+	return amounts{f.total().Disk, f[empty].Disk, f[ephemeral].Disk}
+}
+
+func (f *footprints) memory() amounts {
+	return amounts{f.total().Memory, f[empty].Memory, f[ephemeral].Memory}
+}
+
+// fits takes the class of node whose right to the reserve the change has.
+func (d demand) fits(class nodeClass) bool {
+	over, reserve := d.cell.total+d.added-d.cap, d.cap/reserveDivisor
+	switch {
+	case d.cap == 0 || d.added <= 0 || over <= 0, d.own.total+d.added <= reserve-over:
+		return true
+	case class == ordinary, class == empty && 3*min(over, d.own.empty+d.added) > reserve-over:
+		return false
+	}
+	taken := min(over, d.cell.ephemeral+d.added)
+	return d.changed.ephemeral <= 0 || min(taken, d.own.ephemeral+d.added) <= reserve-taken
+}
+
+// checkCap refuses a draft, which may be nil, that the cell has no room for.
+func (d *draft) checkCap() *pb.Error {
+	if d == nil || d.state.cap == (Footprint{}) {
+		return nil
+	}
+	var changed footprints
+	for e := range d.edits.made {
+		changed.count(e.path, e.next, +1)
+		changed.count(e.path, e.old, -1)
+	}
+	limit, cell, own := d.state.cap, &d.state.Accounts.footprints, &d.session.account.footprints
+	added := changed.growth()
+	disk := demand{limit.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
+	memory := demand{limit.Memory, added.Memory, changed.memory(), cell.memory(), own.memory()}
+	if disk.fits(ordinary) && memory.fits(ordinary) {
+		return nil
+	}
+	class := ordinary
+	if added.Disk <= maxReserveUse {
+		class = d.reserveClass()
+	}
+	switch {
+	case !disk.fits(class):
+		return overCap("disk", limit.Disk, "delete files, or give the replicas larger disks")
+	case !memory.fits(class):
+		return overCap("memory", limit.Memory, "delete files, or give the replicas more memory")
+	}
+	return nil
+}
+
+// reserveClass returns the lowest class of any node that the draft makes larger, or gives a lower class.
+func (d *draft) reserveClass() nodeClass {
+	class := ephemeral
+	for e := range d.edits.made {
+		_, isList := listName(e.path)
+		before, after := e.old.footprint(e.path), e.next.footprint(e.path)
+		switch n := e.next; {
+		case n == nil:
+		case after.Disk <= before.Disk && after.Memory <= before.Memory && n.class() >= e.old.class():
+		case n.class() == ordinary && d.session.Admin() && (isList || n.generation != d.revision): // the last is a new ACL
+			class = min(class, empty)
+		default:
+			class = min(class, n.class())
+		}
+	}
+	return class
+}
+
+func overCap(resource string, limit int, remedy string) *pb.Error {
+	return pb.Errorf(pb.Code_LIMIT, "the cell is full: its files would be over its %s cap of %s; %s", resource, MiB(limit), remedy)
+}
+
+// MiB words a size for people.
+func MiB(bytes int) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20)) }
+
+// NeedsSpace reports whether a change is a write that can wait, or be refused, when the disks are
+// short of room. It is false of those that only delete, lock or use the reserve.
+func NeedsSpace(c *pb.Change, admin bool) bool {
+	size := 0
+	for _, op := range c.GetTxn().GetOps() {
+		_, isList := listName(op.Path)
+		writes := op.Kind == pb.Op_WRITE || op.Kind == pb.Op_CREATE
+		if writes && len(op.Contents) > 0 && !op.Ephemeral && (!isList || !admin) {
+			return true
+		}
+		if op.Kind != pb.Op_DELETE && op.Kind != pb.Op_CHECK {
+			size += nodeOverhead + len(op.Path) + len(op.Contents)
+		}
+	}
+	return size > maxReserveUse
+}

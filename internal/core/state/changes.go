@@ -1,0 +1,101 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A changeSet tracks which records have changed since they were last taken to be saved.
+// The other parts mark a key whenever they change what its record would hold. Claims
+// and interests change too often for that, so their tables track their own records.
+type changeSet struct {
+	dirty      map[string]struct{} // keys whose values have yet to be captured
+	prepared   []changedRecord     // captured values; a key that has changed again is also in dirty
+	unprepared int                 // how many keys the last quota left in dirty
+}
+
+func newChangeSet() changeSet { return changeSet{dirty: map[string]struct{}{}} }
+
+func (c *changeSet) mark(key string) { c.dirty[key] = struct{}{} }
+
+func (c *changeSet) len() int { return len(c.dirty) + len(c.prepared) }
+
+// quota returns how many keys to prepare now, so that a step's worth fewer are left than after the last
+// call, however many were marked since. It reports ready instead once no more than that were left.
+func (c *changeSet) quota(step int) (keys int, ready bool) {
+	if len(c.prepared) == 0 {
+		c.unprepared = len(c.dirty)
+	}
+	if c.unprepared <= step {
+		return 0, true
+	}
+	c.unprepared -= step
+	return len(c.dirty) - c.unprepared, false
+}
+
+// prepare captures the present values of up to so many dirty keys, in no order.
+func (c *changeSet) prepare(limit int, capture func(key string) changedRecord) {
+	c.prepared = slices.Grow(c.prepared, len(c.dirty))
+	for key := range c.dirty {
+		if limit == 0 {
+			break
+		}
+		limit--
+		c.prepared = append(c.prepared, capture(key))
+		delete(c.dirty, key)
+	}
+}
+
+// take returns the prepared records, and leaves the set empty. Every key must have been prepared.
+func (c *changeSet) take() []changedRecord {
+	records := c.prepared
+	c.prepared, c.dirty = nil, map[string]struct{}{}
+	return records
+}
+
+// A Record is a piece of the state to be saved, or deleted.
+type Record = struct {
+	Key, Value []byte
+	Delete     bool
+}
+
+// Changes are the records that changed between two moments, as of the second.
+// They share nothing that can change with the State, so another goroutine may
+// take the trouble of encoding them.
+type Changes struct {
+	records   []changedRecord // a key may come again, and then the later counts
+	interests interestLog
+	claims    map[claimKey]*pb.ClaimRecord
+}
+
+type changedRecord struct {
+	key      string
+	value    pb.Message // nil if it has gone, or is contents
+	contents []byte     // which are their record's value as they are
+	order    int        // among all the changes; only Records uses it
+}
+
+// Records encodes the changes, in key order and each key once.
+func (c Changes) Records() iter.Seq[Record] {
+	all := slices.Concat(c.records, c.interests.changes(), changedClaims(c.claims))
+	for i := range all {
+		all[i].order = i
+	}
+	slices.SortFunc(all, func(a, b changedRecord) int { return cmp.Or(strings.Compare(a.key, b.key), b.order-a.order) })
+	all = slices.CompactFunc(all, func(a, b changedRecord) bool { return a.key == b.key }) // keeps the latest
+	return func(yield func(Record) bool) {
+		for _, changed := range all {
+			r := Record{Key: []byte(changed.key), Value: changed.contents, Delete: changed.value == nil && changed.contents == nil}
+			if changed.value != nil {
+				r.Value = pb.Encode(changed.value)
+			}
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package state
+
+// Most of a cell's bytes are the contents of its files, and few of those are
+// wanted at any time. So they live in the store, each in a record apart from its
+// node's, and memory holds only the recent:
+//
+//	written ──── unsaved ──── Saved ──── recent ──── crowded out ──── spilled
+//	                                        └───────── Fetched ──────────┘
+//
+// Applying a change needs no contents but those of lists, which stay in their
+// nodes, as do very small ones. So the log never waits for a read of the disk, and
+// what is in memory may differ between replicas: nothing replicated depends on it.
+//
+// The store is not trusted (S1). A node has the checksum of its contents, and they are
+// held to it whenever they are read: at a start (P7), in a snapshot, in a Fetch
+// for a client, and in the scrub that goes round all the files for ever.
+//
+// A Fetch runs beside Saves, and needs no lock. It is made only for a generation
+// that is saved, and the store is never ahead of the state. So if the file still
+// has that generation when the Fetch returns, the store had it all along, and
+// anything else is damage. If the file has changed, what came back is ignored.
+//
+// Unsaved contents stay in memory however many they are. The log holds them too,
+// and cannot be cut until they are saved, so its bound is theirs.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ErrBadContents means that the store has lost a file's contents, or has others in their place.
+var ErrBadContents = errors.New("the stored contents are missing or wrong")
+
+// ContentsLimits says which contents are kept in memory, in bytes.
+type ContentsLimits struct {
+	Inline int // a file up to this size stays in its node
+	Recent int // for larger ones that are saved, in all
+}
+
+// DefaultContentsLimits inlines contents that cost less than the rest of their file does.
+var DefaultContentsLimits = ContentsLimits{Inline: 256, Recent: 32 << 20}
+
+// FirstContentsKey sorts after every record but those of contents.
+const FirstContentsKey = string(rune(kindContents))
+
+func contentsKey(path string) string { return FirstContentsKey + path }
+
+// A ContentStore decides which files' contents are in memory, and checks those that are read back from disk.
+// It deals only with external contents: those that have a record apart from their node's.
+type ContentStore struct {
+	changes *changeSet
+	tree    *tree
+	limits  ContentsLimits
+
+	saving      []cachedContents // taken, and not yet saved; they may not be spilled
+	recent      []cachedContents // saved and still in memory, oldest first
+	recentBytes int              // the sum of their sizes
+
+	takenRevision uint64 // the state's, at the last TakeChanges
+	savedRevision uint64 // the store's; never above takenRevision
+
+	scrubCursor string // the path at which the scrub goes on
+	// hashBalance is the sum of the hashes that the restored nodes expect,
+	// less those of the restored contents. It ends at zero if they match.
+	hashBalance uint64
+}
+
+// cachedContents stand for one generation of a file. If the file has changed since, its
+// bytes are free already, and are counted until its turn comes.
+type cachedContents struct {
+	path       string
+	generation uint64
+	size       int
+}
+
+func (cs *ContentStore) setContents(n *node, path string, contents []byte) {
+	n.contents, n.count = contents, 0
+	_, isList := listName(path)
+	n.external = len(contents) > cs.limits.Inline && !isList
+	if n.external {
+		n.count = uint32(len(contents))
+	}
+}
+
+func (n *node) isExternal() bool { return n != nil && n.external }
+func (n *node) spilled() bool    { return n.isExternal() && n.contents == nil }
+
+// markEdit marks the records that an edit changes.
+func (cs *ContentStore) markEdit(e edit) {
+	path, old, n := e.path, e.old, e.next
+	if old.isExternal() && old.generation > cs.takenRevision && len(cs.changes.prepared) == 0 {
+		return // both are marked already
+	}
+	cs.changes.mark(nodeKey(path))
+	if old != nil && n != nil && old.generation == n.generation {
+		return
+	}
+	if old.isExternal() || n.isExternal() {
+		cs.changes.mark(contentsKey(path))
+	}
+}
+
+// take returns those that are to be saved for a path, or nil if it has no external ones.
+func (cs *ContentStore) take(path string) []byte {
+	n := cs.tree.nodes[path]
+	if !n.isExternal() {
+		return nil
+	}
+	cs.saving = append(cs.saving, cachedContents{path, n.generation, n.size()})
+	return n.contents
+}
+
+// sortSaving orders the contents that were taken, from the given one on.
+// They were taken in a map's order, and a simulation must replay exactly.
+func (cs *ContentStore) sortSaving(first int) {
+	slices.SortFunc(cs.saving[first:], func(a, b cachedContents) int {
+		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.path, b.path))
+	})
+}
+
+// saved lets the contents that were taken be spilled.
+func (cs *ContentStore) saved() {
+	cs.recent = slices.Grow(cs.recent, len(cs.saving))
+	for _, r := range cs.saving {
+		cs.keep(r)
+	}
+	cs.savedRevision, cs.saving = cs.takenRevision, nil
+	cs.spill()
+}
+
+func (cs *ContentStore) keep(r cachedContents) {
+	cs.recent, cs.recentBytes = append(cs.recent, r), cs.recentBytes+r.size
+}
+
+// maxSpilled is how many files one call of spill visits.
+const maxSpilled = 4096
+
+// spill drops some of the contents that exceed the limit, and reports whether that was all of them.
+// It goes by age, not by use: proxies and clients keep what is read often.
+func (cs *ContentStore) spill() (done bool) {
+	for left := maxSpilled; left > 0 && cs.recentBytes > cs.limits.Recent; left-- {
+		oldest := cs.recent[0]
+		cs.recent = cs.recent[1:]
+		cs.recentBytes -= oldest.size
+		if n := cs.tree.nodes[oldest.path]; n != nil && n.generation == oldest.generation {
+			n.contents = nil
+		}
+	}
+	return cs.recentBytes <= cs.limits.Recent
+}
+
+// contentsHash stands for one file's contents in a sum, which is the same in any order.
+func contentsHash(path string, checksum uint64) uint64 {
+	return (xxhash.Sum64String(path) | 1) * (checksum + 1)
+}
+
+// expect notes that a restored node has external contents with that checksum.
+func (cs *ContentStore) expect(path string, checksum uint64) {
+	cs.hashBalance += contentsHash(path, checksum)
+}
+
+// HashContents checks a record from FirstContentsKey on, so that other goroutines can
+// take those off the hands of Restore. The sum of their hashes goes to RestoreHashes.
+func HashContents(key, value []byte) (uint64, error) {
+	if key[0] != kindContents {
+		return 0, fmt.Errorf("record %q: %w", key, errKey)
+	}
+	return contentsHash(string(key[1:]), xxhash.Sum64(value)), nil
+}
+
+// RestoreHashes stands for a Restore of each record whose HashContents is in the sum.
+func (cs *ContentStore) RestoreHashes(sum uint64) { cs.hashBalance -= sum }
+
+// HasRecord reports whether a key is that of the contents of one of the files.
+func (cs *ContentStore) HasRecord(key []byte) bool {
+	return key[0] == kindContents && cs.tree.nodes[string(key[1:])].isExternal()
+}

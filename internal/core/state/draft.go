@@ -1,0 +1,248 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxEphemerals bounds a session's files, which must all go in one entry.
+const maxEphemerals = 1024
+
+// A draft is a change to the tree that has been worked out but not made.
+//
+// The master drafts a change to learn which names to invalidate, and every
+// replica drafts it again to apply it. The names come from comparing the draft
+// with the tree, not from a list kept by each operation, so none can be missed.
+//
+// A draft only reads the state, and is good until that changes. A nil draft changes nothing.
+type draft struct {
+	state      *State
+	session    *Session
+	revision   uint64
+	edits      edits
+	ephemerals int // that the session would own
+}
+
+// draft works out what a command does to the tree.
+func (s *State) draft(sess *Session, c *pb.Command) (*draft, *pb.Error) {
+	switch {
+	case ends(c):
+		return s.draftEnd(sess), nil
+	case c.Change.Acquire != nil && sess.cancelled.has(c.Request):
+		return nil, errCancelled
+	}
+	ops := s.tree.operations(c.Change)
+	if len(ops) == 0 {
+		return nil, nil
+	}
+	if s.meta.boundsWork() {
+		if err := s.tree.checkWork(ops); err != nil {
+			return nil, err
+		}
+	}
+	d := s.newDraft(sess)
+	for _, op := range ops {
+		if err := d.do(op); err != nil {
+			return nil, err
+		}
+	}
+	if err := d.checkQuota(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// operations returns what a change would do to the tree if it were applied now.
+func (t *tree) operations(c *pb.Change) []*pb.Op {
+	if a := c.GetAcquire(); a.GetCreate() && t.nodes[a.Path] == nil {
+		return []*pb.Op{{Kind: pb.Op_CREATE, Path: a.Path, Parents: true, IfInstance: a.IfInstance}}
+	}
+	return c.GetTxn().GetOps()
+}
+
+func (s *State) draftEnd(sess *Session) *draft {
+	d := s.newDraft(sess)
+	for path := range sess.ephemerals {
+		d.unlink(path)
+	}
+	return d
+}
+
+func (s *State) newDraft(sess *Session) *draft {
+	return &draft{state: s, session: sess, revision: s.meta.revision + 1, ephemerals: len(sess.ephemerals)}
+}
+
+// touched returns, in order, the names whose answers the draft changes, and its revocations.
+func (d *draft) touched() []string {
+	if d == nil {
+		return nil
+	}
+	var names []string
+	for e := range d.edits.made {
+		path, old, n := e.path, e.old, e.next
+		if n.version() != old.version() {
+			names = append(names, path)
+		}
+		if n.listingVersion() != old.listingVersion() {
+			names = append(names, name.Listing(path))
+		}
+	}
+	names = append(names, d.revocations()...)
+	slices.Sort(names)
+	return names
+}
+
+func (d *draft) at(path string) *node     { return d.edits.at(&d.state.tree, path).next }
+func (d *draft) set(path string, n *node) { d.edits.at(&d.state.tree, path).next = n }
+
+func (d *draft) do(op *pb.Op) *pb.Error {
+	n := d.at(op.Path)
+	if err := d.permit(op, n); err != nil {
+		return err
+	}
+	if err := d.checkPreconditions(op, n); err != nil {
+		return err
+	}
+	switch {
+	case op.Kind == pb.Op_CHECK:
+		return nil
+	case op.Kind == pb.Op_DELETE:
+		return d.delete(op.Path, n)
+	case op.Kind == pb.Op_SET_ACL:
+		return d.setACL(op, n)
+	case n == nil:
+		return d.create(op)
+	case op.Kind == pb.Op_WRITE:
+		return d.overwrite(op, n)
+	case op.Kind == pb.Op_MKDIR && op.Parents && n.dir:
+		return nil
+	}
+	return pb.Errorf(pb.Code_EXISTS, "%s already exists", op.Path)
+}
+
+func (d *draft) checkPreconditions(op *pb.Op, n *node) *pb.Error {
+	if op.IfHeld != nil {
+		if err := d.state.Locks.Check(op.IfHeld); err != nil {
+			return err
+		}
+	}
+	if err := checkInstance(op.Path, n, op.IfInstance); err != nil {
+		return err
+	}
+	var generation, aclGeneration uint64
+	if n != nil {
+		generation, aclGeneration = n.generation, n.aclGeneration
+	}
+	if op.IfAclGeneration != 0 && op.IfAclGeneration != aclGeneration {
+		return pb.Errorf(pb.Code_CONFLICT, "%s is at ACL generation %d, not %d", op.Path, aclGeneration, op.IfAclGeneration)
+	}
+	if op.IfGeneration != nil && *op.IfGeneration != generation {
+		return pb.Errorf(pb.Code_CONFLICT, "%s is at generation %d, not %d", op.Path, generation, *op.IfGeneration)
+	}
+	return nil
+}
+
+func checkInstance(path string, n *node, want uint64) *pb.Error {
+	if want != 0 && (n == nil || n.instance != want) {
+		return pb.Errorf(pb.Code_GONE, "%s has been deleted since it was opened", path)
+	}
+	return nil
+}
+
+func (d *draft) create(op *pb.Op) *pb.Error {
+	n := newNode(d.revision, d.session.account)
+	n.dir = op.Kind == pb.Op_MKDIR
+	if !n.dir {
+		d.state.Contents.setContents(n, op.Path, op.Contents)
+	}
+	if op.Ephemeral {
+		d.ephemerals++
+		if d.ephemerals > maxEphemerals {
+			return pb.Errorf(pb.Code_LIMIT, "%s: a session may have %d ephemeral files at most", op.Path, maxEphemerals)
+		}
+		n.owner = d.session.Token
+	}
+	return d.link(op.Path, n, op.Parents)
+}
+
+func (d *draft) overwrite(op *pb.Op, old *node) *pb.Error {
+	switch {
+	case old.dir:
+		return pb.Errorf(pb.Code_IS_DIR, "%s is a directory", op.Path)
+	case op.Ephemeral && old.owner == 0:
+		return pb.Errorf(pb.Code_EXISTS, "%s already exists, and is not ephemeral", op.Path)
+	}
+	if err := d.checkOwner(op.Path, old); err != nil {
+		return err
+	}
+	n := *old
+	n.generation, n.writer = d.revision, d.session.account
+	d.state.Contents.setContents(&n, op.Path, op.Contents)
+	d.set(op.Path, &n)
+	return nil
+}
+
+func (d *draft) delete(path string, n *node) *pb.Error {
+	switch {
+	case n == nil:
+		return notFound(path)
+	case n.dir && n.count > 0:
+		return pb.Errorf(pb.Code_NOT_EMPTY, "%s is not empty", path)
+	}
+	if err := d.checkOwner(path, n); err != nil {
+		return err
+	}
+	if n.owner != 0 {
+		d.ephemerals--
+	}
+	d.unlink(path)
+	return nil
+}
+
+// checkOwner keeps other sessions' hands off an ephemeral file (P6).
+func (d *draft) checkOwner(path string, n *node) *pb.Error {
+	if n.owner != 0 && n.owner != d.session.Token {
+		return pb.Errorf(pb.Code_PERMISSION, "%s is an ephemeral file of session %d", path, d.state.Session(n.owner).ID)
+	}
+	return nil
+}
+
+// link puts a new node in its parent, which it first makes if asked to.
+func (d *draft) link(path string, n *node, parents bool) *pb.Error {
+	dir, _ := name.Split(path)
+	if d.at(dir) == nil {
+		if !parents {
+			return notFound(dir)
+		}
+		if err := d.create(&pb.Op{Kind: pb.Op_MKDIR, Path: dir, Parents: true}); err != nil {
+			return err
+		}
+	}
+	if err := d.inherit(path, n); err != nil {
+		return err
+	}
+	if !d.at(dir).dir {
+		return pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", dir)
+	}
+	d.set(path, n)
+	d.bumpListing(dir).count++
+	return nil
+}
+
+func (d *draft) unlink(path string) {
+	dir, _ := name.Split(path)
+	d.set(path, nil)
+	d.bumpListing(dir).count--
+}
+
+// bumpListing returns the draft's own copy of a directory, with a new listing version.
+func (d *draft) bumpListing(dir string) *node {
+	n := *d.at(dir)
+	n.listing = d.revision
+	d.set(dir, &n)
+	return &n
+}
+
+func notFound(path string) *pb.Error { return pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", path) }

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// scrubOverhead is what a step of the scrub counts for each node, so that small ones count too.
+const scrubOverhead = 2 << 10
+
+// A Fetch is the reading of one file's contents from the store. See contents.go.
+type Fetch struct {
+	Path       string
+	generation uint64
+	// Found is for the caller to set to the value at Key, which the state may keep.
+	// It stays nil if there is none.
+	Found []byte
+}
+
+// Key returns that of the record to be read.
+func (f *Fetch) Key() string { return contentsKey(f.Path) }
+
+// Fetch begins one for a file that has spilled.
+func (cs *ContentStore) Fetch(path string) *Fetch {
+	return &Fetch{Path: path, generation: cs.tree.nodes[path].generation}
+}
+
+// Scrub begins Fetches for about so many bytes of the saved contents, after those of the last call.
+func (cs *ContentStore) Scrub(bytes int) (fetches []*Fetch) {
+	cs.scrubCursor = cs.tree.walk(cs.scrubCursor, func(path string) bool {
+		n := cs.tree.nodes[path]
+		bytes -= scrubOverhead
+		if n.external && n.generation <= cs.savedRevision {
+			fetches, bytes = append(fetches, cs.Fetch(path)), bytes-n.size()
+		}
+		return bytes > 0
+	})
+	return fetches
+}
+
+// fetchedNode returns the file that a Fetch was for, or nil if it has changed since.
+func (cs *ContentStore) fetchedNode(f *Fetch) *node {
+	if n := cs.tree.nodes[f.Path]; n.isExternal() && n.generation == f.generation {
+		return n
+	}
+	return nil
+}
+
+// Verify fails with ErrBadContents if what a Fetch found shows that the store is damaged.
+func (cs *ContentStore) Verify(f *Fetch) error {
+	if n := cs.fetchedNode(f); n != nil && (len(f.Found) != n.size() || xxhash.Sum64(f.Found) != n.checksum) {
+		return fmt.Errorf("%w, for %s at generation %d", ErrBadContents, f.Path, n.generation)
+	}
+	return nil
+}
+
+// Fetched takes verified contents back into memory, unless the file has changed.
+// However low the limit is, they stay until the next Fetched, Saved or PrepareChanges.
+func (cs *ContentStore) Fetched(f *Fetch) {
+	cs.spill()
+	if n := cs.fetchedNode(f); n.spilled() {
+		n.contents = f.Found
+		cs.keep(cachedContents{f.Path, n.generation, n.size()})
+	}
+}

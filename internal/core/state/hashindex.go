@@ -1,0 +1,105 @@
+package state
+
+import "hash/maphash"
+
+const indexShards = 256
+
+// A hashIndex finds a slot by the hash of its key: a session's by its token, as
+// every KeepAlive must, and a topic's by its name, as every read must. It has no
+// keys, so the caller says whether a slot is the one.
+//
+// Go's map takes several steps through memory, each waiting for the last. Here
+// the place is known from the hash alone, so a whole batch can be fetched at
+// once (see prefetch.go). It is in shards so that no growth stops the loop for long.
+// As in a map the hash is seeded, for clients have a say in the keys. Nothing
+// that can be seen depends on the seed.
+type hashIndex struct {
+	seed   maphash.Seed
+	odd    uint64 // drawn from the seed
+	shards [indexShards]shard
+	len    int
+}
+
+// A shard has each hash in the first free bucket from its home onward.
+type shard struct {
+	buckets []bucket // a power of two, and never full
+	used    int
+}
+
+type bucket struct {
+	hash uint32 // 0 if free
+	slot int32
+}
+
+func newHashIndex() *hashIndex {
+	x := &hashIndex{seed: maphash.MakeSeed()}
+	x.odd = maphash.String(x.seed, "odd") | 1
+	for i := range x.shards {
+		x.shards[i].buckets = make([]bucket, 2)
+	}
+	return x
+}
+
+// hashToken need only multiply, since a token is a hash already.
+func (x *hashIndex) hashToken(token uint64) uint32 { return max(uint32(token*x.odd>>32), 1) }
+
+func (x *hashIndex) hashName(name string) uint32 { return max(uint32(maphash.String(x.seed, name)), 1) }
+
+func (x *hashIndex) shard(hash uint32) *shard { return &x.shards[hash%indexShards] }
+
+func (s *shard) home(hash uint32) int { return s.wrap(int(hash / indexShards)) }
+
+func (s *shard) wrap(i int) int { return i & (len(s.buckets) - 1) }
+
+// find returns the slot that has the hash and is the one wanted.
+func (x *hashIndex) find(hash uint32, wanted func(slot int32) bool) (slot int32, ok bool) {
+	s := x.shard(hash)
+	for i := s.home(hash); s.buckets[i].hash != 0; i = s.wrap(i + 1) {
+		if c := s.buckets[i]; c.hash == hash && wanted(c.slot) {
+			return c.slot, true
+		}
+	}
+	return 0, false
+}
+
+// add takes a slot that is not there.
+func (x *hashIndex) add(hash uint32, slot int32) {
+	s := x.shard(hash)
+	s.used++
+	if s.used*2 > len(s.buckets) {
+		old := s.buckets
+		s.buckets = make([]bucket, 2*len(old))
+		for _, c := range old {
+			if c.hash != 0 {
+				s.place(c)
+			}
+		}
+	}
+	s.place(bucket{hash, slot})
+	x.len++
+}
+
+func (s *shard) place(c bucket) {
+	i := s.home(c.hash)
+	for s.buckets[i].hash != 0 {
+		i = s.wrap(i + 1)
+	}
+	s.buckets[i] = c
+}
+
+// remove takes out a slot that is there, and moves back those that had to pass it.
+func (x *hashIndex) remove(hash uint32, slot int32) {
+	s := x.shard(hash)
+	hole := s.home(hash)
+	for s.buckets[hole] != (bucket{hash, slot}) {
+		hole = s.wrap(hole + 1)
+	}
+	for i := s.wrap(hole + 1); s.buckets[i].hash != 0; i = s.wrap(i + 1) {
+		if s.wrap(i-s.home(s.buckets[i].hash)) >= s.wrap(i-hole) {
+			s.buckets[hole], hole = s.buckets[i], i
+		}
+	}
+	s.buckets[hole] = bucket{}
+	s.used--
+	x.len--
+}

@@ -1,0 +1,55 @@
+package state
+
+// A cell's incarnation is 0 when it is founded, and rises when it is restored
+// from a backup. It is the top of every revision and epoch, so all that a
+// restored cell issues is above all that its past could have.
+const (
+	incarnationShift = 48
+	maxIncarnation   = 1<<(63-incarnationShift) - 1
+)
+
+// Incarnation returns that of a revision or an epoch.
+func Incarnation(number uint64) uint64 { return number >> incarnationShift }
+
+// Epoch returns the epoch of the master of a term.
+func (s *State) Epoch(term uint64) uint64 {
+	return Incarnation(s.meta.revision)<<incarnationShift | term
+}
+
+// Reincarnate turns the state that a backup held into the first state of a new
+// cell, all of which the next TakeChanges returns, but for the records for which
+// Contents.HasRecord is true: the caller copies those. No session, lock or
+// ephemeral file survives. The old cell's clients may not know that yet, so the new
+// cell is blocked from writing and from granting locks until its master unblocks each (R1).
+func (s *State) Reincarnate(incarnation uint64) error {
+	if err := s.meta.reincarnate(incarnation); err != nil {
+		return err
+	}
+	for _, token := range s.Sessions.tokens() {
+		sess := s.Session(token)
+		s.commit(s.draftEnd(sess))
+		s.Accounts.removeSession(sess)
+	}
+	s.Accounts.clearSessionCharges()
+	s.resetSessions()
+
+	clear(s.changes.dirty) // the new cell's store is empty, so it has nothing to delete
+	s.changes.mark(cellKey)
+	for principal := range s.Accounts.quotas {
+		s.changes.mark(quotaKey(principal))
+	}
+	for path := range s.tree.nodes {
+		s.changes.mark(nodeKey(path))
+	}
+	return nil
+}
+
+// IsLockKey reports whether a key is that of a lock's record, or a claim's. No other
+// record refers to one and Reincarnate drops them all, so a backup can do without them.
+func IsLockKey(key []byte) bool { return len(key) > 0 && key[0] == kindLock }
+
+// LocksBlocked reports whether a restored cell has yet to start granting locks.
+func (s *State) LocksBlocked() bool { return s.meta.locksBlocked }
+
+// WritesBlocked reports whether a restored cell has yet to start making writes.
+func (s *State) WritesBlocked() bool { return s.meta.writesBlocked }

@@ -1,0 +1,195 @@
+package state
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// MaxInterests is how many names one session may cache or watch.
+const MaxInterests = 1 << 16
+
+const (
+	noTopic = -1
+	// firstInterests is the room that a session starts with, to spare it three growths.
+	firstInterests = 8
+	// maxOrderedInterests is how many a session keeps in order. To insert one among
+	// 65,536 would move a megabyte, and an entry may have thousands.
+	maxOrderedInterests = 1024
+)
+
+// An InterestTable knows which sessions may cache which names. Each interest is in
+// its session's list and in its topic's, and is charged to the session's account.
+// Every addition and removal also goes to the interest log, which is how interests are saved.
+type InterestTable struct {
+	changes  *changeSet
+	meta     *cellMeta
+	tree     *tree
+	access   *AccessControl
+	accounts *AccountTable
+	sessions *SessionTable
+
+	topics topicSet
+	count  int // of all sessions' interests
+	log    interestLog
+	// loaded is set by the first entry. Before that the tree cannot
+	// be relied on, because interests are restored before nodes.
+	loaded     bool
+	prefetcher Prefetcher
+}
+
+func newInterestTable(changes *changeSet, meta *cellMeta, tree *tree, access *AccessControl, accounts *AccountTable, sessions *SessionTable) InterestTable {
+	return InterestTable{
+		changes: changes, meta: meta, tree: tree, access: access, accounts: accounts, sessions: sessions,
+		topics: topicSet{byName: newHashIndex()},
+		log:    newInterestLog(),
+	}
+}
+
+func (it *InterestTable) topic(in interest) *topic { return &it.topics.bySlot[in.topic] }
+
+// Sessions yields the sessions that may cache a name.
+func (it *InterestTable) Sessions(name string) iter.Seq[*Session] {
+	return func(yield func(*Session) bool) {
+		t := it.topics.find(name)
+		if t == noTopic {
+			return
+		}
+		slots := it.topics.bySlot[t].sessions
+		if len(slots) >= sortSlotsMin {
+			slots = sortSlots(slots, len(it.sessions.bySlot))
+		}
+		for _, slot := range slots {
+			if !yield(it.sessions.bySlot[slot]) {
+				return
+			}
+		}
+	}
+}
+
+// sortSlotsMin is how many are worth visiting in order of slot, which is much
+// the order that they have in memory.
+const sortSlotsMin = 2048
+
+// sortSlots returns distinct slots, all below the limit, in order. For half a
+// million, a sort would take longer than the visit.
+func sortSlots(slots []int32, limit int) []int32 {
+	out := make([]int32, 0, len(slots))
+	for i, word := range newSlotSet(slots, limit) {
+		for ; word != 0; word &= word - 1 {
+			out = append(out, int32(i*64+bits.TrailingZeros64(word)))
+		}
+	}
+	return out
+}
+
+// apply makes an entry's losses, and then its gains.
+func (it *InterestTable) apply(lost, gained []*pb.Interest) {
+	it.loaded = true
+	it.applyEach(lost, it.lose)
+	it.applyEach(gained, it.gain)
+}
+
+// applyEach gains or loses each in turn.
+func (it *InterestTable) applyEach(all []*pb.Interest, change func(*pb.Interest)) {
+	for part := range slices.Chunk(all, PrefetchBatch) {
+		for _, in := range part {
+			it.prefetcher.Sessions(in.Session)
+			it.prefetcher.Names(in.Name)
+		}
+		it.prefetcher.prefetchInterestChanges(it.sessions, &it.topics)
+		for _, in := range part {
+			change(in)
+		}
+	}
+}
+
+func (it *InterestTable) gain(in *pb.Interest) {
+	sess := it.sessions.get(in.Session)
+	if sess == nil || sess.Ending() {
+		return
+	}
+	if it.add(sess, in.Name, in.Number, it.accounts.CanAddInterest(sess)) {
+		it.log.append(sess.Token, in.Name, in.Number)
+	}
+}
+
+// add reports whether it changed anything. Without room it only renumbers.
+func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom bool) bool {
+	in := interest{number: number, topic: it.topics.find(name)}
+	i, ok := sess.findTopic(in.topic)
+	if ok {
+		old := sess.interests[i].number
+		sess.interests[i].number = max(old, number)
+		return number > old
+	}
+	if !hasRoom || number == 0 {
+		return false
+	}
+	if in.topic == noTopic {
+		in.topic = it.topics.add(name, it.tree.nodes[name])
+		it.topic(in).unreadable = it.loaded && !it.access.mayReadNear(sess, name)
+		it.accounts.chargeTopic(sess, it.topic(in), +1)
+		i, _ = sess.findTopic(in.topic)
+	}
+	if sess.interests == nil {
+		sess.interests = make([]interest, 0, firstInterests)
+	}
+	t := it.topic(in)
+	in.at, t.sessions = int32(len(t.sessions)), append(t.sessions, int32(sess.Slot))
+	sess.insertInterest(i, in)
+	it.count++
+	sess.account.interests++
+	it.accounts.charge(sess.account, interestBytes)
+	return true
+}
+
+func (it *InterestTable) lose(in *pb.Interest) {
+	sess := it.sessions.get(in.Session)
+	if sess == nil {
+		return
+	}
+	if i, ok := sess.findTopic(it.topics.find(in.Name)); ok && sess.interests[i].number <= in.Number {
+		it.drop(sess, i)
+		it.log.append(sess.Token, in.Name, 0)
+	}
+}
+
+// removeSession drops all the interests of a session that ends.
+func (it *InterestTable) removeSession(sess *Session) {
+	if len(sess.interests) > 0 {
+		it.log.append(sess.Token, allNames, 0)
+	}
+	it.dropAll(sess)
+}
+
+func (it *InterestTable) dropAll(sess *Session) {
+	for i := len(sess.interests) - 1; i >= 0; i-- {
+		it.drop(sess, i)
+	}
+}
+
+func (it *InterestTable) drop(sess *Session, i int) {
+	in := sess.interests[i]
+	t := it.topic(in)
+	last := len(t.sessions) - 1
+	moved := it.sessions.bySlot[t.sessions[last]]
+	if in.at == 0 {
+		it.accounts.chargeTopic(sess, t, -1)
+		if last > 0 {
+			it.accounts.chargeTopic(moved, t, +1)
+		}
+	}
+	j, _ := moved.findTopic(in.topic)
+	moved.interests[j].at, t.sessions[in.at] = in.at, t.sessions[last]
+	t.sessions = t.sessions[:last]
+	if last == 0 {
+		it.topics.remove(in.topic)
+	}
+	sess.deleteInterest(i)
+	it.count--
+	sess.account.interests--
+	it.accounts.charge(sess.account, -interestBytes)
+}

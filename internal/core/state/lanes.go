@@ -1,0 +1,118 @@
+package state
+
+// A session remembers the last reply in each of up to 1,024 lanes. In cell version 1 all
+// are in its one record, so a small change can cost a save of megabytes.
+//
+// From version 2 that record has only the first page of lanes, which is all that most
+// sessions use. Each further page has a record of its own, whose key is the session's and a
+// byte for the page's number. A session from before keeps its old record until it next changes.
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const pageLanes = 16
+
+// Lanes returns the most changes that the session has had in flight.
+func (sess *Session) Lanes() int { return len(sess.lanes) }
+
+var unusedLane = &pb.Reply{Error: errSuperseded}
+
+// isUnused also knows the copies of unusedLane that were read back from a record.
+func isUnused(lane *pb.Reply) bool { return lane.Error.GetCode() == errSuperseded.Code }
+
+func lanePageKey(token uint64, page int) string {
+	return sessionKey(token) + string([]byte{byte(page)})
+}
+
+func (st *SessionTable) remember(sess *Session, lane uint32, r *pb.Reply) {
+	st.mark(sess)
+	sess.padLanes(int(lane) + 1)
+	sess.errorBytes += messageBytes(r) - messageBytes(sess.lanes[lane])
+	sess.lanes[lane] = r
+	st.accounts.chargeSession(sess)
+	if sess.paged && lane >= pageLanes {
+		st.changes.mark(lanePageKey(sess.Token, int(lane)/pageLanes))
+	}
+}
+
+// padLanes adds unused lanes until there are at least so many.
+func (sess *Session) padLanes(n int) {
+	for len(sess.lanes) < n {
+		sess.lanes = append(sess.lanes, unusedLane)
+	}
+}
+
+// mark notes that a session's own record must be saved.
+func (st *SessionTable) mark(sess *Session) {
+	st.changes.mark(sessionKey(sess.Token))
+	if !sess.paged && st.meta.boundsWork() {
+		sess.paged = true
+		st.markLanePages(sess)
+	}
+}
+
+// markLanePages marks all the pages that have records of their own.
+func (st *SessionTable) markLanePages(sess *Session) {
+	for page := 1; sess.paged && page*pageLanes < len(sess.lanes); page++ {
+		if sess.lanePage(page) != nil {
+			st.changes.mark(lanePageKey(sess.Token, page))
+		}
+	}
+}
+
+// lanePage returns the lanes of a page after the first, up to its last used one, or nil if none is used.
+// So a page's record does not change when a later page is first used.
+func (sess *Session) lanePage(page int) []*pb.Reply {
+	first := page * pageLanes
+	for end := min(first+pageLanes, len(sess.lanes)); end > first; end-- {
+		if !isUnused(sess.lanes[end-1]) {
+			return sess.lanes[first:end]
+		}
+	}
+	return nil
+}
+
+// record returns the record of a session or of a page of its lanes, given the rest of its key, or nil.
+func (st *SessionTable) record(rest string) pb.Message {
+	sess := st.byKey(rest)
+	if sess == nil {
+		return nil
+	}
+	if len(rest) > tokenLen {
+		if lanes := sess.lanePage(int(rest[tokenLen])); lanes != nil {
+			return &pb.SessionRecord{Lanes: slices.Clone(lanes)}
+		}
+		return nil
+	}
+	lanes := sess.lanes
+	if sess.paged {
+		lanes = lanes[:min(len(lanes), pageLanes)]
+	}
+	return &pb.SessionRecord{
+		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: slices.Clone(lanes), Cancelled: slices.Clone(sess.cancelled),
+		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role},
+	}
+}
+
+// restoreLanePage takes a page, given the rest of its key. It comes after the session and its earlier pages.
+func (st *SessionTable) restoreLanePage(rest string, value []byte) error {
+	var r pb.SessionRecord
+	if err := decode(&r, value); err != nil {
+		return err
+	}
+	sess := st.byKey(rest)
+	if sess == nil {
+		return errOrphan
+	}
+	sess.paged = true
+	sess.padLanes(int(rest[tokenLen]) * pageLanes)
+	for _, reply := range r.Lanes {
+		sess.lanes = append(sess.lanes, reply)
+		sess.errorBytes += messageBytes(reply)
+	}
+	st.accounts.chargeSession(sess)
+	return nil
+}

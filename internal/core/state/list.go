@@ -1,0 +1,146 @@
+package state
+
+import (
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A list is a file, but changing it can take away the right to read any number
+// of others, which are in caches (A2). We do not look for those. Instead such a
+// change touches, beside its own name, one made-up name for each principal that
+// it drops: a revocation. Revocations go through C2 and C3 like any name:
+//
+//   - The cachers of a revocation are all the principal's sessions, and each is told
+//     to distrust its whole cache. What it may still read it revalidates.
+//   - While a revocation is pending, the principal caches nothing under that list.
+//   - A change that at apply would drop somebody else is put off and prepared again.
+//
+// So the cost follows the sessions that are affected, and a grant costs nothing: a
+// refusal is never cached.
+
+// maxRevocations keeps an entry small. To drop more principals is to drop everyone.
+const maxRevocations = 1024
+
+// maxRevocationBytes does the same, from cell version 2, for the names of all of one command's revocations.
+const maxRevocationBytes = 64 << 10
+
+// An aclList is the principals in a file of pb.ListDir, one to a line. A nil list has none.
+type aclList struct {
+	path     string
+	everyone bool
+	members  map[string]struct{}
+}
+
+func listPath(aclName string) string { return pb.ListDir + "/" + aclName }
+
+// listName returns the ACL name that stands for the node at a path, if one does.
+func listName(path string) (string, bool) { return strings.CutPrefix(path, pb.ListDir+"/") }
+
+// parseList returns the list in a node, which may be nil.
+func parseList(path string, n *node) *aclList {
+	if n == nil || n.dir {
+		return nil
+	}
+	l := &aclList{path: path, members: make(map[string]struct{}, min(countLines(n.contents), maxListLines))}
+	for line := range strings.Lines(string(n.contents)) {
+		if member := strings.TrimSpace(line); member == pb.Everyone {
+			l.everyone = true
+		} else if member != "" && member[0] != '#' {
+			l.members[member] = struct{}{}
+		}
+	}
+	return l
+}
+
+func (l *aclList) has(principal string) bool {
+	if l == nil || l.everyone {
+		return l != nil
+	}
+	_, ok := l.members[principal]
+	return ok
+}
+
+// reloadList keeps the lists in step with a node that has been put.
+func (ac *AccessControl) reloadList(path string, old, n *node) {
+	aclName, ok := listName(path)
+	if !ok || sameContents(old, n) {
+		return
+	}
+	if l := parseList(path, n); l != nil {
+		ac.lists[aclName] = l
+	} else {
+		delete(ac.lists, aclName)
+	}
+}
+
+// sameContents reports whether a change left a node's contents alone. Either node may be nil.
+func sameContents(old, n *node) bool { return old.sameInstance(n) && old.generation == n.generation }
+
+// revocations returns, in no order, those that the draft brings.
+func (d *draft) revocations() []string {
+	var exact, everyone []string // the second has one revocation for each list that drops anybody
+	size := 0                    // of the names in the first
+	for e := range d.edits.made {
+		aclName, ok := listName(e.path)
+		if !ok || sameContents(e.old, e.next) || d.state.Access.lists[aclName] == nil {
+			continue
+		}
+		old, next := d.state.Access.lists[aclName], parseList(e.path, e.next)
+		if size > d.state.meta.stepLimit(maxRevocationBytes) { // only whether it drops anybody matters now
+			if len(old.dropped(next, 0)) > 0 {
+				everyone = append(everyone, Revocation(e.path, pb.Everyone))
+			}
+			continue
+		}
+		dropped := old.dropped(next, maxRevocations)
+		if len(dropped) > 0 {
+			everyone = append(everyone, Revocation(e.path, pb.Everyone))
+		}
+		for _, principal := range dropped {
+			exact = append(exact, Revocation(e.path, principal))
+			size += len(exact[len(exact)-1])
+		}
+	}
+	if size > d.state.meta.stepLimit(maxRevocationBytes) {
+		return everyone
+	}
+	return exact
+}
+
+// dropped returns the principals that a list has and the next does not. If they
+// are more than the limit, or the wildcard is among them, it returns only pb.Everyone.
+func (l *aclList) dropped(next *aclList, limit int) []string {
+	switch {
+	case next.has(pb.Everyone):
+		return nil
+	case l.everyone:
+		return []string{pb.Everyone}
+	}
+	var dropped []string
+	for member := range l.members {
+		if next.has(member) {
+			continue
+		}
+		if len(dropped) == limit {
+			return []string{pb.Everyone}
+		}
+		dropped = append(dropped, member)
+	}
+	return dropped
+}
+
+// revocationSeparator is in no other name, for a path has no two slashes in a row. Operators see it.
+const revocationSeparator = " // loses "
+
+// Revocation returns the name under which a principal, or pb.Everyone, is dropped
+// from the list at a path.
+func Revocation(list, principal string) string { return list + revocationSeparator + principal }
+
+// IsRevocation reports whether a name came from Revocation.
+func IsRevocation(name string) bool { return strings.Contains(name, revocationSeparator) }
+
+func revokedPrincipal(name string) (principal string, isRevocation bool) {
+	_, principal, isRevocation = strings.Cut(name, revocationSeparator)
+	return principal, isRevocation
+}

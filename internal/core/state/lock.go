@@ -1,0 +1,302 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// MaxClaims is how many locks one session may hold or wait for.
+const MaxClaims = 1 << 14
+
+// A LockTable has the locks, their holders and their waiters. Each claim is in its lock's
+// queues and, until its session expires, in that session's claims. The methods that grant,
+// delay or withdraw claims list them in an Outcome, for the master to answer.
+type LockTable struct {
+	changes  *changeSet
+	meta     *cellMeta
+	tree     *tree
+	access   *AccessControl
+	accounts *AccountTable
+	sessions *SessionTable
+
+	byPath         map[string]*lock // each has a node or a claim
+	claims         claimIndex
+	promotionsLeft int // of StepLimits.Promotions, in the entry that is being applied
+}
+
+func newLockTable(changes *changeSet, meta *cellMeta, tree *tree, access *AccessControl, accounts *AccountTable, sessions *SessionTable) LockTable {
+	return LockTable{
+		changes: changes, meta: meta, tree: tree, access: access, accounts: accounts, sessions: sessions,
+		byPath: map[string]*lock{},
+		claims: newClaimIndex(),
+	}
+}
+
+// beginEntry gives an entry its allowance of promotions.
+func (lt *LockTable) beginEntry() { lt.promotionsLeft = lt.meta.stepLimit(lt.meta.steps.Promotions) }
+
+// A lock belongs to a path, not to the node there: deleting the node takes
+// the lock from nobody (P6), and so cannot let a second holder in (P2).
+type lock struct {
+	path       string
+	generation uint64     // the grant that last took it from free to held
+	holders    claimQueue // one exclusive, or any number shared; in order of grant
+	waiters    claimQueue // all arrived after the holders; the first conflicts with them, unless the lock is grantable
+	split      bool       // each claim has a record of its own: see lockrecords.go
+}
+
+// compatible reports whether a claim could hold the lock beside its present holders (P2).
+func (l *lock) compatible(c *Claim) bool {
+	return l.holders.len == 0 || c.shared && l.holders.first.shared
+}
+
+// nextPosition returns a position after those of all its claims.
+func (l *lock) nextPosition() uint64 {
+	if last := cmp.Or(l.waiters.last, l.holders.last); last != nil {
+		return last.position + 1
+	}
+	return 1
+}
+
+// A Claim is one Acquire that is waiting, or has been granted.
+type Claim struct {
+	Token, ID uint64 // its session, and the request that made it
+	Delay     time.Duration
+	// Delayed says that the holder has expired. The claim is no longer valid,
+	// but keeps others out until the master ends its lock-delay.
+	Delayed bool
+
+	path    string
+	session uint64 // the public ID, which outlives the session
+	shared  bool
+	number  uint64 // 0 while it waits
+	tag     uint64
+
+	position   uint64 // in a split lock, it rises in order of arrival
+	prev, next *Claim // in the lock's holders or waiters
+}
+
+// Granted reports whether the claim has left the queue.
+func (c *Claim) Granted() bool { return c.number != 0 }
+
+// Sequencer returns the proof of the grant, or nil while the claim waits.
+func (c *Claim) Sequencer() *pb.Sequencer {
+	if !c.Granted() {
+		return nil
+	}
+	return &pb.Sequencer{Path: c.path, Shared: c.shared, Number: c.number, Tag: c.tag}
+}
+
+// Claim returns the session's claim of that ID, or nil.
+func (sess *Session) Claim(id uint64) *Claim { return sess.claims.get(id) }
+
+func (sess *Session) addClaim(c *Claim) {
+	sess.claims.add(c)
+}
+
+func (sess *Session) removeClaim(c *Claim) {
+	sess.claims.remove(c)
+}
+
+// admits reports whether a claim that is first in line may be granted now.
+func (lt *LockTable) admits(l *lock, c *Claim) bool { return !lt.meta.locksBlocked && l.compatible(c) }
+
+func (lt *LockTable) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
+	if sess.Evicted {
+		return nil, ErrEvicted
+	}
+	n := lt.tree.nodes[a.Path]
+	if n != nil {
+		if err := lt.access.permit(sess, toWrite, a.Path, n); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkInstance(a.Path, n, a.IfInstance); err != nil {
+		return nil, err
+	}
+	switch {
+	case n == nil:
+		return nil, notFound(a.Path)
+	case sess.Claim(id) != nil:
+		return nil, pb.Errorf(pb.Code_INVALID, "request %d has already made a claim in another lane", id)
+	case sess.claims.len() >= MaxClaims:
+		return nil, pb.Errorf(pb.Code_LIMIT, "%s: a session may hold or wait for %d locks at most", a.Path, MaxClaims)
+	}
+	return lt.claim(sess, id, a)
+}
+
+// claim grants a lock to a session that may have it, or queues the session for it.
+func (lt *LockTable) claim(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
+	l := lt.byPath[a.Path]
+	if l == nil {
+		l = &lock{path: a.Path}
+		lt.byPath[a.Path] = l
+	}
+	lt.markLock(l)
+	c := &Claim{Token: sess.Token, ID: id, Delay: time.Duration(a.LockDelay), path: l.path, session: sess.ID, shared: a.Shared, position: l.nextPosition()}
+	switch {
+	case l.waiters.len == 0 && lt.admits(l, c):
+		lt.grant(l, c)
+	case a.Wait:
+		l.waiters.push(c)
+		lt.markClaim(l, c)
+		lt.claims.updateGrantable(l)
+	case lt.meta.locksBlocked:
+		return nil, pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; 'bastion status' says how long to wait", a.Path)
+	default:
+		return nil, pb.Errorf(pb.Code_BUSY, "%s is locked", a.Path)
+	}
+	sess.addClaim(c)
+	return c.Sequencer(), nil
+}
+
+func (lt *LockTable) grant(l *lock, c *Claim) {
+	c.number = lt.meta.nextRevision() // P3
+	c.tag = digest(c.Token, c.number)
+	if l.holders.len == 0 {
+		l.generation = c.number
+	}
+	l.holders.push(c)
+	lt.claims.granted[c.number] = c
+	lt.markClaim(l, c)
+}
+
+func (lt *LockTable) release(sess *Session, change *pb.Change, out *Outcome) {
+	switch c := sess.Claim(change.Release); {
+	case c != nil:
+		sess.removeClaim(c)
+		lt.withdraw(c, out)
+	case change.Cancel:
+		sess.cancelled.add(change.Release)
+	}
+}
+
+// withdraw takes a claim off its lock, and grants those that were behind it.
+func (lt *LockTable) withdraw(c *Claim, out *Outcome) {
+	l := lt.byPath[c.path]
+	lt.markLock(l)
+	if c.Granted() {
+		l.holders.remove(c)
+		delete(lt.claims.granted, c.number)
+	} else {
+		l.waiters.remove(c)
+	}
+	lt.markClaimGone(l, c)
+	c.Delayed = false
+	out.Claims = append(out.Claims, c)
+	lt.promote(c.path, out)
+}
+
+// promote grants a lock, if there is one, to the waiters at the head of its queue.
+//
+// It always deals with the first, so that no other lock's long queue can slow an ordinary
+// change of holder. The rest count against the entry's limit. If that stops it the
+// lock stays grantable, and the master proposes commands that go on.
+func (lt *LockTable) promote(path string, out *Outcome) {
+	l := lt.byPath[path]
+	if l == nil {
+		return
+	}
+	lt.markLock(l)
+	for first := true; l.waiters.len > 0 && lt.admits(l, l.waiters.first) && (first || lt.promotionsLeft > 0); first = false {
+		if !first {
+			lt.promotionsLeft--
+		}
+		c := l.waiters.first
+		l.waiters.remove(c)
+		if sess := lt.sessions.get(c.Token); lt.mayBeGranted(sess, path) {
+			lt.grant(l, c)
+		} else {
+			sess.removeClaim(c)
+			lt.markClaimGone(l, c)
+		}
+		out.Claims = append(out.Claims, c)
+	}
+	lt.claims.updateGrantable(l)
+	lt.prune(path)
+}
+
+// promoteAfterUnblock grants the locks whose waiters were kept back only because the cell had been restored.
+// From cell version 2 it leaves them to Promote commands, since they may be many.
+func (lt *LockTable) promoteAfterUnblock(out *Outcome) {
+	if lt.meta.boundsWork() {
+		return
+	}
+	for _, path := range slices.Sorted(maps.Keys(lt.byPath)) {
+		lt.promote(path, out)
+	}
+}
+
+// mayBeGranted is false of a waiter that must be turned away when its turn comes:
+// its session is on its way out (L4), or has lost the right to write (A3).
+func (lt *LockTable) mayBeGranted(sess *Session, path string) bool {
+	if lt.meta.boundsWork() && (sess.Evicted || sess.Ending()) {
+		return false
+	}
+	return lt.access.permitLock(sess, toWrite, path) == nil
+}
+
+// NextGrantable returns the first path after the given one whose lock a Promote command would grant, or "".
+func (lt *LockTable) NextGrantable(after string) (path string) {
+	if lt.meta.locksBlocked {
+		return ""
+	}
+	lt.claims.grantable.AscendGreaterOrEqual(after, func(found string) bool {
+		if found != after {
+			path = found
+		}
+		return path == ""
+	})
+	return path
+}
+
+func (lt *LockTable) delay(c *Claim, out *Outcome) {
+	l := lt.byPath[c.path]
+	lt.markLock(l)
+	c.Delayed = true
+	lt.claims.delayed.ReplaceOrInsert(c)
+	lt.markClaim(l, c)
+	out.Claims = append(out.Claims, c)
+}
+
+func (lt *LockTable) endDelay(seq *pb.Sequencer, out *Outcome) {
+	if c := lt.holder(seq); c != nil && c.Delayed {
+		lt.claims.delayed.Delete(c)
+		lt.withdraw(c, out)
+	}
+}
+
+// Delayed yields the claims that are in their lock-delay, in order of grant, from that of the given number on.
+func (lt *LockTable) Delayed(from uint64) iter.Seq[*Claim] {
+	return func(yield func(*Claim) bool) { lt.claims.delayed.AscendGreaterOrEqual(&Claim{number: from}, yield) }
+}
+
+// prune forgets a lock that has neither a node nor a claim.
+func (lt *LockTable) prune(path string) {
+	if l := lt.byPath[path]; l != nil && l.holders.len+l.waiters.len == 0 && lt.tree.nodes[path] == nil {
+		delete(lt.byPath, path)
+		lt.changes.mark(lockKey(path))
+	}
+}
+
+// holder returns the granted claim that a sequencer stands for, or nil.
+func (lt *LockTable) holder(seq *pb.Sequencer) *Claim {
+	c := lt.claims.granted[seq.Number]
+	if c == nil || c.path != seq.Path || c.tag != seq.Tag || c.shared != seq.Shared {
+		return nil
+	}
+	return c
+}
+
+// Check rejects a sequencer whose grant no longer stands (P3). None stands once its session has begun to end.
+func (lt *LockTable) Check(seq *pb.Sequencer) *pb.Error {
+	if c := lt.holder(seq); c == nil || c.Delayed || lt.sessions.get(c.Token).Ending() {
+		return pb.Errorf(pb.Code_STALE, "sequencer %d for %s is stale", seq.Number, seq.Path)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package state
+
+// In cell version 1 a lock's record holds all of its claims, so each save of it
+// takes time for each claim, and enough claims make it too large to save.
+//
+// From version 2 each claim has a record of its own, whose key is the lock's key,
+// a zero byte and the claim's position. A lock is granted in order of arrival, so in
+// key order come the lock, its holders, and then its waiters. A lock that had claims
+// when the version was raised keeps its old record until it next changes.
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	positionSeparator = "\x00" // is in no path
+	positionLen       = 8
+)
+
+var errNoLock = errors.New("it is a claim on no lock")
+
+type claimKey struct {
+	path     string
+	position uint64
+}
+
+func (k claimKey) String() string {
+	return string(binary.BigEndian.AppendUint64([]byte(lockKey(k.path)+positionSeparator), k.position))
+}
+
+// markLock notes that a lock's record must be saved. Call it before any change to the lock or its claims.
+func (lt *LockTable) markLock(l *lock) {
+	lt.changes.mark(lockKey(l.path))
+	if l.split || !lt.meta.boundsWork() {
+		return
+	}
+	l.split = true
+	for i, c := range slices.Concat(l.holders.head(l.holders.len), l.waiters.head(l.waiters.len)) {
+		c.position = uint64(i + 1)
+		lt.markClaim(l, c)
+	}
+}
+
+// markClaim notes a claim's record as it is now, so that TakeChanges has nothing to do for it.
+func (lt *LockTable) markClaim(l *lock, c *Claim) {
+	if l.split {
+		lt.claims.changed[claimKey{l.path, c.position}] = c.record()
+	}
+}
+
+func (lt *LockTable) markClaimGone(l *lock, c *Claim) {
+	if l.split {
+		lt.claims.changed[claimKey{l.path, c.position}] = nil
+	}
+}
+
+// changedClaims turns what markClaim and markClaimGone noted into records.
+func changedClaims(changed map[claimKey]*pb.ClaimRecord) []changedRecord {
+	records := make([]changedRecord, 0, len(changed))
+	for key, value := range changed {
+		r := changedRecord{key: key.String()}
+		if value != nil {
+			r.value = value
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+func (l *lock) record() *pb.LockRecord {
+	r := &pb.LockRecord{Generation: l.generation}
+	if !l.split {
+		r.Holders, r.Waiters = l.holders.records(), l.waiters.records()
+	}
+	return r
+}
+
+func (q *claimQueue) records() []*pb.ClaimRecord {
+	records := make([]*pb.ClaimRecord, 0, q.len)
+	for c := q.first; c != nil; c = c.next {
+		records = append(records, c.record())
+	}
+	return records
+}
+
+func (c *Claim) record() *pb.ClaimRecord {
+	return &pb.ClaimRecord{
+		Token: c.Token, Session: c.session, Id: c.ID, Shared: c.shared,
+		Delay: int64(c.Delay), Number: c.number, Tag: c.tag, Delayed: c.Delayed,
+	}
+}
+
+// restore takes the record of a lock or of a claim, given the rest of its key.
+func (lt *LockTable) restore(rest string, value []byte) error {
+	path, position, isClaim := strings.Cut(rest, positionSeparator)
+	if isClaim {
+		return lt.restoreClaimRecord(path, position, value)
+	}
+	var r pb.LockRecord
+	if err := decode(&r, value); err != nil {
+		return err
+	}
+	l := &lock{path: path, generation: r.Generation}
+	lt.byPath[path] = l
+	for _, claim := range slices.Concat(r.Holders, r.Waiters) {
+		if err := lt.restoreClaim(l, 0, claim); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (lt *LockTable) restoreClaimRecord(path, position string, value []byte) error {
+	if len(position) != positionLen {
+		return errKey
+	}
+	var r pb.ClaimRecord
+	if err := decode(&r, value); err != nil {
+		return err
+	}
+	l := lt.byPath[path]
+	if l == nil {
+		return errNoLock
+	}
+	l.split = true
+	return lt.restoreClaim(l, binary.BigEndian.Uint64([]byte(position)), &r)
+}
+
+func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) error {
+	c := &Claim{
+		Token: r.Token, ID: r.Id, Delay: time.Duration(r.Delay), Delayed: r.Delayed,
+		path: l.path, session: r.Session, shared: r.Shared, number: r.Number, tag: r.Tag, position: position,
+	}
+	if c.Granted() {
+		l.holders.push(c)
+		lt.claims.granted[c.number] = c
+	} else {
+		l.waiters.push(c)
+	}
+	lt.claims.updateGrantable(l)
+	switch sess := lt.sessions.get(c.Token); {
+	case c.Delayed:
+		lt.claims.delayed.ReplaceOrInsert(c)
+	case sess == nil:
+		return errOrphan
+	default:
+		sess.addClaim(c)
+		lt.accounts.chargeSession(sess)
+	}
+	return nil
+}
+
+// takeChangedClaims returns what markClaim and markClaimGone have noted since it was last called.
+func (lt *LockTable) takeChangedClaims() map[claimKey]*pb.ClaimRecord {
+	changed := lt.claims.changed
+	lt.claims.changed = map[claimKey]*pb.ClaimRecord{}
+	return changed
+}

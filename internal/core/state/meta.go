@@ -1,0 +1,100 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// cellMeta is what the state knows of the cell as a whole. All of it but steps is
+// saved in one record, which each method that changes it marks as dirty.
+type cellMeta struct {
+	changes *changeSet
+
+	version     uint32     // the cell version; 0 until the first entry, and it never falls
+	revision    uint64     // the highest number drawn so far
+	leases      *pb.Leases // the longest that any master may have granted
+	auditCursor string     // the path at which the next audit begins
+
+	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
+	locksBlocked, writesBlocked bool
+
+	steps StepLimits
+}
+
+func newCellMeta(changes *changeSet) cellMeta {
+	return cellMeta{changes: changes, revision: rootRevision, leases: &pb.Leases{}, steps: defaultStepLimits}
+}
+
+// nextRevision draws a number above all earlier ones.
+func (m *cellMeta) nextRevision() uint64 {
+	m.revision++
+	m.changes.mark(cellKey)
+	return m.revision
+}
+
+func (m *cellMeta) raiseVersion(to uint32) {
+	if to > m.version {
+		m.version = to
+		m.changes.mark(cellKey)
+	}
+}
+
+func (m *cellMeta) setLeases(leases *pb.Leases) {
+	m.leases = leases
+	m.changes.mark(cellKey)
+}
+
+func (m *cellMeta) setAuditCursor(path string) {
+	m.auditCursor = path
+	m.changes.mark(cellKey)
+}
+
+func (m *cellMeta) unblockLocks() {
+	m.locksBlocked = false
+	m.changes.mark(cellKey)
+}
+
+func (m *cellMeta) unblockWrites() {
+	m.writesBlocked = false
+	m.changes.mark(cellKey)
+}
+
+// reincarnate moves to the first revision of a later incarnation, with locks and writes blocked.
+func (m *cellMeta) reincarnate(incarnation uint64) error {
+	if old := Incarnation(m.revision); incarnation <= old || incarnation > maxIncarnation {
+		return fmt.Errorf("the incarnation must be between %d and %d, and above any that this data has been restored as before", old+1, maxIncarnation)
+	}
+	m.revision = incarnation << incarnationShift
+	m.locksBlocked, m.writesBlocked = true, true
+	m.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
+	m.changes.mark(cellKey)
+	return nil
+}
+
+// boundsWork reports whether the cell's version is one in which every entry's work is bounded.
+func (m *cellMeta) boundsWork() bool { return m.version >= 2 }
+
+// stepLimit returns how many things one step may deal with: the limit, or all of them before version 2.
+func (m *cellMeta) stepLimit(limit int) int {
+	if m.boundsWork() {
+		return limit
+	}
+	return math.MaxInt
+}
+
+func (m *cellMeta) record() *pb.CellRecord {
+	return &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
+}
+
+// restore takes the cell's record. That comes first, so no other record is read unless its version is supported (V2).
+func (m *cellMeta) restore(value []byte) error {
+	var r pb.CellRecord
+	err := decode(&r, value)
+	m.version, m.revision, m.leases, m.auditCursor = r.Version, r.Revision, r.Leases, r.AuditCursor
+	m.locksBlocked, m.writesBlocked = r.LocksBlocked, r.WritesBlocked
+	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)
+}

@@ -1,0 +1,135 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// These tests build each part with only those that it depends on, and no State.
+
+func TestChangeSetIsPreparedInTheEndHoweverFastKeysAreMarked(t *testing.T) {
+	const keys, step = 100, 10
+	c, marked := newChangeSet(), 0
+	mark := func(n int) {
+		for range n {
+			c.mark(fmt.Sprint(marked))
+			marked++
+		}
+	}
+	capture := func(key string) changedRecord { return changedRecord{key: key} }
+	mark(keys)
+	for calls := 0; ; calls++ {
+		n, ready := c.quota(step)
+		if ready {
+			break
+		}
+		if calls == keys/step {
+			t.Fatalf("%d keys are still dirty", len(c.dirty))
+		}
+		c.prepare(n, capture)
+		mark(3 * step)
+	}
+	c.prepare(len(c.dirty), capture)
+	if taken := len(c.take()); taken != marked || c.len() != 0 {
+		t.Errorf("%d of %d keys were taken, and %d are left", taken, marked, c.len())
+	}
+}
+
+func TestEveryChangeToCellMetaIsMarkedAndSaved(t *testing.T) {
+	for what, change := range map[string]func(*cellMeta){
+		"revision":     func(m *cellMeta) { m.nextRevision() },
+		"version":      func(m *cellMeta) { m.raiseVersion(2) },
+		"leases":       func(m *cellMeta) { m.setLeases(&pb.Leases{Session: 1}) },
+		"audit cursor": func(m *cellMeta) { m.setAuditCursor("/f") },
+		"lock block":   (*cellMeta).unblockLocks,
+		"write block":  (*cellMeta).unblockWrites,
+		"incarnation":  func(m *cellMeta) { _ = m.reincarnate(1) },
+	} {
+		changes := newChangeSet()
+		m, loaded := newCellMeta(&changes), newCellMeta(nil)
+		m.version, m.locksBlocked, m.writesBlocked = 1, true, true
+		before := pb.Encode(m.record())
+		change(&m)
+		saved := pb.Encode(m.record())
+		if err := loaded.restore(saved); err != nil {
+			t.Fatal(err)
+		}
+		if changes.len() != 1 || slices.Equal(saved, before) || !slices.Equal(saved, pb.Encode(loaded.record())) {
+			t.Errorf("%s: %d keys are marked, and %v was read back as %v", what, changes.len(), m.record(), loaded.record())
+		}
+	}
+}
+
+func TestTreeKeepsItsListingAndSizeInStep(t *testing.T) {
+	tr := newTree(&node{dir: true})
+	file, dir := &node{instance: 2, contents: []byte("abc")}, &node{instance: 3, dir: true}
+	check := func(bytes int, want ...string) {
+		t.Helper()
+		var got []string
+		entries, _ := tr.page(name.Root, "")
+		for _, e := range entries {
+			got = append(got, fmt.Sprint(e.Name, " ", e.Dir))
+		}
+		if !slices.Equal(got, want) || tr.bytes != bytes {
+			t.Errorf("the root lists %q, with %d bytes; want %q, with %d", got, tr.bytes, want, bytes)
+		}
+	}
+	tr.replace("/a", nil, file)
+	check(3, "a false")
+	tr.replace("/a", file, dir)
+	check(0, "a true")
+	tr.replace("/a", dir, nil)
+	check(0)
+}
+
+func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
+	changes := newChangeSet()
+	meta, accounts := newCellMeta(&changes), newAccountTable(&changes)
+	sessions := newSessionTable(&changes, &meta, &accounts)
+
+	var out Outcome
+	sessions.open(&pb.Open{Principal: &pb.Principal{Name: "alice"}}, &out)
+	sess := out.Opened
+	if sessions.get(sess.Token) != sess || sessions.ByID(sess.ID) != sess || accounts.sessionMemory == 0 {
+		t.Fatal("the session is not in every index, or is not charged")
+	}
+	file := &node{writer: sess.account, contents: []byte("abc")}
+	accounts.chargeNode("/f", nil, file)
+	sessions.remove(sess)
+	if a := accounts.byName["alice"]; a == nil || a.bytes != 3 || accounts.sessionMemory != 0 || sessions.Len() != 0 {
+		t.Fatalf("once the session has gone the account is %+v", a)
+	}
+	accounts.chargeNode("/f", file, nil)
+	if len(accounts.byName) != 0 || accounts.footprints != (footprints{}) {
+		t.Errorf("%d accounts are left, with %+v", len(accounts.byName), accounts.footprints)
+	}
+}
+
+func TestLockTableGrantsInOrderOfArrival(t *testing.T) {
+	changes, tr := newChangeSet(), newTree(&node{dir: true})
+	meta, access, accounts := newCellMeta(&changes), newAccessControl(&tr), newAccountTable(&changes)
+	sessions := newSessionTable(&changes, &meta, &accounts)
+	locks := newLockTable(&changes, &meta, &tr, &access, &accounts, &sessions)
+	locks.beginEntry()
+
+	var opened, released Outcome
+	sessions.open(&pb.Open{}, &opened)
+	sess := opened.Opened
+	for i, shared := range []bool{false, true, true, false, true} {
+		if _, err := locks.acquire(sess, uint64(i+1), &pb.Acquire{Path: name.Root, Shared: shared, Wait: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	locks.release(sess, &pb.Change{Release: 1}, &released)
+	var moved []uint64
+	for _, c := range released.Claims {
+		moved = append(moved, c.ID)
+	}
+	if !slices.Equal(moved, []uint64{1, 2, 3}) || !sess.Claim(3).Granted() || sess.Claim(5).Granted() {
+		t.Errorf("the release moved claims %v; want itself, and the two shared ones before the next exclusive one", moved)
+	}
+}

@@ -1,0 +1,129 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// maxQuotas keeps the list of them within a frame.
+const maxQuotas = 2048
+
+// A quota refuses only what would add to an account, so a principal that is
+// over one can always delete, shrink, release and close (Q1).
+
+// Quota returns the limits on a session's principal, or nil if it has none.
+func (at *AccountTable) Quota(sess *Session) *pb.Quota {
+	if len(at.quotas) == 0 || sess.Admin() {
+		return nil
+	}
+	return at.quotaOf(sess.Principal())
+}
+
+func (at *AccountTable) quotaOf(principal string) *pb.Quota {
+	return cmp.Or(at.quotas[principal], at.quotas[pb.Everyone])
+}
+
+// exceeds reports whether adding to what is used would break a limit; 0 is none.
+func exceeds(limit uint64, used, added int) bool {
+	return limit != 0 && added > 0 && uint64(used+added) > limit
+}
+
+// OverQuota is the error that names a limit.
+func OverQuota(principal string, limit uint64, unit string) *pb.Error {
+	return pb.Errorf(pb.Code_LIMIT, "%s would be over its quota of %d %s; see 'bastion quota show %[1]s'", principal, limit, unit)
+}
+
+// checkQuota refuses a draft that its session's principal has no room for.
+// Nobody else's account can grow by it.
+func (d *draft) checkQuota() *pb.Error {
+	q, a := d.state.Accounts.Quota(d.session), d.session.account
+	if q == nil {
+		return nil
+	}
+	var added fileUsage
+	for e := range d.edits.made {
+		if e.next != nil && e.next.writer == a {
+			added.count(e.next, +1)
+		}
+		if e.old != nil && e.old.writer == a {
+			added.count(e.old, -1)
+		}
+	}
+	switch {
+	case exceeds(q.Files, a.files, added.files):
+		return OverQuota(a.name, q.Files, "files")
+	case exceeds(q.Bytes, a.bytes, added.bytes):
+		return OverQuota(a.name, q.Bytes, "bytes")
+	}
+	return nil
+}
+
+// AdmitSession refuses a principal that has all the sessions that it may.
+func (at *AccountTable) AdmitSession(p *pb.Principal) *pb.Error {
+	limit := at.quotaOf(p.GetName()).GetSessions()
+	if a := at.byName[p.GetName()]; a != nil && p.GetRole() != pb.Principal_ADMIN && exceeds(limit, len(a.sessions), 1) {
+		return OverQuota(a.name, limit, "sessions")
+	}
+	return nil
+}
+
+// CanAddInterest reports whether a session may gain an interest in one more name.
+func (at *AccountTable) CanAddInterest(sess *Session) bool {
+	q := at.Quota(sess)
+	return len(sess.interests) < MaxInterests && (q == nil || !exceeds(q.Interests, sess.account.interests, 1))
+}
+
+// InterestLimit names the limit that leaves a session no room for an interest.
+func (at *AccountTable) InterestLimit(sess *Session) *pb.Error {
+	if len(sess.interests) >= MaxInterests {
+		return pb.Errorf(pb.Code_LIMIT, "a session may cache or watch %d names at most", MaxInterests)
+	}
+	return OverQuota(sess.Principal(), at.Quota(sess).GetInterests(), "interests")
+}
+
+func (at *AccountTable) setQuota(sess *Session, q *pb.Quota, out *Outcome) *pb.Error {
+	switch {
+	case !sess.Admin():
+		return pb.Errorf(pb.Code_PERMISSION, "%s may not set a quota: only administrators may", sess.Principal())
+	case max(q.Bytes, q.Files, q.Sessions, q.Interests, q.Writes) == 0:
+		delete(at.quotas, q.Principal)
+	case at.quotas[q.Principal] == nil && len(at.quotas) >= maxQuotas:
+		return pb.Errorf(pb.Code_LIMIT, "a cell may have %d quotas at most; let the default, %q, stand for the usual one", maxQuotas, pb.Everyone)
+	default:
+		at.quotas[q.Principal] = q
+	}
+	at.changes.mark(quotaKey(q.Principal))
+	out.Notice = fmt.Sprintf("%s set the quota of %s to %d bytes, %d files, %d sessions, %d interests and %d writes a second (0 is no limit)",
+		sess.Principal(), q.Principal, q.Bytes, q.Files, q.Sessions, q.Interests, q.Writes)
+	return nil
+}
+
+// Usage says what a principal has, and may have. With no name it does so for
+// all that have a quota of their own or, if no administrator asks, for the asker.
+func (at *AccountTable) Usage(sess *Session, principal string) ([]*pb.Usage, *pb.Error) {
+	principals := []string{cmp.Or(principal, sess.Principal())}
+	if !sess.Admin() && principals[0] != sess.Principal() {
+		return nil, pb.Errorf(pb.Code_PERMISSION, "%s may not see the quota of %s: only administrators may", sess.Principal(), principal)
+	}
+	if sess.Admin() && principal == "" {
+		principals = slices.Sorted(maps.Keys(at.quotas))
+	}
+	all := make([]*pb.Usage, len(principals))
+	for i, p := range principals {
+		a := cmp.Or(at.byName[p], &account{})
+		all[i] = &pb.Usage{
+			Principal: p, Quota: at.quotaOf(p),
+			Bytes: uint64(a.bytes), Files: uint64(a.files), Sessions: uint64(len(a.sessions)), Interests: uint64(a.interests),
+		}
+	}
+	return all, nil
+}
+
+func (at *AccountTable) restoreQuota(principal string, value []byte) error {
+	at.quotas[principal] = &pb.Quota{}
+	return decode(at.quotas[principal], value)
+}

@@ -1,0 +1,75 @@
+package state
+
+import (
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Lookup is all that deciding a read needs to know of a name, found once.
+// It is good until the next Apply.
+type Lookup struct {
+	path    string
+	listing bool
+	node    *node // nil if the path is absent
+	topic   int32 // or noTopic
+}
+
+// Lookup finds a name. One that somebody caches costs no visit to the tree.
+func (s *State) Lookup(of string) Lookup {
+	l := Lookup{topic: s.Interests.topics.find(of)}
+	if l.path, l.listing = name.Parse(of); l.topic == noTopic || l.listing {
+		l.node = s.tree.nodes[l.path]
+	} else {
+		l.node = s.Interests.topics.bySlot[l.topic].node
+	}
+	return l
+}
+
+// IsListing reports whether the name is that of a directory's listing.
+func (l Lookup) IsListing() bool { return l.listing }
+
+// Version returns the version of the name's answer, or 0 if it is absent.
+func (l Lookup) Version() uint64 {
+	if l.listing {
+		return l.node.listingVersion()
+	}
+	return l.node.version()
+}
+
+// Spilled reports whether the name is that of a file whose contents must be fetched to be read.
+func (l Lookup) Spilled() bool { return !l.listing && l.node.spilled() }
+
+// HasInterest reports whether the session's interest of that number, or a
+// later one, is committed.
+func (l Lookup) HasInterest(sess *Session, number uint64) bool {
+	i, ok := sess.findTopic(l.topic)
+	return ok && sess.interests[i].number >= number
+}
+
+// WouldForget reports whether a Forget of that number would remove an interest of the session's.
+func (l Lookup) WouldForget(sess *Session, number uint64) bool {
+	i, ok := sess.findTopic(l.topic)
+	return ok && sess.interests[i].number <= number
+}
+
+// Read answers a read. Whether the answer may be given, or cached, is the master's to say.
+// Contents that have spilled must be fetched first.
+func (s *State) Read(r *pb.Read) *pb.Answer {
+	l := s.Lookup(r.Name)
+	a := &pb.Answer{Version: l.Version()}
+	switch n := l.node; {
+	case n == nil:
+	case l.listing && !n.dir:
+		a.NotDir = true
+	case l.listing:
+		a.Entries, a.More = s.tree.page(l.path, r.After)
+	case n.spilled() && !r.StatOnly:
+		panic("state: read of contents that are not in memory")
+	default:
+		a.Stat = n.stat()
+		if !r.StatOnly {
+			a.Contents = n.contents
+		}
+	}
+	return a
+}

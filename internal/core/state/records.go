@@ -1,0 +1,101 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// On disk the state is a set of records. The first byte of a key is its kind,
+// chosen so that in key order a record refers only to those before it.
+const (
+	kindCell = iota + 1
+	kindSession
+	kindInterest
+	kindNode
+	kindLock
+	kindQuota
+	kindContents
+)
+
+const (
+	cellKey  = string(rune(kindCell))
+	tokenLen = 8
+)
+
+func nodeKey(path string) string { return string(rune(kindNode)) + path }
+func lockKey(path string) string { return string(rune(kindLock)) + path }
+
+func quotaKey(principal string) string { return string(rune(kindQuota)) + principal }
+
+func sessionKey(token uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{kindSession}, token))
+}
+
+// MostlyOverwrites reports whether the changes since TakeChanges are many, and mostly
+// to records that had changed already. To wait then spares the store the most.
+func (s *State) MostlyOverwrites() bool {
+	const many = 1000
+	return s.meta.revision-s.Contents.takenRevision > uint64(s.changes.len()+len(s.Locks.claims.changed)+many)
+}
+
+// PrepareChanges does a part of TakeChanges' work if that is too much for one step, and reports whether
+// the rest is little enough. Entries may be applied between calls, but no Save may be under way.
+// Each call also makes up for those entries, so that it gets to the end however many they are.
+// It first finishes the spilling that the last Save began, so that this cannot fall behind.
+func (s *State) PrepareChanges() (ready bool) {
+	if !s.Contents.spill() {
+		return false
+	}
+	keys, ready := s.changes.quota(s.meta.steps.Records)
+	if !ready {
+		s.prepare(keys)
+	}
+	return ready
+}
+
+// prepare captures the present values of up to so many dirty keys.
+func (s *State) prepare(limit int) {
+	first := len(s.Contents.saving)
+	s.changes.prepare(limit, func(key string) changedRecord {
+		if key[0] == kindContents {
+			return changedRecord{key: key, contents: s.Contents.take(key[1:])}
+		}
+		return changedRecord{key: key, value: s.record(key)}
+	})
+	s.Contents.sortSaving(first)
+}
+
+// TakeChanges returns the changes since it was last called.
+func (s *State) TakeChanges() Changes {
+	s.prepare(len(s.changes.dirty))
+	s.Contents.takenRevision = s.meta.revision
+	return Changes{s.changes.take(), s.Interests.log.take(), s.Locks.takeChangedClaims()}
+}
+
+// Saved says that the changes last taken can be read from the store.
+func (s *State) Saved() { s.Contents.saved() }
+
+// record returns the present value for a key other than that of an interest, a claim or contents, or nil.
+func (s *State) record(key string) pb.Message {
+	kind, rest := key[0], key[1:]
+	switch kind {
+	case kindCell:
+		return s.meta.record()
+	case kindSession:
+		return s.Sessions.record(rest)
+	case kindNode:
+		if n := s.tree.nodes[rest]; n != nil {
+			return n.record()
+		}
+	case kindLock:
+		if l := s.Locks.byPath[rest]; l != nil {
+			return l.record()
+		}
+	case kindQuota:
+		if q := s.Accounts.quotas[rest]; q != nil {
+			return q
+		}
+	}
+	return nil
+}

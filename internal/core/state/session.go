@@ -1,0 +1,76 @@
+package state
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// ErrExpired answers whatever is asked in the name of a session that has ended.
+var ErrExpired = pb.Errorf(pb.Code_EXPIRED, "the session has ended; open a new one")
+
+var (
+	errSuperseded = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "a later change has taken this one's lane")
+	errReused     = pb.Errorf(pb.Code_INVALID, "this number belongs to a different change of the session; give each change a higher one")
+)
+
+// ErrEvicted answers an evicted session that asks for a lock. Its code tells the
+// client to give the session up, although the cell has yet to end it.
+var ErrEvicted = pb.Errorf(pb.Code_EXPIRED, "the session has been evicted, and is granted no more locks; open a new one")
+
+// OwnLeaseVersion is the cell version from which a session can choose its lease.
+const OwnLeaseVersion = 2
+
+// A Session is what the cell keeps for one client. Its leases are not here:
+// they are times, and the master keeps them.
+type Session struct {
+	Token uint64 // see pb.Token; known only to servers, and never 0
+	ID    uint64 // public
+	// Slot is a small number that no other open session has, for the master
+	// to index by. It differs from replica to replica.
+	Slot int
+	// Evicted says that an operator wants it gone: no master renews it, and it is
+	// granted no more locks.
+	Evicted bool
+	paged   bool                    // lanes after the first page have records of their own: see lanes.go
+	ending  pb.SessionRecord_Ending // see end.go
+	// Lease is the length of session lease that it chose, or zero for the cell's own. It never changes.
+	Lease time.Duration
+
+	role         pb.Principal_Role
+	interests    []interest      // in order of topic, unless there are positions
+	positions    map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
+	account      *account
+	accountIndex int32 // account.sessions[inAccount] is this session
+	charged      int32 // what the account has been charged for it; see chargeSession
+	errorBytes   int32 // bytes of the error messages in lanes
+
+	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
+	ephemerals map[string]struct{}
+	claims     sessionClaims
+	cancelled  cancellations
+}
+
+// PriorReply returns the reply to a command that must not take effect: it already
+// has, or another of the same or a higher number has in its lane, or the session
+// (nil) has ended or is ending. For a command that is still to be done it returns nil. This is P8.
+func (sess *Session) PriorReply(c *pb.Command) *pb.Reply {
+	if sess == nil || sess.Ending() && !ends(c) {
+		return &pb.Reply{Id: c.Request, Error: ErrExpired}
+	}
+	if c.Change == nil || int(c.Change.Lane) >= len(sess.lanes) {
+		return nil
+	}
+	switch last := sess.lanes[c.Change.Lane]; {
+	case c.Request == last.Id && c.Change.Fingerprint != last.Fingerprint:
+		return &pb.Reply{Id: c.Request, Error: errReused}
+	case c.Request == last.Id:
+		return last
+	case c.Request < last.Id:
+		return &pb.Reply{Id: c.Request, Error: errSuperseded}
+	}
+	return nil
+}
+
+// HasClaims reports whether the session holds or awaits any lock.
+func (sess *Session) HasClaims() bool { return sess.claims.len() > 0 }

@@ -1,0 +1,49 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A Size is how much the state holds.
+type Size struct {
+	Interests, Nodes, Bytes, SessionMemory int
+	Footprint                              Footprint
+}
+
+// Size takes constant time.
+func (s *State) Size() Size {
+	return Size{s.Interests.count, len(s.tree.nodes), s.tree.bytes, s.memoryOf(nil).Cell, s.Accounts.footprints.total()}
+}
+
+// Summary describes a session, but for what only the master knows.
+func (sess *Session) Summary() *pb.SessionSummary {
+	return &pb.SessionSummary{
+		Id: sess.ID, Principal: sess.Principal(), Evicted: sess.Evicted,
+		Locks: uint32(sess.claims.len()), Ephemerals: uint32(len(sess.ephemerals)), Interests: uint32(len(sess.interests)),
+	}
+}
+
+// Detail lists, in order, up to limit of each kind of thing that a session has.
+func (s *State) Detail(sess *Session, limit int) *pb.SessionDetail {
+	d := &pb.SessionDetail{}
+	var claims []*Claim
+	for c := range sess.claims.from(0) {
+		if len(claims) == limit {
+			break
+		}
+		claims = append(claims, c)
+	}
+	d.Claims = listClaims(claims)
+	for path := range sess.ephemerals {
+		d.Ephemerals = append(d.Ephemerals, path)
+	}
+	slices.Sort(d.Ephemerals)
+	d.Ephemerals = d.Ephemerals[:min(len(d.Ephemerals), limit)]
+	for _, in := range sess.interests[:min(len(sess.interests), limit)] {
+		d.Interests = append(d.Interests, s.Interests.topic(in).name)
+	}
+	slices.Sort(d.Interests)
+	return d
+}

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A topicSet has a topic for each name that somebody may cache.
+//
+// Interests come by the ten million, so they and their topics refer to one
+// another by small numbers: pointers would be most of the garbage collector's
+// work. Like a session's slot, a topic's differs from replica to replica.
+type topicSet struct {
+	byName *hashIndex
+	bySlot []topic // zero where free
+	free   []int32
+}
+
+// A topic is a name that somebody may cache. It is kept in step with the
+// sessions' own lists, so that a new master has nothing to build (F1).
+type topic struct {
+	name     string
+	node     *node   // the tree's, if the name is the path of one
+	sessions []int32 // their slots, in no order; never empty
+
+	unreadable bool // see Memory; never set for a topic that was restored
+}
+
+// An interest is one session's permission to cache one name.
+type interest struct {
+	number uint64 // the client's; a removal must name it or a higher one (C1)
+	topic  int32
+	at     int32 // the topic's sessions[at] is this session
+}
+
+// find returns the slot of a name's topic, or noTopic.
+func (ts *topicSet) find(name string) int32 {
+	if t, ok := ts.byName.find(ts.byName.hashName(name), func(t int32) bool { return ts.bySlot[t].name == name }); ok {
+		return t
+	}
+	return noTopic
+}
+
+// add returns the slot of a new topic. They rise, so that loading a session mostly appends to its interests.
+func (ts *topicSet) add(name string, n *node) (t int32) {
+	if last := len(ts.free) - 1; last >= 0 {
+		t, ts.free = ts.free[last], ts.free[:last]
+	} else {
+		t, ts.bySlot = int32(len(ts.bySlot)), append(ts.bySlot, topic{})
+	}
+	ts.bySlot[t] = topic{name: name, node: n}
+	ts.byName.add(ts.byName.hashName(name), t)
+	return t
+}
+
+func (ts *topicSet) remove(t int32) {
+	ts.byName.remove(ts.byName.hashName(ts.bySlot[t].name), t)
+	ts.bySlot[t], ts.free = topic{}, append(ts.free, t)
+}
+
+// setNode keeps a path's topic in step with the tree.
+func (ts *topicSet) setNode(path string, n *node) {
+	if t := ts.find(path); t != noTopic {
+		ts.bySlot[t].node = n
+	}
+}
+
+// findTopic returns where the interest in a topic is, or would be.
+func (sess *Session) findTopic(t int32) (int, bool) {
+	if sess.positions != nil {
+		if i, ok := sess.positions[t]; ok {
+			return int(i), true
+		}
+		return len(sess.interests), false
+	}
+	return slices.BinarySearchFunc(sess.interests, t, func(in interest, t int32) int { return cmp.Compare(in.topic, t) })
+}
+
+// insertInterest puts an interest where findTopic said that it would be.
+func (sess *Session) insertInterest(i int, in interest) {
+	sess.interests = slices.Insert(sess.interests, i, in)
+	switch {
+	case sess.positions != nil:
+		sess.positions[in.topic] = int32(i)
+	case len(sess.interests) > maxOrderedInterests:
+		sess.positions = make(map[int32]int32, len(sess.interests))
+		for i, in := range sess.interests {
+			sess.positions[in.topic] = int32(i)
+		}
+	}
+}
+
+// deleteInterest moves no interest to a later position.
+func (sess *Session) deleteInterest(i int) {
+	if sess.positions == nil {
+		sess.interests = slices.Delete(sess.interests, i, i+1)
+		return
+	}
+	last := len(sess.interests) - 1
+	gone, moved := sess.interests[i], sess.interests[last]
+	sess.interests[i], sess.positions[moved.topic] = moved, int32(i)
+	delete(sess.positions, gone.topic)
+	sess.interests = sess.interests[:last]
+}

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// firstVersion is also that of a backup that names no version.
+const firstVersion = 1
+
+// Version returns the cell version: the highest that an entry has carried, or 0
+// before the first entry. Any rule that differs between releases must look at it,
+// and not at which program is running (V1). See docs/versions.md.
+func (s *State) Version() uint32 { return s.meta.version }
+
+// VersionToPropose returns the version for a new master's entries. The first
+// master of a new cell chooses the newest that it supports.
+func (s *State) VersionToPropose() uint32 { return cmp.Or(s.meta.version, version.Cell.Newest) }
+
+// DecodeEntry decodes the data of a log entry for Apply. It fails with
+// version.ErrUnsupported unless this program understands all of it (V2).
+func DecodeEntry(data []byte) (*pb.Batch, error) {
+	b := &pb.Batch{}
+	if err := b.UnmarshalVT(data); err != nil {
+		return nil, fmt.Errorf("%w: it does not decode: %w", version.ErrUnsupported, err)
+	}
+	if err := version.CheckCell(b.Version); err != nil {
+		return nil, err
+	}
+	if b.HasUnknown() {
+		return nil, errField
+	}
+	for _, c := range b.Commands {
+		for _, op := range c.Change.GetTxn().GetOps() {
+			if _, known := pb.Op_Kind_name[int32(op.Kind)]; !known {
+				return nil, fmt.Errorf("%w: it has an operation of the unknown kind %d", version.ErrUnsupported, op.Kind)
+			}
+		}
+	}
+	return b, nil
+}
+
+var errField = fmt.Errorf("%w: it has an unknown field", version.ErrUnsupported)
+
+type recordValue interface {
+	pb.Message
+	proto.Message
+}
+
+// decode decodes a record's value. An unknown field would be lost at the next save, so it is an error (V2).
+func decode(r recordValue, value []byte) error {
+	if err := r.UnmarshalVT(value); err != nil {
+		return fmt.Errorf("%w: it does not decode: %w", version.ErrUnsupported, err)
+	}
+	if len(r.ProtoReflect().GetUnknown()) > 0 {
+		return errField
+	}
+	return nil
+}

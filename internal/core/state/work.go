@@ -1,0 +1,173 @@
+package state
+
+// A replica applies an entry on the same loop that sends its heartbeats, so no entry
+// may take more than a few milliseconds. There are three ways in which that is kept to:
+//
+//   - The master fills an entry by the Work of its commands, and not only by their bytes.
+//   - A change that would be too much for one entry is refused (checkWork).
+//   - What cannot be refused is done in steps, each an entry or a part of one: the end
+//     of a session (end.go), and the granting of a lock to many waiters (LockTable.promote).
+//     Between steps the state is whole and says what is left, so any master can go on.
+//
+// The last two change what entries do, and so begin with cell version 2. Before that the
+// master refuses what it can (CheckV1Limits). docs/limits.md has the bounds that follow.
+
+import (
+	"bytes"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// StepLimits are the sizes of the steps in which large work is done.
+type StepLimits struct {
+	// Promotions is how many waiters one entry may grant or turn away, beyond
+	// the first each time that a lock is released.
+	Promotions int
+	// Claims and Interests are how many of each a session loses in one step of its end.
+	Claims, Interests int
+	// Records is how many one call of PrepareChanges takes.
+	Records int
+}
+
+// defaultStepLimits take a millisecond or two each. All but Records decide what an entry does, so they are fixed for each cell version.
+var defaultStepLimits = StepLimits{Promotions: 1024, Claims: 512, Interests: 1024, Records: 4096}
+
+// SetStepLimits is for a simulation whose sessions are too small to need steps. All of a cell's states must use the same.
+func (s *State) SetStepLimits(steps StepLimits) { s.meta.steps = steps }
+
+const (
+	// maxCreated is how many nodes one change may create, the directories that it does not name included.
+	maxCreated = 1024
+	// maxListWrites and maxListLines bound the lists that one change writes or deletes, and the lines that it writes to them.
+	maxListWrites = 16
+	maxListLines  = 1 << 14
+
+	// maxUnsplitClaims is how many claims a master allows on a lock whose one record holds them all.
+	// With all the Acquires that can be on their way, the record is still under 16 MiB.
+	maxUnsplitClaims = 1 << 17
+	// maxExactRevocationBytes is what a master allows for a change's revocations while maxRevocationBytes does not apply. Any one list fits.
+	maxExactRevocationBytes = 2 << 20
+)
+
+// Work estimates what it would take to apply a command now, beyond what a small
+// write takes. The unit is one small write, which is a microsecond or two.
+func (s *State) Work(c *pb.Command) int {
+	switch {
+	case c.Promote != "":
+		if l := s.Locks.byPath[c.Promote]; l != nil {
+			return min(l.waiters.len, s.meta.steps.Promotions)
+		}
+	case c.Evict != 0:
+		if sess := s.Sessions.ByID(c.Evict); sess != nil {
+			return min(sess.claims.len(), s.meta.stepLimit(s.meta.steps.Claims))
+		}
+	case ends(c):
+		if sess := s.Session(c.Session); sess != nil {
+			return len(sess.ephemerals) + len(sess.lanes)/pageLanes/4 + min(sess.claims.len(), s.meta.stepLimit(s.meta.steps.Claims)) + min(len(sess.interests), s.meta.stepLimit(s.meta.steps.Interests))
+		}
+	}
+	return s.TouchWork(c)
+}
+
+// TouchWork estimates what Touches would take, in the unit of Work. It is 0 for most changes.
+func (s *State) TouchWork(c *pb.Command) int {
+	const (
+		listWork     = 64 // to find the principals that a list drops
+		linesPerUnit = 32
+		fewOps       = 4 // count as a small write
+	)
+	if ends(c) {
+		if sess := s.Session(c.Session); sess != nil {
+			return len(sess.ephemerals)
+		}
+	}
+	ops := s.tree.operations(c.Change)
+	work := max(len(ops)-fewOps, 0)
+	for _, op := range ops {
+		for dir, _ := name.Split(op.Path); op.Parents && s.tree.nodes[dir] == nil; dir, _ = name.Split(dir) {
+			work++
+		}
+		if writesList(op) {
+			work += listWork + countLines(op.Contents)/linesPerUnit
+		}
+	}
+	return min(work, maxCreated+pb.MaxOps) // that fills an entry; a change that is much more is refused, which takes little
+}
+
+func writesList(op *pb.Op) bool {
+	_, isList := listName(op.Path)
+	return isList && (op.Kind == pb.Op_WRITE || op.Kind == pb.Op_CREATE || op.Kind == pb.Op_DELETE)
+}
+
+func countLines(text []byte) int {
+	if len(text) == 0 {
+		return 0
+	}
+	return 1 + bytes.Count(text[:len(text)-1], []byte{'\n'})
+}
+
+// checkWork refuses operations that would be too much for one entry. It makes no draft of them.
+func (t *tree) checkWork(ops []*pb.Op) *pb.Error {
+	lists, lines := 0, 0
+	for _, op := range ops {
+		if !writesList(op) {
+			continue
+		}
+		if op.Ephemeral { // a session could then change a thousand lists as it ended
+			return pb.Errorf(pb.Code_LIMIT, "%s: a file in %s may not be ephemeral", op.Path, pb.ListDir)
+		}
+		lists++
+		lines += countLines(op.Contents)
+	}
+	switch {
+	case lists > maxListWrites:
+		return pb.Errorf(pb.Code_LIMIT, "a change may write or delete %d files in %s at most; split it", maxListWrites, pb.ListDir)
+	case lines > maxListLines:
+		return pb.Errorf(pb.Code_LIMIT, "a change may write %d lines to files in %s at most", maxListLines, pb.ListDir)
+	case t.createsTooMany(ops):
+		return pb.Errorf(pb.Code_LIMIT, "a change may create %d files and directories at most; split it", maxCreated)
+	}
+	return nil
+}
+
+// createsTooMany counts the absent paths that operations name, or make as parents.
+func (t *tree) createsTooMany(ops []*pb.Op) bool {
+	if len(ops)*name.MaxDepth <= maxCreated {
+		return false
+	}
+	absent := map[string]bool{}
+	for _, op := range ops {
+		for path := op.Path; !absent[path] && t.nodes[path] == nil; path, _ = name.Split(path) {
+			absent[path] = true
+			if len(absent) > maxCreated {
+				return true
+			}
+			if !op.Parents {
+				break
+			}
+		}
+	}
+	return false
+}
+
+// CheckV1Limits returns the error with which a master should refuse a change, in a cell whose version
+// would apply it whatever it costs. From version 2 the state judges that itself, and it returns nil.
+func (s *State) CheckV1Limits(c *pb.Change) *pb.Error {
+	if s.meta.boundsWork() {
+		return nil
+	}
+	if l := s.Locks.byPath[c.Acquire.GetPath()]; l != nil && l.holders.len+l.waiters.len >= maxUnsplitClaims {
+		return pb.Errorf(pb.Code_LIMIT, "%s: a lock may have %d holders and waiters at most, until 'bastion raise-version' lifts that limit", l.path, maxUnsplitClaims)
+	}
+	revocationBytes := 0
+	for _, op := range c.Txn.GetOps() {
+		if aclName, _ := listName(op.Path); writesList(op) && s.Access.lists[aclName] != nil {
+			revocationBytes += min(len(s.Access.lists[aclName].members), maxRevocations)*len(op.Path+revocationSeparator) + s.tree.nodes[op.Path].size()
+		}
+	}
+	if revocationBytes > maxExactRevocationBytes {
+		return pb.Errorf(pb.Code_LIMIT, "the names of the rights that a change could take away may come to %d bytes at most; change one list at a time", maxExactRevocationBytes)
+	}
+	return s.tree.checkWork(c.Txn.GetOps())
+}

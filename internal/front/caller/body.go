@@ -1,0 +1,116 @@
+package caller
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// CallParts is the most parts that a request's message may have (pb.CheckParts), unless its
+	// handler calls Expect. An operation has two within it.
+	CallParts = 4 * pb.MaxOps
+
+	// A body's bytes are held in a buffer that doubles as it grows, decoded, and encoded again
+	// for the proxy. A response's are held encoded, and as the message that they were made from.
+	bodyCopies     = 4
+	responseCopies = 2
+)
+
+type meteredHandler struct{ next http.Handler }
+
+func (h meteredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c := r.Context().Value(connKey{}).(*meteredConn)
+	stream := r.ProtoMajor == 2 && !c.streams.http1 // and so it was charged by Read
+	if !stream {
+		c.memory.Add(requestBytes)
+		c.open.Add(1)
+	}
+	defer c.open.Add(-1)
+	defer c.memory.Add(-requestBytes)
+	body := &MeteredBody{ReadCloser: r.Body, memory: c.memory, maxParts: CallParts}
+	defer body.end()
+	if c.stranger {
+		w.Header().Set("Connection", "close") // before its time runs out in the middle of a request
+	}
+
+	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
+	r.Body, r.TLS = body, c.tls
+	out := meteredWriter{w, c.memory}
+	h.next.ServeHTTP(out, r)
+	if stream {
+		out.Flush() // or the stream would wait for a caller that does not read, and not be charged
+	}
+}
+
+type bodyKey struct{}
+
+// A MeteredBody is a request's body, charged for the most that what has been read of it could
+// take once decoded. The methods of a nil MeteredBody, other than Read and Close, do nothing.
+type MeteredBody struct {
+	io.ReadCloser
+	memory *fair.Allocation
+
+	mu       sync.Mutex
+	maxParts int
+	bytes    int // read and not yet consumed
+	charged  int
+	ended    bool // the handler has returned, though a goroutine of its own may still read
+}
+
+// BodyOf returns the body of the request that has this context, or nil if it is not metered.
+func BodyOf(ctx context.Context) *MeteredBody {
+	body, _ := ctx.Value(bodyKey{}).(*MeteredBody)
+	return body
+}
+
+func (b *MeteredBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.change(func() { b.bytes += n })
+	return n, err
+}
+
+// Expect says how many parts one message of the body may have.
+func (b *MeteredBody) Expect(maxParts int) { b.change(func() { b.maxParts = maxParts }) }
+
+// Consumed says that nothing is left of the messages read so far. A handler of a long stream calls it after each.
+func (b *MeteredBody) Consumed() { b.change(func() { b.bytes = 0 }) }
+
+func (b *MeteredBody) end() { b.change(func() { b.ended = true }) }
+
+func (b *MeteredBody) change(f func()) {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f()
+	due := 0
+	if !b.ended {
+		due = bodyCopies*b.bytes + pb.PartBytes*min(b.bytes/2, b.maxParts)
+	}
+	b.memory.Add(due - b.charged)
+	b.charged = due
+}
+
+// A meteredWriter charges for a response's bytes while the caller has yet to take them.
+type meteredWriter struct {
+	http.ResponseWriter
+	memory *fair.Allocation
+}
+
+func (w meteredWriter) Write(p []byte) (int, error) {
+	w.memory.Add(responseCopies * len(p))
+	defer w.memory.Add(-responseCopies * len(p))
+	return w.ResponseWriter.Write(p)
+}
+
+// Flush implements http.Flusher, as streams need.
+func (w meteredWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
+
+// Unwrap is for http.ResponseController.
+func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

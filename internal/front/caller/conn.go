@@ -1,0 +1,154 @@
+package caller
+
+// This file and body.go charge callers for the memory that is held for them (P11).
+//
+// Each connection has one claim on its kind of caller's pool of memory (wire.Gate), and is
+// closed if that is evicted. The claim covers the connection's own buffers, each request,
+// the bytes of a request's body from when they are read, and those of a response while
+// they are being written.
+//
+// Package http keeps some HTTP/2 streams that it never shows to a handler: those that it
+// answers by itself, and those that wait for their turn. So a stream is charged when its
+// first frame is read. To see the frames a meteredConn stands between TLS and package http.
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log"
+	"net"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	maxHeaderBytes = 16 << 10  // of one request, once decompressed
+	maxFrameBytes  = 16 << 10  // of HTTP/2; the least that it allows
+	receiveWindow  = 128 << 10 // bytes of bodies that a connection may send ahead of its handlers
+
+	// What is charged for a connection, and for a request with its headers and goroutines.
+	connBytes    = receiveWindow + 64<<10
+	requestBytes = maxHeaderBytes + 32<<10
+)
+
+// ServeMetered is srv.ServeMetered, for a listener that wraps one from gate.Listener, in TLS or not.
+// The server must speak HTTP/2 in the clear, and have an HTTP2 configuration.
+func ServeMetered(srv *http.Server, l net.Listener, gate *wire.Gate) error {
+	srv.MaxHeaderBytes = maxHeaderBytes
+	srv.HTTP2.MaxReadFrameSize = maxFrameBytes
+	srv.HTTP2.MaxReceiveBufferPerConnection = receiveWindow
+	srv.HTTP2.MaxReceiveBufferPerStream = receiveWindow
+	srv.ConnContext = func(ctx context.Context, nc net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, nc)
+	}
+	srv.Handler = meteredHandler{srv.Handler}
+	return srv.Serve(meteredListener{l, gate, newStreamLimiter(runtime.GOMAXPROCS(0)), cmp.Or(srv.ErrorLog, log.Default())})
+}
+
+type connKey struct{}
+
+var errNoPreface = errors.New("the caller chose HTTP/2 in its TLS handshake, and then sent something else")
+
+type meteredListener struct {
+	net.Listener
+	gate    *wire.Gate
+	limiter *streamLimiter
+	log     *log.Logger
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	for {
+		nc, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &meteredConn{Conn: nc, raw: fair.ConnOf(nc), limiter: l.limiter, log: l.log}
+		if c.admit(l.gate) {
+			return c, nil
+		}
+		c.drop()
+	}
+}
+
+// A meteredConn is a caller's connection, outside TLS.
+type meteredConn struct {
+	net.Conn
+	raw      *fair.Conn
+	log      *log.Logger
+	tls      *tls.ConnectionState // nil in the clear
+	stranger bool                 // it has shown no certificate
+	owner    fair.Owner
+	memory   *fair.Allocation
+	limiter  *streamLimiter
+	streams  streamCounter
+	open     atomic.Int32 // streams that no handler has finished
+}
+
+// admit reports whether there is room for the connection.
+func (c *meteredConn) admit(gate *wire.Gate) bool {
+	hello := &pb.Hello{Principal: wire.Anonymous}
+	if secured, ok := c.Conn.(*tls.Conn); ok {
+		c.tls = new(secured.ConnectionState())
+		c.stranger = len(c.tls.VerifiedChains) == 0
+	}
+	if c.stranger {
+		c.owner = fair.Address(c.RemoteAddr().String())
+		c.memory = gate.Strangers.Memory.Take(c.owner, connBytes, c.drop)
+	} else {
+		if c.tls != nil {
+			hello.Principal = trust.PeerOf(c.Conn)
+		}
+		if gate.Admit(c.Conn, hello) != nil {
+			return false
+		}
+		c.owner = wire.OwnerOf(c.Conn, hello)
+		c.memory = gate.Clients.Memory.Take(c.owner, connBytes, c.drop)
+	}
+	context.AfterFunc(c.raw.Context(), c.memory.Release)
+	return c.memory != nil
+}
+
+// drop closes the connection without TLS's closing alert, which could block.
+func (c *meteredConn) drop() {
+	c.noteEnd()
+	_ = c.raw.Close()
+}
+
+func (c *meteredConn) noteEnd() { c.limiter.ended(time.Now(), c.owner, int(c.open.Load())) }
+
+// awaitLimiter reports false if the connection is closed first.
+func (c *meteredConn) awaitLimiter(streams int) bool {
+	delay := c.limiter.delay(time.Now(), c.owner, streams)
+	return delay <= 0 || clock.Sleep(c.raw.Context(), delay)
+}
+
+func (c *meteredConn) Read(p []byte) (int, error) {
+	if !c.stranger {
+		c.raw.Allow(wire.MaxBytesWithoutData)
+	}
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		c.noteEnd()
+	}
+	opened := c.streams.feed(p[:n])
+	if opened > 0 && !c.awaitLimiter(opened) {
+		return 0, net.ErrClosed
+	}
+	c.open.Add(int32(opened))
+	c.memory.Add(requestBytes * opened)
+	if c.streams.http1 && c.tls != nil && c.tls.NegotiatedProtocol == "h2" {
+		c.log.Printf("%v: %v", c.RemoteAddr(), errNoPreface)
+		c.drop()
+		return 0, errNoPreface
+	}
+	return n, err
+}

@@ -1,0 +1,8 @@
+// Package caller has what the handlers of a server's HTTP port share about the caller of a request:
+//
+//   - who it is: [PrincipalOf] and [Admit];
+//   - what it is charged for its connections, streams and bodies: [ServeMetered];
+//   - the session through which the server acts for it: [SessionPool].
+//
+// It stands apart from package trust so that the client library does without net/http.
+package caller

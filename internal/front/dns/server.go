@@ -1,0 +1,174 @@
+package dns
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/net/fair"
+)
+
+const (
+	timeout     = time.Second // for the cell; less than a resolver has for us
+	redialPause = time.Second
+	maxQueries  = 2048 // being answered at once, half of them for one network; more get SERVFAIL
+	maxConns    = 1024
+	maxDatagram = 1232 // which no network fragments
+	portTries   = 10   // to find a port that is free for both UDP and TCP
+)
+
+// Config is what a Server is started with.
+type Config struct {
+	Listen string // for UDP and TCP
+	Zone   string
+	Root   string        // the directory that the zone stands for
+	TTL    time.Duration // for which others may keep an answer, and so how stale it may get
+	// Dial opens a session: at the start, and again whenever one expires.
+	Dial   func(context.Context) (*bastion.Client, error)
+	Logger *slog.Logger
+}
+
+// A Server answers from its session's cache. When that cannot be trusted it asks
+// the master, and if that fails it says SERVFAIL: never an old answer (P5).
+type Server struct {
+	cfg     Config
+	client  atomic.Pointer[bastion.Client]
+	queries *fair.HeadroomLimiter
+	udp     net.PacketConn
+	tcp     net.Listener
+}
+
+// Listen takes the port. Queries wait there for Serve.
+func Listen(cfg Config) (*Server, error) {
+	if _, ok := dns.IsDomainName(cfg.Zone); !ok || cfg.Zone == "." {
+		return nil, fmt.Errorf("%q cannot be the zone; give a name such as cell.example.net", cfg.Zone)
+	}
+	if err := name.Check(cfg.Root); err != nil {
+		return nil, err
+	}
+	cfg.Zone = dns.CanonicalName(cfg.Zone)
+	s := &Server{cfg: cfg, queries: fair.NewHeadroomLimiter(maxQueries)}
+	var err error
+	for range portTries {
+		if s.tcp, err = net.Listen("tcp", cfg.Listen); err != nil {
+			break
+		}
+		if s.udp, err = net.ListenPacket("udp", s.Addr()); err == nil {
+			return s, nil
+		}
+		_ = s.tcp.Close()
+	}
+	return nil, fmt.Errorf("%w; choose another address to listen at", err)
+}
+
+// Addr returns where the Server listens.
+func (s *Server) Addr() string { return s.tcp.Addr().String() }
+
+// Serve answers until ctx ends. It fails if the first session cannot be opened.
+func (s *Server) Serve(ctx context.Context) error {
+	closePorts := func() { _, _ = s.udp.Close(), s.tcp.Close() }
+	defer closePorts()
+	c, err := s.cfg.Dial(ctx)
+	if err != nil {
+		return err
+	}
+	s.client.Store(c)
+
+	life, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var running sync.WaitGroup
+	streams := fair.Listener(s.tcp, fair.NewEvictingPool(fair.Fixed(maxConns))) // every caller is a stranger
+	for _, server := range []*dns.Server{{PacketConn: s.udp, UDPSize: maxDatagram}, {Listener: streams}} {
+		server.Handler = dns.HandlerFunc(s.respond)
+		running.Go(func() { fail(server.ActivateAndServe()) })
+	}
+	s.keepSession(life)
+	closePorts()
+	running.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(life)
+}
+
+func (s *Server) keepSession(ctx context.Context) {
+	for {
+		c := s.client.Load()
+		select {
+		case <-c.Done():
+		case <-ctx.Done():
+			_ = c.Close() // so that writers need not wait for our cache lease
+			return
+		}
+		s.cfg.Logger.Warn("the session has ended; answering SERVFAIL until there is another")
+		if next, err := s.cfg.Dial(ctx); err == nil {
+			s.client.Store(next)
+		} else if !clock.Sleep(ctx, redialPause) {
+			return
+		}
+	}
+}
+
+func (s *Server) respond(w dns.ResponseWriter, query *dns.Msg) {
+	reply := new(dns.Msg).SetReply(query)
+	size, edns := dns.MinMsgSize, query.IsEdns0()
+	switch {
+	case len(query.Question) != 1:
+		reply.Rcode = dns.RcodeFormatError
+	case query.Opcode != dns.OpcodeQuery:
+		reply.Rcode = dns.RcodeNotImplemented
+	case edns != nil && edns.Version() != 0:
+		reply.Rcode = dns.RcodeBadVers
+	default:
+		reply.Rcode = s.answer(fair.Address(w.RemoteAddr().String()).Group, query.Question[0], reply)
+	}
+	if edns != nil {
+		size = min(max(int(edns.UDPSize()), size), maxDatagram)
+		reply.SetEdns0(maxDatagram, false)
+	}
+	if _, stream := w.RemoteAddr().(*net.TCPAddr); stream {
+		size = dns.MaxMsgSize
+	}
+	answers := len(reply.Answer)
+	reply.Truncate(size)
+	reply.Truncated = len(reply.Answer) < answers // additional records are only a courtesy
+	_ = w.WriteMsg(reply)                         // if it is lost, it is asked for again
+}
+
+// answer fills in the reply's records, and returns its code.
+func (s *Server) answer(network string, q dns.Question, reply *dns.Msg) (code int) {
+	if q.Qclass != dns.ClassINET || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR || !dns.IsSubDomain(s.cfg.Zone, q.Name) {
+		return dns.RcodeRefused
+	}
+	if !s.queries.Enter(network) {
+		return dns.RcodeServerFailure
+	}
+	defer s.queries.Leave(network)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	labels := dns.SplitDomainName(dns.CanonicalName(q.Name))
+	switch n, err := s.find(ctx, s.client.Load(), labels[:len(labels)-dns.CountLabel(s.cfg.Zone)]); {
+	case err == nil:
+		reply.Answer, reply.Extra = s.records(q, n)
+	case errors.Is(err, errNoSuchName):
+		code = dns.RcodeNameError
+	case errors.Is(err, bastion.ErrPermission):
+		return dns.RcodeRefused
+	default:
+		return dns.RcodeServerFailure
+	}
+	if reply.Authoritative = true; len(reply.Answer) == 0 {
+		reply.Ns = []dns.RR{s.soa()}
+	}
+	return code
+}

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/bastion/internal/front/caller"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// How many calls of each kind may be under way. Each holds at most one
+// connection to the proxy. The kinds are counted apart so that neither a crowd
+// of watchers nor a flood of writes can keep out a KeepAlive (L5).
+// Each kind is shared among principals, or among the networks of strangers.
+const (
+	maxKeepAlives = 4096
+	maxWaiting    = 4096
+	maxShort      = 1024
+	maxStrangers  = 256
+)
+
+var errFull = pb.Errorf(pb.Code_OVERLOADED, "this gateway has too many calls under way, or too many of yours; try again, or try another")
+
+// An admission decides which calls come in, before their messages are read.
+type admission struct {
+	keepAlives, waiting, short, strangers *fair.HeadroomLimiter
+}
+
+func newAdmission() *admission {
+	return &admission{fair.NewHeadroomLimiter(maxKeepAlives), fair.NewHeadroomLimiter(maxWaiting), fair.NewHeadroomLimiter(maxShort), fair.NewHeadroomLimiter(maxStrangers)}
+}
+
+type callerKey struct{}
+
+// callerOf returns who was admitted.
+func callerOf(ctx context.Context) *pb.Principal { return ctx.Value(callerKey{}).(*pb.Principal) }
+
+func (*admission) admit(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		principal, err := caller.Admit(r)
+		if err != nil {
+			refuse(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, principal)))
+	}
+}
+
+func (d *admission) limit(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch principal := callerOf(r.Context()).Name; r.URL.Path {
+		case api.BastionKeepAliveProcedure:
+			serveWithin(d.keepAlives, principal, next, w, r)
+		case api.BastionFramesProcedure:
+			// The request goes on for as long as the stream. The proxy ends a silent one.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // if it fails, the client connects again
+			caller.BodyOf(r.Context()).Expect(pb.MaxFrameParts)
+			serveWithin(d.waiting, principal, next, w, r)
+		case api.BastionAcquireProcedure, api.BastionWatchProcedure, api.BastionPollProcedure:
+			serveWithin(d.waiting, principal, next, w, r)
+		default:
+			serveWithin(d.short, principal, next, w, r)
+		}
+	}
+}
+
+func (d *admission) limitStrangers(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		serveWithin(d.strangers, fair.Address(r.RemoteAddr).Group, next, w, r)
+	}
+}
+
+func serveWithin(limiter *fair.HeadroomLimiter, principal string, next http.Handler, w http.ResponseWriter, r *http.Request) {
+	if !limiter.Enter(principal) {
+		refuse(w, r, errFull)
+		return
+	}
+	defer limiter.Leave(principal)
+	next.ServeHTTP(w, r)
+}
+
+// refuse answers in whichever protocol the call came in.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(w, r, translate(err)) // fails only if the caller has gone
+}

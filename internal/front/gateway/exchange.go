@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// retryInterval is how often a question is repeated until it is answered. The proxy
+// ignores a request that it is already waiting on, so this costs the master
+// nothing, and it is the retry for one that an overloaded cell has refused.
+const retryInterval = 500 * time.Millisecond
+
+var (
+	errNoMaster  = fmt.Errorf("%w: this gateway is in touch with no master; try another", bastion.ErrUnavailable)
+	errNoSession = pb.Errorf(pb.Code_INVALID, "give the secret of a session, from Open")
+)
+
+// An exchange is one question put to the proxy in the name of a caller's session.
+type exchange struct {
+	session uint64 // the secret; 0 to open one
+	// ask makes the question, each time that it is to be sent.
+	ask func() *pb.ClientFrame
+	// answers is shown each frame that comes back, until it returns true.
+	answers func(*pb.ServerFrame) bool
+}
+
+// dial connects to the proxy as the caller, whatever the hello says of who that is.
+func (s service) dial(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
+	hello.Principal = callerOf(ctx)
+	nc, welcome, err := wire.Dial(ctx, s.Dial, "this gateway's proxy", hello)
+	if refusal := new(pb.Error); err != nil && !errors.As(err, &refusal) {
+		err = fmt.Errorf("%w: %w", bastion.ErrUnavailable, err)
+	}
+	return nc, welcome, err
+}
+
+// run returns nil once the question is answered. It gives up when ctx ends, or
+// the proxy has been without a master for the gateway's timeout. It leaves
+// invalidations unacknowledged: whether a cache has obeyed is not for it to say (L4).
+func (s service) run(ctx context.Context, x exchange) error {
+	nc, _, err := s.dial(ctx, &pb.Hello{Session: x.session})
+	if err != nil {
+		return err
+	}
+	conn := wire.NewConn(nc, wire.ClientLimits)
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go repeat(ctx, conn, x.ask)
+
+	for inTouch := time.Now(); time.Since(inTouch) < s.Timeout+retryInterval; {
+		f := &pb.ServerFrame{}
+		if err := conn.Receive(f); err != nil {
+			return fmt.Errorf("%w: %w", bastion.ErrUnavailable, errors.Join(ctx.Err(), err))
+		}
+		if x.answers(f) {
+			return nil
+		}
+		if f.Pong && !f.NoMaster {
+			inTouch = time.Now()
+		}
+	}
+	return errNoMaster
+}
+
+// repeat asks until ctx ends, and then hangs up.
+func repeat(ctx context.Context, conn *wire.Conn, ask func() *pb.ClientFrame) {
+	defer conn.Hangup()
+	for more := true; more; more = clock.Sleep(ctx, retryInterval) {
+		f := ask()
+		f.Ping = true
+		conn.Send(f, false)
+	}
+}
+
+// request returns the reply to a request, or its error.
+func (s service) request(ctx context.Context, session uint64, r *pb.Request) (*pb.Reply, error) {
+	if err := r.Validate(); err != nil {
+		return nil, err
+	}
+	var reply *pb.Reply
+	err := s.run(ctx, exchange{
+		session: session,
+		ask:     func() *pb.ClientFrame { return &pb.ClientFrame{Requests: []*pb.Request{r}} },
+		answers: func(f *pb.ServerFrame) bool {
+			for _, reply = range f.Replies {
+				if reply.Id == r.Id && reply.Error.GetCode() != pb.Code_OVERLOADED {
+					return true
+				}
+			}
+			return false
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, reply.Error.Err()
+}

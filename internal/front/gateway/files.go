@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var (
+	errOwnerless = pb.Errorf(pb.Code_INVALID, "an ephemeral file needs a session to own it; give a ticket")
+	errTwoGuards = pb.Errorf(pb.Code_INVALID, "the first operation is guarded by a sequencer already; give only one")
+)
+
+// withPooledSession calls f with the gateway's own session for the caller. What becomes of
+// that session is no news for the caller, who might take it for its own.
+func (s service) withPooledSession(ctx context.Context, f func(*bastion.Client) error) error {
+	err := s.Sessions.Use(ctx, callerOf(ctx), f)
+	lapsed := errors.Is(err, bastion.ErrJeopardy) || errors.Is(err, bastion.ErrExpired)
+	if lapsed && !errors.Is(err, bastion.ErrUnknownOutcome) {
+		return errNoMaster
+	}
+	return err
+}
+
+// forward makes a request for a caller that has named no session.
+func (s service) forward(ctx context.Context, r *pb.Request) (reply *pb.Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	err = s.withPooledSession(ctx, func(c *bastion.Client) error {
+		reply, err = wire.Forward(ctx, c, r)
+		return err
+	})
+	return reply, err
+}
+
+func (s service) Read(ctx context.Context, r *api.ReadRequest) (*api.Node, error) {
+	a, err := s.read(ctx, r.Path, &pb.Read{Name: r.Path})
+	if a.GetStat().GetDir() {
+		return nil, pb.Errorf(pb.Code_IS_DIR, "%s is a directory; use List or Stat", r.Path)
+	}
+	return &api.Node{Version: a.GetVersion(), Stat: a.GetStat(), Contents: a.GetContents()}, err
+}
+
+func (s service) Stat(ctx context.Context, r *api.ReadRequest) (*api.Node, error) {
+	a, err := s.read(ctx, r.Path, &pb.Read{Name: r.Path, StatOnly: true})
+	return &api.Node{Version: a.GetVersion(), Stat: a.GetStat()}, err
+}
+
+func (s service) List(ctx context.Context, r *api.ListRequest) (*api.Listing, error) {
+	a, err := s.read(ctx, r.Path, &pb.Read{Name: name.Listing(r.Path), After: r.After})
+	if a.GetNotDir() {
+		return nil, pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", r.Path)
+	}
+	return &api.Listing{Version: a.GetVersion(), Entries: a.GetEntries(), More: a.GetMore()}, err
+}
+
+// read asks for one of the two names of a node that exists.
+func (s service) read(ctx context.Context, path string, r *pb.Read) (*pb.Answer, error) {
+	if err := pb.CheckPath(path); err != nil {
+		return nil, err
+	}
+	reply, err := s.forward(ctx, &pb.Request{Read: r})
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Answer.GetVersion() == 0:
+		return nil, pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", path)
+	}
+	return reply.Answer, nil
+}
+
+func (s service) Write(ctx context.Context, r *api.WriteRequest) (*api.Committed, error) {
+	return s.commit(ctx, r.Ticket, r.IfHeld, &pb.Op{
+		Kind: pb.Op_WRITE, Path: r.Path, Contents: r.Contents,
+		Parents: true, Ephemeral: r.Ephemeral, IfGeneration: r.IfGeneration,
+	})
+}
+
+func (s service) Delete(ctx context.Context, r *api.DeleteRequest) (*api.Committed, error) {
+	return s.commit(ctx, r.Ticket, r.IfHeld, &pb.Op{Kind: pb.Op_DELETE, Path: r.Path, IfGeneration: r.IfGeneration})
+}
+
+func (s service) Commit(ctx context.Context, r *api.CommitRequest) (*api.Committed, error) {
+	return s.commit(ctx, r.Ticket, r.IfHeld, r.Ops...)
+}
+
+// commit makes a Txn in the ticket's session, or the gateway's own if there is none.
+func (s service) commit(ctx context.Context, t *api.Ticket, ifHeld string, ops ...*pb.Op) (*api.Committed, error) {
+	if err := guard(ops, ifHeld); err != nil {
+		return nil, err
+	}
+	change := &pb.Change{Txn: &pb.Txn{Ops: ops}}
+	if t == nil {
+		if slices.ContainsFunc(ops, (*pb.Op).GetEphemeral) {
+			return nil, errOwnerless
+		}
+		reply, err := s.forward(ctx, &pb.Request{Change: change})
+		return &api.Committed{Revision: reply.GetRevision()}, err
+	}
+	reply, err := s.change(ctx, t, change)
+	if errors.Is(err, bastion.ErrExpired) { // and what it remembered of an earlier attempt has gone with it
+		return nil, fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, err)
+	}
+	return &api.Committed{Revision: reply.GetRevision()}, err
+}
+
+// guard makes a Txn depend on a sequencer, if one is given (P3).
+func guard(ops []*pb.Op, sequencer string) (err error) {
+	switch {
+	case sequencer == "" || len(ops) == 0:
+	case ops[0].IfHeld != nil:
+		err = errTwoGuards
+	default:
+		ops[0].IfHeld, err = pb.ParseSequencer(sequencer)
+	}
+	return err
+}

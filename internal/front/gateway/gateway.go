@@ -1,0 +1,77 @@
+// Package gateway serves the cell over gRPC and HTTP/JSON.
+//
+// Like a proxy, a gateway is trusted to say who a caller is, but not with time.
+// It keeps nothing for a caller between calls, so any gateway will do for the
+// next one, and its death costs nobody a lock. A call goes one of three ways:
+//
+//   - One that names no session is made through a session of the gateway's own
+//     (files.go, watch.go). Nothing that can be held is ever given to that session.
+//   - One that names the caller's session is passed to the proxy, on a connection
+//     that lasts only as long as the call (exchange.go). A lease is renewed only
+//     while its owner's KeepAlive is under way (L2), and the caller numbers its own
+//     changes, so that the cell can tell a repeat (P8).
+//   - Frames are passed on unread, and the caller is a client like any other (frames.go).
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+
+	"github.com/tallowmere/bastion/internal/front/caller"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	maxMessage      = pb.MaxClientFrame // which has room for the largest request as JSON
+	maxSmallMessage = 4 << 10           // for health and reflection
+)
+
+// Config ties a gateway to the process that it runs in.
+type Config struct {
+	Dial     wire.Dialer // reaches the process's own proxy, as anybody
+	Sessions *caller.SessionPool
+	Ready    func() error  // nil while the process can serve
+	Timeout  time.Duration // for all but the calls that are meant to wait
+}
+
+// service implements api.BastionHandler.
+type service struct{ Config }
+
+// Register adds the gateway's routes to a mux. For gRPC its server must speak HTTP/2.
+func Register(mux *http.ServeMux, cfg Config) {
+	path, handler := api.NewBastionHandler(service{cfg},
+		bounded(maxMessage),
+		connect.WithInterceptors(translator{}, connect.UnaryInterceptorFunc(refuseUnknownFields)),
+	)
+	d := newAdmission()
+	mux.Handle(path, d.admit(d.limit(handler)))
+
+	// These tell nothing of the cell's data, and so need not know who calls.
+	open := func(path string, handler http.Handler) { mux.Handle(path, d.limitStrangers(handler)) }
+	small := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSmallMessage), uncompressed)
+	reflector := grpcreflect.NewStaticReflector(api.BastionName, grpchealth.HealthV1ServiceName)
+	open(grpchealth.NewHandler(health(cfg.Ready), small))
+	open(grpcreflect.NewHandlerV1(reflector, small))
+	open(grpcreflect.NewHandlerV1Alpha(reflector, small))
+}
+
+// health is /readyz in gRPC's terms.
+type health func() error
+
+func (ready health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	switch {
+	case r.Service != "" && r.Service != api.BastionName:
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the only service here is %s", api.BastionName))
+	case ready() != nil:
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}

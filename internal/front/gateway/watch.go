@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func (s service) Watch(ctx context.Context, r *api.WatchRequest, stream *connect.ServerStream[api.Node]) error {
+	return s.follow(ctx, r, func(w watch) error {
+		for known := r.Known; ; {
+			node, err := w.next(ctx, known)
+			if err != nil {
+				return err
+			}
+			if err := stream.Send(node); err != nil {
+				return err
+			}
+			known = &node.Version
+		}
+	})
+}
+
+func (s service) Poll(ctx context.Context, r *api.WatchRequest) (node *api.Node, err error) {
+	err = s.follow(ctx, r, func(w watch) error {
+		node, err = w.next(ctx, r.Known)
+		return err
+	})
+	return node, err
+}
+
+// A watch is the gateway's own, and so is the cache entry behind it. The caller
+// is promised that it will hear of a change (P9), not that it has heard already.
+type watch struct {
+	*bastion.Watcher
+	client   *bastion.Client
+	children bool
+}
+
+func (s service) follow(ctx context.Context, r *api.WatchRequest, f func(watch) error) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout) // only to start
+	defer cancel()
+	return s.withPooledSession(ctx, func(c *bastion.Client) error {
+		start := c.Watch
+		if r.Children {
+			start = c.WatchChildren
+		}
+		w, err := start(ctx, r.Path)
+		if err != nil {
+			return err
+		}
+		defer w.Close()
+		return f(watch{w, c, r.Children})
+	})
+}
+
+// next waits for a state other than the known one. It fails if the gateway is
+// cut off, for the caller would take its silence to mean that nothing changes.
+func (w watch) next(ctx context.Context, known *uint64) (*api.Node, error) {
+	for {
+		state, _, changed := w.client.Lease()
+		if state != bastion.Safe {
+			return nil, errNoMaster
+		}
+		select {
+		case e, ok := <-w.Events():
+			if !ok {
+				return nil, w.Err()
+			}
+			if known == nil || *known != e.Version {
+				return w.node(e), nil
+			}
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (w watch) node(e bastion.Event) *api.Node {
+	if w.children || !e.Exists {
+		return &api.Node{Version: e.Version}
+	}
+	f := e.File
+	return &api.Node{Version: e.Version, Contents: f.Bytes(), Stat: &pb.Stat{
+		Dir: f.Dir, Ephemeral: f.Ephemeral,
+		Instance: f.Instance, Generation: f.Generation, AclGeneration: f.ACLGeneration,
+		Checksum: f.Checksum, Size: uint32(f.Size), Acl: acl(f.ACL),
+	}}
+}
+
+func acl(a bastion.ACL) *pb.ACL {
+	if a == (bastion.ACL{}) {
+		return nil
+	}
+	return &pb.ACL{Read: a.Read, Write: a.Write, Change: a.Change}
+}

@@ -1,0 +1,194 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/front/caller"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	filesPrefix = "/v1/files"
+	// sequencerHeader guards a request with a lock (P3).
+	sequencerHeader = "Bastion-Sequencer"
+)
+
+// files serves the tree, with the caller's own rights. It reads past the cache:
+// were it a cacher, the death of this process would hold up writes to every
+// file it had served (C2).
+type files struct {
+	sessions *caller.SessionPool
+	timeout  time.Duration
+}
+
+type method func(context.Context, *bastion.Client, http.ResponseWriter, request) error
+
+var methods = map[string]method{http.MethodGet: get, http.MethodHead: get, http.MethodPut: put, http.MethodDelete: remove}
+
+func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Whoever may write a file must not be able to run it as a page of this
+	// site, with the certificate of whoever reads it.
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
+	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+	serve, ok := methods[r.Method]
+	if !ok {
+		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
+		writeError(w, http.StatusMethodNotAllowed, errors.New("use GET, PUT or DELETE"))
+		return
+	}
+	w.Header().Set("Accept-Encoding", "identity") // of a request's body
+	if err := f.run(serve, w, r); err != nil {
+		writeError(w, statusOf(err), err)
+	}
+}
+
+func (f *files) run(serve method, w http.ResponseWriter, r *http.Request) error {
+	principal, err := caller.Admit(r)
+	if err != nil {
+		return err
+	}
+	req, err := readRequest(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), f.timeout)
+	defer cancel()
+	return f.sessions.Use(ctx, principal, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
+}
+
+// get tests a sequencer after the read. A grant that stands then stood during the read too.
+func get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
+	w.Header().Set("Cache-Control", "private, no-cache") // a cache on the way would break P4, or an ACL
+	found, err := represent(ctx, c, req.path)
+	if err == nil && req.sequencer != nil {
+		err = c.Check(ctx, *req.sequencer)
+	}
+	if err != nil {
+		return err
+	}
+	w.Header().Set("ETag", found.etag)
+	if !req.matchHolds(found.etag) {
+		return errPrecondition(req.path)
+	}
+	if !req.noneMatchHolds(found.etag) {
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	w.Header().Set("Content-Type", found.contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(found.body)))
+	_, _ = io.WriteString(w, found.body) // fails only if the caller has gone
+	return nil
+}
+
+func put(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
+	return change(ctx, c, req, func(existed bool, opts []bastion.WriteOption) error {
+		generation, err := c.Write(ctx, req.path, req.body, append(opts, bastion.Parents())...)
+		if err != nil {
+			return err
+		}
+		w.Header().Set("ETag", fileTag(generation))
+		if existed {
+			w.WriteHeader(http.StatusNoContent)
+		} else {
+			w.WriteHeader(http.StatusCreated)
+		}
+		return nil
+	})
+}
+
+func remove(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
+	return change(ctx, c, req, func(_ bool, opts []bastion.WriteOption) error {
+		if _, err := c.Delete(ctx, req.path, opts...); err != nil {
+			return err
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	})
+}
+
+// change tests the preconditions on the node as it is, and has apply act on
+// that very generation. If another change slips between, it tests them again.
+// An absence is guarded even without preconditions, so that only the request
+// that creates a file is told that it did.
+func change(ctx context.Context, c *bastion.Client, req request, apply func(existed bool, opts []bastion.WriteOption) error) error {
+	for {
+		node, err := stat(ctx, c, req.path)
+		existed := !errors.Is(err, bastion.ErrNotFound)
+		unreadable := errors.Is(err, bastion.ErrPermission)
+		tag := tagForChange(req.path, node)
+		switch {
+		case !req.conditional() && (err == nil || unreadable):
+			return apply(existed, req.guards())
+		case err != nil && existed:
+			return err
+		case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
+			return refusal(ctx, c, req.path, node)
+		}
+		err = apply(existed, append(req.guards(), bastion.IfGeneration(node.GetGeneration())))
+		if !errors.Is(err, bastion.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// refusal says why a change whose preconditions failed is not made. A directory that has
+// children can be neither written nor deleted, so no ETag would do (RFC 9110, section 13.2.1).
+func refusal(ctx context.Context, c *bastion.Client, path string, node *pb.Stat) error {
+	if node.GetDir() {
+		for _, err := range c.Entries(ctx, path) {
+			if err == nil {
+				return pb.Errorf(pb.Code_NOT_EMPTY, "%s is a directory that is not empty", path)
+			}
+		}
+	}
+	return errPrecondition(path)
+}
+
+func errPrecondition(path string) error {
+	return fmt.Errorf("%w: %s is not as If-Match or If-None-Match requires; GET it again", bastion.ErrConflict, path)
+}
+
+func statusOf(err error) int {
+	for _, kind := range []struct {
+		err    error
+		status int
+	}{
+		{bastion.ErrUnknownOutcome, http.StatusGatewayTimeout},
+		{bastion.ErrTooLarge, http.StatusRequestEntityTooLarge},
+		{errEncoded, http.StatusUnsupportedMediaType},
+		{bastion.ErrInvalid, http.StatusBadRequest},
+		{bastion.ErrNotFound, http.StatusNotFound},
+		{bastion.ErrConflict, http.StatusPreconditionFailed},
+		{bastion.ErrStale, http.StatusPreconditionFailed},
+		{bastion.ErrNotDir, http.StatusConflict},
+		{bastion.ErrIsDir, http.StatusConflict},
+		{bastion.ErrNotEmpty, http.StatusConflict},
+		{caller.ErrUnknown, http.StatusUnauthorized},
+		{bastion.ErrPermission, http.StatusForbidden},
+		{bastion.ErrLimit, http.StatusTooManyRequests},
+	} {
+		if errors.Is(err, kind.err) {
+			return kind.status
+		}
+	}
+	return http.StatusServiceUnavailable
+}
+
+func writeError(w http.ResponseWriter, status int, err error) {
+	writeJSON(w, status, map[string]string{"error": err.Error()})
+}
+
+func writeJSON(w http.ResponseWriter, status int, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(v) // fails only if the caller has gone
+}

@@ -1,0 +1,115 @@
+// Package web serves the HTTP address of a replica or proxy: probes, a status
+// page, metrics, and files and the gateway for programs that have no client
+// library. It knows the cell only as a client, so its answers are as fresh as any.
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/front/caller"
+	"github.com/tallowmere/bastion/internal/front/console"
+	"github.com/tallowmere/bastion/internal/front/gateway"
+	"github.com/tallowmere/bastion/internal/front/metrics"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+)
+
+// Config describes the process that the address belongs to.
+type Config struct {
+	Title   string         // such as "replica r1"
+	Cell    string         // the process's own address for clients
+	Dial    wire.Dialer    // reaches that address, as anybody
+	Server  metrics.Server // what answers there
+	Timeout time.Duration  // for each request to the cell
+	Pprof   bool           // serve /debug/pprof/ too
+	Logger  *slog.Logger
+	// Credentials put the address in TLS. Without them every caller is an administrator.
+	Credentials *trust.Credentials
+}
+
+const (
+	// drainTime is how long requests in flight may delay a stop.
+	drainTime = time.Second
+)
+
+// Serve answers on ln until ctx ends, and then returns nil.
+func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
+	sessions := caller.NewSessionPool(cfg.Cell, cfg.Dial)
+	defer sessions.Close()
+	srv := &http.Server{
+		Handler:           guard(newHandler(cfg, sessions), cfg.Logger),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		Protocols:         protocols(),
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: time.Minute}, // to end the streams of the vanished
+		ErrorLog:          log.New(errorLog{trust.NewRefusalLog(cfg.Logger)}, "", 0),
+	}
+	failed := make(chan error, 1)
+	gate := cfg.Server.Gate()
+	go func() { failed <- caller.ServeMetered(srv, secure(gate.Listener(ln), cfg), gate) }()
+	var err error
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+	defer cancel()
+	if srv.Shutdown(drain) != nil {
+		err = errors.Join(err, srv.Close())
+	}
+	return err
+}
+
+// protocols includes HTTP/2 in the clear, as gRPC needs.
+func protocols() *http.Protocols {
+	p := new(http.Protocols)
+	p.SetHTTP1(true)
+	p.SetHTTP2(true)
+	p.SetUnencryptedHTTP2(true)
+	return p
+}
+
+func newHandler(cfg Config, sessions *caller.SessionPool) http.Handler {
+	mux := http.NewServeMux()
+	console.Console{Title: cfg.Title, Cell: cfg.Cell, Dial: cfg.Dial, Sessions: sessions, Timeout: statusTimeout}.Register(mux)
+	mux.Handle("GET /metrics", metricsOf(cfg))
+	mux.Handle("GET /livez", probe(func() error { return nil }))
+	mux.Handle("GET /readyz", probe(cfg.Server.Ready))
+	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout})
+	if cfg.Pprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	files := &files{sessions: sessions, timeout: cfg.Timeout}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The mux would redirect a malformed path to a tidy one, and so to another file.
+		if strings.HasPrefix(r.URL.Path, filesPrefix+"/") {
+			files.ServeHTTP(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func probe(check func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}

@@ -1,5 +1,0 @@
-//go:build !linux || race
-
-package hugepage
-
-func reserve(uint64) {}

@@ -1,0 +1,189 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The files in a directory of credentials. The last two may be absent.
+const (
+	AuthorityFile   = "ca.crt"     // the authorities to trust, in PEM
+	CertificateFile = "tls.crt"    // the holder's certificate, and any intermediates
+	KeyFile         = "tls.key"    // its private key
+	RevokedFile     = "revoked"    // a serial number in hex at the start of each line
+	TicketFile      = "ticket.key" // a server's TicketSecret
+)
+
+// files are a directory's contents, by name.
+type files map[string]string
+
+func readFiles(dir string) (files, error) {
+	f := files{}
+	for _, name := range []string{AuthorityFile, CertificateFile, KeyFile, RevokedFile, TicketFile} {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		optional := name == RevokedFile || name == TicketFile
+		if err != nil && !(optional && errors.Is(err, fs.ErrNotExist)) {
+			return nil, err
+		}
+		f[name] = string(text)
+	}
+	return f, nil
+}
+
+// A bundle is one reading of a directory. It never changes.
+type bundle struct {
+	files       files
+	self        Identity
+	certificate tls.Certificate
+	expires     time.Time // of the certificate, or of an authority above it if that is sooner
+	authorities []*x509.Certificate
+	pool        *x509.CertPool
+	revoked     map[string]bool
+	secret      TicketSecret // zero, and so expired, if there is no TicketFile
+	secretID    secretID
+}
+
+func parseBundle(f files) (b *bundle, err error) {
+	b = &bundle{files: f, pool: x509.NewCertPool()}
+	if b.authorities, err = ParseCertificates(f[AuthorityFile]); err != nil {
+		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
+	}
+	for _, authority := range b.authorities {
+		b.pool.AddCert(authority)
+	}
+	if b.revoked, err = ParseRevoked(f[RevokedFile]); err != nil {
+		return nil, fmt.Errorf("%s: %w", RevokedFile, err)
+	}
+	if text := f[TicketFile]; text != "" {
+		if b.secret, err = ParseTicketSecret(text); err != nil {
+			return nil, fmt.Errorf("%s: %w", TicketFile, err)
+		}
+		b.secretID = b.secret.id()
+	}
+	if err := b.parseOwn(); err != nil {
+		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
+	}
+	return b, nil
+}
+
+// parseOwn holds our own certificate to the rules that others will.
+func (b *bundle) parseOwn() (err error) {
+	if b.certificate, err = tls.X509KeyPair([]byte(b.files[CertificateFile]), []byte(b.files[KeyFile])); err != nil {
+		return err
+	}
+	if b.self, err = IdentityOf(b.certificate.Leaf); err != nil {
+		return err
+	}
+	shown, err := ParseCertificates(b.files[CertificateFile])
+	if err != nil {
+		return err
+	}
+	chain, err := b.verify(shown, x509.ExtKeyUsageClientAuth)
+	if err == nil {
+		b.expires = expiry(chain)
+		_, err = b.admit(chain)
+	}
+	return err
+}
+
+// ParseCertificates reads one or more certificates in PEM.
+func ParseCertificates(text string) (certs []*x509.Certificate, err error) {
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		certs = append(certs, cert)
+	}
+	if len(certs) == 0 {
+		return nil, errors.New("it holds no certificate in PEM")
+	}
+	return certs, nil
+}
+
+// ParseRevoked reads a RevokedFile, and returns its serial numbers as Serial spells them.
+func ParseRevoked(text string) (map[string]bool, error) {
+	revoked := map[string]bool{}
+	for line := range strings.Lines(text) {
+		fields := strings.Fields(line)
+		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+			continue
+		}
+		number, ok := new(big.Int).SetString(fields[0], 16)
+		if !ok {
+			return nil, fmt.Errorf("%q is not a serial number in hex", fields[0])
+		}
+		revoked[number.Text(16)] = true
+	}
+	return revoked, nil
+}
+
+// Serial returns a certificate's serial number, as RevokedFile lists it.
+func Serial(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
+
+// A chain leads from a certificate to an authority, by signatures that have been checked.
+type chain = []*x509.Certificate
+
+// verify checks the signatures on the certificates that were shown.
+func (b *bundle) verify(shown []*x509.Certificate, use x509.ExtKeyUsage) (chain, error) {
+	intermediates := x509.NewCertPool()
+	for _, cert := range shown[1:] {
+		intermediates.AddCert(cert)
+	}
+	chains, err := shown[0].Verify(x509.VerifyOptions{Roots: b.pool, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{use}})
+	if err != nil {
+		return nil, err
+	}
+	return chains[0], nil
+}
+
+// admit applies every rule but signatures: a new connection must pass it.
+func (b *bundle) admit(c chain) (Identity, error) {
+	id, err := IdentityOf(c[0])
+	switch {
+	case err != nil:
+		return id, err
+	case id.Cell != b.self.Cell:
+		return id, fmt.Errorf("%v is not of cell %s", id, b.self.Cell)
+	}
+	if err := b.checkValid(c, time.Now()); err != nil {
+		return id, fmt.Errorf("%v: %w", id, err)
+	}
+	return id, nil
+}
+
+// checkValid applies the rules whose answer can change: a connection must go on passing it.
+func (b *bundle) checkValid(c chain, now time.Time) error {
+	switch {
+	case now.After(expiry(c)):
+		return errors.New("the certificate has expired")
+	case len(b.revoked) > 0 && slices.ContainsFunc(c, func(cert *x509.Certificate) bool { return b.revoked[Serial(cert)] }):
+		return errors.New("the certificate has been revoked")
+	case !slices.ContainsFunc(b.authorities, c[len(c)-1].Equal):
+		return errors.New("the certificate's authority is no longer trusted")
+	}
+	return nil
+}
+
+func expiry(c chain) time.Time {
+	return slices.MinFunc(c, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+// config is what both ends have in common. journal/tls.md has the cost of each choice.
+func (b *bundle) config() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{b.certificate},
+		DynamicRecordSizingDisabled: true, // a frame is of no use until all of it has come
+	}
+}

@@ -1,0 +1,88 @@
+package trust
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/net/fair"
+)
+
+func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, then := fair.NewCPUScheduler(1), fair.NewCPUScheduler(1)
+		occupants := func(lane *fair.CPUScheduler) int {
+			ended, end := context.WithCancel(t.Context())
+			end()
+			leave := lane.Enter(ended, fair.Owner{})
+			if leave == nil {
+				return 1
+			}
+			leave()
+			return 0
+		}
+		want := func(when string, inFirst, inThen int) {
+			t.Helper()
+			if synctest.Wait(); occupants(first) != inFirst || occupants(then) != inThen {
+				t.Fatalf("%s, the schedulers have %d and %d", when, occupants(first), occupants(then))
+			}
+		}
+		near, far := net.Pipe()
+		conn, second := &pacedConn{Conn: near, ctx: t.Context()}, &pacedConn{Conn: far, ctx: t.Context()}
+		conn.begin(first, then)
+		if err := second.begin(first, then); !errors.Is(err, errBusy) {
+			t.Fatalf("a second in a scheduler for one: %v", err)
+		}
+		go conn.Read(make([]byte, 1))
+		want("while it waits for its caller", 0, 0)
+		far.Write([]byte{1})
+		want("once that has spoken", 0, 1)
+		conn.end()
+		go far.Write([]byte{1})
+		conn.Read(make([]byte, 1))
+		want("after the handshake", 0, 0)
+	})
+}
+
+func TestTicketKeysRotate(t *testing.T) {
+	const today = 20000
+	keys := func(word string, on int64) [][32]byte {
+		secret, err := ParseTicketSecret(strings.Repeat(word, minTicketSecret))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return secret.Keys(time.Unix(0, 0).Add(time.Duration(on) * day))
+	}
+	opens := func(secret string, sealedOn int64) bool {
+		return slices.Contains(keys("secret", today), keys(secret, sealedOn)[0])
+	}
+	for age := int64(-2); age <= 8; age++ {
+		if want := age >= -1 && age <= 7; opens("secret", today-age) != want {
+			t.Errorf("a ticket %d days old opens: %v", age, !want)
+		}
+	}
+	if opens("another", today) {
+		t.Error("the key does not depend on the secret")
+	}
+}
+
+func TestRefusalsAreCountedButNotAllLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		r := NewRefusalLog(slog.New(slog.NewTextHandler(&log, nil)))
+		for range refusalsInWindow + 90 {
+			r.Log()
+		}
+		time.Sleep(refusalWindow)
+		r.Log()
+		if strings.Count(log.String(), "\n") != refusalsInWindow+1 || !strings.HasSuffix(log.String(), "omitted=90\n") {
+			t.Error(&log)
+		}
+	})
+}

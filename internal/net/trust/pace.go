@@ -1,0 +1,78 @@
+package trust
+
+// When a proxy is lost, thousands of its clients come at once, each with half a
+// millisecond of arithmetic. Go runs goroutines in turn, so if all were let
+// loose a KeepAlive would wait behind them (L5). Instead only a few compute at
+// a time. One that waits for its caller has no place among those few, so a
+// caller who stalls keeps nobody out. A stranger can make its own handshake a
+// hundred times more expensive than an honest one, so addresses share time, not turns.
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/net/fair"
+)
+
+// maxWait is under the second after which a client tries another address.
+// Work begun later than that would be done for nobody.
+const maxWait = 700 * time.Millisecond
+
+var errBusy = errors.New("too many handshakes are waiting")
+
+// newScheduler has room for a quarter of the threads. A crowd takes two schedulers.
+func newScheduler() *fair.CPUScheduler { return fair.NewCPUScheduler(max(1, runtime.GOMAXPROCS(0)/4)) }
+
+// A pacedConn holds a place in a scheduler from the end of one read to the start of
+// the next. Outside begin and end it is a plain connection.
+type pacedConn struct {
+	net.Conn
+	ctx   context.Context // ends when the handshake is given up; nil after end
+	from  fair.Owner
+	then  *fair.CPUScheduler // for the steps after the first
+	leave func()             // nil unless it is in a scheduler
+}
+
+// NetConn gives package wire the socket.
+func (c *pacedConn) NetConn() net.Conn { return c.Conn }
+
+// begin waits for a place in first. Later steps take one in then, so that a
+// handshake that has been paid for does not queue behind new ones.
+func (c *pacedConn) begin(first, then *fair.CPUScheduler) error {
+	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
+	defer cancel()
+	c.from = fair.Address(c.RemoteAddr().String())
+	c.leave = first.Enter(ctx, c.from)
+	if c.leave == nil {
+		return errBusy
+	}
+	c.then = then
+	return nil
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) {
+	c.leaveScheduler()
+	n, err := c.Conn.Read(p)
+	if c.then != nil && n > 0 {
+		c.leave = c.then.Enter(c.ctx, c.from)
+		if c.leave == nil {
+			return 0, errBusy
+		}
+	}
+	return n, err
+}
+
+func (c *pacedConn) leaveScheduler() {
+	if c.leave != nil {
+		c.leave()
+		c.leave = nil
+	}
+}
+
+func (c *pacedConn) end() {
+	c.leaveScheduler()
+	c.ctx, c.from, c.then = nil, fair.Owner{}, nil
+}

@@ -1,0 +1,310 @@
+// Package wire carries protobuf messages over connections, each in a frame
+// that begins with its length.
+package wire
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	headerLen  = 4
+	writeBytes = 256 << 10 // gathered into one write, at most one frame over
+	idleQueue  = 128       // frames that an empty queue may keep room for
+)
+
+// ErrBacklog is why a connection is closed when the other end does not read.
+var ErrBacklog = errors.New("the other end is not reading")
+
+// Limits bound the memory that one connection can take.
+type Limits struct {
+	Frame  int // bytes in a frame received
+	Queue  int // bytes waiting to be sent
+	Buffer int // bytes read ahead
+}
+
+// The limits for each kind of connection. A client's are kept small because a
+// proxy holds thousands.
+var (
+	ClientLimits = Limits{Frame: pb.MaxClientFrame, Queue: 96 << 20, Buffer: 512}
+	ServerLimits = Limits{Frame: 64 << 20, Queue: 1 << 30, Buffer: 64 << 10}
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A Conn is a connection on which sending never blocks. One goroutine may
+// Receive, and any number Send. It has a goroutine of its own only while
+// there is something to write.
+type Conn struct {
+	nc     net.Conn
+	limits Limits
+	in     *bufio.Reader // made by the first Receive
+	socket *socket       // what nc is, or wraps; nil if writing to nc can block
+
+	progress progress
+
+	mu           sync.Mutex
+	urgent, bulk []frame
+	queued       int // bytes in both
+	meter        meter
+	writing      bool
+	err          error // why it was closed
+	writer       sync.WaitGroup
+}
+
+type frame struct {
+	message pb.Message
+	size    int
+}
+
+// NewConn takes over a connection.
+func NewConn(nc net.Conn, limits Limits) *Conn {
+	c := &Conn{nc: WrapSocket(nc), limits: limits}
+	if c.socket = socketUnder(c.nc); c.socket != nil {
+		c.socket.setNonblocking(limits.Queue)
+	}
+	return c
+}
+
+func socketUnder(nc net.Conn) *socket {
+	s, _ := innermost(nc).(*socket)
+	return s
+}
+
+func innermost(nc net.Conn) net.Conn {
+	for {
+		wrapper, ok := nc.(interface{ NetConn() net.Conn })
+		if !ok {
+			return nc
+		}
+		nc = wrapper.NetConn()
+	}
+}
+
+// Send queues a message, which must not change afterwards. An urgent one goes
+// ahead of all that are not. If the queue is full, Send closes the connection.
+// Failure shows only in Receive.
+func (c *Conn) Send(m pb.Message, urgent bool) {
+	if c.enqueue(frame{m, m.SizeVT()}, urgent) {
+		go c.write()
+	}
+}
+
+// enqueue reports whether the caller has become the writer, and must call write or flush.
+func (c *Conn) enqueue(f frame, urgent bool) (first bool) {
+	queue := &c.bulk
+	if urgent {
+		queue = &c.urgent
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.queued+f.cost() > c.limits.Queue {
+		c.fail(ErrBacklog)
+	}
+	if c.err != nil {
+		return false
+	}
+	*queue = append(*queue, f)
+	c.queued += f.cost()
+	c.meter.update(c.queued)
+	if first = !c.writing; first {
+		c.writing = true
+		c.writer.Add(1)
+	}
+	return first
+}
+
+// cost is about the memory that a queued frame holds.
+func (f frame) cost() int { return f.size + 512 }
+
+// write sends the queue, for as long as that takes.
+func (c *Conn) write() {
+	for more := true; more; {
+		if c.socket != nil {
+			c.check(c.socket.drain())
+		}
+		buf := buffers.Get().(*[]byte) // not held while we wait for a caller that does not read
+		more = c.writeSome(buf)
+		buffers.Put(buf)
+	}
+}
+
+// writeSome makes one write. If there is nothing to send it returns false,
+// and the caller is no longer the writer.
+func (c *Conn) writeSome(buf *[]byte) bool {
+	if !c.take(buf) {
+		return false
+	}
+	_, err := c.nc.Write(*buf)
+	c.check(err)
+	return true
+}
+
+func (c *Conn) check(err error) {
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.fail(err)
+	}
+}
+
+// take encodes one write's worth of frames, if there are any.
+func (c *Conn) take(buf *[]byte) bool {
+	frames := make([]frame, 0, 8)
+	c.mu.Lock()
+	room := writeBytes
+	for _, queue := range [...]*[]frame{&c.urgent, &c.bulk} {
+		n := 0
+		for ; n < len(*queue) && room > 0; n++ {
+			room -= (*queue)[n].size
+			c.queued -= (*queue)[n].cost()
+		}
+		frames = append(frames, (*queue)[:n]...)
+		*queue = slices.Delete(*queue, 0, n)
+		if len(*queue) == 0 && cap(*queue) > idleQueue {
+			*queue = nil
+		}
+	}
+	c.meter.outgoing = writeBytes - room
+	c.meter.update(c.queued)
+	if len(frames) == 0 {
+		c.writing = false
+		c.writer.Done()
+	}
+	c.mu.Unlock()
+
+	*buf = (*buf)[:0]
+	for _, f := range frames {
+		*buf = appendFrame(*buf, f)
+	}
+	return len(frames) > 0
+}
+
+func appendFrame(buf []byte, f frame) []byte {
+	buf = binary.BigEndian.AppendUint32(buf, uint32(f.size))
+	buf = slices.Grow(buf, f.size)[:len(buf)+f.size]
+	pb.EncodeInto(buf[len(buf)-f.size:], f.message)
+	return buf
+}
+
+// Receive reads the next message into m. Any error is final.
+func (c *Conn) Receive(m Decoder) error {
+	if c.in == nil {
+		c.in = bufio.NewReaderSize(c.reader(), c.limits.Buffer)
+	}
+	if err := c.readFrame(m); err != nil {
+		return c.cause(err)
+	}
+	c.progress.frameEnded()
+	return nil
+}
+
+// Unread reports whether the kernel is known to hold bytes that Receive has yet to take.
+func (c *Conn) Unread() bool { return c.socket != nil && c.socket.unread() }
+
+// A Decoder is what a frame is read into: a message.
+type Decoder interface{ UnmarshalVT([]byte) error }
+
+// cause returns why the connection was closed, if that is why reading failed.
+func (c *Conn) cause(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.err, err)
+}
+
+// ReceiveWithin is Receive for a connection that has heartbeats, where
+// silence means that it is dead.
+func (c *Conn) ReceiveWithin(idleTimeout time.Duration, m Decoder) error {
+	if err := c.nc.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return err
+	}
+	return c.Receive(m)
+}
+
+// ErrMalformed is what Receive's error wraps if the other end sent garbage.
+var ErrMalformed = errors.New("malformed frame")
+
+func (c *Conn) readFrame(m Decoder) error {
+	size, err := readHeader(c.in, c.limits.Frame)
+	if err != nil {
+		return err
+	}
+	if size >= meterUnit {
+		c.chargeIncoming(size)
+		defer c.chargeIncoming(0)
+	}
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	*buf = slices.Grow((*buf)[:0], size)[:size]
+	err = readBody(c.in, m, *buf)
+	if size >= pacedFrame && c.socket != nil && c.limits == ClientLimits {
+		c.socket.acknowledgeNow() // the proxy's Pacer waits for that, and the kernel might put it off for 40 ms
+	}
+	return err
+}
+
+// readHeader returns the size of the next frame.
+func readHeader(r io.Reader, limit int) (int, error) {
+	var header [headerLen]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, err
+	}
+	return frameSize(header[:], limit)
+}
+
+// readBody fills buf, and decodes it.
+func readBody(r io.Reader, m Decoder, buf []byte) error {
+	if _, err := io.ReadFull(r, buf); err != nil {
+		return err
+	}
+	if err := m.UnmarshalVT(buf); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return nil
+}
+
+// Hangup drops what is queued and closes the connection, without waiting.
+func (c *Conn) Hangup() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fail(net.ErrClosed)
+}
+
+// Close is Hangup, and waits until nothing of the Conn is left running.
+func (c *Conn) Close() {
+	c.Hangup()
+	c.writer.Wait()
+}
+
+// CloseAfter sends a last message, giving the other end a moment to take it.
+func (c *Conn) CloseAfter(m pb.Message) {
+	_ = c.nc.SetWriteDeadline(time.Now().Add(time.Second)) // fails only if closed already
+	c.Send(m, false)
+	c.mu.Lock()
+	if c.err == nil {
+		c.err = net.ErrClosed // no more is queued, but the writer goes on
+	}
+	c.mu.Unlock()
+	c.writer.Wait()
+	_ = c.nc.Close()
+	c.meter.allocation.Release()
+}
+
+func (c *Conn) fail(err error) {
+	if c.err == nil {
+		c.err = err
+		_ = c.nc.Close() // we have the first error, which matters more
+	}
+	c.urgent, c.bulk, c.queued = nil, nil, 0
+	c.meter.allocation.Release()
+}

@@ -1,0 +1,117 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	maxHelloBytes = 16 << 10
+	helloTimeout  = 10 * time.Second
+)
+
+// Anonymous is whoever calls in the clear and gives no name. It may do anything.
+var Anonymous = &pb.Principal{Name: "anonymous", Role: pb.Principal_ADMIN}
+
+// A Dialer opens a connection to an address.
+type Dialer = trust.Dialer
+
+// DialerFrom returns a TCP dialer for a process that listens at local, which
+// may be nil. If that is one IP the dialer uses it too, so that others see the
+// process at a single address.
+func DialerFrom(local net.Addr) Dialer {
+	d := &net.Dialer{KeepAlive: -1} // the protocol has heartbeats of its own
+	if a, ok := local.(*net.TCPAddr); ok && !a.IP.IsUnspecified() {
+		d.LocalAddr = &net.TCPAddr{IP: a.IP}
+	}
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		nc, err := d.DialContext(ctx, "tcp", addr)
+		if err == nil && nc.LocalAddr().String() == nc.RemoteAddr().String() {
+			_ = nc.Close() // TCP lets a socket meet itself on a port that nobody holds
+			return nil, fmt.Errorf("dial %s: connection refused", addr)
+		}
+		return WrapSocket(nc), err
+	}
+}
+
+// Dial connects and says hello. A refusal comes back as a *pb.Error, with its Welcome.
+func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
+	nc, err := dial(ctx, addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = nc.Close() })
+	offerVersions(hello)
+	welcome := &pb.Welcome{}
+	if err = WriteMessage(nc, hello); err == nil {
+		err = trust.Explain(ReadMessage(nc, welcome))
+	}
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err == nil {
+		err = welcome.Error.Err()
+	}
+	if err != nil {
+		_ = nc.Close()
+		return nil, welcome, fmt.Errorf("%s: %w", addr, err)
+	}
+	return nc, welcome, nil
+}
+
+// acceptHello hears a caller's hello, and answers with what the service makes of it.
+func acceptHello(nc net.Conn, s Service) (*pb.Hello, error) {
+	if err := nc.SetDeadline(time.Now().Add(helloTimeout)); err != nil {
+		return nil, err
+	}
+	hello, welcome := &pb.Hello{}, &pb.Welcome{}
+	switch err := ReadMessage(nc, hello); {
+	case errors.Is(err, ErrMalformed):
+		welcome.Error = pb.Errorf(pb.Code_INVALID, "this port speaks Bastion's frames: %v", err)
+	case err != nil:
+		return nil, err
+	default:
+		identify(nc, hello)
+		if welcome.Error = agreeVersion(hello); welcome.Error == nil {
+			welcome = s.Welcome(hello)
+			welcome.Version = hello.Version
+		}
+		if welcome.Error == nil {
+			welcome.Error = s.Gate().Admit(nc, hello)
+		}
+	}
+	return hello, errors.Join(WriteMessage(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
+}
+
+// ReadMessage reads one small message, and nothing beyond it.
+func ReadMessage(nc net.Conn, m pb.Message) error {
+	size, err := readHeader(nc, maxHelloBytes)
+	if err != nil {
+		return err
+	}
+	return readBody(nc, m, make([]byte, size)) // a caller that stalls must not hold a large pooled buffer
+}
+
+// WriteMessage writes one message, and waits for that.
+func WriteMessage(nc net.Conn, m pb.Message) error {
+	_, err := nc.Write(appendFrame(nil, frame{m, m.SizeVT()}))
+	return err
+}
+
+// CheckCell refuses a caller that means to reach another cell than the one that would welcome it.
+func CheckCell(ours *pb.Welcome, hello *pb.Hello) *pb.Error {
+	switch {
+	case hello.Cell != "" && ours.Cell != "" && hello.Cell != ours.Cell:
+		return pb.Errorf(pb.Code_INVALID, "this is cell %q, not %q; check the address", ours.Cell, hello.Cell)
+	case hello.CellId != 0 && ours.CellId != 0 && hello.CellId != ours.CellId:
+		return pb.Errorf(pb.Code_INVALID, "this is another cell called %q (its id is %s, not %s); if it has taken the old one's place, start afresh",
+			ours.Cell, pb.CellID(ours.CellId), pb.CellID(hello.CellId))
+	}
+	return nil
+}

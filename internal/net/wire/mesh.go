@@ -1,0 +1,134 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A replica sends a heartbeat on each connection from another server. When the
+// caller hears none it dials again: after a partition, TCP's own retries could
+// keep a connection useless for many seconds more.
+const (
+	LinkIdleTimeout = 15 * pb.Heartbeat
+
+	redialPause   = 25 * time.Millisecond
+	redialTimeout = time.Second
+)
+
+// A Caller is how a server calls on replicas.
+type Caller struct {
+	Dial    Dialer
+	Cell    string
+	CellID  uint64 // if zero, any cell of that name will do
+	Replica string // its own name, if it is one
+}
+
+// Call connects to a replica in the given role, and checks who has answered.
+func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, redialTimeout)
+	defer cancel()
+	return c.call(ctx, to, &pb.Hello{Role: role})
+}
+
+func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.Conn, error) {
+	hello.Cell, hello.CellId, hello.Replica = c.Cell, c.CellID, c.Replica
+	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, hello)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReplica(nc, welcome, to); err != nil {
+		_ = nc.Close()
+		return nil, err
+	}
+	return nc, nil
+}
+
+// A Mesh keeps a standing connection to each of a set of replicas.
+type Mesh struct {
+	Caller Caller
+	Role   pb.Hello_Role
+	Log    *slog.Logger
+	// Listen receives on one connection after another, each until it fails.
+	Listen func(replica string, conn *Conn)
+
+	mu      sync.Mutex
+	peers   map[string]*meshPeer
+	running sync.WaitGroup
+}
+
+type meshPeer struct {
+	to   *pb.Address
+	conn *Conn // nil while it is down
+	stop context.CancelFunc
+}
+
+// Connect makes these the replicas that the mesh connects to, until ctx ends.
+func (m *Mesh) Connect(ctx context.Context, replicas []*pb.Address) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.peers == nil {
+		m.peers = map[string]*meshPeer{}
+	}
+	for name, l := range m.peers {
+		if !slices.ContainsFunc(replicas, func(r *pb.Address) bool { return r.Name == name && r.Addr == l.to.Addr }) {
+			l.stop()
+			delete(m.peers, name)
+		}
+	}
+	for _, r := range replicas {
+		if m.peers[r.Name] == nil && r.Name != m.Caller.Replica && ctx.Err() == nil {
+			ctx, stop := context.WithCancel(ctx)
+			l := &meshPeer{to: r, stop: stop}
+			m.peers[r.Name] = l
+			m.running.Go(func() { m.redial(ctx, l) })
+		}
+	}
+}
+
+// Wait waits for the connections to close, once their context has ended.
+func (m *Mesh) Wait() { m.running.Wait() }
+
+// Conn returns the connection to a replica, or nil while there is none.
+func (m *Mesh) Conn(replica string) *Conn {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l := m.peers[replica]; l != nil {
+		return l.conn
+	}
+	return nil
+}
+
+// redial logs a refusal, which means a mistake, but not mere absence.
+func (m *Mesh) redial(ctx context.Context, l *meshPeer) {
+	var logged string
+	for ok := true; ok; ok = clock.Sleep(ctx, redialPause) {
+		nc, err := m.Caller.Call(ctx, l.to, m.Role)
+		if err == nil {
+			m.use(ctx, l, NewConn(nc, ServerLimits))
+		} else if _, refused := errors.AsType[*pb.Error](err); refused && err.Error() != logged {
+			logged = err.Error()
+			m.Log.Error("refused by a replica", "replica", l.to.Name, "error", err)
+		}
+	}
+}
+
+func (m *Mesh) use(ctx context.Context, l *meshPeer, conn *Conn) {
+	set := func(c *Conn) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		l.conn = c
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Hangup)()
+	set(conn)
+	defer set(nil)
+	m.Listen(l.to.Name, conn)
+}

@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"runtime"
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// inlineBytes is the most that Flush writes to one connection itself.
+	inlineBytes = 64 << 10
+	// inlineConns is how many connections Flush writes to itself, in a
+	// millisecond or so. More are a fan-out.
+	inlineConns = 128
+	// To copy bytesPerWrite takes about as long as to make one small write.
+	bytesPerWrite = 4 << 10
+	// minWriterWork is the fewest such writes that are worth a goroutine.
+	minWriterWork = 48
+)
+
+// An Outbox gathers what one step of a core sends, to be written after it.
+//
+// Conn.Send starts a goroutine, and waking a thread for that costs more than
+// the write does. Flush instead writes from the calling goroutine, whatever the
+// sockets take without blocking. The zero Outbox is empty.
+type Outbox struct {
+	conns []*Conn
+	bytes int // of the frames that made them its to write
+}
+
+// Send is Conn.Send, but nothing may be written before Flush.
+func (o *Outbox) Send(c *Conn, m pb.Message, urgent bool) {
+	f := frame{m, m.SizeVT()}
+	if c.enqueue(f, urgent) {
+		o.conns, o.bytes = append(o.conns, c), o.bytes+f.size
+	}
+}
+
+// Take empties the Outbox into another, to be flushed outside a lock.
+func (o *Outbox) Take() Outbox {
+	taken := *o
+	*o = Outbox{}
+	return taken
+}
+
+// Empty reports whether Flush has nothing to do.
+func (o *Outbox) Empty() bool { return len(o.conns) == 0 }
+
+// Flush starts to write all that has been sent. It never waits for the network.
+func (o *Outbox) Flush() {
+	taken := o.Take()
+	conns := taken.conns
+	work := len(conns) + taken.bytes/bytesPerWrite
+	if work <= inlineConns || len(conns) == 1 {
+		flushAll(conns)
+		return
+	}
+	// Leave threads to read the answers, or all else would queue behind them.
+	writers := max(min(runtime.GOMAXPROCS(0)/2, work/minWriterWork), 1)
+	for share := range slices.Chunk(conns, (len(conns)+writers-1)/writers) {
+		go flushAll(share)
+	}
+}
+
+func flushAll(conns []*Conn) {
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	for _, c := range conns {
+		c.flush(buf)
+	}
+}
+
+// flush writes what it can at once, and leaves the rest to a goroutine.
+func (c *Conn) flush(buf *[]byte) {
+	for room := inlineBytes; ; room -= len(*buf) {
+		c.mu.Lock()
+		small := c.queued <= room
+		c.mu.Unlock()
+		if !small || c.socket == nil || c.socket.backlogged() {
+			go c.write()
+			return
+		}
+		if !c.writeSome(buf) {
+			return
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Poller reads thousands of connections from one goroutine.
+//
+// A goroutine for each costs a thread's waking for every frame, which is
+// several times the cost of the frame. The Poller instead visits all that are
+// ready, calls afterBatch once for all of them, and sleeps, so that its cost follows its
+// turns and what it sends on comes in batches. It shares out a burst,
+// and leaves a client that has much to say to its own goroutine.
+//
+// That is on Linux, for TCP. Any other connection is read by its own goroutine.
+type Poller struct {
+	afterBatch func()
+	loop       *loop // nil if the system has none
+	shared     *atomic.Bool
+}
+
+// NewPoller starts a Poller, which calls afterBatch after each batch of frames.
+func NewPoller(afterBatch func()) (*Poller, error) {
+	shared := new(atomic.Bool)
+	l, err := newLoop(afterBatch, shared)
+	if err != nil {
+		return nil, fmt.Errorf("cannot poll connections: %w", err)
+	}
+	return &Poller{afterBatch, l, shared}, nil
+}
+
+// SetShared says whether several principals are calling. If so, the clients of each that
+// have much to say are read for only a part of the time, so that the others find the server free.
+func (p *Poller) SetShared(shared bool) { p.shared.Store(shared) }
+
+// Close stops the Poller, once every connection has ended.
+func (p *Poller) Close() { p.loop.close() }
+
+// Adopt passes a connection's frames to take, one at a time and each good only
+// for that call, until either fails or the connection has been silent for so
+// long. Then it tells ended why. Nothing else may read the Conn, and take must
+// not block. Adopt returns at once, unless the connection needs a goroutine.
+func (p *Poller) Adopt(c *Conn, idleTimeout time.Duration, take func(frame []byte) error, ended func(error)) {
+	if p.loop != nil && c.socket != nil {
+		p.loop.adopt(c, idleTimeout, take, ended)
+		return
+	}
+	for {
+		if err := c.ReceiveWithin(idleTimeout, frameFunc(take)); err != nil {
+			ended(err)
+			return
+		}
+		p.afterBatch()
+	}
+}
+
+// Receive is Adopt for a caller that would wait for the end.
+func (p *Poller) Receive(c *Conn, idleTimeout time.Duration, take func(frame []byte) error) error {
+	ended := make(chan error, 1)
+	p.Adopt(c, idleTimeout, take, func(err error) { ended <- err })
+	return <-ended
+}
+
+// A frameFunc stands in for the message that a frame is decoded into.
+type frameFunc func([]byte) error
+
+func (f frameFunc) UnmarshalVT(frame []byte) error { return f(frame) }
+
+const scratchBytes = 64 << 10
+
+var scratches = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
+
+// A splitter finds the frames in bytes that come in any pieces.
+type splitter struct {
+	limit   int
+	take    func([]byte) error
+	quota   int    // frames that it may still take
+	partial []byte // what it has yet to take; an idle connection has no buffer
+}
+
+func (s *splitter) feed(data []byte) error {
+	resumed := s.partial != nil
+	if resumed {
+		data = append(s.partial, data...)
+	}
+	for ; len(data) >= headerLen && s.quota > 0; s.quota-- {
+		size, err := frameSize(data, s.limit)
+		if err != nil {
+			return err
+		}
+		if len(data) < headerLen+size {
+			break
+		}
+		if err := s.take(data[headerLen : headerLen+size]); err != nil {
+			return fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+		data, resumed = data[headerLen+size:], false
+	}
+	if s.partial = data; !resumed {
+		s.partial = append([]byte(nil), data...)
+	}
+	return nil
+}
+
+func frameSize(header []byte, limit int) (int, error) {
+	size := int64(binary.BigEndian.Uint32(header))
+	if size > int64(limit) {
+		return 0, fmt.Errorf("%w: %d bytes is over the limit of %d", ErrMalformed, size, limit)
+	}
+	return int(size), nil
+}

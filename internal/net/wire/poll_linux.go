@@ -1,0 +1,203 @@
+package wire
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/fair"
+)
+
+const (
+	// A turn lasts at least this long for each connection, up to maxTurn. So
+	// a small cell pays nothing in latency, and a large one little.
+	turnPerConn = 100 * time.Nanosecond
+	minSleep    = 50 * time.Microsecond
+	maxTurn     = 500 * time.Microsecond
+
+	maxReady     = 1024 // connections visited in one turn
+	perGoroutine = 128  // of those, by one goroutine
+
+	// restFactor leaves a principal a quarter of one thread, which reads large frames faster than they may go on to the master.
+	restFactor = 3
+)
+
+// A loop is the Poller's goroutine, and its set of sockets.
+type loop struct {
+	set int // an epoll descriptor
+	// Go's own poller watches wakeup, and wakeup watches set only while we are
+	// idle. Otherwise each frame would wake a thread, though nobody waited.
+	wakeup     *os.File
+	afterBatch func()
+	stopped    chan struct{}
+	// Clients that have much to say are read under this scheduler. That bounds the memory of
+	// the frames being decoded, and shares the time for it among principals.
+	scheduler *fair.CPUScheduler
+	// While shared is set, each principal is also held to this.
+	duty   *fair.DutyCycle
+	shared *atomic.Bool
+
+	mu    sync.Mutex
+	byFD  map[int32]*polled
+	links []*polled // between servers: these never wait behind a crowd of clients
+}
+
+func newLoop(afterBatch func(), shared *atomic.Bool) (*loop, error) {
+	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	wakeup, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err == nil {
+		err = errors.Join(unix.SetNonblock(wakeup, true), unix.EpollCtl(wakeup, unix.EPOLL_CTL_ADD, set, &unix.EpollEvent{}))
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(set))
+	}
+	l := &loop{set: set, wakeup: os.NewFile(uintptr(wakeup), "epoll"), afterBatch: afterBatch, stopped: make(chan struct{}), byFD: map[int32]*polled{}}
+	l.scheduler = fair.NewCPUScheduler(max(2, runtime.GOMAXPROCS(0)/2))
+	l.duty, l.shared = fair.NewDutyCycle(restFactor), shared
+	go l.run()
+	return l, nil
+}
+
+func (l *loop) close() {
+	_ = l.wakeup.Close() // neither has anything to lose
+	<-l.stopped
+	_ = unix.Close(l.set)
+}
+
+func (l *loop) run() {
+	defer close(l.stopped)
+	events := make([]unix.EpollEvent, maxReady)
+	var ready []*polled
+	for {
+		began := time.Now()
+		n := readyIn(l.set, events)
+		if n == 0 {
+			if l.idle() != nil {
+				return
+			}
+			continue
+		}
+		var turn time.Duration
+		ready, turn = l.find(ready[:0], events[:n])
+		visit(ready)
+		l.afterBatch()
+		shortSleep(turn - time.Since(began))
+	}
+}
+
+// find returns the sockets to read, and how long the turn should last.
+func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(events) == maxReady {
+		ready = append(ready, l.links...)
+	}
+	for _, e := range events {
+		p := l.byFD[e.Fd]
+		if p == nil {
+			continue
+		}
+		if e.Events&unix.EPOLLOUT != 0 {
+			p.noteWritable()
+		}
+		if e.Events&^unix.EPOLLOUT != 0 && p.events&unix.EPOLLIN != 0 { // errors come unasked
+			ready = append(ready, p)
+		}
+	}
+	return ready, min(time.Duration(len(l.byFD))*turnPerConn, maxTurn)
+}
+
+func visit(ready []*polled) {
+	if len(ready) > perGoroutine {
+		var shares sync.WaitGroup
+		defer shares.Wait()
+		for share := range slices.Chunk(ready[perGoroutine:], perGoroutine) {
+			shares.Go(func() { visit(share) })
+		}
+		ready = ready[:perGoroutine]
+	}
+	scratch := scratches.Get().(*[scratchBytes]byte)
+	defer scratches.Put(scratch)
+	for _, p := range ready {
+		p.readBriefly(scratch[:])
+	}
+}
+
+// idle waits for any socket to be ready. It fails when the loop is closed.
+func (l *loop) idle() error {
+	wakeup, err := l.wakeup.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var event [1]unix.EpollEvent
+	return wakeup.Read(func(fd uintptr) bool {
+		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, l.set, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) // both are open
+		return readyIn(int(fd), event[:]) > 0
+	})
+}
+
+func readyIn(set int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// shortSleep sleeps without giving up the thread, if Go has others. To hand it over
+// and get it back would cost more than the rest of a turn.
+func shortSleep(d time.Duration) {
+	switch {
+	case d < minSleep:
+	case runtime.GOMAXPROCS(0) < 2:
+		time.Sleep(d)
+	default:
+		clock.Doze(d)
+	}
+}
+
+func (l *loop) add(p *polled) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byFD[p.key] = p; p.isLink() {
+		l.links = append(l.links, p)
+	}
+	return l.watch(unix.EPOLL_CTL_ADD, p, unix.EPOLLIN)
+}
+
+// rewatch adds and drops events of a socket, unless it has been removed.
+func (l *loop) rewatch(p *polled, add, drop uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byFD[p.key] == p {
+		_ = l.watch(unix.EPOLL_CTL_MOD, p, p.events&^drop|add) // it is in the set
+	}
+}
+
+// watch is used under l.mu.
+func (l *loop) watch(op int, p *polled, events uint32) error {
+	p.events = events
+	return unix.EpollCtl(l.set, op, int(p.key), &unix.EpollEvent{Events: events, Fd: p.key})
+}
+
+// remove must come before the descriptor is closed, and so free for another.
+func (l *loop) remove(p *polled) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byFD[p.key] == p {
+		_ = l.watch(unix.EPOLL_CTL_DEL, p, 0) // it fails only if add did
+		delete(l.byFD, p.key)
+		l.links = slices.DeleteFunc(l.links, func(other *polled) bool { return other == p })
+	}
+}

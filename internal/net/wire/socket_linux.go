@@ -1,0 +1,190 @@
+package wire
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A socket is the TCP connection at the bottom of a Conn, under TLS or any
+// other wrapper. It is an ordinary net.Conn until the greeting is over. Then it
+// can be made never to block, which is how wrappers that know nothing of it
+// come to be written inline, and read by a Poller.
+type socket struct {
+	*net.TCPConn // closed once the socket is polled
+	raw          syscall.RawConn
+	progress     *progress // may be nil; it belongs to the reader
+
+	mu     sync.Mutex
+	room   int    // for unsent; zero while writes block
+	unsent []byte // what the kernel has yet to take
+	polled *polled
+}
+
+// WrapSocket marks a TCP connection as the bottom of a Conn. Wrappers around the
+// result should give it back from a NetConn method, as tls.Conn does.
+func WrapSocket(nc net.Conn) net.Conn {
+	if tcp, ok := nc.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return &socket{TCPConn: tcp, raw: raw}
+		}
+	}
+	return nc
+}
+
+func (s *socket) setNonblocking(room int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room = room
+}
+
+func (s *socket) reportTo(p *progress) { s.progress = p }
+
+func (s *socket) Read(p []byte) (n int, err error) {
+	if s.polled != nil { // set by the one reader, before it reads again
+		n, err = s.polled.read(p)
+	} else {
+		n, err = s.TCPConn.Read(p)
+	}
+	s.progress.read(n)
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (n int, err error) {
+	s.mu.Lock()
+	if s.room == 0 {
+		s.mu.Unlock()
+		return s.TCPConn.Write(p)
+	}
+	defer s.mu.Unlock()
+	switch {
+	case len(s.unsent) > s.room:
+		err = ErrBacklog
+	case len(s.unsent) > 0:
+	case s.polled != nil:
+		n, err = tryWrite(s.polled.fd, p)
+	default:
+		n, err = s.tryWrite(p)
+	}
+	if err != nil {
+		return 0, err
+	}
+	s.unsent = append(s.unsent, p[n:]...)
+	return len(p), nil
+}
+
+func (s *socket) tryWrite(p []byte) (n int, err error) {
+	closed := s.raw.Control(func(fd uintptr) { n, err = tryWrite(int(fd), p) })
+	return n, cmp.Or(closed, err)
+}
+
+func (s *socket) backlogged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unsent) > 0
+}
+
+// inFlight is Conn.inFlight. If bytes wait in the kernel and none is on the
+// network, it is the peer that is not reading, and the link has nothing to bear.
+func (s *socket) inFlight(writing bool) (yes bool) {
+	s.inspect(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		nearby := err == nil && time.Duration(info.Min_rtt)*time.Microsecond < distantRTT
+		yes = nearby && (info.Unacked > 0 || writing && info.Notsent_bytes == 0)
+	})
+	return yes
+}
+
+// acknowledgeNow has the kernel send any acknowledgement that it is putting off.
+func (s *socket) acknowledgeNow() {
+	s.inspect(func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // it only saves time
+	})
+}
+
+func (s *socket) unread() (yes bool) {
+	s.inspect(func(fd int) {
+		n, err := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		yes = err == nil && n > 0
+	})
+	return yes
+}
+
+// inspect calls ask with the descriptor. If that is closed it passes -1, or does not call.
+func (s *socket) inspect(ask func(fd int)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.polled != nil {
+		ask(s.polled.fd)
+	} else {
+		_ = s.raw.Control(func(fd uintptr) { ask(int(fd)) }) // it fails only if closed
+	}
+}
+
+// drain waits until the kernel has taken all that was written.
+func (s *socket) drain() (err error) {
+	for err == nil && s.backlogged() {
+		if p := s.poller(); p != nil {
+			err = p.awaitWritable()
+			continue
+		}
+		closed := s.raw.Write(func(fd uintptr) bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			err = s.push(int(fd))
+			return err != nil || len(s.unsent) == 0
+		})
+		if s.poller() == nil { // or it was closed only to be polled
+			err = cmp.Or(closed, err)
+		}
+	}
+	return err
+}
+
+// push offers the kernel what is unsent. It is used under s.mu.
+func (s *socket) push(fd int) error {
+	n, err := tryWrite(fd, s.unsent)
+	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
+		s.unsent = nil
+	}
+	return err
+}
+
+func (s *socket) poller() *polled {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.polled
+}
+
+func (s *socket) Close() error {
+	err := s.TCPConn.Close() // first, so that it cannot come to be polled after we have looked
+	if p := s.poller(); p != nil {
+		return p.close()
+	}
+	return err
+}
+
+// tryWrite returns how much of p the kernel took without waiting.
+func tryWrite(fd int, p []byte) (int, error) {
+	n, err := rawIO(unix.SYS_WRITE, fd, p)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return n, err
+}
+
+// rawIO reads or writes a descriptor that never blocks. It does not tell the
+// Go runtime, which would wake a thread to watch over the call.
+func rawIO(call uintptr, fd int, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}

@@ -1,0 +1,167 @@
+// Package admin does an operator's work on a running cell: handover, changes
+// of membership, vouching for a disk, and backups.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	pause         = 20 * time.Millisecond // between attempts
+	replyDeadline = 7 * time.Second       // above the longest that a replica takes to say no
+)
+
+var errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
+
+// A Cell is one to operate. Its methods try, through failovers, until they are done or ctx ends.
+type Cell struct {
+	Addrs       string             // of any of its replicas or proxies, with commas
+	Credentials *trust.Credentials // an administrator's; nil in the clear
+	Progress    Progress
+}
+
+func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
+
+// HandOver moves the mastership to the replica named, or to any other if that
+// is empty, and returns the new master's name.
+func (c Cell) HandOver(ctx context.Context, to string) (master string, err error) {
+	var first string
+	err = c.retry(ctx, func(status bastion.Status) error {
+		master, first = status.Master, cmp.Or(first, status.Master)
+		if master != "" && (master == to || to == "" && master != first) {
+			return nil
+		}
+		_, err := c.ask(ctx, status, master, &pb.AdminRequest{HandOver: &to})
+		return cmp.Or(err, error(errNoMaster))
+	})
+	return master, err
+}
+
+// AddMember adds a replica, which must be running on an empty disk, and
+// returns once it has caught up and votes.
+func (c Cell) AddMember(ctx context.Context, name, addr string) error {
+	return c.retry(ctx, func(status bastion.Status) error {
+		joiner := statusOf(status, name)
+		if joiner.State == node.StateHalted && joiner.Addr == addr {
+			return pb.Errorf(pb.Code_CONFLICT, "%s has halted: %s; put that right and add it again, or remove it", name, joiner.Detail)
+		}
+		c.Progress.report("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
+		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
+		return err
+	})
+}
+
+// statusOf returns the zero value for a replica that the cell does not have.
+func statusOf(status bastion.Status, name string) bastion.ReplicaStatus {
+	if i := slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == name }); i >= 0 {
+		return status.Replicas[i]
+	}
+	return bastion.ReplicaStatus{}
+}
+
+// RemoveMember removes a replica. If that is the master, it hands over first.
+// It is an error if the cell has no such member to begin with.
+func (c Cell) RemoveMember(ctx context.Context, name string) error {
+	known := false
+	return c.retry(ctx, func(status bastion.Status) error {
+		known = known || statusOf(status, name).Name != ""
+		if !known && status.Master != "" {
+			return pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no member %q; 'bastion status' lists its members", status.Cell, name)
+		}
+		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Remove: name})
+		return err
+	})
+}
+
+// Evict returns once no master will renew the session. It then expires when its lease runs out.
+func (c Cell) Evict(ctx context.Context, session uint64) error {
+	return c.askMaster(ctx, &pb.AdminRequest{Evict: session})
+}
+
+// Vouch tells a replica that its disk has forgotten nothing. If that is not
+// so, acknowledged writes may be lost.
+func (c Cell) Vouch(ctx context.Context, name string) error {
+	return c.retry(ctx, func(status bastion.Status) error {
+		_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
+		return err
+	})
+}
+
+func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
+	return c.retry(ctx, func(status bastion.Status) error {
+		_, err := c.ask(ctx, status, status.Master, r)
+		return err
+	})
+}
+
+// retry makes attempts, each with a fresh status, until one succeeds or the cell says no.
+func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) error {
+	var last error
+	for ok := true; ok; ok = clock.Sleep(ctx, pause) {
+		status, err := bastion.FetchStatus(ctx, c.Addrs, bastion.WithDialer(c.dialer()))
+		if err != nil {
+			if last == nil {
+				return err
+			}
+			break
+		}
+		if last = attempt(status); !isTransient(last) {
+			return last
+		}
+	}
+	return fmt.Errorf("%w: %w (last attempt: %v)", bastion.ErrUnknownOutcome, ctx.Err(), last) //nolint:errorlint // only the first gives the kind
+}
+
+// isTransient reports whether another attempt may not meet the same error.
+func isTransient(err error) bool {
+	refusal, refused := errors.AsType[*pb.Error](err)
+	return err != nil && (!refused || refusal.Code == pb.Code_OVERLOADED)
+}
+
+func (c Cell) ask(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (*pb.AdminReply, error) {
+	nc, reply, err := c.open(ctx, status, replica, r)
+	if err == nil {
+		_ = nc.Close()
+	}
+	return reply, err
+}
+
+// open sends a replica a request. If that succeeds it leaves the connection open.
+func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r *pb.AdminRequest) (net.Conn, *pb.AdminReply, error) {
+	addr := statusOf(status, replica).Addr
+	switch {
+	case replica == "":
+		return nil, nil, errNoMaster
+	case addr == "":
+		return nil, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
+	}
+	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell, CellID: pb.ParseCellID(status.CellID)}
+	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: addr}, pb.Hello_ADMIN)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
+	_ = nc.SetDeadline(time.Now().Add(replyDeadline)) // if that fails, so does what follows
+	reply := &pb.AdminReply{}
+	if err = wire.WriteMessage(nc, r); err == nil {
+		err = cmp.Or(wire.ReadMessage(nc, reply), reply.Error.Err())
+	}
+	if err != nil {
+		_ = nc.Close()
+		return nil, nil, err
+	}
+	return nc, reply, nil
+}

@@ -1,0 +1,115 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A backup file is a line that names the cell, and then a snapshot of its store.
+const headerFormat = "bastion backup 1 of %q %08x\n"
+
+func header(cell string) string {
+	return fmt.Sprintf(headerFormat, cell, crc32.ChecksumIEEE([]byte(cell)))
+}
+
+// Standard is the file name that means standard output for a backup that is
+// written, and standard input for one that is read.
+const Standard = "-"
+
+// A Summary says what a backup holds.
+type Summary struct {
+	Cell        string `json:"cell"`
+	Incarnation uint64 `json:"incarnation"`
+	Revision    uint64 `json:"revision"`
+	Nodes       int    `json:"nodes"`
+	Bytes       int    `json:"bytes"`
+}
+
+// Backup writes a file that holds every change acknowledged before the call.
+// The file appears whole and verified, or not at all, unless it is Standard. Only the wait for the
+// first byte is bounded by start; the rest ends with ctx or a stalled stream.
+func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
+	var source net.Conn
+	var cell string
+	err := c.retry(start, func(status bastion.Status) error {
+		at, err := c.ask(start, status, status.Master, &pb.AdminRequest{Locate: true})
+		if err == nil {
+			cell = status.Cell
+			source, _, err = c.open(start, status, backupSource(status), &pb.AdminRequest{Backup: at.Index})
+		}
+		return err
+	})
+	if err != nil {
+		return Summary{}, err
+	}
+	defer source.Close()
+	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
+	return save(file, cell, c.Progress.count("receiving", wire.WithIdleTimeout(source), 0), c.Progress)
+}
+
+// backupSource prefers a follower: the master's outgoing bytes are scarce.
+func backupSource(status bastion.Status) string {
+	var followers []string
+	for _, r := range status.Replicas {
+		if r.State == "follower" {
+			followers = append(followers, r.Name)
+		}
+	}
+	if len(followers) == 0 {
+		return status.Master
+	}
+	return followers[rand.N(len(followers))]
+}
+
+// save writes a backup of a snapshot, and verifies it.
+func save(file, cell string, snapshot io.Reader, progress Progress) (Summary, error) {
+	backup := io.MultiReader(strings.NewReader(header(cell)), snapshot)
+	if file == Standard {
+		summary, _, err := load(io.TeeReader(backup, os.Stdout))
+		if err != nil {
+			return Summary{}, fmt.Errorf("what was written is not a whole backup; discard it and try again: %w", err)
+		}
+		return summary, nil
+	}
+	// Renaming would replace a device, a pipe or a link, and not write to it.
+	if info, err := os.Lstat(file); err == nil && !info.Mode().IsRegular() {
+		return Summary{}, fmt.Errorf("%s is not an ordinary file; name one, or give %s for standard output", file, Standard)
+	}
+	return saveFile(file, backup, progress)
+}
+
+func saveFile(file string, backup io.Reader, progress Progress) (Summary, error) {
+	f, err := os.CreateTemp(filepath.Dir(file), filepath.Base(file)+".*.partial")
+	if err != nil {
+		return Summary{}, err
+	}
+	defer os.Remove(f.Name())
+	_, err = io.Copy(f, backup)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return Summary{}, err
+	}
+	summary, err := Verify(f.Name(), progress)
+	if err != nil {
+		return Summary{}, fmt.Errorf("the backup did not arrive whole; try again: %w", err)
+	}
+	if err := os.Rename(f.Name(), file); err != nil {
+		return Summary{}, err
+	}
+	dir, err := os.Open(filepath.Dir(file))
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,137 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// Verify reads a backup as a restore would.
+func Verify(file string, progress Progress) (Summary, error) {
+	f, err := openBackup(file)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer f.Close()
+	summary, _, err := load(progress.count("verifying", f, sizeOf(f)))
+	if err != nil {
+		return Summary{}, fmt.Errorf("%s: %w", file, err)
+	}
+	return summary, nil
+}
+
+// Restore founds one replica of a new cell from a backup. Every founder must be
+// given the same file and incarnation.
+func Restore(file string, incarnation uint64, cfg replica.Config, progress Progress) (Summary, error) {
+	f, err := openRereadable(file, progress)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer f.Close()
+	// The first reading checks it all, so that a bad backup leaves nothing on the disk.
+	size := sizeOf(f)
+	summary, st, err := load(progress.count("verifying", io.NewSectionReader(f, 0, size), size))
+	if err != nil {
+		return summary, fmt.Errorf("%s: %w", file, err)
+	}
+	if cfg.Cell == summary.Cell {
+		return summary, fmt.Errorf("give the new cell a name other than %q, so that no replica of the old one can join it", cfg.Cell)
+	}
+	if err := st.Reincarnate(incarnation); err != nil {
+		return summary, err
+	}
+	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)
+	return summary, replica.FoundWith(cfg, st.Version(), func(add func(state.Record) error) error {
+		for r := range st.TakeChanges().Records() {
+			if err := add(r); err != nil {
+				return err
+			}
+		}
+		// Contents were only checked the first time, and need never all be in memory.
+		_, err := read(progress.count("writing", io.NewSectionReader(f, 0, size), size), func(key, value []byte) error {
+			if !st.Contents.HasRecord(key) {
+				return nil
+			}
+			return add(state.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		})
+		return err
+	})
+}
+
+func openBackup(file string) (*os.File, error) {
+	if file == Standard {
+		return os.Stdin, nil
+	}
+	return os.Open(file)
+}
+
+// openRereadable opens a backup that is to be read twice. If it comes from standard
+// input or a pipe, it is first copied to a temporary file that has no name.
+func openRereadable(file string, progress Progress) (*os.File, error) {
+	f, err := openBackup(file)
+	if err != nil || file != Standard && sizeOf(f) > 0 {
+		return f, err
+	}
+	defer f.Close()
+	spool, err := os.CreateTemp("", "bastion-restore-*")
+	if err != nil {
+		return nil, fmt.Errorf("%w; set TMPDIR to a directory with room for the backup", err)
+	}
+	if err = os.Remove(spool.Name()); err == nil {
+		_, err = io.Copy(spool, progress.count("receiving", f, 0))
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("copy the backup to %s, which TMPDIR chooses: %w", os.TempDir(), err), spool.Close())
+	}
+	return spool, nil
+}
+
+// sizeOf returns the size of an ordinary file, and otherwise 0.
+func sizeOf(f *os.File) int64 {
+	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+		return info.Size()
+	}
+	return 0
+}
+
+func load(backup io.Reader) (Summary, *state.State, error) {
+	st := state.New()
+	cell, err := read(backup, st.Restore)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	if err := st.Restored(); err != nil {
+		return Summary{}, nil, fmt.Errorf("%w: %w", storage.ErrBadSnapshot, err)
+	}
+	size := st.Size()
+	return Summary{Cell: cell, Revision: st.Revision(), Incarnation: state.Incarnation(st.Revision()), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
+}
+
+// read visits the records of a backup, and returns the name of its cell. It makes no use
+// of the backup's log position, whose encoding may be that of another release.
+func read(backup io.Reader, visit func(key, value []byte) error) (cell string, err error) {
+	in := bufio.NewReaderSize(backup, 1<<20)
+	line, err := in.ReadSlice('\n')
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+		return "", err
+	}
+	if _, err := fmt.Sscanf(string(line), headerFormat, &cell, new(uint32)); err != nil || string(line) != header(cell) {
+		return "", fmt.Errorf("%w: it does not begin as a Bastion backup does", storage.ErrBadSnapshot)
+	}
+	if _, err := storage.ReadSnapshot(in, visit); err != nil {
+		return "", err
+	}
+	if _, err := in.ReadByte(); err == nil {
+		return "", fmt.Errorf("%w: it goes on after its end", storage.ErrBadSnapshot)
+	} else if !errors.Is(err, io.EOF) {
+		return "", err
+	}
+	return cell, nil
+}

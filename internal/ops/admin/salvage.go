@@ -1,0 +1,192 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// A Salvaged says what a backup from a stopped replica holds, and what it may lack.
+type Salvaged struct {
+	Summary
+	Replica string `json:"replica"`
+	// CellID tells apart cells of one name, whose terms and indexes cannot be compared.
+	// It is empty if the cell's founders had not yet met.
+	CellID string `json:"cell_id"`
+	// Term and Index are those of the last log entry in the backup. Of several backups
+	// of one cell, the best has the highest Term, and of those the highest Index.
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+	// CommittedIndex is the last entry known to have been committed. A replica does not
+	// record whether later ones were, so they may hold changes that were never acknowledged.
+	CommittedIndex uint64 `json:"committed_index"`
+	// LogIndex is the last entry that could be read from the log. If it is above Index,
+	// the entries between were left out on request, or lie beyond damage.
+	LogIndex uint64 `json:"log_index"`
+	// Warnings say what is wrong with the directory.
+	Warnings []string `json:"warnings"`
+	// SetAside lists the earlier copies of this replica's data that its directory holds.
+	SetAside []string `json:"set_aside"`
+}
+
+// An EntryError says that a log entry could not be applied.
+type EntryError struct {
+	Index uint64
+	Cause error
+}
+
+func (e *EntryError) Error() string {
+	return fmt.Sprintf("log entry %d cannot be applied: %v", e.Index, e.Cause)
+}
+
+func (e *EntryError) Unwrap() error { return e.Cause }
+
+// Salvage writes a backup from the data directory of a stopped replica, or from a copy
+// that one set aside, and changes nothing there. It applies the log to the store as far
+// as the log can be read, but to no entry after upTo unless that is 0.
+func Salvage(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
+	copies, err := storage.QuarantinedCopies(dir, storage.Options{})
+	if err != nil {
+		return Salvaged{}, err
+	}
+	result, err := salvage(ctx, dir, upTo, file, progress)
+	if unusable := errors.Is(err, storage.ErrDamaged) || errors.Is(err, errNeverJoined); unusable && len(copies) > 0 {
+		err = fmt.Errorf("%w; try the data that it set aside, in %q", err, copies)
+	} else if unusable {
+		err = fmt.Errorf("%w; try another replica's directory", err)
+	}
+	result.SetAside = append([]string{}, copies...)
+	return result, err
+}
+
+func salvage(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
+	progress.report("reading %s", dir)
+	source, err := storage.OpenSalvage(dir, storage.Options{})
+	if err != nil {
+		return Salvaged{}, err
+	}
+	defer source.Close()
+	r, err := loadStore(ctx, source.Store)
+	if err != nil {
+		return Salvaged{}, fmt.Errorf("%s: %w", dir, err)
+	}
+	result := Salvaged{Replica: source.Replica, CommittedIndex: r.at.Index, Warnings: append([]string{}, source.Warnings...)}
+	if cell := r.at.Cell(); cell != 0 {
+		result.CellID = pb.CellID(cell)
+	}
+	if upTo != 0 && upTo < r.at.Index {
+		return Salvaged{}, fmt.Errorf("%s has already saved the effects of log entry %d, and cannot go back to %d; try another replica's directory", dir, r.at.Index, upTo)
+	}
+	last := source.LastEntry()
+	for _, e := range source.EntriesAfter(r.at.Index, r.at.Term) {
+		if upTo != 0 && e.GetIndex() > upTo {
+			break
+		}
+		progress.report("applying log entry %d of %d", e.GetIndex(), last.GetIndex())
+		if err := r.apply(e); err != nil {
+			return Salvaged{}, &EntryError{e.GetIndex(), err}
+		}
+	}
+	result.Term, result.Index, result.LogIndex = r.at.Term, r.at.Index, last.GetIndex()
+	if last.GetTerm() > result.Term && result.Index != upTo {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(laterTermWarning, last.GetTerm(), last.GetIndex()))
+	}
+	result.Summary, err = r.save(ctx, source, file, progress)
+	return result, err
+}
+
+// laterTermWarning is needed because indexes alone may not show the loss: a later master
+// may have replaced many entries with few.
+const laterTermWarning = "MISSING: beyond the damage the log goes on to term %d, index %d. Those entries may hold " +
+	"acknowledged writes, and may have replaced the last ones in this backup."
+
+var errNeverJoined = errors.New("the replica holds no data, since it has not caught up with its cell")
+
+// A replay is a stopped replica's state, as it is brought forward through its log.
+type replay struct {
+	at    consensus.Position
+	state *state.State
+	// omitted is the keys in the store that the backup leaves out.
+	omitted [][]byte
+}
+
+func loadStore(ctx context.Context, store *storage.View) (*replay, error) {
+	if store.Index == 0 {
+		return nil, errNeverJoined
+	}
+	at, err := consensus.ParsePosition(store.Data)
+	if err != nil {
+		return nil, err
+	}
+	r := &replay{at: at, state: state.New()}
+	err = store.Scan(func(key, value []byte) error {
+		if state.IsLockKey(key) {
+			r.omitted = append(r.omitted, bytes.Clone(key))
+		}
+		return errors.Join(ctx.Err(), r.state.Restore(key, value))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.state.Restored(); err != nil {
+		return nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
+	}
+	return r, nil
+}
+
+// apply turns a panic into an error, after which the replay must not be used.
+func (r *replay) apply(e *raftpb.Entry) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	var entry consensus.Entry
+	if r.at, entry, err = r.at.Replay(e); err != nil || entry.Data == nil {
+		return err
+	}
+	batch, err := state.DecodeEntry(entry.Data)
+	if err == nil {
+		r.state.Apply(entry.Term, batch)
+	}
+	return err
+}
+
+// changes returns, in key order, what makes the store into the backup. Locks are left
+// out: no restore keeps them, and one with very many claims may be too large to save.
+func (r *replay) changes() []storage.Record {
+	var changes []storage.Record
+	for _, key := range r.omitted {
+		changes = append(changes, storage.Record{Key: key, Delete: true})
+	}
+	for record := range r.state.TakeChanges().Records() {
+		if !state.IsLockKey(record.Key) {
+			changes = append(changes, record)
+		}
+	}
+	slices.SortFunc(changes, func(a, b storage.Record) int { return bytes.Compare(a.Key, b.Key) })
+	return changes
+}
+
+func (r *replay) save(ctx context.Context, source *storage.Salvage, file string, progress Progress) (Summary, error) {
+	snapshot, w := io.Pipe()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		w.CloseWithError(source.WriteSnapshot(ctx, w, storage.Position{Index: r.at.Index, Data: r.at.Marshal()}, r.changes()))
+	}()
+	summary, err := save(file, source.Cell, progress.count("writing", snapshot, 0), progress)
+	snapshot.CloseWithError(err)
+	<-written
+	return summary, err
+}

@@ -1,0 +1,173 @@
+package authority
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/net/trust"
+)
+
+// The authority keeps every certificate that it has issued, in issuedDir/NAME/SERIAL,
+// so that one can be revoked after its holder's directory has been renewed.
+const issuedDir = "issued"
+
+// Issued describes a certificate that has been issued.
+type Issued struct {
+	trust.Identity
+	Serial  string
+	Expires time.Time
+	Revoked bool
+	hosts   []string
+}
+
+func describe(certPEM []byte) (Issued, error) {
+	certs, err := trust.ParseCertificates(string(certPEM))
+	if err != nil {
+		return Issued{}, err
+	}
+	id, err := trust.IdentityOf(certs[0])
+	issued := Issued{Identity: id, Serial: trust.Serial(certs[0]), Expires: certs[0].NotAfter, hosts: certs[0].DNSNames}
+	for _, ip := range certs[0].IPAddresses {
+		issued.hosts = append(issued.hosts, ip.String())
+	}
+	return issued, err
+}
+
+func (a *Authority) record(certPEM []byte) (Issued, error) {
+	issued, err := describe(certPEM)
+	if err != nil {
+		return Issued{}, err
+	}
+	return issued, write(filepath.Join(a.own(issuedDir), issued.Name), map[string][]byte{issued.Serial: certPEM})
+}
+
+// List returns the issued certificates, by name.
+func (a *Authority) List() ([]Issued, error) { return a.list("*") }
+
+// revoked returns the serial numbers that have been revoked.
+func (a *Authority) revoked() (map[string]bool, error) {
+	text, err := os.ReadFile(a.own(trust.RevokedFile))
+	if err != nil {
+		return nil, err
+	}
+	return trust.ParseRevoked(string(text))
+}
+
+func (a *Authority) list(name string) (list []Issued, err error) {
+	revoked, err := a.revoked()
+	if err != nil {
+		return nil, err
+	}
+	issuedFS := os.DirFS(a.own(issuedDir))
+	files, err := fs.Glob(issuedFS, name+"/*")
+	for _, file := range files {
+		var issued Issued
+		text, err := fs.ReadFile(issuedFS, file)
+		if err == nil {
+			issued, err = describe(text)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", filepath.Join(a.own(issuedDir), file), err)
+		}
+		issued.Revoked = revoked[issued.Serial]
+		list = append(list, issued)
+	}
+	return list, err
+}
+
+// checkName keeps a name to one role: ACLs and sessions know only the name.
+func (a *Authority) checkName(id trust.Identity) error {
+	if strings.EqualFold(id.Name, home) {
+		return fmt.Errorf("the name %q is the authority's own; choose another", home)
+	}
+	earlier, err := a.list(id.Name)
+	if i := slices.IndexFunc(earlier, func(e Issued) bool { return !e.Revoked && e.Role != id.Role }); i >= 0 {
+		return fmt.Errorf("that name belongs to %v; revoke that, or choose another name", earlier[i].Identity)
+	}
+	return err
+}
+
+// Revoke revokes the certificate with that serial number, or every one with
+// that name, and then does as Share.
+func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
+	list, err := a.List()
+	if err != nil {
+		return nil, err
+	}
+	list = slices.DeleteFunc(list, func(i Issued) bool { return i.Name != nameOrSerial && i.Serial != nameOrSerial })
+	if len(list) == 0 {
+		return nil, fmt.Errorf("no certificate has the name or serial number %q; see 'bastion certs list'", nameOrSerial)
+	}
+	lines, err := os.ReadFile(a.own(trust.RevokedFile))
+	if err != nil {
+		return nil, err
+	}
+	changes := map[string][]byte{}
+	for i, issued := range list {
+		if list[i].Revoked = true; !issued.Revoked {
+			lines = fmt.Appendf(lines, "%s %v\n", issued.Serial, issued.Identity)
+		}
+		if issued.IsServer() { // with the old secret it could forge any client's ticket
+			changes[seedFile] = newTicketSeed()
+		}
+	}
+	changes[trust.RevokedFile] = lines
+	if err := write(filepath.Join(a.dir, home), changes); err != nil {
+		return nil, err
+	}
+	return list, a.Share()
+}
+
+// Share copies the authorities and the revocations into the directory of each
+// holder that has a certificate which is not revoked. A server also gets a ticket
+// secret, unless the certificate in its directory is revoked.
+func (a *Authority) Share() error {
+	list, err := a.List()
+	for _, issued := range list {
+		if _, gone := os.Stat(a.Dir(issued.Name)); gone != nil || issued.Revoked {
+			continue
+		}
+		if latest, _ := a.latest(issued.Name); latest.Serial == issued.Serial {
+			err = errors.Join(err, a.shareSecret(issued))
+		}
+		err = errors.Join(err, a.shareLists(issued.Name))
+	}
+	return err
+}
+
+func (a *Authority) shareLists(name string) (err error) {
+	files := map[string][]byte{trust.AuthorityFile: nil, trust.RevokedFile: nil}
+	for file := range files {
+		if files[file], err = os.ReadFile(a.own(file)); err != nil {
+			return err
+		}
+	}
+	return write(a.Dir(name), files)
+}
+
+// shareSecret gives a server a ticket secret that expires before its certificate.
+func (a *Authority) shareSecret(with Issued) error {
+	if !with.IsServer() {
+		return nil
+	}
+	seed, err := os.ReadFile(a.own(seedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		// Earlier releases kept no seed, and gave every server the secret that they did keep.
+		seed = newTicketSeed()
+		err = write(filepath.Join(a.dir, home), map[string][]byte{seedFile: seed})
+	}
+	if err != nil {
+		return err
+	}
+	secret, err := trust.ParseTicketSecret(string(seed))
+	if err != nil {
+		return fmt.Errorf("%s: %w", a.own(seedFile), err)
+	}
+	return write(a.Dir(with.Name), map[string][]byte{trust.TicketFile: secret.Until(with.Expires).Encode()})
+}

@@ -1,0 +1,156 @@
+// Package diag puts an operator's questions to the master, through any proxy.
+package diag
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	retryPause = 50 * time.Millisecond // between attempts
+	// attemptTimeout is how long one address may be silent before the next is tried.
+	attemptTimeout = 2 * time.Second
+)
+
+// A Client is a connection for questions, made when it is needed and made again
+// if it fails. It has no session. It is not safe for concurrent use.
+type Client struct {
+	Addrs     []string // of any replicas or proxies
+	Dial      wire.Dialer
+	Principal *pb.Principal // who is asking, unless a certificate says
+
+	conn     *wire.Conn
+	attempts uint64
+	next     int // in Addrs
+}
+
+// Ask tries, through failovers, until it has the master's answer or ctx ends.
+func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, error) {
+	var last error
+	for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
+		reply, err := c.attempt(ctx, q)
+		_, malformed := errors.AsType[*net.AddrError](err)
+		switch {
+		case malformed, errors.Is(err, bastion.ErrPermission): // it is our address or credentials, and would be again
+			return nil, err
+		case err != nil:
+			c.Close()
+			if last == nil || ctx.Err() == nil {
+				last = err
+			}
+		case reply.Error.GetCode() == pb.Code_OVERLOADED:
+			last = reply.Error
+		default:
+			return reply.Diagnostics, reply.Error.Err()
+		}
+	}
+	return nil, fmt.Errorf("%w: no master has answered (last attempt: %v)", bastion.ErrUnavailable, last) //nolint:errorlint // only the first gives the kind
+}
+
+func (c *Client) attempt(ctx context.Context, q *pb.Question) (*pb.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if c.conn == nil {
+		addr := c.Addrs[c.next%len(c.Addrs)]
+		c.next++
+		nc, welcome, err := wire.Dial(ctx, c.Dial, addr, &pb.Hello{Principal: c.Principal})
+		if err != nil {
+			c.learn(welcome)
+			return nil, err
+		}
+		c.conn = wire.NewConn(nc, wire.ClientLimits)
+	}
+	defer context.AfterFunc(ctx, c.conn.Hangup)()
+	c.attempts++
+	c.conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: c.attempts, Question: q}}}, false)
+	for {
+		f := &pb.ServerFrame{}
+		if err := c.conn.Receive(f); err != nil {
+			return nil, err
+		}
+		if len(f.Replies) > 0 { // the rest is news for those who stay
+			return f.Replies[0], nil
+		}
+	}
+}
+
+// learn adds the replicas that a refusal names, as when a proxy sends an administrator to them.
+func (c *Client) learn(refusal *pb.Welcome) {
+	if refusal.GetError().GetCode() != pb.Code_OVERLOADED {
+		return
+	}
+	for _, r := range refusal.Replicas {
+		if !slices.Contains(c.Addrs, r.Addr) {
+			c.Addrs = append(slices.Clip(c.Addrs), r.Addr)
+		}
+	}
+}
+
+// Close hangs up.
+func (c *Client) Close() {
+	if c.conn != nil {
+		c.conn.Close()
+		c.conn = nil
+	}
+}
+
+// Sessions lists the sessions of a principal, or of all if that is empty, up to
+// a limit. It reads in pages, each within timeout, so it is not one snapshot.
+func (c *Client) Sessions(ctx context.Context, timeout time.Duration, principal string, limit int) (*pb.SessionList, error) {
+	var all []*pb.SessionSummary
+	cursor := &pb.SessionCursor{Principal: principal}
+	for cursor != nil && len(all) <= limit {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		found, err := c.Ask(ctx, &pb.Question{Sessions: cursor})
+		if cancel(); err != nil {
+			return nil, err
+		}
+		if found.GetSessions().GetFirst() {
+			all = nil
+		}
+		all, cursor = append(all, found.GetSessions().GetSessions()...), found.GetSessions().GetNext()
+	}
+	return &pb.SessionList{Sessions: all[:min(len(all), limit)], More: len(all) > limit}, nil
+}
+
+// Lock says who holds a lock and who waits. If the asker is no administrator it
+// falls back on what a client is told: the sessions' IDs, but not whose they are.
+func (c *Client) Lock(ctx context.Context, path string, asClient func() (bastion.LockInfo, error)) (*pb.LockClaims, error) {
+	if err := pb.CheckPath(path); err != nil {
+		return nil, err
+	}
+	found, err := c.Ask(ctx, &pb.Question{Lock: path})
+	if !errors.Is(err, bastion.ErrPermission) {
+		return found.GetLock(), err
+	}
+	info, err := asClient()
+	lock := &pb.LockClaims{Holders: uint32(len(info.Holders)), Waiters: uint32(len(info.Waiters))}
+	for _, c := range slices.Concat(info.Holders, info.Waiters) {
+		claim := &pb.LockInfo_Claim{Session: c.Session, Shared: c.Mode == bastion.ModeShared, Number: c.Number, Delayed: c.Delayed}
+		lock.Claims = append(lock.Claims, claim.OfLock(path))
+	}
+	return lock, err
+}
+
+// JSON encodes an answer with every field present. Numbers of 64
+// bits are strings, as in all JSON that is made from the schema.
+func JSON(m proto.Message) json.RawMessage {
+	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
+	if err != nil {
+		text, _ = json.Marshal(map[string]string{"error": err.Error()}) // a map of strings always encodes
+	}
+	return text
+}

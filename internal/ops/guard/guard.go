@@ -1,0 +1,143 @@
+// Package guard runs a job only while a session's lease protects it. The job is
+// a command and all its descendants, whatever process group or session they move to.
+//
+// The process that holds the lock cannot do this alone, since it may be frozen
+// or killed at any instruction. So a second process stands between it and the job:
+//
+//	holder ── directives ──> guardian ── parent of ──> command ──> descendants
+//	(Run)  <──── reports ─── (Guardian)
+//
+// The guardian is a subreaper: the kernel makes it the parent of every orphan
+// below it. No process can therefore leave the job, and the job has ended
+// exactly when the guardian has no children (see tree).
+//
+// The holder never says "run" or "stop". After each renewal it says when the
+// lease ends, on a clock that all processes of the machine share. A directive that
+// is late, or never comes, therefore errs on the safe side:
+//
+//   - In jeopardy, or if the holder is frozen, the guardian stops the job shortly
+//     before the lease ends. It continues the job when it is told of a renewal.
+//   - If the job does not stay stopped, or /proc hides a part of it, the guardian kills it.
+//   - If the holder dies, the link closes and the guardian kills the job.
+//   - If the lock is lost or the guardian dies, the holder, which is a subreaper
+//     too, kills the job.
+//   - If the job has not been stopped when the lease ends, because the guardian
+//     is frozen or too slow, the kernel kills the guardian (see watchdog).
+//   - When the guardian dies, the kernel kills the job's process groups, so that
+//     the holder need not be alive or awake (see tripwires).
+//
+// All that is for Linux. On other systems the job is only the command's process
+// group, and the holder or the guardian must be running to stop it.
+package guard
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/tallowmere/bastion"
+)
+
+// ErrLost means that the job was killed, or should have been, because nothing protected it any more.
+var ErrLost = errors.New("lock lost")
+
+// A StartError means that the command could not be started.
+type StartError struct {
+	Status int // as shells have it: 127 if not found, otherwise 126
+	Reason string
+}
+
+func (e *StartError) Error() string { return e.Reason }
+
+// A Command is a program to run under a lock, with this process's standard streams.
+type Command struct {
+	Argv []string
+	Env  []string
+	// Guardian is the command line of a program that calls [Guardian] with
+	// the arguments that Run appends.
+	Guardian []string
+	// Signals, from [CatchSignals], are passed on to the job.
+	Signals <-chan os.Signal
+	// AllowSetuid lets the job gain privileges from set-uid programs, with which
+	// it may become a user whose processes we are not permitted to stop.
+	AllowSetuid bool
+	// Notify is given messages for the user, such as that the lock is in jeopardy.
+	Notify func(message string)
+}
+
+// A Result tells how a job ended.
+type Result struct {
+	// Status is the command's exit status, or 128+n if signal n ended the job.
+	Status int
+	// Survivors are the processes that we were not permitted to kill. If there
+	// are any, Run also returns [ErrLost], and the lock should not be released.
+	Survivors []int
+
+	interrupted  bool // the user sent SIGINT, and the job died of it
+	missedSIGINT bool // ^C was typed while the job, and not our own process group, had the terminal
+}
+
+// Run runs the command under c's lease, and returns when the whole job has
+// ended, so that the caller may release the lock. A process may call it once.
+func Run(c *bastion.Client, cmd Command) (Result, error) {
+	below, err := adoptOrphans()
+	if err != nil {
+		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", err)}
+	}
+	link, guardian, err := startGuardian(cmd)
+	if err != nil {
+		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("starting the guardian process: %v", err)}
+	}
+	defer link.close()
+	h := &holder{client: c, cmd: cmd, link: link, guardian: guardian, job: below, state: bastion.Safe, tty: openTerminal()}
+	defer h.tty.close()
+	go keepContinued(guardian)
+	return h.supervise()
+}
+
+func startGuardian(cmd Command) (*link, *os.Process, error) {
+	ours, theirs, err := newLink()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer syscall.Close(theirs)
+
+	g := exec.Command(cmd.Guardian[0], cmd.Guardian[1:]...)
+	g.Args = append(append(g.Args, strconv.Itoa(theirs)), cmd.Argv...)
+	g.Env, g.Stdin, g.Stdout, g.Stderr = cmd.Env, os.Stdin, os.Stdout, os.Stderr
+	// Whatever freezes or kills our whole process group must miss the guardian.
+	g.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := g.Start(); err != nil {
+		ours.close()
+		return nil, nil, err
+	}
+	return ours, g.Process, nil
+}
+
+// keepContinued continues the guardian whenever somebody stops it, so that the
+// watchdog has no cause to end a job whose lock is safe. It reaps the guardian at the end.
+func keepContinued(guardian *os.Process) {
+	for {
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(guardian.Pid, &status, syscall.WUNTRACED, nil)
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case err == nil && status.Stopped():
+			_ = guardian.Signal(syscall.SIGCONT)
+		default:
+			return
+		}
+	}
+}
+
+// describe names processes in a message.
+func describe(pids []int) string {
+	if len(pids) == 1 {
+		return fmt.Sprintf("process %d", pids[0])
+	}
+	return "processes " + strings.Trim(fmt.Sprint(pids), "[]")
+}

@@ -1,0 +1,268 @@
+package guard
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+const (
+	// recheck is how often the guardian looks at the job. Go's timers do not count
+	// time that the machine spends suspended, and anybody may continue a stopped process.
+	recheck = 50 * time.Millisecond
+	// launchTimeout is how long a request to end waits for the command's exec, which may hang.
+	launchTimeout = time.Second
+)
+
+// Guardian is the main function of the process that [Run] starts. It returns when the job has ended.
+func Guardian(args []string) error {
+	self := os.Args[:len(os.Args)-len(args)]
+	launcher := len(args) > 0 && args[0] == launchArg
+	if launcher {
+		args = args[1:]
+	}
+	if len(args) < 2 {
+		return errors.New("the guardian is started by bastion lock, not by hand")
+	}
+	fd, err := strconv.Atoi(args[0])
+	if err != nil {
+		return fmt.Errorf("the guardian is started by bastion lock, not by hand: %w", err)
+	}
+	if launcher {
+		launch(openLink(fd), args[1:])
+		return nil
+	}
+	CatchSignals() // and drop them: a signal to every bastion process reaches the command through the holder
+	g := &guardian{holder: openLink(fd)}
+	if err := g.start(self, args[1:]); err != nil {
+		g.report(report{Outcome: failure(err)})
+		return nil
+	}
+	g.watch()
+	return nil
+}
+
+type guardian struct {
+	holder    *link
+	launcher  *link
+	job       *tree
+	group     group // the command's
+	watchdog  watchdog
+	tripwires tripwires
+
+	lease     lease
+	paused    bool          // the job may have been stopped, and is owed a SIGCONT
+	pause     pauseRecord   // what has happened since then
+	resumedAt time.Duration // when the job was last continued; zero if the terminal has stopped it since
+	killedFor string        // why we killed a job that we could not keep stopped
+
+	launched     <-chan *outcome  // yields when the launcher has become the command or failed; nil afterwards
+	heldSignals  []syscall.Signal // wait for that, since the launcher's runtime would swallow some
+	launchExpiry <-chan time.Time
+	endRequest   syscall.Signal // the last signal that asked the job to end
+	outcome      *outcome       // nil while the command itself runs
+}
+
+func (g *guardian) report(r report) { _ = g.holder.send(r) } // the holder's death shows when we read
+
+// start makes the command's process, which waits for a directive before it becomes the command (see launch).
+func (g *guardian) start(self, argv []string) error {
+	var err error
+	if g.job, err = adoptOrphans(); err != nil {
+		return err
+	}
+	if g.watchdog, err = newWatchdog(); err != nil {
+		return err
+	}
+	ours, theirs, err := newLink()
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(theirs)
+	cmd := exec.Command(self[0], slices.Concat(self[1:], []string{launchArg, strconv.Itoa(theirs)}, argv)...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	g.launcher, g.launched, g.group = ours, receive[*outcome](ours), group(cmd.Process.Pid)
+	g.job.setGroup(g.group)
+	markAsGuardian()
+	return g.tripwires.add(g.group)
+}
+
+// watch follows directives and the clock until the job has ended or the holder has died.
+func (g *guardian) watch() {
+	directives := receive[directive](g.holder)
+	command, jobEnded := reap(g.group)
+	continued := make(chan os.Signal, 1)
+	signal.Notify(continued, syscall.SIGCONT)
+	var stopNoticed <-chan time.Time
+	g.handle(<-directives) // the first is a lease, without which we would stop the launcher
+	g.report(report{Started: g.group})
+	for {
+		select {
+		case <-time.After(g.enforce()):
+		case o, ok := <-directives:
+			if !ok {
+				g.job.kill()
+				return
+			}
+			g.handle(o)
+		case <-continued:
+			g.paused = true // an enclosing guardian has left it to us to continue our job
+		case failed := <-g.launched:
+			g.launchEnded(failed)
+		case <-g.launchExpiry:
+			g.outcome = killedBy(g.endRequest)
+			g.job.kill()
+		case status := <-command:
+			stopNoticed = g.commandChanged(status)
+		case <-stopNoticed:
+			g.reportSIGSTOP()
+		case <-jobEnded:
+			g.finish()
+			return
+		}
+	}
+}
+
+func (g *guardian) handle(o directive) {
+	switch {
+	case o.Lease != nil:
+		g.lease = *o.Lease
+	case o.Launch:
+		_ = g.launcher.send(o) // its death shows when it is reaped
+	case o.Signal == syscall.SIGCONT:
+		g.paused = true // enforce continues the job, if it may run
+	case o.Signal != 0:
+		g.forwardSignal(o.Signal)
+	}
+}
+
+// forwardSignal sends a user's signal to the command's group or, once the command has ended, to all that it left.
+func (g *guardian) forwardSignal(sig syscall.Signal) {
+	ends := sig == syscall.SIGINT || sig == syscall.SIGTERM
+	if ends {
+		g.endRequest = sig
+	}
+	switch {
+	case g.launched != nil:
+		if !slices.Contains(g.heldSignals, sig) {
+			g.heldSignals = append(g.heldSignals, sig)
+		}
+		if ends && g.launchExpiry == nil {
+			g.launchExpiry = time.After(launchTimeout)
+		}
+	case g.outcome == nil:
+		g.group.signal(sig)
+	default:
+		if ends {
+			g.outcome = killedBy(sig) // the command's own status would claim that the job was done
+		}
+		g.signalLeftovers(sig, 0)
+	}
+}
+
+// signalLeftovers signals the job's processes outside one group. An interrupt
+// kills them all instead, since a shell's background processes ignore SIGINT.
+func (g *guardian) signalLeftovers(sig syscall.Signal, except group) {
+	if sig == syscall.SIGINT {
+		g.job.kill()
+	} else {
+		g.job.signal(sig, except)
+	}
+}
+
+func (g *guardian) launchEnded(failed *outcome) {
+	g.launched, g.launchExpiry = nil, nil
+	if failed != nil {
+		g.outcome = failed
+		return
+	}
+	for _, sig := range g.heldSignals {
+		g.forwardSignal(sig)
+	}
+}
+
+// commandChanged acts on a stop or the end of the command. After a SIGSTOP it
+// returns a timer, since only time tells whether a guardian sent it.
+func (g *guardian) commandChanged(status syscall.WaitStatus) <-chan time.Time {
+	switch {
+	case !status.Stopped():
+		g.commandEnded(status)
+	case status.StopSignal() == syscall.SIGSTOP:
+		return time.After(2 * recheck)
+	default:
+		g.resumedAt = 0
+		g.report(report{Stopped: status.StopSignal()})
+	}
+	return nil
+}
+
+// reportSIGSTOP reports a command that stopped itself, as some editors do on ^Z.
+// If our holder is stopped as well, it was an enclosing guardian's doing.
+func (g *guardian) reportSIGSTOP() {
+	if !g.paused && isStopped(int(g.group)) && !isStopped(os.Getppid()) {
+		g.report(report{Stopped: syscall.SIGSTOP})
+	}
+}
+
+func (g *guardian) commandEnded(status syscall.WaitStatus) {
+	if g.launched != nil {
+		g.launchEnded(<-g.launched)
+	}
+	switch {
+	case g.outcome != nil:
+	case status.Signaled():
+		g.outcome = killedBy(status.Signal())
+	default:
+		g.outcome = &outcome{Status: status.ExitStatus()}
+	}
+	g.report(report{CommandEnded: true})
+	if g.outcome.Signal == syscall.SIGINT {
+		g.endRequest = syscall.SIGINT // a ^C goes straight to a command that has the terminal
+	}
+	if g.endRequest != 0 {
+		g.signalLeftovers(g.endRequest, g.group) // that group has had it
+	}
+}
+
+func (g *guardian) finish() {
+	g.watchdog.disarm()
+	g.tripwires.keepOnly(nil)
+	g.outcome.Unprotected = g.whyUnprotected()
+	g.report(report{Outcome: g.outcome})
+}
+
+// reap collects our children, adopted ones included. It delivers each stop of
+// the command and its end, and after that closes jobEnded once the job is gone.
+func reap(leader group) (command <-chan syscall.WaitStatus, jobEnded <-chan struct{}) {
+	changes, ended := make(chan syscall.WaitStatus), make(chan struct{})
+	go func() {
+		defer close(ended)
+		for awaited := int(leader); ; {
+			var status syscall.WaitStatus
+			pid, err := syscall.Wait4(-1, &status, syscall.WUNTRACED, nil)
+			switch {
+			case errors.Is(err, syscall.ECHILD) && awaited == 0:
+				awaitUnadopted(leader)
+				return
+			case err != nil && !errors.Is(err, syscall.EINTR):
+				panic(fmt.Sprintf("guard: lost track of the command: %v", err))
+			case pid == awaited:
+				changes <- status
+				if !status.Stopped() {
+					awaited = 0 // a later process may be given the same number
+				}
+			}
+		}
+	}()
+	return changes, ended
+}

@@ -1,0 +1,207 @@
+package guard
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tallowmere/bastion"
+)
+
+// leftoverNoticeDelay is how long the job may outlast its command before the user is told why we have not exited.
+const leftoverNoticeDelay = time.Second
+
+// holder is the side of the link that has the session.
+type holder struct {
+	client   *bastion.Client
+	cmd      Command
+	link     *link
+	guardian *os.Process
+	job      *tree // includes the guardian
+	state    bastion.State
+
+	tty      terminal
+	group    group              // the command's; zero before it has started and after it has ended
+	borrowed group              // had the terminal until we took it for the time of a jeopardy
+	listener *interruptListener // nil unless there is a terminal and the command is running
+
+	gotSIGINT      bool           // we were sent one ourselves
+	jobGotSIGINT   bool           // the command's group was sent one, by us or the terminal
+	abortedBy      syscall.Signal // the user's signal that made us kill the job
+	leftoverNotice <-chan time.Time
+}
+
+func (h *holder) supervise() (Result, error) {
+	reports := receive[report](h.link)
+	changed := h.sendLease()
+	for {
+		select {
+		case <-changed:
+			changed = h.sendLease()
+		case sig := <-h.cmd.Signals:
+			h.forward(sig.(syscall.Signal))
+		case <-h.leftoverNotice:
+			h.cmd.Notify("the command has ended, but processes that it started are still running; the lock is held until they end")
+		case r, ok := <-reports:
+			switch {
+			case !ok:
+				return h.killJob()
+			case r.Outcome != nil:
+				return h.finish(*r.Outcome)
+			}
+			h.handle(r)
+		}
+	}
+}
+
+func (h *holder) handle(r report) {
+	switch {
+	case r.Started != 0:
+		h.launch(r.Started)
+	case r.Stopped != 0:
+		h.followStop(r.Stopped)
+	case r.Unstoppable != nil:
+		h.cmd.Notify(fmt.Sprintf("cannot stop %s of another user: the job is running while the lock is in doubt", describe(r.Unstoppable)))
+	case r.CommandEnded:
+		h.commandEnded()
+		h.leftoverNotice = time.After(leftoverNoticeDelay)
+	}
+}
+
+// launch prepares the terminal for the command's process, and then lets it become the command.
+func (h *holder) launch(g group) {
+	h.group = g
+	h.job.setGroup(g)
+	if h.tty != noTerminal {
+		h.listener = listenForInterrupt(g)
+	}
+	if interactive(ownGroup()) {
+		h.tty.lend(g)
+	}
+	if !h.cmd.AllowSetuid && losesSetuid(h.cmd.Argv[0]) {
+		h.cmd.Notify(h.cmd.Argv[0] + " runs without its set-uid privilege, with which it might not be stoppable; see --allow-setuid")
+	}
+	h.send(directive{Launch: true, AllowSetuid: h.cmd.AllowSetuid})
+}
+
+// commandEnded may be called more than once.
+func (h *holder) commandEnded() {
+	if h.listener != nil {
+		h.jobGotSIGINT = h.listener.stop()
+		h.listener = nil
+	}
+	h.reclaimTerminal()
+	h.group, h.borrowed = 0, 0
+}
+
+// sendLease tells the guardian how things stand, and returns a channel that
+// closes when that changes.
+func (h *holder) sendLease() <-chan struct{} {
+	// The clock is read first: a pause between these lines shortens the deadline.
+	asked := now()
+	state, left, changed := h.client.Lease()
+	previous := h.state
+	h.state = state
+	switch state {
+	case bastion.Safe:
+		// The job gets the terminal back before it runs: a shell that finds itself without one exits.
+		h.tty.lend(h.borrowed)
+		h.borrowed = 0
+		h.send(directive{Lease: &lease{StopAt: asked + left - margin(left), End: asked + left}})
+		if previous != state {
+			h.job.resume() // what we stopped outside the guardian's tree, such as an orphan of an inherited child
+			h.cmd.Notify("the lock is safe again; the command continues")
+		}
+	case bastion.Jeopardy:
+		h.send(directive{Lease: &lease{}})
+		if previous != state {
+			h.enterJeopardy()
+		}
+	default:
+		h.abort()
+		return nil
+	}
+	return changed
+}
+
+func (h *holder) enterJeopardy() {
+	refused := h.job.stop().refused  // the guardian should have, but may be in a state that not even SIGKILL ends
+	h.borrowed = h.reclaimTerminal() // or ^C would go to processes that cannot act on it
+	if len(refused) > 0 {
+		h.cmd.Notify("the lock is in jeopardy")
+	} else {
+		h.cmd.Notify("the lock is in jeopardy; the command is stopped until the cell answers")
+	}
+}
+
+// margin is how long before the end of the lease the job is stopped: time for
+// the guardian to be scheduled on a busy machine, and to reach every process.
+func margin(left time.Duration) time.Duration {
+	return min(max(left/4, 100*time.Millisecond), time.Second)
+}
+
+func (h *holder) forward(sig syscall.Signal) {
+	h.gotSIGINT = h.gotSIGINT || sig == syscall.SIGINT
+	if h.state == bastion.Jeopardy && (sig == syscall.SIGINT || sig == syscall.SIGTERM) {
+		// The command may not run its handler now, and the user will not wait.
+		h.abortedBy = sig
+		h.abort()
+		return
+	}
+	h.send(directive{Signal: sig})
+}
+
+// send gives up on a guardian that no longer reads its directives.
+func (h *holder) send(o directive) {
+	if err := h.link.send(o); errors.Is(err, os.ErrDeadlineExceeded) {
+		h.abort()
+	}
+}
+
+// abort ends the job without relying on the guardian, which may be frozen. Its
+// death closes the link, and that leads to killJob unless the job had already ended.
+func (h *holder) abort() {
+	_ = h.guardian.Kill() // first, or it would report the job's death as the command's own
+	h.job.kill()
+}
+
+// killJob kills what the guardian has left behind.
+func (h *holder) killJob() (Result, error) {
+	survivors := h.job.kill()
+	h.commandEnded()
+	cause := h.client.Err()
+	switch {
+	case len(survivors) > 0:
+		return Result{Survivors: survivors}, survivorsError(survivors)
+	case h.abortedBy == syscall.SIGINT:
+		return Result{Status: SignalStatus(syscall.SIGINT), interrupted: true}, nil
+	case h.abortedBy != 0:
+		return Result{Status: SignalStatus(syscall.SIGKILL)}, nil
+	case cause != nil:
+		return Result{}, fmt.Errorf("%w, so the command was killed: %w", ErrLost, cause)
+	}
+	return Result{}, fmt.Errorf("%w: the guardian process died or did not act in time, so the command was killed", ErrLost)
+}
+
+// finish interprets the guardian's last report. Unless that says otherwise, the
+// job ended under the lock, whatever has happened to the session since.
+func (h *holder) finish(o outcome) (Result, error) {
+	h.commandEnded()
+	switch {
+	case o.Failure != "":
+		return Result{}, &StartError{o.Status, o.Failure}
+	case o.Unprotected != "":
+		return Result{}, fmt.Errorf("%w: %s", ErrLost, o.Unprotected)
+	}
+	return Result{
+		Status:       o.Status,
+		interrupted:  o.Signal == syscall.SIGINT && (h.gotSIGINT || h.jobGotSIGINT),
+		missedSIGINT: h.jobGotSIGINT && !h.gotSIGINT && o.Status != statusTimedOut,
+	}, nil
+}
+
+func survivorsError(pids []int) error {
+	return fmt.Errorf("%w: cannot kill %s of another user: the job is still running, without the lock", ErrLost, describe(pids))
+}

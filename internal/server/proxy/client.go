@@ -1,0 +1,107 @@
+package proxy
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// clientIdleTimeout frees the descriptor of a client whose machine has vanished.
+// One that was only frozen connects again, and loses nothing by it.
+const clientIdleTimeout = 2 * time.Minute
+
+// receiving tells a client that its connection works, though its pings are stuck behind a large frame.
+var receiving = &pb.ServerFrame{Receiving: true}
+
+// Welcome implements wire.Service. Any caller may learn the cell's addresses.
+func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, NoMaster: p.relay.NoMaster()}
+	w.Error = wire.CheckCell(w, hello)
+	switch {
+	case w.Error != nil:
+	case hello.Role != pb.Hello_CLIENT:
+		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
+	case p.refusesRole(hello):
+		w.Error = errAdminAtPort
+	case p.relay.Draining():
+		w.Error = errDraining
+	case p.cell == "", w.CellId == 0 && hello.CellId != 0:
+		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
+	}
+	p.relay.FillWelcome(w)
+	return w
+}
+
+// Serve implements wire.Service.
+func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
+	conn := wire.NewConn(nc, wire.ClientLimits)
+	conn.Charge(p.gate.Clients.Memory, wire.OwnerOf(nc, hello))
+	conn.OnProgress(func() { conn.Send(receiving, true) })
+	var id relay.ClientID
+	p.step(func() {
+		p.lastClient++
+		id, p.clients[p.lastClient] = p.lastClient, conn
+		p.relay.Connect(id, hello.Principal, hello.Session)
+		p.relay.SetClientAddr(id, remoteAddr(nc))
+	})
+	p.poller.Adopt(conn, clientIdleTimeout, func(frame []byte) error { return p.receiveFrame(id, frame) }, func(err error) {
+		p.disconnect(id, conn, err)
+		done()
+	})
+}
+
+func (p *Proxy) receiveFrame(id relay.ClientID, frame []byte) error {
+	f, err := pb.DecodeClientFrame(frame)
+	if err != nil {
+		return err
+	}
+	now := clock.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.relay.FromClient(now, id, f)
+	return nil
+}
+
+// disconnect forgets a client, and tells it why if the fault was its own.
+func (p *Proxy) disconnect(id relay.ClientID, conn *wire.Conn, why error) {
+	if errors.Is(why, wire.ErrMalformed) {
+		p.flush()
+		conn.CloseAfter(&pb.ServerFrame{Replies: []*pb.Reply{{Error: pb.Errorf(pb.Code_INVALID, "%v", why)}}})
+	}
+	p.step(func() {
+		p.relay.Disconnect(id)
+		delete(p.clients, id)
+	})
+	conn.Close()
+}
+
+// remoteAddr returns where a client has connected from. One within the process has no address.
+func remoteAddr(nc net.Conn) netip.AddrPort {
+	addr, _ := nc.RemoteAddr().(*net.TCPAddr)
+	return addr.AddrPort()
+}
+
+// closeSessionlessConns makes room, whenever the proxy is nearly full.
+func (p *Proxy) closeSessionlessConns() {
+	for clock.Sleep(p.ctx, time.Second) {
+		var conns []*wire.Conn
+		p.mu.Lock()
+		if len(p.clients) > wire.MaxClients()*7/8 {
+			for _, id := range p.relay.SessionlessConns() {
+				conns = append(conns, p.clients[id])
+			}
+		}
+		p.mu.Unlock()
+		for _, conn := range conns {
+			conn.Hangup()
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// connectTimeout is short, since TCP retries ever more slowly, and would be late to find that a partition has healed.
+	connectTimeout = time.Second
+	// linkTimeout allows for the six round trips of a tunnel in TLS, on a slow network.
+	linkTimeout = 4 * time.Second
+	redialPause = 25 * time.Millisecond
+)
+
+// A link is one connection to a replica. It is used under p.mu.
+type link struct {
+	conn   *wire.Conn // nil while it is being dialled
+	cancel context.CancelFunc
+}
+
+// network is the router's view of the proxy. It is used under p.mu.
+type network struct{ p *Proxy }
+
+func (n network) Dial(id relay.LinkID, to, via *pb.Address) {
+	p, caller := n.p, n.p.caller
+	if via != nil {
+		caller.Dial = p.creds.ServerDialer(p.caller.Tunnel(via, to.Name))
+	}
+	ctx, cancel := context.WithCancel(p.ctx)
+	l := &link{cancel: cancel}
+	p.links[id] = l
+	p.running.Go(func() {
+		defer p.step(func() { p.router.Closed(id) })
+		nc, err := p.dial(ctx, caller, to)
+		if err != nil {
+			clock.Sleep(ctx, redialPause)
+			return
+		}
+		conn := wire.NewConn(nc, wire.ServerLimits)
+		defer conn.Close()
+		defer context.AfterFunc(ctx, conn.Hangup)()
+		p.step(func() { l.conn = conn })
+		p.readLink(id, conn)
+	})
+}
+
+func (n network) Send(id relay.LinkID, batch *pb.Uplink) {
+	n.p.out.Send(n.p.links[id].conn, batch, !batch.IsBulk())
+}
+
+func (n network) Hangup(id relay.LinkID) {
+	n.p.links[id].cancel()
+	delete(n.p.links, id)
+}
+
+// dial logs a refusal, which means a mistake, but not mere absence.
+func (p *Proxy) dial(ctx context.Context, caller wire.Caller, to *pb.Address) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	nc, err := caller.Link(ctx, to)
+	if _, refused := errors.AsType[*pb.Error](err); refused {
+		if last, _ := p.refusals.Swap(to.Name, err.Error()); last != err.Error() {
+			p.log.Error("refused by a replica", "replica", to.Name, "error", err)
+		}
+	}
+	return nc, err
+}
+
+// readLink passes on what a replica sends, until the link fails.
+func (p *Proxy) readLink(id relay.LinkID, conn *wire.Conn) {
+	receive := func(d *pb.Downlink) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.router.Receive(id, d)
+		// The relay knows of no members if all its reports so far came from another cell.
+		if members := p.relay.Replicas(); d.Report != nil && len(members) > 0 {
+			p.linkTo(members)
+		}
+	}
+	conn.OnProgress(func() { receive(&pb.Downlink{Pong: true}) })
+	_ = p.poller.Receive(conn, wire.LinkIdleTimeout, func(frame []byte) error { // whatever the cause, we dial again
+		d := &pb.Downlink{}
+		err := d.UnmarshalVT(frame)
+		if err == nil {
+			receive(d)
+		}
+		return err
+	})
+}
+
+// connectFrom returns the TCP dialer of a proxy that listens at addr.
+func connectFrom(addr net.Addr) wire.Dialer {
+	dial := wire.DialerFrom(addr)
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		return dial(ctx, addr)
+	}
+}

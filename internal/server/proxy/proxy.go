@@ -1,0 +1,203 @@
+// Package proxy holds clients' connections. It runs a relay against real
+// sockets, on its own or inside a replica.
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// tick is the longest that a KeepAlive waits for others to share its batch.
+const tick = 10 * time.Millisecond
+
+// Config is what a proxy on its own needs.
+type Config struct {
+	Listen string
+	Cell   []string // addresses of any of the cell's replicas or proxies
+	// Advertise is where clients are told to find it, or Hidden. By default it is where it listens.
+	Advertise string
+	// Credentials put every connection in TLS. Without them it runs in the clear.
+	Credentials *trust.Credentials
+	Logger      *slog.Logger
+}
+
+// A Proxy is a wire.Service for clients.
+type Proxy struct {
+	addr   net.Addr
+	creds  *trust.Credentials
+	dialer wire.Dialer // reaches other servers
+	log    *slog.Logger
+	poller *wire.Poller
+	gate   *wire.Gate
+
+	refusals sync.Map // by replica, the text of the last that was logged
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu         sync.Mutex
+	relay      *relay.Relay
+	router     *relay.Router
+	links      map[relay.LinkID]*link
+	caller     wire.Caller
+	out        wire.Outbox
+	pacer      wire.Pacer    // for answers to reads
+	cell       string        // its name, once known
+	replicas   []*pb.Address // as last heard
+	clients    map[relay.ClientID]*wire.Conn
+	lastClient relay.ClientID
+}
+
+// Start runs a proxy on a port of its own.
+func Start(cfg Config) (*Proxy, error) {
+	if len(cfg.Cell) == 0 {
+		return nil, errors.New("a proxy needs the address of at least one replica")
+	}
+	for _, addr := range cfg.Cell {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("cell address %q is not of the form host:port", addr)
+		}
+	}
+	if err := errors.Join(checkAdvertised(cfg.Advertise), cfg.Credentials.CheckProxy()); err != nil {
+		return nil, err
+	}
+	l, err := wire.Listen(cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	p, err := Embed(l.Addr(), "", nil, cfg.Credentials, cfg.Logger)
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	p.running.Go(func() {
+		p.discover(cfg.Cell, cfg.Advertise)
+		p.rediscover(cfg.Cell)
+	})
+	p.running.Go(p.watchForOutage)
+	p.running.Go(func() { wire.Serve(p.ctx, wire.Secure(p.gate.Listener(l), cfg.Credentials, cfg.Logger), p) })
+	return p, nil
+}
+
+// Embed runs a proxy for a caller that listens at addr, and hands it clients.
+func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Credentials, log *slog.Logger) (p *Proxy, err error) {
+	if log == nil {
+		log = slog.Default()
+	}
+	p = &Proxy{
+		addr: addr, creds: creds, dialer: creds.ServerDialer(connectFrom(addr)), log: log, gate: wire.NewGate(),
+		clients: map[relay.ClientID]*wire.Conn{}, links: map[relay.LinkID]*link{},
+	}
+	if p.poller, err = wire.NewPoller(p.flush); err != nil {
+		return nil, err
+	}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.caller.Dial = p.dialer
+	p.running.Go(func() { creds.Watch(p.ctx, log) })
+	p.relay = relay.New(outbox{p})
+	p.router = relay.NewRouter(p.relay, network{p}, rand.Uint64()|1)
+	p.step(func() { p.join(cell, 0, replicas) })
+	p.running.Go(p.tick)
+	p.running.Go(p.closeSessionlessConns)
+	return p, nil
+}
+
+// Addr returns the address that clients connect to.
+func (p *Proxy) Addr() string { return p.addr.String() }
+
+// Gate returns what bounds the callers of the whole process. It implements wire.Service.
+func (p *Proxy) Gate() *wire.Gate { return p.gate }
+
+// Dialer reaches the proxy from within this process, for a gateway that has
+// itself found out who its callers are.
+func (p *Proxy) Dialer() wire.Dialer { return wire.Pipe(p.ctx, inProcess{p}) }
+
+// Master returns the name of the master that the proxy is in touch with, or "".
+func (p *Proxy) Master() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.relay.Master()
+}
+
+// Ready returns nil if the proxy is in touch with a master, and not draining.
+func (p *Proxy) Ready() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.relay.Draining() {
+		return errDraining
+	}
+	if p.relay.Master() == "" {
+		return errors.New("not in touch with a master")
+	}
+	return nil
+}
+
+// Close drains the proxy and stops it. A caller of Embed must first end the connections that it handed over.
+func (p *Proxy) Close() error {
+	p.Drain()
+	p.stop()
+	p.running.Wait()
+	p.poller.Close()
+	return nil
+}
+
+// step runs f on the relay, and then sends what somebody is waiting for.
+func (p *Proxy) step(f func()) {
+	p.mu.Lock()
+	f()
+	p.pacer.Release(clock.Now(), &p.out)
+	p.relay.HoldReads(p.pacer.Full())
+	p.relay.Flush()
+	p.poller.SetShared(p.relay.Shared())
+	out := p.out.Take()
+	p.mu.Unlock()
+	out.Flush()
+}
+
+// flush ends a turn of the poller, all of whose frames then share a batch.
+func (p *Proxy) flush() { p.step(func() {}) }
+
+func (p *Proxy) tick() {
+	var via, logged string
+	for clock.Sleep(p.ctx, tick) {
+		p.step(func() {
+			now := clock.Now()
+			p.relay.Tick(now)
+			p.router.Tick(now)
+			via = p.relay.Stats().Via
+		})
+		switch {
+		case via == logged:
+		case via == "":
+			p.log.Info("no longer going through a follower")
+		default:
+			p.log.Warn("cannot reach the master directly; going through a follower", "follower", via)
+		}
+		logged = via
+	}
+}
+
+// outbox is the relay's view of the proxy. It is used under p.mu.
+type outbox struct{ p *Proxy }
+
+func (o outbox) ToClient(id relay.ClientID, f *pb.ServerFrame, urgent bool) {
+	if len(f.Replies) > 0 && f.Replies[0].Answer != nil {
+		o.p.pacer.Send(&o.p.out, o.p.clients[id], f)
+	} else {
+		o.p.out.Send(o.p.clients[id], f, urgent)
+	}
+}
+
+func (o outbox) ToReplica(name string, batch *pb.Uplink) { o.p.router.Send(name, batch) }

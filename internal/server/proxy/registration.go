@@ -1,0 +1,69 @@
+package proxy
+
+import (
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// Hidden is the Config.Advertise of a proxy that clients reach only through a
+// load balancer. None is sent to it or, until it drains, away from it.
+const Hidden = "none"
+
+const (
+	drainPoll = 10 * time.Millisecond
+	// drainGrace is how long the last client has to move, once it has been asked:
+	// time for one address to lead nowhere, and the next to answer.
+	drainGrace = 2 * time.Second
+)
+
+var errDraining = pb.Errorf(pb.Code_OVERLOADED, "this proxy is shutting down; use another")
+
+func checkAdvertised(addr string) error {
+	if addr == "" || addr == Hidden {
+		return nil
+	}
+	if host, port, err := net.SplitHostPort(addr); err != nil || host == "" || port == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("cannot advertise %q; give a host:port that clients can dial, or %q", addr, Hidden)
+	}
+	return nil
+}
+
+// registration falls back on where the proxy listens. If that is every address of
+// the machine, it takes the one from which it has reached the cell.
+func (p *Proxy) registration(advertise string, from net.Addr) relay.Registration {
+	l := relay.Registration{Addr: advertise, Hidden: advertise == Hidden, MaxClients: wire.MaxClients()}
+	if l.Addr == "" || l.Hidden {
+		host, port, _ := net.SplitHostPort(p.Addr()) // both are TCP addresses
+		if net.ParseIP(host).IsUnspecified() {
+			host, _, _ = net.SplitHostPort(from.String())
+		}
+		l.Addr = net.JoinHostPort(host, port)
+	}
+	return l
+}
+
+// Drain refuses new clients and asks the rest to move, a few thousand a second,
+// serving each until it has. It returns when they have gone, or had time to.
+func (p *Proxy) Drain() {
+	var again bool
+	p.step(func() {
+		again = p.relay.Draining()
+		p.relay.Drain()
+	})
+	for left := drainGrace; !again && left > 0; left -= drainPoll {
+		var clients, untold int
+		p.step(func() { clients, untold = p.relay.Remaining() })
+		if clients == 0 || !clock.Sleep(p.ctx, drainPoll) {
+			return
+		}
+		if untold > 0 {
+			left = drainGrace
+		}
+	}
+}

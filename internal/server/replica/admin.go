@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+const (
+	backupWait   = 5 * time.Second // for the store to reach the index asked for
+	commitWait   = 3 * time.Second // for the master to show that it still is
+	handoverWait = time.Second     // on Close, for a successor to take over
+)
+
+func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
+	conn, request := wire.WithIdleTimeout(nc), &pb.AdminRequest{}
+	if wire.ReadMessage(conn, request) != nil {
+		return
+	}
+	log := r.cfg.Logger.With("who", who.Name, "request", request.String(), "from", nc.RemoteAddr().String())
+	if request.Backup != 0 {
+		log.Info("sending a backup to an operator")
+		if err := r.sendBackup(conn, request.Backup); err != nil {
+			r.snapshotFailed("could not send a backup", nc.RemoteAddr().String(), err)
+		}
+		return
+	}
+	reply := r.administer(request)
+	switch {
+	case request.Locate: // it changes nothing
+	case reply.Error == nil:
+		log.Info("done for an operator")
+	case reply.Error.Code != pb.Code_OVERLOADED: // which is asked again and again
+		log.Info("not done for an operator", "error", reply.Error)
+	}
+	_ = wire.WriteMessage(conn, reply) // if it has gone, it asks again
+}
+
+// administer puts a request to the node until it has an answer.
+func (r *Replica) administer(request *pb.AdminRequest) (reply *pb.AdminReply) {
+	ctx, cancel := context.WithTimeout(r.ctx, commitWait)
+	defer cancel()
+	askedAt := clock.Now()
+	for ok := true; ok; ok = clock.Sleep(ctx, tick/4) {
+		r.inputs.ask(func(now clock.Instant) { reply = r.node.Administer(now, askedAt, request) })
+		if reply != nil {
+			return reply
+		}
+	}
+	return &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s is stopping, or cannot commit", r.cfg.Name)}
+}
+
+func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
+	view, err := r.disk.viewAt(r.ctx, index)
+	if err != nil {
+		return err
+	}
+	if view == nil {
+		return wire.WriteMessage(conn, &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s is behind", r.cfg.Name)})
+	}
+	defer view.Close()
+	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index}); err != nil {
+		return err
+	}
+	return view.WriteSnapshot(r.ctx, conn, snapshotRate)
+}
+
+// viewAt returns a view of the store that reaches index, or nil if none soon does.
+func (d *disk) viewAt(ctx context.Context, index uint64) (*storage.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, backupWait)
+	defer cancel()
+	for ok := true; ok; ok = clock.Sleep(ctx, 5*tick) {
+		view, err := d.store.View()
+		if err != nil || view.Index >= index {
+			return view, err
+		}
+		_ = view.Close()
+	}
+	return nil, nil
+}
+
+// stepDown hands over the mastership, if this replica has it and another can take it.
+func (r *Replica) stepDown() {
+	err := errStopped
+	r.inputs.ask(func(now clock.Instant) { err = r.node.HandOver(now, "") })
+	ctx, cancel := context.WithTimeout(r.ctx, handoverWait)
+	defer cancel()
+	for err == nil && clock.Sleep(ctx, tick) {
+		if master := r.proxy.Master(); master != "" && master != r.cfg.Name {
+			return
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// writeLog commits in groups: one sync serves every Write that arrived during
+// the last. After a failure nobody can say what is on disk, so the replica stops.
+func (r *Replica) writeLog() {
+	for {
+		var group []consensus.Write
+		select {
+		case w := <-r.writer.writes:
+			group = append(group, w)
+		case <-r.ctx.Done():
+			return
+		}
+		for len(r.writer.writes) > 0 {
+			group = append(group, <-r.writer.writes)
+		}
+		began := clock.Now()
+		if err := r.writer.writeGroup(group); err != nil {
+			if !errors.Is(err, storage.ErrStoppedWaiting) {
+				r.disk.witness.Void()
+			}
+			r.stop(fmt.Errorf("cannot write the log in %s: %w", r.cfg.Dir, err))
+			return
+		}
+		took := clock.Now().Sub(began)
+		r.inputs.postUrgent(func(now clock.Instant) {
+			r.logWrites.Observe(took)
+			for _, w := range group {
+				r.node.Written(now, w)
+			}
+		})
+	}
+}
+
+// writeStore does the Saves, apart from the log so as never to delay a commit.
+// It goes on until the loop has ended, since write may be waiting for one.
+func (r *Replica) writeStore() {
+	for s := range r.writer.saves {
+		err := r.writer.save(s)
+		r.writer.saving.Done()
+		if err != nil {
+			r.stop(fmt.Errorf("cannot write the store in %s: %w", r.cfg.Dir, err))
+		}
+		r.inputs.postUrgent(func(clock.Instant) { r.node.Saved() })
+	}
+}
+
+// fetch reports through the urgent queue: the reads that wait have had their turn once.
+func (r *Replica) fetch(f *node.Fetch) {
+	for _, file := range f.Files {
+		var err error
+		if file.Found, err = r.disk.store.Get(file.Key()); err != nil {
+			r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
+			return
+		}
+	}
+	r.inputs.postUrgent(func(now clock.Instant) { r.node.Fetched(now, f) })
+}

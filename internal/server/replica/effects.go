@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// effects carries out what the node asks, from within the loop.
+type effects struct{ r *Replica }
+
+func (e effects) ToPeer(m *pb.PeerMessage) { e.r.peers.send(m, e.r.node.IsMember(m.To, m.ToId)) }
+func (e effects) Write(w consensus.Write)  { e.r.writer.writes <- w }
+func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
+func (e effects) Warn(text string)         { e.r.cfg.Logger.Error(text) }
+
+func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
+	e.r.toProxies.Send(e.r.links[link], d, !d.Bulk)
+}
+
+func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }
+
+func (e effects) Save(s node.Save) {
+	e.r.writer.saving.Add(1)
+	e.r.writer.saves <- s
+}
+
+func (e effects) Fetch(f *node.Fetch) { e.r.running.Go(func() { e.r.fetch(f) }) }
+
+func (e effects) SendSnapshot(req consensus.SnapshotRequest) {
+	replicas := e.r.node.Replicas()
+	e.r.running.Go(func() { e.r.sendSnapshot(req, replicas) })
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// Forge writes a record to the store of a running replica, behind its back.
+func (r *Replica) Forge(record storage.Record) (err error) {
+	r.inputs.ask(func(clock.Instant) {
+		r.writer.saving.Wait()
+		var view *storage.View
+		if view, err = r.disk.store.View(); err == nil {
+			err = errors.Join(r.disk.store.Save(view.Data, view.Index, []storage.Record{record}), view.Close())
+		}
+	})
+	return err
+}
+
+// Stored returns a record's value in the store of a running replica.
+func (r *Replica) Stored(key []byte) ([]byte, error) { return r.disk.store.Get(string(key)) }
+
+// Dispute halts a running replica as an audit would.
+func (r *Replica) Dispute() {
+	r.inputs.ask(func(now clock.Instant) { r.node.Halt(now, node.ErrDisputed) })
+}
+
+// StartStandby starts a replica as if its disk were full.
+func StartStandby(cfg Config) (*Replica, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	cfg.standby = true
+	return start(cfg)
+}
+
+// MaxTunnels is how many tunnels a follower carries.
+const MaxTunnels = maxTunnels

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// foundChunk is how many records are saved at a time.
+const foundChunk = 128
+
+// Found prepares the data directory of one of a new cell's first replicas.
+// It is a step of its own so that a replica that has lost its disk, and is
+// started as before, can never begin a second cell.
+func Found(cfg Config) error {
+	return FoundWith(cfg, version.Cell.Oldest, func(func(state.Record) error) error { return nil })
+}
+
+// FoundWith is Found for a cell that begins with the records, of a cell version, that are
+// passed to add, which keeps them. They must be the same on every founder, or the cell will not form.
+func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Record) error) error) (err error) {
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	members := make([]consensus.Member, len(cfg.Members))
+	for i, m := range cfg.Members {
+		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
+	}
+	if _, err := consensus.Found(members, cfg.Name, 0, 0); err != nil { // to refuse before the disk is touched
+		return err
+	}
+	d, err := lockDisk(cfg)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.close()) }()
+	if !d.dir.Empty() {
+		return fmt.Errorf("%s already holds this replica's data; to found a new cell, use a new directory", cfg.Dir)
+	}
+	if _, _, err := d.load(); err != nil {
+		return err
+	}
+	if err := d.dir.RaiseVersion(cellVersion); err != nil {
+		return err
+	}
+	// The position comes with the last chunk: without one the disk counts as empty.
+	var chunk []state.Record
+	var contents uint64 // the same in any order
+	err = records(func(r state.Record) (err error) {
+		contents += xxhash.Sum64(r.Key) * (xxhash.Sum64(r.Value) | 1)
+		if chunk = append(chunk, r); len(chunk) == foundChunk {
+			err, chunk = d.store.Save(nil, 0, chunk), chunk[:0]
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	at, err := consensus.Found(members, cfg.Name, rand.Uint64(), contents)
+	if err != nil {
+		return err
+	}
+	return d.store.Save(at.Marshal(), at.Index, chunk)
+}

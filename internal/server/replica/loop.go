@@ -1,0 +1,106 @@
+package replica
+
+// One goroutine, the loop, owns the node. All others do I/O, and post what they
+// learn to one of its four queues:
+//
+//	peers, disk and snapshots ─────────────────────────────── urgent ─┐
+//	KeepAlives and acknowledgements ───────────────────────── leases ─┤
+//	clients' changes and checks ────────────────────────────── calls ─┼─ loop
+//	clients' reads ─────────────────────────────────────────── reads ─┘
+//
+// The loop never waits for I/O: what the node asks for goes to queues whose
+// bounds the node keeps to.
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	tick = 10 * time.Millisecond
+	// If a pass of the loop takes this long, and more is waiting, another goroutine
+	// writes to the proxies. Otherwise waking a thread costs more than it saves.
+	longPass = 250 * time.Microsecond
+)
+
+func (r *Replica) loop() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	defer close(r.inputs.ended)
+	defer r.flush(0) // closing a connection waits for its writer
+	defer close(r.writer.saves)
+	alarm, alarmAt := time.NewTimer(tick), clock.Never
+	defer alarm.Stop()
+	for began := clock.Now(); r.ctx.Err() == nil; {
+		now := clock.Now()
+		more := r.node.Process(now)
+		if at := r.node.Deadline(); at != alarmAt && now < at && at < now.Add(tick) {
+			alarmAt = at
+			alarm.Reset(at.Sub(now))
+		}
+		r.flush(clock.Now().Sub(began))
+		var first input
+		if !more {
+			first = r.await(ticker, alarm)
+		}
+		if began = clock.Now(); first != nil {
+			first(began)
+		}
+		r.inputs.runUrgent()
+		r.inputs.takeTurns()
+		select {
+		case <-ticker.C:
+			r.tick(clock.Now())
+		default:
+		}
+	}
+}
+
+// await returns the next input, or nil if there is only something to process.
+func (r *Replica) await(ticker *time.Ticker, alarm *time.Timer) (in input) {
+	select {
+	case in = <-r.inputs.urgent:
+	case in = <-r.inputs.leases:
+	case in = <-r.inputs.calls:
+	case in = <-r.inputs.reads:
+	case <-ticker.C:
+		in = r.tick
+	case <-alarm.C:
+	case <-r.ctx.Done():
+	}
+	return in
+}
+
+// flush writes what a pass of the loop has sent.
+func (r *Replica) flush(pass time.Duration) {
+	r.peers.out.Flush()
+	if pass < longPass || r.inputs.waiting() == 0 || r.toProxies.Empty() {
+		r.toProxies.Flush()
+		return
+	}
+	out := r.toProxies.Take()
+	go out.Flush()
+}
+
+func (r *Replica) tick(now clock.Instant) {
+	r.node.Tick(now)
+	if now >= r.refreshAt {
+		r.refresh(now)
+	}
+}
+
+// refresh keeps the node and its surroundings in step on what changes slowly.
+func (r *Replica) refresh(now clock.Instant) {
+	r.refreshAt = now.Add(pb.Heartbeat)
+	r.node.Durable(r.disk.store.Durable())
+	r.node.SetSpace(r.watch.report(r.cfg.standby || r.disk.dir.WaitingForSpace(), r.cfg.MemoryBytes, r.cfg.Logger))
+	r.node.Busy(now, r.cpu.busyPeriod(now))
+	r.peers.connect(r.ctx, r.node.Replicas())
+	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {
+		r.proxy.BelongTo(cell, r.node.Replicas())
+	}
+	r.status.Store(r.node.Status(now))
+	r.publishMetrics(now)
+}

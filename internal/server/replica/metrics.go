@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/core/stats"
+)
+
+// Metrics are a snapshot of a replica. The loop publishes one at each heartbeat,
+// so whoever reads them neither waits for it nor holds it up.
+type Metrics struct {
+	node.Metrics
+	Taken     clock.Instant
+	LogWrites stats.Histogram // each group, with its sync
+	Disk      *DiskMetrics    // nil if it has not been measured
+}
+
+func (r *Replica) publishMetrics(now clock.Instant) {
+	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load()})
+}
+
+// Metrics returns the latest snapshot.
+func (r *Replica) Metrics() *Metrics { return r.metrics.Load() }
+
+// ProxyStats describes the embedded proxy.
+func (r *Replica) ProxyStats() relay.Stats { return r.proxy.ProxyStats() }
+
+// QuarantineBytes returns the room taken by data that this replica has set aside. It reads the disk.
+func (r *Replica) QuarantineBytes() (int64, error) { return r.disk.dir.QuarantineBytes() }

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// A disk is a replica's open data directory.
+type disk struct {
+	dir            *storage.Dir
+	log            *storage.Log
+	store          *storage.Store
+	contentsLimits state.ContentsLimits
+	logger         *slog.Logger
+
+	witness     *consensus.Witness   // once the replica runs, only writeLog uses it
+	witnessFile *storage.WitnessFile // nil if there can be none
+}
+
+func lockDisk(cfg Config) (*disk, error) {
+	opts := storage.Options{Logger: cfg.Logger}
+	if cfg.standby {
+		opts = storage.InMemory()
+	}
+	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, opts)
+	if err != nil {
+		return nil, err
+	}
+	// A Format that ran out of room would leave its pieces to be set aside, at every attempt.
+	if err := storage.ProbeSpace(cfg.Dir, opts); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	return &disk{dir: dir, contentsLimits: cfg.contentsLimits(), logger: cfg.Logger}, nil
+}
+
+// recover loads the disk. If it is damaged, recover sets it aside and starts
+// empty, to catch up from the other replicas (P7).
+func (d *disk) recover() (consensus.Disk, *state.State, error) {
+	defer d.warnOfQuarantine()
+	found, st, err := d.load()
+	if !errors.Is(err, storage.ErrDamaged) {
+		return found, st, err
+	}
+	d.logger.Error("setting the data aside, to catch up from the other replicas", "error", err)
+	if err := d.quarantine(err); err != nil {
+		return found, nil, err
+	}
+	found, st, err = d.load()
+	found.Damaged = true
+	return found, st, err
+}
+
+// warnOfQuarantine reminds the operator of the copies that were set aside, which nothing else removes.
+func (d *disk) warnOfQuarantine() {
+	if size, err := d.dir.QuarantineBytes(); err == nil && size > 0 {
+		d.logger.Warn("data that was set aside is kept for salvage; delete it once the cell is known to have lost nothing",
+			"path", d.dir.QuarantinePath(), "bytes", size)
+	}
+}
+
+func (d *disk) quarantine(cause error) error {
+	_ = d.unload() // it is damaged already
+	return d.dir.Quarantine(cause)
+}
+
+func (d *disk) load() (found consensus.Disk, st *state.State, err error) {
+	if d.dir.Empty() {
+		if err := d.dir.Format(); err != nil {
+			return found, nil, err
+		}
+	}
+	var log *storage.Recovered
+	if d.log, log, err = d.dir.OpenLog(); err != nil {
+		return found, nil, err
+	}
+	if log.TornTail {
+		d.logger.Info("cut an unfinished write off the end of the log")
+	}
+	if d.store, err = d.dir.OpenStore(log.BaseIndex); err != nil {
+		return found, nil, err
+	}
+	at, st, err := d.loadState()
+	if err != nil {
+		return found, nil, err
+	}
+	found = consensus.Disk{HardState: log.HardState, Meta: log.Meta, BaseIndex: log.BaseIndex, BaseTerm: log.BaseTerm, Entries: log.Entries}
+	found.Position, err = consensus.ParsePosition(at.Data)
+	return found, st, err
+}
+
+// loadState keeps no contents, but checks them all (P7), beside the loading of the rest.
+func (d *disk) loadState() (storage.Position, *state.State, error) {
+	st := state.NewWith(d.contentsLimits)
+	var hashes atomic.Uint64
+	loader := newStateLoader(st)
+	at, err := d.store.LoadParallel(state.FirstContentsKey, loader.add, func(key, value []byte) error {
+		hash, err := state.HashContents(key, value)
+		hashes.Add(hash)
+		return err
+	})
+	if err := cmp.Or(loader.finish(), err); err != nil {
+		return at, nil, err
+	}
+	st.Contents.RestoreHashes(hashes.Load())
+	if err := st.Restored(); err != nil {
+		return at, nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
+	}
+	return at, st, nil
+}
+
+func (d *disk) unload() (err error) {
+	if d.log != nil {
+		err = d.log.Close()
+	}
+	if d.store != nil {
+		err = errors.Join(err, d.store.Close())
+	}
+	d.log, d.store = nil, nil
+	return err
+}
+
+func (d *disk) close() error { return errors.Join(d.unload(), d.closeWitness(), d.dir.Close()) }

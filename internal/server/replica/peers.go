@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// servePeer takes a peer's messages, and sends it empty ones to show that the connection works.
+func (r *Replica) servePeer(conn *wire.Conn, name string) {
+	var run uint64 // that of its first message
+	defer r.inputs.postUrgent(func(now clock.Instant) {
+		if r.peers.removeCaller(run, conn) {
+			r.node.Disconnected(now, name, run)
+		}
+	})
+	ctx, stop := context.WithCancel(r.ctx)
+	var beating sync.WaitGroup
+	defer conn.Close()
+	defer beating.Wait()
+	defer stop()
+	beating.Go(func() {
+		for clock.Sleep(ctx, pb.Heartbeat) {
+			conn.Send(&pb.PeerMessage{}, true)
+		}
+	})
+	for {
+		m := &pb.PeerMessage{}
+		if conn.Receive(m) != nil {
+			return
+		}
+		if run == 0 && m.FromRun != 0 {
+			run = m.FromRun
+			r.inputs.postUrgent(func(clock.Instant) { r.peers.addCaller(m.FromRun, conn) })
+		}
+		if m.Kind == pb.PeerMessage_PING {
+			r.pong(conn, m)
+		} else if !r.fromPeer(name, m) {
+			return
+		}
+	}
+}
+
+// pong answers a ping at once, without the loop.
+func (r *Replica) pong(conn *wire.Conn, ping *pb.PeerMessage) {
+	if pong := consensus.Pong(ping, r.cell.Load()); pong != nil {
+		var out wire.Outbox
+		out.Send(conn, pong, true)
+		out.Flush()
+	}
+}
+
+// fromPeer reports false if the connection should end. A replica speaks only for itself.
+func (r *Replica) fromPeer(name string, m *pb.PeerMessage) bool {
+	if m.From != name {
+		r.refusals.Log("who", name, "error", "it sent a message in another replica's name")
+		return false
+	}
+	return r.inputs.postUrgent(func(now clock.Instant) { r.node.FromPeer(now, m) })
+}
+
+// readReplies takes what comes back on our own connection: empty messages,
+// pongs, and the answers of a peer that has no connection to us.
+func (r *Replica) readReplies(name string, conn *wire.Conn) {
+	for {
+		m := &pb.PeerMessage{}
+		if conn.ReceiveWithin(wire.LinkIdleTimeout, m) != nil || m.From != "" && !r.fromPeer(name, m) {
+			return
+		}
+	}
+}

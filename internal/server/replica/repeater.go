@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// repeatEvery is how often a follower hears that its master is alive.
+const repeatEvery = 10 * time.Millisecond
+
+// A repeater sends each follower the master's last heartbeat again and again, from
+// a goroutine of its own. So the followers can use a short timeout for a master that
+// has stopped altogether, and still bear with one whose loop has a long step to take.
+type repeater struct {
+	// timeout is for how long one heartbeat is repeated. A loop that is stuck for longer is deposed.
+	timeout time.Duration
+	wake    chan struct{} // says that beats is no longer empty
+
+	mu    sync.Mutex
+	beats map[string]beat // by follower
+}
+
+type beat struct {
+	message *pb.PeerMessage
+	conn    *wire.Conn
+	until   clock.Instant
+}
+
+func newRepeater(timeout time.Duration) *repeater {
+	return &repeater{timeout: timeout, wake: make(chan struct{}, 1), beats: map[string]beat{}}
+}
+
+// repeat takes a heartbeat that is being sent on conn.
+func (r *repeater) repeat(heartbeat *pb.PeerMessage, conn *wire.Conn) {
+	again := proto.CloneOf(heartbeat)
+	again.Repeated = true
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.beats) == 0 && len(r.wake) == 0 {
+		r.wake <- struct{}{}
+	}
+	r.beats[heartbeat.To] = beat{message: again, conn: conn, until: clock.Now().Add(r.timeout)}
+}
+
+func (r *repeater) run(ctx context.Context) {
+	for {
+		select {
+		case <-r.wake:
+		case <-ctx.Done():
+			return
+		}
+		for clock.Sleep(ctx, repeatEvery) {
+			out := r.due(clock.Now())
+			if out == nil {
+				break
+			}
+			out.Flush()
+		}
+	}
+}
+
+// due returns the heartbeats to send, or nil if there are none left to repeat.
+func (r *repeater) due(now clock.Instant) *wire.Outbox {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var out wire.Outbox
+	for name, b := range r.beats {
+		if now < b.until {
+			out.Send(b.conn, b.message, false)
+		} else {
+			delete(r.beats, name)
+		}
+	}
+	if len(r.beats) == 0 {
+		return nil
+	}
+	return &out
+}

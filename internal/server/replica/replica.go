@@ -1,0 +1,191 @@
+// Package replica runs a node against a real disk, real sockets and a real clock.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/stats"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/proxy"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+var errStopped = errors.New("the replica has been stopped")
+
+// A Replica is one running member of a cell, with its embedded proxy.
+type Replica struct {
+	cfg      Config
+	listener net.Listener
+	proxy    *proxy.Proxy
+	refusals *trust.RefusalLog
+
+	inputs    *inputQueues
+	peers     *peerNetwork
+	disk      *disk
+	writer    *diskWriter
+	watch     diskWatch
+	snapshots snapshotGate
+
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	done    chan struct{}
+	err     error // why it stopped, once done is closed
+
+	lastLink atomic.Uint64
+	tunnels  atomic.Int32 // that are open
+	status   atomic.Pointer[pb.ReplicaStatus]
+	cell     atomic.Uint64 // its id, once known
+	metrics  atomic.Pointer[Metrics]
+
+	// Only the loop uses these.
+	node      *node.Node
+	links     map[master.LinkID]*wire.Conn
+	toProxies wire.Outbox
+	cpu       cpuMeter
+	refreshAt clock.Instant
+	logWrites stats.Histogram
+}
+
+func start(cfg Config) (r *Replica, err error) {
+	consensusConfig, err := consensus.Config{Name: cfg.Name, Seed: rand.Uint64(), ElectionTimeout: cfg.ElectionTimeout, LogBytes: cfg.LogBytes}.WithDefaults()
+	if err != nil {
+		return nil, err
+	}
+	cfg.ElectionTimeout = consensusConfig.ElectionTimeout
+	r = &Replica{cfg: cfg, refusals: trust.NewRefusalLog(cfg.Logger), done: make(chan struct{}), links: map[master.LinkID]*wire.Conn{}}
+	if r.disk, err = lockDisk(cfg); err != nil {
+		return nil, err
+	}
+	if err := r.open(consensusConfig); err != nil {
+		return nil, errors.Join(err, r.disk.close())
+	}
+	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.Logger); err != nil {
+		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
+	}
+	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	r.inputs, r.writer = newInputQueues(r.ctx.Done()), newDiskWriter(r.disk)
+	r.peers = newPeerNetwork(&r.cfg, r.listener.Addr(), r.readReplies)
+	r.watchDisk()
+	r.refresh(clock.Now())
+	r.running.Go(r.reclaim)
+	r.running.Go(r.loop)
+	r.running.Go(func() { r.peers.repeater.run(r.ctx) })
+	r.running.Go(r.writeLog)
+	r.running.Go(r.writeStore)
+	r.running.Go(func() {
+		wire.Serve(r.ctx, wire.Secure(r.Gate().Listener(r.listener), cfg.Credentials, cfg.Logger), service{r})
+	})
+	go r.shutDown()
+	return r, nil
+}
+
+// open takes the port first, so that a mistake there leaves the disk untouched.
+func (r *Replica) open(consensusConfig consensus.Config) (err error) {
+	if r.listener, err = wire.Listen(r.cfg.ListenAddr()); err != nil {
+		return err
+	}
+	r.disk.openWitness(r.cfg)
+	found, st, err := r.disk.recover()
+	found.Witness = r.disk.witness
+	var dispute error
+	if err == nil {
+		dispute, err = r.disk.recordedDispute()
+	}
+	if r.cfg.standby {
+		dispute = node.ErrDiskFull
+	}
+	if err == nil {
+		r.node, err = node.New(clock.Now(), node.Config{
+			Consensus:   consensusConfig,
+			Leases:      r.cfg.leases(),
+			LeaseBounds: r.cfg.LeaseBounds,
+			Seeds:       r.cfg.seeds(),
+			Release:     release(),
+			Disputed:    dispute,
+		}, found, st, effects{r})
+	}
+	if err != nil {
+		_ = r.listener.Close()
+	}
+	return err
+}
+
+// Addr returns the address that clients, proxies and peers connect to.
+func (r *Replica) Addr() string { return r.listener.Addr().String() }
+
+// Dialer reaches the replica's proxy from within this process.
+func (r *Replica) Dialer() wire.Dialer { return r.proxy.Dialer() }
+
+// Gate returns what bounds the callers of the whole process.
+func (r *Replica) Gate() *wire.Gate { return r.proxy.Gate() }
+
+// Ready returns nil if the replica has caught up and can reach a master.
+func (r *Replica) Ready() error {
+	if err := context.Cause(r.ctx); err != nil {
+		return err
+	}
+	if s := r.status.Load(); !consensus.Role(s.State).IsReady() {
+		return fmt.Errorf("%s: %s", s.State, s.Detail)
+	}
+	return r.proxy.Ready()
+}
+
+// Done is closed when the replica has stopped, by Close or by a failure.
+func (r *Replica) Done() <-chan struct{} { return r.done }
+
+// Err returns the failure that stopped the replica, if it has stopped.
+func (r *Replica) Err() error {
+	select {
+	case <-r.done:
+		return r.err
+	default:
+		return nil
+	}
+}
+
+// Close hands over the mastership, stops the replica, and returns Err.
+func (r *Replica) Close() error {
+	r.stepDown()
+	return r.Abort()
+}
+
+// Abort is Close without the handover: to the others it is a crash.
+func (r *Replica) Abort() error {
+	r.stop(errStopped)
+	<-r.done
+	return r.err
+}
+
+func (r *Replica) shutDown() {
+	<-r.ctx.Done()
+	r.running.Wait()    // and so for its clients' connections, which the proxy polls
+	_ = r.proxy.Close() // it cannot fail
+	r.peers.wait()
+	if len(r.writer.staged) > 0 {
+		(<-r.writer.staged).Discard()
+	}
+	switch cause := context.Cause(r.ctx); {
+	case errors.Is(cause, storage.ErrDamaged):
+		r.err = errors.Join(fmt.Errorf("%w; start it again, and it will repair itself from the others", cause), r.disk.quarantine(cause))
+	case storage.IsFull(cause): // a sync has failed, so what is on disk must be read again
+		r.err = fmt.Errorf("%w: %w", ErrStartAgain, cause)
+	case !errors.Is(cause, errStopped):
+		r.err = cause
+	}
+	r.err = cmp.Or(r.err, r.disk.close())
+	close(r.done)
+}

@@ -1,0 +1,198 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
+	"github.com/tallowmere/bastion/internal/test/testcell"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func start(t *testing.T, cfg replica.Config) (context.Context, *testcell.Cell, *bastion.Client) {
+	cell, err := testcell.Start(3, cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	ctx, cancel := context.WithTimeout(context.Background(), 2*testcell.Timeout)
+	t.Cleanup(cancel)
+	c, err := bastion.Dial(ctx, cell.Addrs())
+	must(t, err)
+	t.Cleanup(func() { must(t, c.Close()) })
+	awaitWhole(t, cell)
+	return ctx, cell, c
+}
+
+func awaitWhole(t *testing.T, cell *testcell.Cell) {
+	t.Helper()
+	_, err := cell.AwaitHealthy()
+	must(t, err)
+}
+
+func contents(i int) string { return strings.Repeat(fmt.Sprint(i), 50_000) }
+
+func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
+	for _, wiped := range []bool{false, true} {
+		t.Run(fmt.Sprint("wiped=", wiped), func(t *testing.T) {
+			ctx, cell, c := start(t, replica.Config{LogBytes: 64 << 10})
+			must(t, cell.Replicas[2].Close())
+			for i := range 100 {
+				_, err := c.Write(ctx, fmt.Sprint("/", i), []byte(contents(i)))
+				must(t, err)
+			}
+			if wiped {
+				must(t, os.RemoveAll(cell.Configs[2].Dir))
+			}
+			must(t, cell.Restart(2))
+			awaitWhole(t, cell)
+
+			_, err := admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, "r2")
+			must(t, err)
+			for i := range 100 {
+				if f, err := c.Fetch(ctx, fmt.Sprint("/", i)); err != nil || f.Data != contents(i) {
+					t.Fatalf("file %d came back with %d bytes, %v", i, len(f.Data), err)
+				}
+			}
+		})
+	}
+}
+
+func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
+	// The newcomer must stay master, and with one replica away a stall of any other would unseat it.
+	ctx, cell, _ := start(t, replica.Config{ElectionTimeout: 3 * time.Second})
+	must(t, cell.Replicas[2].Close())
+	cfg, newcomer := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.PortsFor(t).Addr(0)}
+	cfg.Name, cfg.Dir, cfg.Members = newcomer.Name, t.TempDir(), append(slices.Clone(cfg.Members), newcomer)
+	joined, err := replica.Start(cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, joined.Close()) })
+	must(t, admin.Cell{Addrs: cell.Addrs()}.AddMember(ctx, newcomer.Name, newcomer.Addr))
+	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, newcomer.Name)
+	must(t, err)
+
+	must(t, cell.Restart(2))
+	_, err = cell.Await(func(s bastion.Status) bool {
+		return len(s.Replicas) == 4 && s.Master == newcomer.Name && s.Replicas[2].State == "follower"
+	})
+	must(t, err)
+}
+
+// The store's checksums cannot see a state that is wrong but well formed.
+func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
+	ctx, cell, c := start(t, replica.Config{})
+	_, err := c.Write(ctx, "/f", []byte("the true contents"))
+	must(t, err)
+	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, "r2") // so it has applied the write
+	must(t, err)
+	for !tamper(t, cell, 2, "true", "fake") {
+		must(t, cell.Restart(2)) // it had yet to save the write
+		awaitWhole(t, cell)
+	}
+
+	must(t, cell.Restart(2))
+	select {
+	case <-cell.Replicas[2].Done():
+	case <-ctx.Done():
+		t.Fatal("the replica went on with a wrong state")
+	}
+	if err := cell.Replicas[2].Err(); !errors.Is(err, storage.ErrDamaged) || !strings.Contains(err.Error(), "the majority's") {
+		t.Fatalf("it stopped with %v", err)
+	}
+
+	must(t, cell.Restart(2))
+	awaitWhole(t, cell)
+	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, "r2")
+	must(t, err)
+	if f, err := c.Fetch(ctx, "/f"); err != nil || f.Data != "the true contents" {
+		t.Fatalf("read %q, %v", f.Data, err)
+	}
+}
+
+// tamper stops a replica and replaces a word in its store, if it is there.
+func tamper(t *testing.T, cell *testcell.Cell, i int, word, instead string) bool {
+	must(t, cell.Replicas[i].Close())
+	var forged []storage.Record
+	editStore(t, cell.Configs[i], func(view *storage.View) []storage.Record {
+		must(t, view.Scan(func(key, value []byte) error {
+			if wrong := strings.Replace(string(value), word, instead, 1); wrong != string(value) {
+				forged = append(forged, storage.Record{Key: slices.Clone(key), Value: []byte(wrong)})
+			}
+			return nil
+		}))
+		return forged
+	})
+	return len(forged) > 0
+}
+
+// editStore saves, in the store of a stopped replica, the records that edit returns.
+func editStore(t *testing.T, cfg replica.Config, edit func(*storage.View) []storage.Record) {
+	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, storage.Options{})
+	must(t, err)
+	store, err := dir.OpenStore(0)
+	must(t, err)
+	view, err := store.View()
+	must(t, err)
+	records := edit(view)
+	must(t, errors.Join(view.Close(), store.Save(view.Data, view.Index, records), store.Close(), dir.Close()))
+}
+
+func TestMistakesAreRefused(t *testing.T) {
+	_, cell, _ := start(t, replica.Config{})
+	must(t, cell.Replicas[2].Close())
+	for want, mistake := range map[string]func(*replica.Config){
+		"in use":                 func(c *replica.Config) { *c, c.Listen = cell.Configs[0], testcell.PortsFor(t).Addr(0) },
+		"address already in use": func(c *replica.Config) { c.Listen = c.Members[0].Addr },
+		"wrong data directory":   func(c *replica.Config) { c.Cell = "another" },
+		"not among the members":  func(c *replica.Config) { c.Name, c.Dir = "r9", filepath.Join(t.TempDir(), "r9") },
+		"may be at most 2m0s":    func(c *replica.Config) { c.SessionLease = 3 * time.Minute },
+		"may be at most 8s":      func(c *replica.Config) { c.CacheLease = 9 * time.Second },
+		"longest session lease":  func(c *replica.Config) { c.LeaseBounds.Max = 3 * time.Minute },
+		"a session may choose":   func(c *replica.Config) { c.LeaseBounds.Min = 2 * bastion.DefaultSessionLease },
+		"cache lease":            func(c *replica.Config) { c.CacheLease = 2 * bastion.DefaultSessionLease },
+	} {
+		cfg := cell.Configs[2]
+		mistake(&cfg)
+		if _, err := replica.Start(cfg); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+	if replica.Found(cell.Configs[2]) == nil {
+		t.Error("a cell was founded over a replica's data")
+	}
+	must(t, cell.Restart(2))
+	awaitWhole(t, cell)
+}
+
+// A replica that has yet to be added serves no session, but it names the others.
+func TestClientGoesOnFromAReplicaThatIsInNoCell(t *testing.T) {
+	ctx, cell, _ := start(t, replica.Config{})
+	cfg, spare := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.PortsFor(t).Addr(0)}
+	cfg.Name, cfg.Dir, cfg.Members = spare.Name, t.TempDir(), append(slices.Clone(cfg.Members), spare)
+	waiting, err := replica.Start(cfg)
+	must(t, err)
+	t.Cleanup(func() { must(t, waiting.Close()) })
+
+	c, err := bastion.Dial(ctx, spare.Addr)
+	must(t, err)
+	_, err = c.Write(ctx, "/f", nil)
+	must(t, errors.Join(err, c.Close()))
+}

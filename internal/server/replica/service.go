@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"net"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// service is the replica's one port, for clients, proxies and peers.
+type service struct{ *Replica }
+
+func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
+	w := &pb.Welcome{Cell: s.cfg.Cell, CellId: s.cell.Load()}
+	w.Error = wire.CheckCell(w, hello)
+	switch refusal := authorize(hello); {
+	case refusal != nil:
+		s.refusals.Log("who", hello.Principal.Name, "error", refusal)
+		w.Error = refusal
+	case hello.Role == pb.Hello_CLIENT:
+		w = s.proxy.Welcome(hello)
+	case hello.Cell == "":
+		w.Error = pb.Errorf(pb.Code_INVALID, "a server must say which cell it belongs to")
+	}
+	w.Replica = s.cfg.Name
+	return w
+}
+
+func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
+	if hello.Role == pb.Hello_CLIENT {
+		s.proxy.Serve(nc, hello, done)
+		return
+	}
+	defer done()
+	switch hello.Role {
+	case pb.Hello_PROXY:
+		s.serveProxy(s.serverConn(nc, hello), hello.Principal.Role == pb.Principal_PROXY)
+	case pb.Hello_TUNNEL:
+		s.serveTunnel(nc, hello.TunnelTo)
+	case pb.Hello_PEER:
+		s.servePeer(s.serverConn(nc, hello), hello.Replica)
+	case pb.Hello_ADMIN:
+		s.serveAdmin(nc, hello.Principal)
+	case pb.Hello_SNAPSHOT:
+		s.receiveSnapshot(nc, hello.Replica)
+	}
+}
+
+func (s service) serverConn(nc net.Conn, hello *pb.Hello) *wire.Conn {
+	conn := wire.NewConn(nc, wire.ServerLimits)
+	conn.Charge(s.Gate().Servers.Memory, wire.OwnerOf(nc, hello))
+	return conn
+}
+
+func (r *Replica) serveProxy(conn *wire.Conn, standalone bool) {
+	defer conn.Close()
+	conn.OnProgress(func() { conn.Send(&pb.Downlink{Pong: true}, true) })
+	link := master.LinkID(r.lastLink.Add(1))
+	r.inputs.postUrgent(func(now clock.Instant) {
+		r.links[link] = conn
+		r.node.LinkUp(now, link)
+	})
+	defer r.inputs.postUrgent(func(clock.Instant) {
+		r.node.LinkDown(link)
+		delete(r.links, link)
+	})
+	for {
+		up := &pb.Uplink{}
+		if conn.Receive(pb.CheckedUplink{Uplink: up}) != nil || !r.postUplink(link, up, standalone) {
+			return
+		}
+	}
+}
+
+func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink, standalone bool) bool {
+	take := func(now clock.Instant) {
+		if standalone {
+			r.node.FromStandaloneProxy(now, link, up)
+		} else {
+			r.node.FromProxy(now, link, up)
+		}
+	}
+	switch {
+	case up.Reads:
+		return r.inputs.post(r.inputs.reads, take)
+	case up.IsBulk():
+		return r.inputs.post(r.inputs.calls, take)
+	case up.IsAboutLink():
+		return r.inputs.postUrgent(take)
+	}
+	came := clock.Now()
+	return r.inputs.post(r.inputs.leases, func(now clock.Instant) {
+		r.node.Lagged(now, now.Sub(came))
+		take(now)
+	})
+}

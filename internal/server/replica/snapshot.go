@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/storage"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// A snapshot has a connection of its own, so that it delays no other message.
+// The master sends a header and then its store; one byte back says that the
+// snapshot is on the follower's disk and has been offered to its node.
+const snapshotRate = 256 << 20 // bytes a second
+
+func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Address) {
+	err := errors.New("it is no longer a member")
+	if to := pb.FindAddress(replicas, req.Header.To); to != nil {
+		err = r.streamSnapshot(to, req.Header)
+	}
+	if err != nil {
+		r.snapshotFailed("could not send a snapshot", req.Header.To, err)
+	}
+	r.inputs.postUrgent(func(now clock.Instant) { r.node.SnapshotSent(now, req.Header.To, err == nil) })
+}
+
+// snapshotFailed stops the replica if the fault is its own disk's.
+func (r *Replica) snapshotFailed(what, peer string, err error) {
+	if errors.Is(err, storage.ErrDamaged) {
+		r.stop(err)
+	} else if r.ctx.Err() == nil {
+		r.cfg.Logger.Warn(what, "peer", peer, "error", err)
+	}
+}
+
+func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
+	nc, err := r.peers.entries.Caller.Call(r.ctx, to, pb.Hello_SNAPSHOT)
+	if err != nil {
+		return err
+	}
+	defer nc.Close()
+	defer context.AfterFunc(r.ctx, func() { _ = nc.Close() })()
+	view, err := r.disk.store.View()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+
+	conn := wire.WithIdleTimeout(nc)
+	if err := wire.WriteMessage(conn, header); err != nil {
+		return err
+	}
+	if err := view.WriteSnapshot(r.ctx, conn, snapshotRate); err != nil {
+		return err
+	}
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	return err
+}
+
+// A snapshotGate lets in one snapshot at a time.
+type snapshotGate struct {
+	mu   sync.Mutex
+	conn net.Conn // nil while none is coming
+	term uint64
+}
+
+// admit refuses a second sender, who tries again. If that is a later master it
+// also hangs up on the first, which may be cut off and would keep us waiting.
+func (g *snapshotGate) admit(conn net.Conn, term uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.conn == nil {
+		g.conn, g.term = conn, term
+	} else if term > g.term {
+		_ = g.conn.Close() // its reader reports that
+	}
+	return g.conn == conn
+}
+
+func (g *snapshotGate) end() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.conn = nil
+}
+
+func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
+	conn := wire.WithIdleTimeout(nc)
+	header := &pb.PeerMessage{}
+	if wire.ReadMessage(conn, header) != nil || header.From != from {
+		return
+	}
+	if cell := r.cell.Load(); cell != 0 && header.Cell != cell {
+		return // the node would refuse it too, but only after it had been read
+	}
+	if r.watch.refusesSnapshot() || !r.snapshots.admit(nc, header.Term) {
+		return
+	}
+	defer r.snapshots.end()
+	switch err := r.stageSnapshot(conn, header); {
+	case errors.Is(err, version.ErrUnsupported), errors.Is(err, storage.ErrNewerFormat):
+		r.inputs.postUrgent(func(now clock.Instant) {
+			r.node.Halt(now, fmt.Errorf("cannot read the snapshot from %s: %w", from, err))
+		})
+	case err != nil:
+		r.snapshotFailed("could not receive a snapshot", from, err)
+	}
+}
+
+func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) error {
+	before := r.watch.latest.Load()
+	staged, st, err := r.disk.stage(bufio.NewReader(conn))
+	r.watch.noteSnapshot(before, err)
+	if err != nil {
+		return err
+	}
+	at, err := consensus.ParsePosition(staged.Data)
+	if err := errors.Join(err, st.Restored(), r.disk.dir.RaiseVersion(st.Version())); err != nil {
+		staged.Discard()
+		return err
+	}
+	accepted := false
+	r.inputs.ask(func(now clock.Instant) {
+		if accepted = r.node.OfferSnapshot(now, header, at, st); accepted {
+			r.writer.staged <- staged // for the Write that installs it
+		}
+	})
+	if !accepted {
+		staged.Discard()
+	}
+	_, err = conn.Write([]byte{1})
+	return err
+}
+
+// stage writes a snapshot beside the store, and builds the state that it holds.
+func (d *disk) stage(snapshot io.Reader) (*storage.Staged, *state.State, error) {
+	st := state.NewWith(d.contentsLimits)
+	loader := newStateLoader(st)
+	staged, err := d.store.Stage(snapshot, loader.add)
+	loadErr := loader.finish()
+	if err == nil && loadErr != nil {
+		staged.Discard()
+	}
+	return staged, st, cmp.Or(loadErr, err)
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// A diskWriter holds what the node has asked to have written, and does it. One goroutine
+// takes the Writes, and another the Saves.
+type diskWriter struct {
+	disk   *disk
+	writes chan consensus.Write
+	saves  chan node.Save
+	saving sync.WaitGroup       // the Save that is queued or under way
+	staged chan *storage.Staged // the snapshot that a Write will install
+}
+
+func newDiskWriter(d *disk) *diskWriter {
+	return &diskWriter{
+		disk: d, writes: make(chan consensus.Write, consensus.MaxPendingWrites),
+		saves: make(chan node.Save, 1), staged: make(chan *storage.Staged, 1),
+	}
+}
+
+func (dw *diskWriter) writeGroup(group []consensus.Write) error {
+	sync := false
+	for _, w := range group {
+		dw.disk.witness.Begin(w)
+		if err := dw.write(w); err != nil {
+			return err
+		}
+		sync = sync || w.Sync
+	}
+	if !sync {
+		return nil
+	}
+	if err := dw.disk.log.Sync(); err != nil {
+		return err
+	}
+	dw.disk.witness.Synced()
+	return nil
+}
+
+func (dw *diskWriter) write(w consensus.Write) (err error) {
+	log := dw.disk.log
+	if w.Install {
+		dw.saving.Wait() // no older state may follow the snapshot into the store
+		err = (<-dw.staged).Install()
+	}
+	if err == nil && w.Reset != nil {
+		err = log.Reset(w.Reset.Index, w.Reset.Term)
+	}
+	if err == nil && (w.HardState != nil || len(w.Entries) > 0 || w.Meta != nil) {
+		err = log.Append(w.HardState, w.Entries, w.Meta)
+	}
+	if err == nil && w.Compact != 0 {
+		err = log.Compact(w.Compact)
+	}
+	return err
+}
+
+func (dw *diskWriter) save(s node.Save) error {
+	if err := dw.disk.dir.RaiseVersion(s.Version); err != nil {
+		return err
+	}
+	err := dw.disk.store.Save(s.Position.Marshal(), s.Position.Index, slices.Collect(s.Changes.Records()))
+	if err == nil && s.Flush {
+		dw.disk.store.Flush()
+	}
+	return err
+}

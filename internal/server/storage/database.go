@@ -1,0 +1,255 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Pebble's keys are the position's, and each record's behind a prefix.
+const (
+	positionKey  = "p"
+	recordPrefix = 'r'
+)
+
+// A database is one store-N folder: the live Store, or a snapshot being staged.
+//
+// Pebble flushes whole batches in order, so without a WAL a crash takes it back
+// to some earlier save, whose position was written in the same batch.
+type database struct {
+	dir       folder
+	pebble    *pebble.DB
+	latch     *failureLatch
+	flushSize int64
+	reclaimer reclaimer
+	fullDisk  *fullDisk
+	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
+
+	users        atomic.Int32 // the owner and open views; the last to leave closes Pebble
+	waiters      atomic.Int32 // in awaitDurable
+	flushRequest chan struct{}
+	flusher      sync.WaitGroup
+	gets         sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
+
+	mu             sync.Mutex
+	saved, durable progress
+	flushBegun     int64         // saved.bytes when the latest flush began
+	flushed        chan struct{} // closed and replaced when durable advances
+}
+
+// progress marks a point in the sequence of saves.
+type progress struct {
+	index uint64
+	bytes int64 // saved since opening; rises with every save
+}
+
+// openDatabase opens the database in dir, or with create makes an empty one.
+func openDatabase(dir folder, opts Options, create bool) (*database, error) {
+	db := &database{
+		dir: dir, latch: newFailureLatch(), flushSize: opts.FlushSize, fullDisk: opts.fullDisk,
+		flushRequest: make(chan struct{}, 1), flushed: make(chan struct{}),
+	}
+	opts.FS = retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
+	o := pebbleOptions(opts, db.latch, db.throttleBackground)
+	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
+	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
+	var err error
+	if create {
+		err = dir.create()
+	} else {
+		err = checkManifest(dir, o)
+	}
+	if err != nil {
+		return nil, db.fail(err)
+	}
+	door := newCompactionGate()
+	o.Experimental.CompactionScheduler = door
+	if db.pebble, err = pebble.Open(dir.path, o); err != nil {
+		return nil, db.fail(err)
+	}
+	door.open.Store(true)
+	db.users.Store(2) // the caller, and the view below
+	db.flusher.Go(db.flushOnRequest)
+
+	view, err := db.view()
+	if err != nil {
+		return nil, errors.Join(err, db.close())
+	}
+	db.mu.Lock()
+	db.saved.index, db.durable.index = view.Index, view.Index
+	db.mu.Unlock()
+	if err := errors.Join(view.Close(), db.err()); err != nil {
+		return nil, errors.Join(err, db.close())
+	}
+	return db, nil
+}
+
+// fail stops the database for an error from Pebble, and returns the first cause.
+func (db *database) fail(err error) error {
+	db.latch.trip(classifyError(err))
+	return db.err()
+}
+
+func (db *database) err() error {
+	if err := db.latch.err(); err != nil {
+		return fmt.Errorf("%s: %w", db.dir.path, err)
+	}
+	return nil
+}
+
+func (db *database) progress() (saved, durable progress) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.saved, db.durable
+}
+
+// save must not run beside another save or close.
+func (db *database) save(at Position, records []Record) error {
+	db.awaitSpace()
+	saved, _ := db.progress()
+	// One flush's worth may be on its way to disk while another gathers.
+	if err := db.awaitDurable(saved.bytes - 2*db.flushSize); err != nil {
+		return err
+	}
+	batch, err := db.newBatch(at, records)
+	if err != nil {
+		return err
+	}
+	size := int64(batch.Len())
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		return db.fail(err)
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.saved = progress{at.Index, saved.bytes + size}
+	if db.saved.bytes-db.flushBegun >= db.flushSize {
+		db.requestFlush()
+	}
+	return db.err()
+}
+
+func (db *database) newBatch(at Position, records []Record) (*pebble.Batch, error) {
+	const overhead = 16 // generous, for a record's kind, prefix and lengths
+	position := at.appendTo(nil)
+	size := 2*overhead + len(position)
+	for _, r := range records {
+		size += overhead + len(r.Key) + len(r.Value)
+	}
+	batch := db.pebble.NewBatchWithSize(size)
+	err := batch.Set([]byte(positionKey), position, nil)
+	key := []byte{recordPrefix}
+	for i := 0; i < len(records) && err == nil; i++ {
+		key = append(key[:1], records[i].Key...)
+		if records[i].Delete {
+			err = batch.Delete(key, nil)
+		} else {
+			err = batch.Set(key, records[i].Value, nil)
+		}
+	}
+	return batch, err
+}
+
+func (db *database) requestFlush() {
+	select {
+	case db.flushRequest <- struct{}{}:
+	default:
+	}
+}
+
+// sync waits until all saves so far are durable.
+func (db *database) sync() error {
+	saved, _ := db.progress()
+	db.requestFlush()
+	return db.awaitDurable(saved.bytes)
+}
+
+// throttleBackground slows background writing while there is no hurry.
+func (db *database) throttleBackground() {
+	if db.waiters.Load() == 0 {
+		time.Sleep(writeBackPause)
+	}
+}
+
+func (db *database) awaitDurable(bytes int64) error {
+	db.waiters.Add(1)
+	defer db.waiters.Add(-1)
+	for {
+		db.mu.Lock()
+		done, flushed := db.durable.bytes >= bytes, db.flushed
+		db.mu.Unlock()
+		if err := db.err(); done || err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+		case <-db.latch.tripped:
+		}
+	}
+}
+
+func (db *database) flushOnRequest() {
+	for {
+		select {
+		case <-db.flushRequest:
+			db.flush()
+		case <-db.latch.tripped:
+			return
+		}
+	}
+}
+
+func (db *database) flush() {
+	db.mu.Lock()
+	goal, idle := db.saved, db.saved == db.durable
+	db.flushBegun = goal.bytes
+	select {
+	case <-db.flushRequest: // this flush grants it
+	default:
+	}
+	db.mu.Unlock()
+	if idle {
+		return
+	}
+	done, err := db.pebble.AsyncFlush()
+	db.latch.trip(err)
+	select {
+	case <-done:
+	case <-db.latch.tripped:
+	}
+	if db.latch.err() != nil {
+		return // even if Pebble thinks that it flushed
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.durable = goal
+	close(db.flushed)
+	db.flushed = make(chan struct{})
+}
+
+// close stops the database without flushing. Open views fail from then on.
+func (db *database) close() error {
+	db.latch.trip(ErrClosed)
+	db.flusher.Wait()
+	db.gets.Wait()
+	return db.release()
+}
+
+// acquire adds a user. It must not run beside close.
+func (db *database) acquire() error {
+	err := db.err()
+	if err == nil {
+		db.users.Add(1)
+	}
+	return err
+}
+
+func (db *database) release() error {
+	if db.users.Add(-1) > 0 {
+		return nil
+	}
+	return db.pebble.Close()
+}

@@ -1,0 +1,165 @@
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	anyWrite   = vfs.WriteCategoryUnspecified
+	tempSuffix = ".tmp"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A folder is a directory of a file system.
+type folder struct {
+	fs   vfs.FS
+	path string
+}
+
+func (f folder) join(name string) string { return f.fs.PathJoin(f.path, name) }
+
+func (f folder) sub(name string) folder { return folder{f.fs, f.join(name)} }
+
+// create makes the folder and any missing parents, durably.
+func (f folder) create() error {
+	if _, err := f.fs.Stat(f.path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := folder{f.fs, f.fs.PathDir(f.path)}
+	if parent.path != f.path {
+		if err := parent.create(); err != nil {
+			return err
+		}
+	}
+	if err := f.fs.MkdirAll(f.path, 0o700); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+// list returns the names in the folder, sorted. A folder that does not exist has none.
+func (f folder) list() ([]string, error) {
+	names, err := f.fs.List(f.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// sync makes the folder's list of names durable.
+func (f folder) sync() error {
+	dir, err := f.fs.OpenDir(f.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (f folder) syncFile(name string) error {
+	file, err := f.fs.OpenReadWrite(f.join(name), anyWrite)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.SyncData(), file.Close())
+}
+
+// rename renames a file durably.
+func (f folder) rename(from, to string) error {
+	if err := f.fs.Rename(f.join(from), f.join(to)); err != nil {
+		return err
+	}
+	return f.sync()
+}
+
+// write creates a file whose contents, but not yet its name, are durable.
+func (f folder) write(name string, data []byte) error {
+	file, err := f.fs.Create(f.join(name), anyWrite)
+	if err != nil {
+		return err
+	}
+	if _, err := file.Write(data); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// read returns the contents of a file that must exist.
+func (f folder) read(name string) ([]byte, error) {
+	file, err := f.fs.Open(f.join(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, damaged("%s is missing", f.join(name))
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // only read
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+// readIntactBlocks is read for a failing disk. Each block that the disk refuses is left as zeros.
+func (f folder) readIntactBlocks(name string) ([]byte, error) {
+	data, err := f.read(name)
+	if err == nil || len(data) == 0 {
+		return data, err
+	}
+	file, err := f.fs.Open(f.join(name))
+	if err != nil {
+		return data, err
+	}
+	const blockSize = 4096
+	for at := 0; at < len(data); at += blockSize {
+		_, _ = file.ReadAt(data[at:min(at+blockSize, len(data))], int64(at))
+	}
+	return data, file.Close()
+}
+
+// A label is a small file that people can read: a line of JSON and a line with
+// its checksum. No format version may change this, since a label states the version.
+const labelChecksumLen = len("01234567\n")
+
+func labelChecksum(body []byte) string {
+	return fmt.Sprintf("%08x\n", crc32.Checksum(body, castagnoli))
+}
+
+// writeTempLabel writes the file that commitLabel will put in place.
+func (f folder) writeTempLabel(name string, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	body = append(body, '\n')
+	return f.write(name+tempSuffix, append(body, labelChecksum(body)...))
+}
+
+func (f folder) commitLabel(name string) error { return f.rename(name+tempSuffix, name) }
+
+func (f folder) readLabel(name string, value any) error {
+	data, err := f.read(name)
+	if err != nil {
+		return err
+	}
+	n := len(data) - labelChecksumLen
+	if n < 0 || string(data[n:]) != labelChecksum(data[:n]) || json.Unmarshal(data[:n], value) != nil {
+		return damaged("%s fails its checksum", f.join(name))
+	}
+	return nil
+}
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, args...))
+}

@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// Flushes and compactions pause after each step, unless somebody is waiting for
+// them. At full speed they queue ahead of the Log's syncs.
+const (
+	writeBackStep  = 256 << 10
+	writeBackPause = 8 * time.Millisecond
+)
+
+// pebbleOptions tunes Pebble for a database that is written all the time and
+// read from end to end or by key. journal/storage.md has the measurements.
+func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Options {
+	// Room for a flush's worth of records and their index, so that we choose when to flush.
+	memTable := max(opts.FlushSize*3/2, 256<<10)
+	o := &pebble.Options{
+		FS:                 blobCheckingFS{failStopFS{opts.FS, latch, pause}},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		ReadOnly:           opts.readOnly,
+		DisableWAL:         true,
+		MemTableSize:       uint64(memTable),
+		CacheSize:          2*memTable + 16<<20, // Pebble counts memtables against the cache
+		MaxOpenFiles:       500,
+
+		// Pebble's own stalls never end if the disk fails, so database.save holds writers back instead.
+		MemTableStopWritesThreshold: math.MaxInt32,
+		L0StopWritesThreshold:       math.MaxInt32,
+
+		BytesPerSync:           writeBackStep,
+		TargetByteDeletionRate: 64 << 20,
+		MaxManifestFileSize:    max(opts.FlushSize/4, 256<<10),
+
+		Logger: pebbleLogger{opts.Logger, latch},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { latch.trip(classifyError(err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { latch.trip(damaged("%s: %w", info.Path, info.Details)) },
+		},
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
+	o.TargetFileSizes[0] = 16 << 20
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.FileCacheShards = 1
+	o.Experimental.ReadSamplingMultiplier = -1
+	return o
+}
+
+// A compactionGate lets no compaction begin until the database is open, and then until
+// its first flush. Pebble's Open waits for one that has begun, which at our pace
+// can take longer than a session's grace period.
+type compactionGate struct {
+	pebble.CompactionScheduler
+	open atomic.Bool
+}
+
+func newCompactionGate() *compactionGate {
+	// This is Pebble's usual scheduler, less a timer that starts compactions unasked.
+	// The timer is for limits that vary, and ours is always one.
+	return &compactionGate{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+}
+
+func (g *compactionGate) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !g.open.Load() {
+		return false, nil
+	}
+	return g.CompactionScheduler.TrySchedule()
+}
+
+// classifyError interprets an error from Pebble, which does not mark every kind of
+// corruption. If the system refused a call (no space, no descriptors, no
+// permission) the data may be sound. All else, a missing file too, is damage.
+func classifyError(err error) error {
+	errno, refused := errors.AsType[syscall.Errno](err)
+	if err == nil || errors.Is(err, ErrDamaged) || refused && errno != syscall.ENOENT {
+		return err
+	}
+	return damaged("%w", err)
+}
+
+type pebbleLogger struct {
+	log   *slog.Logger
+	latch *failureLatch
+}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	if l.latch.err() == nil {
+		l.log.Warn("storage engine", "problem", fmt.Sprintf(format, args...))
+	}
+}
+
+// Fatalf returns, which is safe because Pebble can no longer touch the disk.
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.latch.trip(fmt.Errorf(format, args...)) }

@@ -1,0 +1,160 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestGetFindsTheLatestSave(t *testing.T) {
+	s := openTestStore(vfs.NewMem())
+	check(errors.Join(saveRange(s, 0, 20), s.Sync(), saveRange(s, 20, 25)))
+	for i := range 60 {
+		key := fmt.Sprintf("%x", i)
+		if got := must(s.Get(key)); string(got) != contentsAt(25)[key] {
+			t.Errorf("key %s has %d bytes, want %d", key, len(got), len(contentsAt(25)[key]))
+		}
+	}
+	check(s.Close())
+	if _, err := s.Get("0"); !errors.Is(err, ErrClosed) {
+		t.Errorf("Get after Close: got %v", err)
+	}
+}
+
+func TestGetRacesInstalls(t *testing.T) {
+	record := Record{Key: []byte("k"), Value: make([]byte, 1000)}
+	stream, s := snapshotOf(holding(record)), openTestStore(vfs.NewMem())
+	check(holding(record)(s))
+	done := make(chan struct{})
+	var getters sync.WaitGroup
+	getters.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			default:
+			}
+			if got, err := s.Get("k"); err != nil || !bytes.Equal(got, record.Value) {
+				t.Errorf("got %d bytes, %v", len(got), err)
+				return
+			}
+		}
+	})
+	for range 20 {
+		check(must(s.Stage(bytes.NewReader(stream), nil)).Install())
+	}
+	close(done)
+	getters.Wait()
+	check(s.Close())
+}
+
+// stripedStore has enough records after "m" for every goroutine to get several stripes, and some before.
+func stripedStore(fs vfs.FS) (keys int) {
+	var records []Record
+	for i := range 2*loadWorkers*loadStripe + 7 {
+		records = append(records, Record{Key: fmt.Appendf(nil, "%c%05d", "amz"[min(i/100, 2)], i), Value: make([]byte, 600)})
+	}
+	s := openTestStore(fs)
+	check(errors.Join(s.Save([]byte("here"), 1, records), s.Close()))
+	return len(records)
+}
+
+func TestLoadParallelVisitsEachRecordOnce(t *testing.T) {
+	fs := vfs.NewMem()
+	keys, s := stripedStore(fs), openTestStore(fs)
+	header, visits := newCollector(), map[string]int{}
+	var mu sync.Mutex
+	at := must(s.LoadParallel("m", header.visit, func(key, _ []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if visits[string(key)]++; visits[string(key)] > 1 || key[0] < 'm' {
+			return fmt.Errorf("%s is out of place", key)
+		}
+		return nil
+	}))
+	if check(s.Close()); len(header.contents)+len(visits) != keys || string(at.Data) != "here" {
+		t.Errorf("%d and %d records of %d, at %q", len(header.contents), len(visits), keys, at.Data)
+	}
+}
+
+func TestDamagedValueIsFoundByEveryKindOfRead(t *testing.T) {
+	for how, read := range map[string]func(*Store) error{
+		"LoadParallel": func(s *Store) error {
+			_, err := s.LoadParallel("m", newCollector().visit, func(_, _ []byte) error { return nil })
+			return err
+		},
+		"Get": func(s *Store) (err error) {
+			for i := 200; i < 2*loadWorkers*loadStripe && err == nil; i++ {
+				_, err = s.Get(fmt.Sprintf("z%05d", i))
+			}
+			return err
+		},
+	} {
+		fs := vfs.NewMem()
+		stripedStore(fs)
+		for _, file := range filesIn(fs, storeName(1)) {
+			if strings.HasSuffix(file, blobSuffix) {
+				flipBit(fs, file, len(readFile(fs, file))/2)
+			}
+		}
+		s := openTestStore(fs)
+		if err := read(s); !errors.Is(err, ErrDamaged) || !errors.Is(s.Close(), ErrDamaged) {
+			t.Errorf("%s: got %v", how, err)
+		}
+	}
+}
+
+// storeOfTwoTables has the keys a0 to a29 in one table, and b0 to b29 in another.
+// It is the disk as it first held both, since a compaction may soon merge them.
+func storeOfTwoTables() *vfs.MemFS {
+	disk := newTestDisk(vfs.NewCrashableMem())
+	s := openTestStore(disk)
+	var images []*vfs.MemFS
+	disk.cutPowerAtEverySync(func(image *vfs.MemFS) { images = append(images, image) })
+	for table, prefix := range []string{"a", "b"} {
+		var records []Record
+		for i := range 30 {
+			records = append(records, Record{Key: fmt.Append(nil, prefix, i), Value: []byte("v")})
+		}
+		check(errors.Join(s.Save(nil, uint64(table+1), records), s.Sync()))
+	}
+	check(s.Close())
+	return images[slices.IndexFunc(images, func(image *vfs.MemFS) bool {
+		s := openTestStore(afterPowerCut(image))
+		defer func() { check(s.Close()) }()
+		return s.Durable() == 2
+	})]
+}
+
+// A scan reads no filter. Damage there once let a replica start, only to stop at its first Get.
+func TestAStoreThatLoadsCanBeReadByKey(t *testing.T) {
+	mem := storeOfTwoTables()
+	tables := slices.DeleteFunc(filesIn(mem, storeName(1)), func(file string) bool { return !strings.HasSuffix(file, ".sst") })
+	if len(tables) != 2 {
+		t.Fatalf("the store was to have two tables, but has %v", tables)
+	}
+	for _, file := range tables {
+		for at := 0; at < len(readFile(mem, file)); at += 16 {
+			fs := afterPowerCut(mem)
+			flipBit(fs, file, at)
+			s, err := must(OpenDir(testPath, testID, testOptions(fs))).OpenStore(0)
+			if err != nil {
+				continue
+			}
+			_, loadErr := s.Load(func(_, _ []byte) error { return nil })
+			_, firstErr := s.Get("a1")
+			_, secondErr := s.Get("b1")
+			err = cmp.Or(firstErr, secondErr)
+			if _ = s.Close(); loadErr == nil && err != nil {
+				t.Fatalf("with byte %d of %s flipped the store loaded, and then: %v", at, file, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package storage
+
+// Pebble decides what to compact by the size of its tables, and large values are not in
+// those (blob.go). So by itself it bounds neither the old values that overwrites and
+// deletions leave in blob files, nor how far its compactions fall behind. On a large disk
+// that does no harm. When the Store outgrows its share (space.go), Reclaim steps in:
+//
+//  1. It compacts all the tables, and leaves the values where they are. That is cheap, frees
+//     the blob files that nothing refers to, and shows exactly how much is live.
+//  2. If that was not enough, and a copy fits, it rewrites the live values into new files.
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// reclaimPause is the least time after a Reclaim that could not make room before the next.
+	reclaimPause = time.Second
+	// maxPinned is how long Views may keep old files while the Store is over its share.
+	maxPinned = time.Minute
+)
+
+// ErrViewTooOld ends a Scan whose View has for too long kept files that the disk has no room for.
+var ErrViewTooOld = errors.New("the disk needs the room that this reader keeps; read faster, or when there are fewer writes")
+
+// Headroom says how much more a Store can take.
+type Headroom struct {
+	// Bytes is how far it is under its share of the disk. It is negative if it is over.
+	Bytes int64
+	// Full means that it is over, and that only deletions or a larger disk will help.
+	Full bool
+}
+
+// A reclaimer is the part of a database that keeps it within its share of the disk.
+type reclaimer struct {
+	// These are set by Headroom.
+	blockSaves  atomic.Bool // the Store is over its share, and waiting will help
+	lowOnSpace  atomic.Bool // a copy of the live records may not fit
+	pinnedSince time.Time   // since when Views have kept it over; zero if they do not
+	evictions   atomic.Int64
+
+	// These are set by Reclaim.
+	running   atomic.Bool
+	rewriting atomic.Bool // it is at step 2
+	exhausted atomic.Bool // the last could not make room
+	notBefore time.Time
+}
+
+// blobPolicy chooses whether the next compaction may copy values.
+func (r *reclaimer) blobPolicy() pebble.ValueSeparationPolicy {
+	policy := blobPolicy()
+	switch {
+	case r.rewriting.Load():
+		policy.MaxBlobReferenceDepth = 0
+	case r.running.Load(), r.lowOnSpace.Load():
+		policy.MaxBlobReferenceDepth = math.MaxInt32
+	}
+	return policy
+}
+
+// awaitSpace holds back a save while the Store is over its share, or there would soon be no room for a rewrite.
+func (db *database) awaitSpace() {
+	for db.reclaimer.blockSaves.Load() && db.latch.err() == nil && !db.fullDisk.stopped() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// usage is the bytes in a database's files.
+type usage struct {
+	current    int64 // in the tables and blob files that it uses
+	tables     int64
+	live       int64 // the tables, and the values that they refer to; too high until they are compacted
+	unfinished int64 // that a compaction is still writing
+}
+
+func (db *database) usage() usage {
+	m := db.pebble.Metrics()
+	tables := m.Table.Local.LiveSize
+	return usage{
+		current:    int64(tables + m.BlobFiles.LiveSize),
+		tables:     int64(tables),
+		live:       int64(tables + m.BlobFiles.ReferencedValueSize),
+		unfinished: m.Compact.InProgressBytes,
+	}
+}
+
+// Headroom tells the Store how its disk stands, and returns how much more it can take.
+// Call it several times a second, from one goroutine.
+func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
+	db, err := s.beginGet()
+	if err != nil {
+		return Headroom{}, err
+	}
+	defer db.gets.Done()
+	r, used := &db.reclaimer, db.usage()
+	onDisk, err := db.dir.size(anyName) // Pebble does not count the blob files that only Views use
+	if err != nil {
+		r.blockSaves.Store(false)
+		return Headroom{}, err
+	}
+	room := space.storeBytes() - (onDisk - used.unfinished)
+	r.lowOnSpace.Store(used.live+space.LogBytes()/2 > space.Free)
+	switch {
+	case room >= 0 || db.users.Load() == 1 || used.current > space.storeBytes():
+		r.pinnedSince = time.Time{}
+	case r.pinnedSince.IsZero():
+		r.pinnedSince = now
+	case now.Sub(r.pinnedSince) >= maxPinned:
+		r.evictions.Add(1)
+		r.pinnedSince = now
+	}
+	full := room < 0 && r.exhausted.Load() && r.pinnedSince.IsZero()
+	r.blockSaves.Store(room < 0 && !full)
+	return Headroom{Bytes: room, Full: full}, nil
+}
+
+// Reclaim removes old values if the Store has grown large for its disk, and otherwise returns at
+// once. fileBytes is about how much is live. Call it several times a second, from one goroutine.
+func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int64) error {
+	db, err := s.beginGet()
+	if err != nil {
+		return err
+	}
+	defer db.gets.Done()
+	r, began := &db.reclaimer, time.Now()
+	if db.usage().current <= measure().reclaimAbove() {
+		r.exhausted.Store(false)
+		return nil
+	}
+	if began.Before(r.notBefore) {
+		return nil
+	}
+	r.running.Store(true)
+	defer r.running.Store(false)
+	db.waiters.Add(1) // so that it runs at full speed
+	defer db.waiters.Add(-1)
+
+	helped, err := db.reclaim(ctx, measure, fileBytes)
+	r.exhausted.Store(!helped)
+	if !helped {
+		r.notBefore = time.Now().Add(max(reclaimPause, 4*time.Since(began)))
+	}
+	if ctx.Err() != nil || db != s.current() {
+		return nil
+	}
+	return err
+}
+
+// reclaim reports whether it removed enough to be worth the work.
+func (db *database) reclaim(ctx context.Context, measure func() Space, fileBytes int64) (helped bool, err error) {
+	space, used := measure(), db.usage()
+	slack := space.Capacity / 32
+	if min(used.tables, fileBytes+slack) > space.Free {
+		return false, nil
+	}
+	if err := db.compactAll(ctx); err != nil {
+		return false, err
+	}
+	space, used = measure(), db.usage()
+	if used.current <= space.reclaimAbove()-slack {
+		return true, nil
+	}
+	// Saves have gone on meanwhile, and some of what is counted as live is old again.
+	live := min(used.live, fileBytes+max(used.tables, slack))
+	if used.current-live < slack || live > space.Free {
+		return used.current <= space.reclaimAbove(), nil
+	}
+	db.reclaimer.rewriting.Store(true)
+	defer db.reclaimer.rewriting.Store(false)
+	return true, db.compactAll(ctx)
+}
+
+// compactAll merges every table into the lowest level.
+func (db *database) compactAll(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-db.latch.tripped:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	// A table in the lowest level is compacted only if something from above spans it.
+	// So we delete two keys that never exist, one before all the others and one after.
+	first, last := []byte{positionKey[0] - 1}, []byte{recordPrefix + 1}
+	batch := db.pebble.NewBatch()
+	err := errors.Join(batch.Delete(first, nil), batch.Delete(last, nil), batch.Commit(pebble.NoSync), batch.Close())
+	if err == nil {
+		err = db.pebble.Compact(ctx, first, last, false)
+	}
+	if ctx.Err() != nil {
+		return errors.Join(ctx.Err(), db.err())
+	}
+	return db.fail(err)
+}

@@ -1,0 +1,214 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Recovered is what a Log held when it was opened. All of it is durable.
+type Recovered struct {
+	// HardState is the last one appended, or empty; never nil. Compact and Reset
+	// leave it alone, so its commit index may lie outside the entries.
+	HardState *raftpb.HardState
+	// Meta is the last one appended, or nil.
+	Meta []byte
+	// BaseIndex and BaseTerm are those of the entry before Entries[0], as set by
+	// Compact or Reset. They are zero in a new Log.
+	BaseIndex, BaseTerm uint64
+	Entries             []*raftpb.Entry
+	// TornTail reports that broken frames were cut off the end. A power cut during
+	// a sync does that and loses nothing that was promised. But after a crash,
+	// damage to the very last sync looks just the same.
+	TornTail bool
+}
+
+// OpenLog recovers the Log. It fails with ErrDamaged if a segment is missing or
+// anything before the last sync is corrupt. A Log whose end has vanished without
+// trace is one that was rolled back: only other replicas can tell.
+func (d *Dir) OpenLog() (*Log, *Recovered, error) {
+	if d.unusable != nil {
+		return nil, nil, d.unusable
+	}
+	r := recovery{dir: d.root.sub(logName)}
+	if err := inOrder(r.list, r.readSecret, r.replay, r.trim); err != nil {
+		return nil, nil, fmt.Errorf("recover raft log: %w", err)
+	}
+	log, err := r.resume(d.opts)
+	if err != nil {
+		return nil, nil, fmt.Errorf("reopen raft log: %w", err)
+	}
+	hard, start := r.summary.hard, r.summary.start
+	return log, &Recovered{
+		HardState: &raftpb.HardState{Term: &hard.term, Vote: &hard.vote, Commit: &hard.commit},
+		Meta:      slices.Clone(r.summary.meta),
+		BaseIndex: start.index,
+		BaseTerm:  start.term,
+		Entries:   r.entries,
+		TornTail:  r.torn,
+	}, nil
+}
+
+type recovery struct {
+	dir            folder
+	oldest, newest segmentID // of the files present, used or spare
+	secret         logSecret
+	summary        logSummary
+	entries        []*raftpb.Entry // consecutive
+	end            int64           // of the last good frame in the current segment
+	torn           bool
+}
+
+func (r *recovery) list() error {
+	names, err := r.dir.list()
+	if err != nil {
+		return err
+	}
+	var ids []segmentID
+	for _, name := range names {
+		if id, ok := parseSegmentName(name); ok {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return damaged("%s has no segments", r.dir.path)
+	}
+	r.oldest, r.newest = slices.Min(ids), slices.Max(ids)
+	return nil
+}
+
+// readSecret learns the secret from the oldest file, which is never a spare.
+func (r *recovery) readSecret() error {
+	data, err := r.dir.read(r.oldest.name())
+	if err != nil {
+		return err
+	}
+	var ok bool
+	if r.secret, ok = readLogSecret(r.oldest, data); !ok {
+		return damaged("%s is corrupt at offset 0", r.dir.join(r.oldest.name()))
+	}
+	return nil
+}
+
+func (r *recovery) read(id segmentID) (segmentImage, error) {
+	data, err := r.dir.read(id.name())
+	return segmentImage{id, r.secret.tag(id), data}, err
+}
+
+// replay follows the chain of segments to its end.
+func (r *recovery) replay() error {
+	for id := r.oldest; ; id++ {
+		segment, err := r.read(id)
+		if err != nil {
+			return err
+		}
+		ended, err := r.replaySegment(segment)
+		if err != nil {
+			return err
+		}
+		if !ended {
+			return r.checkTail(segment)
+		}
+	}
+}
+
+func (r *recovery) replaySegment(segment segmentImage) (ended bool, err error) {
+	r.summary.segments = append(r.summary.segments, segmentSpan{id: segment.id})
+	for r.end = 0; ; {
+		payload, ok := segment.frame(r.end)
+		if !ok {
+			return false, nil
+		}
+		c, ok := parseChange(payload)
+		if !ok {
+			return false, damaged("%s has a malformed frame at offset %d", r.dir.join(segment.id.name()), r.end)
+		}
+		if c.flags&endsSegment != 0 {
+			return true, nil
+		}
+		r.summary.apply(&c)
+		r.applyToEntries(&c)
+		r.end += frameHeaderLen + int64(len(payload))
+	}
+}
+
+func (r *recovery) applyToEntries(c *change) {
+	if c.flags&dropsEntries != 0 {
+		r.entries = nil
+	}
+	if len(c.entries) == 0 {
+		return
+	}
+	// The oldest segments may begin anywhere. A gap that matters is caught by trim.
+	keep := uint64(0)
+	if len(r.entries) > 0 {
+		keep = c.entries[0].GetIndex() - r.entries[0].GetIndex()
+	}
+	if keep > uint64(len(r.entries)) {
+		keep = 0
+	}
+	r.entries = append(r.entries[:keep], c.entries...)
+}
+
+// checkTail decides whether the frames stop because the Log does, or because of damage.
+func (r *recovery) checkTail(last segmentImage) error {
+	path := r.dir.join(last.id.name())
+	var synced int64
+	r.torn, synced = last.findTrailingFrames(r.end)
+	if synced > r.end {
+		return damaged("%s is corrupt at offset %d, though synced up to %d", path, r.end, synced)
+	}
+	// A segment is written only after the one before has been ended and synced.
+	for id := last.id + 1; id <= r.newest; id++ {
+		spare, err := r.read(id)
+		if err != nil {
+			return err
+		}
+		if used, _ := spare.findTrailingFrames(0); used {
+			return damaged("%s breaks off at offset %d, though the log goes on in %s", path, r.end, id.name())
+		}
+	}
+	return nil
+}
+
+// trim drops the entries up to the base, and checks that none after it is missing.
+func (r *recovery) trim() error {
+	start := r.summary.start
+	if start.segment < r.oldest || start.segment > r.summary.current().id {
+		return damaged("%s lacks the start of the log", r.dir.path)
+	}
+	r.entries = slices.DeleteFunc(r.entries, func(e *raftpb.Entry) bool { return e.GetIndex() <= start.index })
+	if start.index+uint64(len(r.entries)) != r.summary.last {
+		return damaged("%s lacks entries between %d and %d", r.dir.path, start.index, r.summary.last)
+	}
+	return nil
+}
+
+// resume ends the last segment and opens the Log on the next. Writing on in the
+// old one could bring a frame beyond a torn tail back to life.
+func (r *recovery) resume(opts Options) (*Log, error) {
+	last := r.summary.current().id
+	// A process killed in mid-sync may have ended the segment before only in memory.
+	if last > r.oldest {
+		if err := r.dir.syncFile((last - 1).name()); err != nil {
+			return nil, err
+		}
+	}
+	recycler := newSegmentRecycler(r.dir, opts, last, r.newest)
+	next, err := recycler.openNext(false)
+	if err != nil {
+		return nil, err
+	}
+	file, err := r.dir.fs.OpenReadWrite(r.dir.join(last.name()), anyWrite)
+	if err != nil {
+		return nil, errors.Join(err, next.Close())
+	}
+	// For the same reason nothing in this one counts as synced yet.
+	l := &Log{secret: r.secret, summary: r.summary, recycler: recycler, segmentSize: opts.SegmentSize, file: file, written: r.end}
+	if err := l.commit(next); err != nil {
+		return nil, errors.Join(err, l.file.Close())
+	}
+	return l, nil
+}

@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+)
+
+// A Staged is a whole snapshot, durable beside the live Store but not part of it.
+// Install it or Discard it; a restart discards it too.
+type Staged struct {
+	Position
+	store *Store
+	id    uint64
+	db    *database // nil once installed or discarded
+}
+
+// Stage reads a snapshot as ReadSnapshot does, visits included, and writes it to
+// disk. The Store goes on meanwhile, and is unharmed if Stage fails. To cancel,
+// close r or return an error from visit.
+func (s *Store) Stage(r io.Reader, visit func(key, value []byte) error) (*Staged, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	id := s.lastID.Add(1)
+	dir := s.root.sub(storeName(id))
+	db, err := openDatabase(dir, s.opts, true)
+	if err != nil {
+		s.remove(dir)
+		return nil, fmt.Errorf("stage snapshot: %w", err)
+	}
+	staged := &Staged{store: s, id: id, db: db}
+	if err := staged.fill(r, visit); err != nil {
+		staged.Discard()
+		return nil, fmt.Errorf("stage snapshot: %w", err)
+	}
+	return staged, nil
+}
+
+func (st *Staged) fill(r io.Reader, visit func(key, value []byte) error) (err error) {
+	st.Position, err = readSnapshot(r, visit, func(records []Record) error { return st.db.save(Position{}, records) })
+	if err != nil {
+		return err
+	}
+	if err := st.db.save(st.Position, nil); err != nil {
+		return err
+	}
+	return st.db.sync()
+}
+
+// Install makes the snapshot the Store's contents, atomically and durably, in the
+// time of two syncs. If it fails the Store stops, and a restart finds either the
+// old contents or the new.
+func (st *Staged) Install() error {
+	if st.db == nil {
+		panic("storage: install of a snapshot already installed or discarded")
+	}
+	s, db := st.store, st.db
+	st.db = nil
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	old := s.live
+	if err := inOrder(old.err, db.err, func() error { return makeLive(s.root, st.id) }); err != nil {
+		// Either folder may be the live one now, so both stay.
+		old.latch.trip(err)
+		return errors.Join(fmt.Errorf("install snapshot: %w", err), db.close())
+	}
+	db.live.Store(true)
+	s.mu.Lock()
+	s.live = db
+	s.mu.Unlock()
+	old.latch.trip(ErrClosed)
+	s.removals.Go(func() { s.destroy(old) })
+	return nil
+}
+
+// Discard removes the snapshot, and waits for that. After Install or Discard it does nothing.
+func (st *Staged) Discard() {
+	if st.db != nil {
+		st.store.destroy(st.db)
+		st.db = nil
+	}
+}
+
+func (s *Store) destroy(db *database) {
+	_ = db.close() // nothing in it matters now
+	s.remove(db.dir)
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package tuning
+
+import "context"
+
+func slowSysmon(context.Context) {}

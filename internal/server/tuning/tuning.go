@@ -1,0 +1,93 @@
+// Package tuning fits Go's runtime to a replica or a proxy: its threads, its
+// garbage and its pages. Nothing here changes what a server does.
+package tuning
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+)
+
+const (
+	// A server's work is short bursts between system calls. Given more threads
+	// than this, Go spends more on waking and spinning them than they save.
+	maxThreads = 8
+
+	// Garbage may pile up to what is made in this long, so that a busy server is seldom collecting.
+	garbageTime = 10 * time.Second
+	// It may always reach the first of these, and passes the second only in proportion to a large live heap.
+	minGarbage   = 16 << 20
+	usualGarbage = 416 << 20
+	// The heap shrinks only this slowly. Memory that Go gives back to the
+	// system and then wants again has lost its huge pages.
+	shrinkTime = 10 * time.Minute
+
+	tuneEvery = 250 * time.Millisecond
+)
+
+// A Heap is how one kind of server uses memory.
+type Heap struct {
+	huge       uint64 // so much of it gets huge pages
+	percent    int    // of what is live may always be garbage besides
+	maxGarbage uint64 // and up to this much for being busy
+}
+
+// The heaps of the two kinds of server. Both are too large for Go's usual 100%.
+var (
+	Replica = Heap{huge: 16 << 30, percent: 25, maxGarbage: 1 << 30}
+	Proxy   = Heap{huge: 1 << 30, percent: 75, maxGarbage: 64 << 20}
+)
+
+// Start tunes the process until ctx ends, in whatever GOMAXPROCS and GOGC have
+// left unsaid. Call it once, before the heap has grown.
+func Start(ctx context.Context, kind Heap) {
+	ReserveHugePages(kind.huge)
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
+		runtime.GOMAXPROCS(maxThreads)
+	}
+	go slowSysmon(ctx)
+	if os.Getenv("GOGC") == "" {
+		go paceCollector(ctx, kind)
+	}
+}
+
+func paceCollector(ctx context.Context, kind Heap) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(heap)
+	sizer := heapSizer{kind: kind, allocated: heap[2].Value.Uint64()} // the reservation of huge pages is no load
+	for last, ok := 0, true; ok; ok = clock.Sleep(ctx, tuneEvery) {
+		metrics.Read(heap)
+		percent := sizer.update(heap[0].Value.Uint64()+heap[1].Value.Uint64(), heap[2].Value.Uint64())
+		if percent*20 > last*21 || percent*21 < last*20 { // each setting stops the world
+			debug.SetGCPercent(percent)
+			last = percent
+		}
+	}
+}
+
+// A heapSizer decides how large the heap may grow before each collection. That size is steady:
+// when the live heap dips, garbage takes its place, which saves collections and adds nothing to the peak.
+type heapSizer struct {
+	kind      Heap
+	allocated uint64 // since the process began
+	lately    uint64 // in about the last garbageTime
+	size      uint64
+}
+
+// update is called every tuneEvery, with the size of the live heap and the bytes allocated
+// so far. It returns the garbage that may gather, as a percentage of the live heap.
+func (h *heapSizer) update(live, allocated uint64) (percent int) {
+	live = max(live, minGarbage/4)
+	h.lately += allocated - h.allocated - h.lately/uint64(garbageTime/tuneEvery)
+	h.allocated = allocated
+	// A small heap is cheap to collect, and fresh pages for much more garbage would cost more.
+	forLoad := min(h.lately, live*3/2, max(live*2/3, usualGarbage), h.kind.maxGarbage)
+	wanted := live + max(forLoad, live*uint64(h.kind.percent)/100, minGarbage)
+	h.size = max(wanted, h.size-h.size/uint64(shrinkTime/tuneEvery))
+	return int(100 * (h.size - live) / live)
+}

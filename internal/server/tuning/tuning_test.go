@@ -1,0 +1,52 @@
+package tuning
+
+import (
+	"testing"
+	"time"
+)
+
+const mib = 1 << 20
+
+func TestGarbageFollowsTheHeapAndTheLoad(t *testing.T) {
+	for _, c := range []struct {
+		name                  string
+		kind                  Heap
+		live, perSecond, want uint64 // in MiB
+	}{
+		{"an idle replica", Replica, 8, 0, 16},
+		{"a small heap under a heavy load", Replica, 100, 200, 150},
+		{"a light load", Replica, 500, 20, 200},
+		{"the main job's master", Replica, 500, 80, 416},
+		{"a large heap under a heavy load", Replica, 900, 200, 600},
+		{"a million sessions", Replica, 2000, 400, 1024},
+		{"a large heap that is idle", Replica, 2000, 0, 500},
+		{"a busy proxy", Proxy, 60, 50, 64},
+	} {
+		sizer, percent := heapSizer{kind: c.kind}, 0
+		for i := range uint64(2 * time.Minute / tuneEvery) {
+			percent = sizer.update(c.live*mib, i*c.perSecond*mib/uint64(time.Second/tuneEvery))
+		}
+		if got := c.live * uint64(percent) / 100; got > c.want || got < c.want*97/100 {
+			t.Errorf("%s may have %d MiB of garbage, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestHeapShrinksSlowly(t *testing.T) {
+	sizer := heapSizer{kind: Replica}
+	sizeAfter := func(d time.Duration, live uint64) (size uint64) {
+		for range d / tuneEvery {
+			size = live + live*uint64(sizer.update(live*mib, 0))/100
+		}
+		return size
+	}
+	if size := sizeAfter(time.Second, 800); size != 1000 {
+		t.Fatalf("the heap may grow to %d MiB", size)
+	}
+	if size := sizeAfter(10*time.Second, 400); size < 970 || size > 1000 {
+		t.Errorf("soon after the live heap was halved, it may grow to %d MiB", size)
+	}
+	if size := sizeAfter(shrinkTime, 400); size != 500 {
+		t.Errorf("long after, it may grow to %d MiB", size)
+	}
+}

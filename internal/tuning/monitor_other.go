@@ -1,7 +1,0 @@
-//go:build !linux
-
-package tuning
-
-import "context"
-
-func lullMonitor(context.Context) {}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// This file has the faults and oracles for a session whose proxy is cut off (P6), and for
+// handovers, which must neither cut its grace period short nor keep a dead holder's lock.
+
+var leaseBounds = master.LeaseBounds{Min: 600 * ms, Max: 3 * time.Second}
+
+// proxyLost is a silence after which, given those bounds, every master must take a proxy to be out of reach.
+const proxyLost = 310 * ms
+
+// A lastContact is how a session was last heard by the cell's master, in true time.
+type lastContact struct {
+	proxy        uint64        // its id
+	epoch        uint64        // of the last master that could reach that proxy
+	reachedUntil time.Duration // and when it last could
+	lost         bool          // a master has been unable to for a while, since before the lease ended
+	grace        time.Duration // the shortest that has been committed since
+}
+
+// observeUplink takes a batch that a replica has been given in this step, by the proxy with that id.
+func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
+	if up.Epoch == 0 || up.Epoch != r.node.Status(r.reading.now).Epoch || !l.isLatest(up.Epoch) {
+		return
+	}
+	at := r.reading.at
+	l.opens.observe(at, proxy, up)
+	for _, token := range up.KeepAlives.GetSessions() {
+		l.contacts[token] = &lastContact{proxy: up.ProxyId, epoch: up.Epoch, reachedUntil: at, grace: time.Duration(l.state.Leases().GetGrace())}
+		r.heard = append(r.heard, token)
+	}
+	for token, h := range l.contacts {
+		if up.Echo && h.proxy == up.ProxyId {
+			h.lost = h.lost || h.epoch == up.Epoch && at-h.reachedUntil > proxyLost && h.reachedUntil < l.promised[token]
+			h.epoch, h.reachedUntil = up.Epoch, at
+		}
+	}
+}
+
+// isLatest reports whether no later master than that of the epoch has been seen in office.
+func (l *ledger) isLatest(epoch uint64) bool {
+	for _, o := range l.masterTerms {
+		if o.taken && l.state.Epoch(o.term) > epoch {
+			return false
+		}
+	}
+	return true
+}
+
+// endContacts ends a replica's step. If it has left office, nothing shows whether it heard these sessions before or after.
+func (l *ledger) endContacts(r *replica, observeMaster bool) {
+	for _, token := range r.heard {
+		if !observeMaster {
+			delete(l.contacts, token)
+		}
+	}
+	r.heard = nil
+}
+
+func (l *ledger) commitGrace(grace time.Duration) {
+	for _, h := range l.contacts {
+		h.grace = min(h.grace, grace)
+	}
+}
+
+// checkProxyGrace holds the expiry of a session to the last sentence of P6.
+func (l *ledger) checkProxyGrace(token uint64) {
+	h, promised := l.contacts[token], l.promised[token]
+	delete(l.contacts, token)
+	if h == nil || !h.lost && h.reachedUntil+rounding >= promised {
+		return
+	}
+	l.reach(ProxyGraceRanOut)
+	if until := promised + onFastestClock(h.grace); l.now+rounding < until {
+		l.fail("P6", "session %d has expired, though its proxy was out of reach and its grace period lasts until %v", l.model.sessions[token], until)
+	}
+}
+
+// cutOffProxies parts one proxy or all from the master, or from every replica.
+func (f *networkFaults) cutOffProxies() {
+	proxies, replicas := f.world.proxies, f.world.replicas
+	if f.chance(0.3) {
+		proxies = []*proxy{f.world.someProxy()}
+	}
+	if f.chance(0.5) {
+		replicas = []*replica{f.victims.victim()}
+	}
+	var side []*machine
+	for _, p := range proxies {
+		if p.host == nil {
+			side = append(side, p.machine)
+		}
+	}
+	f.count("proxies cut off")
+	f.world.cut(f.across(side, machinesOf(replicas)))
+	if f.chance(0.5) {
+		f.world.handOverOften()
+	}
+}
+
+// handOverOften has the mastership move several times in each lease, for a while.
+func (w *world) handOverOften() {
+	w.count("frequent handovers")
+	over := false
+	w.undo(func() { over = true })
+	w.handOverUntil(400*ms, func() bool { return over })
+}
+
+func (w *world) handOverUntil(every time.Duration, over func() bool) {
+	w.after(w.about(every), func() {
+		if !over() {
+			w.handOverTo("")
+			w.handOverUntil(every, over)
+		}
+	})
+}
+
+// checkDeadHolder ends a sheltered run, whose grace period is much longer than its leases. Behind
+// a healthy proxy a client that dies must lose its session within about a lease, through any handovers.
+func (rc *recoveryCheck) checkDeadHolder() {
+	const every = 500 * ms
+	t := rc.world.settings.timing
+	rc.pass(leaseBounds.Max + t.grace + time.Second) // for the last failover's
+	rc.world.handOverUntil(every, func() bool { return false })
+	c := rc.world.someClient()
+	token, lease := c.token(), c.session.Granted()
+	c.exit(rc.chance(0.5))
+	// The first handover may start the lease again, and time stands still while each one lasts.
+	limit := 2*(lease+every) + 500*ms
+	for deadline := rc.now + limit; rc.world.ledger.model.isOpen(token); rc.pass(recoveryPoll) {
+		if rc.now > deadline {
+			rc.fail("handover", "%s had a lease of %v, and its session is still open %v after it died", c.name, lease, limit)
+		}
+	}
+	rc.reach(ExpiredThroughHandovers)
+}

@@ -1,0 +1,73 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/bastion/lab/internal/torture/load"
+	"github.com/tallowmere/bastion/lab/internal/torture/nemesis"
+	"github.com/tallowmere/bastion/lab/internal/torture/record"
+)
+
+const readBackWithin = 5 * time.Minute
+
+// finalChecks is the last phase, in a cell that has recovered from its faults.
+func (r *run) finalChecks(ctx context.Context, cell string) {
+	var auditor *load.Auditor
+	if !r.step(ctx, "recovery", nemesis.RecoverWithin, func(ctx context.Context) (err error) {
+		auditor, err = load.NewAuditor(ctx, cell, r.layout)
+		return err
+	}) {
+		return
+	}
+	defer auditor.Close()
+	for _, p := range r.clients {
+		p.Rest()
+	}
+	// A dead client is owed a lease and the grace period from the last failover.
+	expiry := r.Session + r.Grace + nemesis.RecoverWithin
+	r.Report("waiting for dead clients' locks and files to go, and for watchers")
+	r.step(ctx, "P6", expiry, auditor.AwaitFreeLocks)
+	if r.step(ctx, "exit", 2*nemesis.RecoverWithin, r.collectHistories) && r.step(ctx, "P6", expiry, auditor.AwaitNoSessions) {
+		r.Report("reading everything back")
+		if !r.step(ctx, "P1", readBackWithin, func(ctx context.Context) error { return auditor.ReadBack(ctx, &r.history) }) {
+			r.history.Receipts = nil
+		}
+	}
+}
+
+// step reports whether do succeeds in time. If not, that is a violation.
+func (r *run) step(ctx context.Context, promise string, limit time.Duration, do func(context.Context) error) bool {
+	limited, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	err := do(limited)
+	if err != nil && ctx.Err() == nil {
+		r.result.violate(record.Violation{Promise: promise, What: fmt.Sprintf("with the faults over, and up to %v to wait: %v", limit, err)})
+	}
+	return err == nil
+}
+
+func (r *run) collectHistories(ctx context.Context) error {
+	for _, p := range r.clients {
+		p.Dismiss()
+	}
+	for _, p := range r.clients {
+		h, err := p.History(ctx)
+		if err != nil {
+			return err
+		}
+		r.history.Ops = append(r.history.Ops, h.Ops...)
+		r.history.Sessions = append(r.history.Sessions, h.Sessions...)
+	}
+	return nil
+}
+
+// sleep reports whether ctx lives on.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

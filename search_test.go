@@ -1,0 +1,150 @@
+package bastion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// answering returns a connection to a server that answers one hello.
+func answering(addr string, hasMaster bool) net.Conn {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		var hello pb.Hello
+		if wire.ReadMessage(far, &hello) == nil {
+			_ = wire.WriteMessage(far, &pb.Welcome{Cell: "cell", CellId: 1, Addr: addr, NoMaster: !hasMaster, Version: hello.Version})
+		}
+	}()
+	return near
+}
+
+func fiveReplicas() (replicas []*pb.Address) {
+	for i := range 5 {
+		replicas = append(replicas, &pb.Address{Addr: fmt.Sprint("replica:", i)})
+	}
+	return replicas
+}
+
+// Every proxy hears only replica 0. Of the rest the client can reach one, and its packets to the others are dropped.
+func TestOneSearchFindsTheReplicaThatTheProxiesCannotReach(t *testing.T) {
+	unreachable := []string{"replica:1", "replica:2", "replica:3", "replica:4"}
+	for _, good := range unreachable {
+		synctest.Test(t, func(t *testing.T) {
+			k, err := newConnector("proxy:1", options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				switch addr {
+				case "replica:0":
+					t.Error("it called on the replica that its proxy hears, as a whole fleet would in an outage")
+				case good, "proxy:2":
+					return answering(addr, addr == good), nil
+				}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			k.learn(dialResult{welcome: &pb.Welcome{Proxies: []string{"proxy:2", "proxy:3"}, Replicas: fiveReplicas()}})
+			near, _ := net.Pipe()
+			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1", remote: "proxy:1"}}
+			s.unreachable = unreachable
+			s.do(session.SearchMaster, 1)
+			time.Sleep(time.Second) // when the next search may replace it
+			found := s.end()
+			if found.addr != good {
+				t.Fatalf("it found %q, and not %s", found.addr, good)
+			}
+			found.conn.Close()
+		})
+	}
+}
+
+// Its one address may be a balancer's, or the fault may be in the connection itself.
+func TestASearchForANewConnectionTakesTheSameServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, err := newConnector("proxy:1", options{dial: func(_ context.Context, addr string) (net.Conn, error) { return answering(addr, true), nil }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		from, err := k.connect(t.Context(), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer from.conn.Close()
+		s := &searcher{connector: k, from: from}
+		s.do(session.SearchNewConnection, 1)
+		synctest.Wait()
+		found := s.end()
+		if found.conn == nil {
+			t.Fatal("it found nothing")
+		}
+		found.conn.Close()
+	})
+}
+
+// A firewall drops what the client sends to any address but its proxy's, which is down or has no master for a while (P10).
+func TestAFirewalledClientIsServedSoonAfterAnOutage(t *testing.T) {
+	for _, proxyIsUp := range []bool{false, true} {
+		var longest time.Duration
+		for outage := time.Second; outage < 45*time.Second; outage += 330 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				ends := time.Now().Add(outage)
+				k, err := newConnector("proxy:1", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+					over := !time.Now().Before(ends)
+					switch {
+					case addr != "proxy:1":
+						<-ctx.Done()
+						return nil, ctx.Err()
+					case over || proxyIsUp:
+						return answering(addr, over), nil
+					}
+					return nil, errors.New("refused")
+				})}))
+				if err != nil {
+					t.Fatal(err)
+				}
+				k.learn(dialResult{welcome: &pb.Welcome{Replicas: fiveReplicas()}})
+				for served := false; !served; {
+					if l, err := k.connect(t.Context(), 1); err == nil {
+						l.conn.Close()
+						served = !l.welcome.NoMaster
+					}
+				}
+				longest = max(longest, time.Since(ends))
+			})
+		}
+		t.Logf("with the proxy up %v, it was served at most %v after the outage", proxyIsUp, longest)
+		if longest > 3*time.Second {
+			t.Error("that leaves too little of P10's 5 s")
+		}
+	}
+}
+
+// A fleet that is short of CPU for its handshakes must not be given more of them.
+func TestASlowHandshakeIsNotOverlapped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last context.Context
+		k, err := newConnector("proxy:1,proxy:2", newOptions([]Option{WithDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			if last != nil && last.Err() == nil {
+				t.Error("it dialled while a handshake was under way")
+			}
+			last = ctx
+			near, _ := net.Pipe()
+			return near, nil
+		})}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 10 {
+			_, _ = k.connect(t.Context(), 1) // every attempt times out
+		}
+	})
+}
