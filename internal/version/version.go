@@ -11,7 +11,7 @@ import (
 // Cell is the range of cell versions that this program can run. A cell's version
 // is kept in its log. It fixes what entries mean, what an audit hashes and what
 // is written to disk, so that replicas of different releases behave alike (V1).
-var Cell = Range{Oldest: 1, Newest: 2}
+var Cell = Range{Oldest: 1, Newest: 3}
 
 // Each protocol is versioned by itself, and agreed on for each connection. Version
 // 1 of those between servers is that of the programs that had no cell version.
