@@ -147,6 +147,30 @@ func TestNestedJobIsNotContinuedAfterItsOwnLockHasMoved(t *testing.T) {
 	}
 }
 
+// Both locks are in doubt, and only the outer one becomes safe again. The inner job must not be continued, even for a moment.
+// The inner cell stays silent, or its holder would hear of the loss and kill the evidence.
+func TestNestedJobIsNotWokenWhileItsOwnLockIsInDoubt(t *testing.T) {
+	t.Parallel()
+	outer, inner := startCell(t, "--grace=5m"), startCell(t, "--grace=5m")
+	holder, _, pid := outer.startWorker(fmt.Sprintf(`bastion --cell %s lock /l -- %s`, inner.Cell, worker))
+	innerHolder := parentOf(t, parentOf(t, pid))
+	kill(t, inner.Processes[0].PID, syscall.SIGSTOP)
+	holder.stderr.await(t, "jeopardy")
+	kill(t, outer.Processes[0].PID, syscall.SIGSTOP)
+	eventually(t, "both are in jeopardy", func() bool { return strings.Count(holder.stderr.String(), "jeopardy") == 2 })
+	awaitAll(t, stopped, innerHolder, pid)
+	before := contextSwitches(t, pid)
+
+	kill(t, outer.Processes[0].PID, syscall.SIGCONT)
+	awaitAll(t, running, innerHolder) // children are continued first, so the job has had any SIGCONT by now
+	awaitAll(t, stopped, pid)
+	if after := contextSwitches(t, pid); after != before {
+		t.Fatalf("the job was continued without its lock: it had left a processor %d times, and then %d", before, after)
+	}
+	kill(t, inner.Processes[0].PID, syscall.SIGCONT)
+	awaitAll(t, running, pid)
+}
+
 func TestLockIsHeldUntilADaemonEnds(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -72,8 +72,10 @@ func TestLockCatchesAChainOfProcessesInALargeJob(t *testing.T) {
 
 func TestLockKillsAJobThatKeepsBeingContinued(t *testing.T) {
 	t.Parallel()
-	holder, _, pid := startCell(t).startWorker(worker)
+	c := startCell(t)
+	holder, _, pid := c.startWorker(worker)
 	holder.signal(syscall.SIGSTOP)
+	c.bastion("lock", "/l", "--", "true").wantExit(0) // from now on the watchdog cannot be what kills it
 	eventually(t, "the worker is killed", func() bool {
 		if livenessOf(pid) == stopped {
 			_ = syscall.Kill(pid, syscall.SIGCONT) // it may have been killed since

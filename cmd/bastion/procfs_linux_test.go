@@ -34,3 +34,28 @@ func awaitAll(t *testing.T, want liveness, pids ...int) {
 		eventually(t, fmt.Sprintf("process %d is %s", pid, want), func() bool { return livenessOf(pid) == want })
 	}
 }
+
+// contextSwitches returns how often a process has left a processor. A stopped process that is
+// continued must run in order to stop again, so the count rises however short the moment was.
+func contextSwitches(t *testing.T, pid int) int {
+	t.Helper()
+	return statusNumber(t, pid, "voluntary_ctxt_switches") + statusNumber(t, pid, "nonvoluntary_ctxt_switches")
+}
+
+func parentOf(t *testing.T, pid int) int {
+	t.Helper()
+	return statusNumber(t, pid, "PPid")
+}
+
+func statusNumber(t *testing.T, pid int, field string) (n int) {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err == nil {
+		_, rest, _ := strings.Cut(string(status), "\n"+field+":")
+		_, err = fmt.Sscan(rest, &n)
+	}
+	if err != nil {
+		t.Fatalf("reading %s of process %d: %v", field, pid, err)
+	}
+	return n
+}

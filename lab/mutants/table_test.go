@@ -62,7 +62,7 @@ var table = []mutant{
 		in("guard/guardian.go", "g.job.kill()\n\t\t\t\treturn", "g.tripwires.keepOnly(nil)\n\t\t\t\treturn")},
 	{"L3", "the guardian's death kills no process group", command("TestKernelKillsEveryDescendantIfHolderAndGuardianAreFrozen"),
 		in("guard/kernel_linux.go", "unix.F_SETSIG, int(unix.SIGKILL)", "unix.F_SETSIG, int(unix.SIGURG)")},
-	{"L3", "an outer lock continues the job of an inner one", command("TestNestedJobIsNotContinuedAfterItsOwnLockHasMoved"),
+	{"L3", "an outer lock continues the job of an inner one", command("TestNestedJobIsNotWokenWhileItsOwnLockIsInDoubt"),
 		in("guard/tree_linux.go", "pids = append(pids, p.pid)\n\t\treturn p.name != guardianName", "pids = append(pids, p.pid)\n\t\treturn true")},
 	{"L3", "a client allows no grace period", script("failover_grace"),
 		in("session/lease.go", "r.Leases.Session+r.Leases.Grace", "r.Leases.Session")},
