@@ -42,6 +42,7 @@ var (
 	errOverloaded = shedReply("the cell is overloaded; try again")
 	errClientFull = shedReply("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
 	errPoolFull   = shedReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", callsPoolBytes>>20)
+	errSecondOpen = &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "a connection serves only one session; open the next on a new connection, with no secret in its hello")}
 	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
 )
 

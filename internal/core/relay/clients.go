@@ -14,6 +14,9 @@ import (
 // sessionlessTimeout is how long a new connection has to open a session, or to renew one.
 const sessionlessTimeout = 2 * time.Second
 
+// maxSentStamps is how many of a connection's newest KeepAlives can still be answered. A client sends about one a second.
+const maxSentStamps = 64
+
 // A ClientID names one client's connection. It is never used again.
 type ClientID uint64
 
@@ -29,7 +32,8 @@ type client struct {
 	id        ClientID
 	principal *pb.Principal
 	addr      netip.AddrPort
-	token     uint64 // 0 until its session is open
+	token     uint64 // 0 until its session is open, and then never changed
+	opening   *call  // its unanswered Open, if it has one
 
 	connectedAt clock.Instant
 	leaseUntil  clock.Instant // the end of the last session lease that was granted by this connection
@@ -37,9 +41,10 @@ type client struct {
 	calls     map[uint64]*call // unanswered, by id
 	callBytes int              // the sum of their sizes
 
-	stamp       int64 // of its newest KeepAlive
-	unrenewed   bool  // which has not been answered
-	pendingAcks int   // invalidations passed to it, less acknowledgements passed on
+	stamp       int64   // of its newest KeepAlive
+	unrenewed   bool    // which has not been answered
+	sentStamps  []int64 // of its KeepAlives, in order, from the last one that was answered
+	pendingAcks int     // invalidations passed to it, less acknowledgements passed on
 
 	// Other parts keep these here, to save a lookup for each frame.
 	unsent         unsent        // the uplink's
@@ -86,7 +91,7 @@ func (t *clientTable) remove(id ClientID) {
 	for _, k := range c.calls {
 		k.charge.Release()
 	}
-	c.calls, c.unsent.calls = nil, [classes][]*call{} // it may stay in the uplink's queues for a while
+	c.calls, c.opening, c.unsent.calls = nil, nil, [classes][]*call{} // it may stay in the uplink's queues for a while
 }
 
 // isCurrent reports whether a connection is the one that its session is using.
@@ -102,6 +107,10 @@ func (t *clientTable) noteOpened(now clock.Instant, c *client, opened *pb.Opened
 // noteKeepAlive records a connection's newest KeepAlive.
 func (t *clientTable) noteKeepAlive(c *client, stamp int64) {
 	c.stamp, c.unrenewed = stamp, true
+	if len(c.sentStamps) == maxSentStamps {
+		c.sentStamps = slices.Delete(c.sentStamps, 0, 1)
+	}
+	c.sentStamps = append(c.sentStamps, stamp)
 	if other := t.bySession[c.token]; other == nil || pb.Supersedes(c.stamp, other.stamp) {
 		t.bySession[c.token] = c
 	}
@@ -121,6 +130,26 @@ func (t *clientTable) sessionless(now clock.Instant) (ids []ClientID) {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// acceptRenewal reports whether a renewal answers a KeepAlive of this very connection, and if so forgets the
+// earlier ones. Another connection of the session, such as a gateway's, may stamp by another machine's
+// clock, and a lease that the client counted from such a stamp could outlast the master's (L2).
+func (c *client) acceptRenewal(stamp int64) bool {
+	i, sent := slices.BinarySearch(c.sentStamps, stamp)
+	if sent {
+		c.sentStamps = slices.Delete(c.sentStamps, 0, i)
+	}
+	return sent
+}
+
+// mayOpen reports whether an Open is the connection's only one, or a repeat of it while it is unanswered.
+// Frames do not name their session, so with two on one connection each could be given the other's replies (P8).
+func (c *client) mayOpen(request *pb.Request) bool {
+	if c.opening != nil {
+		return c.opening.Id == request.Id && c.opening.Open.Nonce == request.Open.Nonce
+	}
+	return c.token == 0
 }
 
 // noteLeaseFrame records that the client is being sent invalidations, a renewal or the end of its session.
@@ -147,10 +176,16 @@ func (c *client) findCall(id uint64) *call {
 func (c *client) addCall(k *call) {
 	c.calls[k.Id] = k
 	c.callBytes += k.size
+	if k.Open != nil {
+		c.opening = k
+	}
 }
 
 func (c *client) removeCall(k *call) {
 	delete(c.calls, k.Id)
 	c.callBytes -= k.size
+	if k == c.opening {
+		c.opening = nil
+	}
 	k.charge.Release()
 }

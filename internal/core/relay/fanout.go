@@ -51,7 +51,7 @@ func (r *Relay) deliverLeases(d *pb.Downlink) {
 // toSession sends a frame about a session's leases, if the session is here.
 func (r *Relay) toSession(token uint64, f *pb.ServerFrame) {
 	c := r.clients.bySession[token]
-	if c == nil {
+	if c == nil || f.Renewal != nil && !c.acceptRenewal(f.Renewal.KeepAlive) {
 		return
 	}
 	r.stats.Invalidations += uint64(len(f.Invalidations))

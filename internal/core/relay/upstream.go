@@ -60,6 +60,10 @@ func (r *Relay) FromClient(now clock.Instant, id ClientID, f *pb.ClientFrame) {
 
 // startCall keeps a request until it is answered, unless it has it already.
 func (r *Relay) startCall(c *client, request *pb.Request) {
+	if request.Open != nil && !c.mayOpen(request) {
+		r.sendReply(c, request.Id, errSecondOpen)
+		return
+	}
 	if c.calls[request.Id] != nil {
 		return
 	}
