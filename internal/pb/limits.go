@@ -62,7 +62,7 @@ const Heartbeat = 100 * time.Millisecond
 // The client asks so as to fail early, and the master because clients lie.
 func (r *Request) Validate() *Error {
 	if r == nil || !exactlyOne(r.Open != nil, r.Read != nil, r.Change != nil, r.Await != nil, r.Check != nil, r.Inspect != nil, r.Status, r.Question != nil, r.Usage != nil, r.Revalidate != nil, len(r.Forgets) > 0) {
-		return Errorf(Code_INVALID, "a request must ask exactly one thing")
+		return Errorf(Code_INVALID, "a request must ask exactly one thing, be well formed, and have at most %d nested messages", maxRequestParts)
 	}
 	var err *Error
 	switch {

@@ -47,16 +47,13 @@ func countParts(b []byte, of protoreflect.MessageDescriptor) (parts int) {
 	return parts
 }
 
-// maxUplinkParts leaves room for a batch of the largest calls, and for an acknowledgement from each of a large proxy's clients.
-const maxUplinkParts = 1 << 18
-
-// A CheckedUplink is an Uplink that counts its parts before it decodes them.
-type CheckedUplink struct{ *Uplink }
-
-// UnmarshalVT decodes a frame from a proxy.
-func (u CheckedUplink) UnmarshalVT(encoded []byte) error {
-	if err := CheckParts(encoded, u.Uplink, maxUplinkParts); err != nil {
+// decodeWithin decodes a message, unless it has more than limit parts.
+func decodeWithin(encoded []byte, into interface {
+	Message
+	protoreflect.ProtoMessage
+}, limit int) error {
+	if err := CheckParts(encoded, into, limit); err != nil {
 		return err
 	}
-	return u.Uplink.UnmarshalVT(encoded)
+	return into.UnmarshalVT(encoded)
 }

@@ -179,7 +179,10 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 		r.caller.replyVersion(version, cacheable)
 		return
 	}
-	key := answerKey{r.Name, r.After, version, r.StatOnly, cacheable}
+	key := answerKey{name: r.Name, version: version, statOnly: r.StatOnly, cacheable: cacheable}
+	if found.IsListing() { // of a file it means nothing, and must not get a caller a copy of its own
+		key.after = r.After
+	}
 	if same := r.caller.link.answers[key]; same != nil {
 		r.caller.join(same)
 		return

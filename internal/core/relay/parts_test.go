@@ -36,7 +36,7 @@ func TestAnUplinkGroupsTheAcksOfItsOwnEpoch(t *testing.T) {
 	u.queueAck(11, &pb.Ack{Epoch: 1, Id: 5})
 	u.queueAck(12, &pb.Ack{Epoch: 2, Id: 6})
 	u.queueAck(13, &pb.Ack{Epoch: 2, Id: 5})
-	acks := u.takeAcks().GetAcks()
+	acks := u.takeAcks()[0].GetAcks()
 	if len(acks) != 2 || !slices.Equal(acks[0].Sessions, []uint64{10, 13}) || !slices.Equal(acks[1].Sessions, []uint64{12}) {
 		t.Errorf("the batch has %v", acks)
 	}

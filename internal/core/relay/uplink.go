@@ -181,13 +181,13 @@ func (u *uplink) queueAck(token uint64, ack *pb.Ack) {
 	acks.Sessions = append(acks.Sessions, token)
 }
 
-func (u *uplink) takeAcks() *pb.Uplink {
-	if len(u.acks) == 0 {
-		return nil
+// takeAcks returns as many batches as it takes for none to have more parts than the master accepts.
+func (u *uplink) takeAcks() (batches []*pb.Uplink) {
+	for acks := range slices.Chunk(u.acks, pb.MaxUplinkAcks) {
+		batches = append(batches, &pb.Uplink{Epoch: u.epoch, Acks: acks})
 	}
-	batch := &pb.Uplink{Epoch: u.epoch, Acks: u.acks}
 	u.acks, u.acksOf = nil, nil
-	return batch
+	return batches
 }
 
 func (u *uplink) queueForgets(token uint64, forgets []*pb.Forget) {

@@ -92,7 +92,9 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 
 // Flush sends what somebody is waiting for. KeepAlives wait for Tick.
 func (r *Relay) Flush() {
-	r.toMaster(r.uplink.takeAcks())
+	for _, batch := range r.uplink.takeAcks() {
+		r.toMaster(batch)
+	}
 	for r.uplink.canSendPriority(r.now) {
 		r.sendCalls(r.uplink.takePriority(r.now))
 	}

@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
 	// maxInflight is how many batches for one batchWindow may be out.
 	maxInflight   = 4
-	maxBatchCalls = 256
+	maxBatchCalls = pb.MaxUplinkCalls
 	maxBatchBytes = 512 << 10
 
 	// While several principals are calling, a batch has this much for each that is waiting.

@@ -124,6 +124,13 @@ func (c *Conn) enqueue(f frame, urgent bool) (first bool) {
 	return first
 }
 
+// Queued returns about how many bytes are waiting to be sent.
+func (c *Conn) Queued() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queued
+}
+
 // cost is about the memory that a queued frame holds.
 func (f frame) cost() int { return f.size + 512 }
 

@@ -19,7 +19,11 @@ func (e effects) Notice(text string)       { e.r.cfg.Logger.Info(text) }
 func (e effects) Warn(text string)         { e.r.cfg.Logger.Error(text) }
 
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
-	e.r.toProxies.Send(e.r.links[link], d, !d.Bulk)
+	conn := e.r.links[link]
+	for part := range d.Split {
+		part.Shed(conn.Queued())
+		e.r.toProxies.Send(conn, part, !part.Bulk)
+	}
 }
 
 func (e effects) Diverged(err error) { e.r.stop(fmt.Errorf("%w: %w", storage.ErrDamaged, err)) }

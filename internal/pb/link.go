@@ -1,0 +1,160 @@
+package pb
+
+// A proxy's link is shared by all of its clients, so nothing that one of them sends or asks for may end it (P11).
+// A link is closed if a frame is too large, has too many parts or does not decode, or if too much
+// waits to be sent on it. This file keeps clients' traffic from causing any of those.
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Limits of one Uplink.
+const (
+	MaxUplinkCalls = 256
+	MaxUplinkAcks  = 1 << 14 // of two parts each
+
+	// maxRequestParts is more than any valid request has.
+	maxRequestParts = 768
+	// maxUplinkParts leaves room for a full batch of such requests, and the Forgets that go with it.
+	maxUplinkParts = 1 << 18
+)
+
+// The numbers of the fields that lead from an Uplink to the id of a request.
+const (
+	uplinkCallsField = 5
+	callRequestField = 3
+	requestIDField   = 1
+)
+
+// A CheckedUplink is an Uplink that counts its parts before it decodes them.
+type CheckedUplink struct{ *Uplink }
+
+// UnmarshalVT decodes a frame from a proxy. A proxy passes on the fields that it does not know, and so cannot
+// promise that its clients' requests decode here. Those that do not are left empty, for the master to refuse.
+func (u CheckedUplink) UnmarshalVT(encoded []byte) error {
+	err := decodeWithin(encoded, u.Uplink, maxUplinkParts)
+	if err == nil {
+		return nil
+	}
+	mended, ok := emptyBadRequests(encoded)
+	if !ok {
+		return err
+	}
+	u.Reset()
+	return decodeWithin(mended, u.Uplink, maxUplinkParts)
+}
+
+// emptyBadRequests returns the encoding of an Uplink in which each request that cannot be decoded
+// has only its id. It reports false if what is wrong is the proxy's own doing.
+func emptyBadRequests(uplink []byte) ([]byte, bool) {
+	requests := 0
+	return rewriteField(uplink, uplinkCallsField, func(call []byte) ([]byte, bool) {
+		return rewriteField(call, callRequestField, func(request []byte) ([]byte, bool) {
+			requests++
+			if decodeWithin(request, &Request{}, maxRequestParts) != nil {
+				request = Encode(&Request{Id: leadingID(request)})
+			}
+			return request, requests <= MaxUplinkCalls
+		})
+	})
+}
+
+// rewriteField copies the encoding of a message, with what rewrite makes of each value of one nested message.
+func rewriteField(b []byte, field protowire.Number, rewrite func([]byte) ([]byte, bool)) (out []byte, ok bool) {
+	for len(b) > 0 {
+		number, kind, n := protowire.ConsumeField(b)
+		if n < 0 {
+			return nil, false
+		}
+		whole := b[:n]
+		b = b[n:]
+		if number != field || kind != protowire.BytesType {
+			out = append(out, whole...)
+			continue
+		}
+		_, _, tagLen := protowire.ConsumeTag(whole)
+		value, _ := protowire.ConsumeBytes(whole[tagLen:])
+		value, ok = rewrite(value)
+		if !ok {
+			return nil, false
+		}
+		out = protowire.AppendBytes(append(out, whole[:tagLen]...), value)
+	}
+	return out, true
+}
+
+// leadingID returns the id of a request that a proxy has encoded, which puts it first unless it is zero.
+func leadingID(request []byte) (id uint64) {
+	if number, kind, n := protowire.ConsumeTag(request); n > 0 && number == requestIDField && kind == protowire.VarintType {
+		id, _ = protowire.ConsumeVarint(request[n:])
+	}
+	return id
+}
+
+const (
+	// splitBytes is about the most that a Downlink has of invalidations, or of renewals that carry them.
+	splitBytes = 4 << 20
+
+	// Once so much waits on a link, it is sent no more large answers, or no more large renewals.
+	// Answers stop first, so that they cannot cost anybody a renewal.
+	answersBacklog  = 64 << 20
+	renewalsBacklog = 128 << 20
+	// A reply or a renewal is large if it has more bytes than this.
+	largeOnLink = 4 << 10
+)
+
+var replyLinkBehind = &Reply{Error: Errorf(Code_OVERLOADED, "over %d MiB of answers are on their way to this proxy; try again", answersBacklog>>20)}
+
+// Split yields batches that say the same as d, in the same order, and each fit in a frame. The last is d
+// itself. Only invalidations and renewals can be too many, because the master bounds its bulk batches.
+func (d *Downlink) Split(yield func(*Downlink) bool) {
+	fanouts, lastFanouts := splitBySize(d.Fanouts)
+	renewals, lastRenewals := splitBySize(d.Renewals)
+	if len(fanouts)+len(renewals) > 0 {
+		fanouts = append(fanouts, lastFanouts) // they go before any renewal
+		d.Fanouts, d.Renewals = nil, lastRenewals
+	}
+	for _, part := range fanouts {
+		if !yield(&Downlink{Epoch: d.Epoch, Fanouts: part}) {
+			return
+		}
+	}
+	for _, part := range renewals {
+		if !yield(&Downlink{Epoch: d.Epoch, Renewals: part}) {
+			return
+		}
+	}
+	yield(d)
+}
+
+// splitBySize returns runs of messages that have just reached splitBytes, and the rest.
+func splitBySize[M Message](messages []M) (full [][]M, rest []M) {
+	start, size := 0, 0
+	for i, m := range messages {
+		size += m.SizeVT()
+		if size >= splitBytes {
+			full = append(full, messages[start:i+1])
+			start, size = i+1, 0
+		}
+	}
+	return full, messages[start:]
+}
+
+// Shed takes what is large out of a batch, if its link has too many bytes waiting already. Credit
+// does not bound those, since watches are answered, and KeepAlives sent, without any. A read may always
+// be refused, and is then sent again. A renewal may always be lost, and the next KeepAlive asks for another.
+func (d *Downlink) Shed(backlog int) {
+	if backlog < answersBacklog {
+		return
+	}
+	for _, r := range d.Replies {
+		if r.Reply.GetAnswer() != nil && r.Reply.SizeVT() > largeOnLink {
+			r.Reply = replyLinkBehind
+		}
+	}
+	if backlog >= renewalsBacklog && len(d.Renewals) > 0 {
+		d.Renewals = slices.DeleteFunc(d.Renewals, func(r *SessionRenewal) bool { return r.SizeVT() > largeOnLink })
+	}
+}

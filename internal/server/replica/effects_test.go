@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// toSlowProxy sends batches to a proxy that reads nothing until all are queued, and then shows it each to see.
+func toSlowProxy(t *testing.T, batches []*pb.Downlink, see func(*pb.Downlink)) {
+	near, far := net.Pipe()
+	conn, proxy := wire.NewConn(near, wire.ServerLimits), wire.NewConn(far, wire.ServerLimits)
+	defer conn.Close()
+	defer proxy.Close()
+	r := &Replica{links: map[master.LinkID]*wire.Conn{1: conn}}
+	for _, d := range append(batches, &pb.Downlink{Bulk: true, Taken: 1}) {
+		effects{r}.ToProxy(1, d)
+	}
+	r.toProxies.Flush()
+	for d := (&pb.Downlink{}); d.Taken == 0; see(d) {
+		d.Reset()
+		if err := proxy.Receive(d); err != nil {
+			t.Fatalf("the link has failed: %v", err)
+		}
+	}
+}
+
+// One write can wake more watchers than a link has room to answer.
+func TestAFloodOfAnswersDoesNotCloseALink(t *testing.T) {
+	const watchers = 5000
+	large := &pb.Reply{Answer: &pb.Answer{Contents: make([]byte, pb.MaxFile)}}
+	var batches []*pb.Downlink
+	for range watchers {
+		batches = append(batches, &pb.Downlink{Bulk: true, Replies: []*pb.Replies{{Reply: large}, {Reply: &pb.Reply{Answer: &pb.Answer{}}}}})
+	}
+	outcomes := map[pb.Code]int{}
+	toSlowProxy(t, batches, func(d *pb.Downlink) {
+		for _, r := range d.Replies {
+			outcomes[r.Reply.Error.GetCode()]++
+		}
+	})
+	if answered := outcomes[pb.Code_UNSPECIFIED]; answered < watchers+200 || answered+outcomes[pb.Code_OVERLOADED] != 2*watchers {
+		t.Errorf("got %v; want all the small answers, some large ones, and the rest told to ask again", outcomes)
+	}
+}
+
+// A few hundred sessions that acknowledge nothing are owed more in one turn than fits in a frame, or on a link.
+func TestAFloodOfRenewalsDoesNotCloseALink(t *testing.T) {
+	invalidation := &pb.Invalidation{Name: strings.Repeat("x", pb.MaxName)}
+	owing := &pb.SessionRenewal{Renewal: &pb.Renewal{Unacknowledged: slices.Repeat([]*pb.Invalidation{invalidation}, 450)}}
+	batch := &pb.Downlink{
+		Fanouts:  slices.Repeat([]*pb.Fanout{{Invalidation: invalidation}}, 70_000),
+		Renewals: append(slices.Repeat([]*pb.SessionRenewal{owing}, 2500), &pb.SessionRenewal{Session: 1}),
+	}
+	fanouts, renewed := 0, false
+	toSlowProxy(t, []*pb.Downlink{batch}, func(d *pb.Downlink) {
+		fanouts += len(d.Fanouts)
+		for _, r := range d.Renewals {
+			renewed = renewed || r.Session == 1
+			if fanouts != 70_000 {
+				t.Fatalf("a renewal came after only %d invalidations", fanouts)
+			}
+		}
+	})
+	if !renewed {
+		t.Error("the session that owes nothing was not renewed")
+	}
+}
