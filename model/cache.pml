@@ -41,6 +41,9 @@
 #ifndef REVOCATION
 #define REVOCATION 0  /* with 1, the changes are to a list that gives the right to read the name, and a version stands for that right (A2) */
 #endif
+#ifndef SUMMARIES
+#define SUMMARIES 0   /* with 1, any renewal may carry a summary in place of what its session owes (C5) */
+#endif
 #ifndef BREAK
 #define BREAK Nothing
 #endif
@@ -57,6 +60,8 @@ mtype = {
 	CacheWhilePending,  /* C3 */
 	KeepOvertaken,      /* C4 */
 	BareRenewal,        /* C5 */
+	SummaryVoidsNothing,/* C5: a client acknowledges a summary and keeps its cache */
+	SummaryCoversLater, /* C5: that acknowledgement counts for an invalidation that began after the summary was made */
 	NoVoidAfterLapse,   /* C6 */
 	AnyEpoch,           /* C7 */
 	GoodUncacheable,    /* C8: an entry is good if it is unchanged */
@@ -129,7 +134,8 @@ Call call[CALLS];
 /* Other messages. An invalidation needs no place here, since any that has ever begun may arrive at any time. */
 typedef Renewal {
 	bit sent;
-	unsigned carries : 2
+	unsigned carries : 2;
+	bit summary
 };
 Renewal renewals[CLIENTS * LEASE];
 #define renewal(c, left) renewals[(c) * LEASE + (left) - 1]
@@ -199,15 +205,25 @@ inline invalidate(c, which) {
 	ack[c] = (which == CURRENT && awaited[c] > 0 && RENEWALS > 0 -> CURRENT : ack[c])
 }
 
+/* Session.invalidate, for a summary. Its number tells the master which invalidations had begun when it was made. */
+inline summarize(c, which) {
+	if
+	:: !broken(SummaryVoidsNothing) -> invalidateAll(c)
+	:: else
+	fi;
+	ack[c] = (broken(SummaryCoversLater) -> OLD : (which == CURRENT && awaited[c] > 0 -> CURRENT : ack[c]))
+}
+
 /* Session.renew */
-inline renew(c, left, which) {
+inline renew(c, left, which, isSummary) {
 	if
 	:: leaseLeft[c] == 0 && !broken(NoVoidAfterLapse) -> invalidateAll(c)
 	:: else
 	fi;
 	leaseLeft[c] = max(leaseLeft[c], left);
 	if
-	:: which != NONE -> invalidate(c, which)
+	:: which != NONE && isSummary -> summarize(c, which)
+	:: which != NONE && !isSummary -> invalidate(c, which)
 	:: else
 	fi
 }
@@ -335,8 +351,11 @@ inline failOver(knowsWaits) {
 inline tick() {
 	for (i : 0 .. CLIENTS - 1) {
 		leaseLeft[i] = less(leaseLeft[i]); granted[i] = less(granted[i]); awaited[i] = less(awaited[i]);
-		for (j : 1 .. LEASE - 1) { renewal(i, j).sent = renewal(i, j + 1).sent; renewal(i, j).carries = renewal(i, j + 1).carries };
-		renewal(i, LEASE).sent = false; renewal(i, LEASE).carries = NONE
+		for (j : 1 .. LEASE - 1) {
+			renewal(i, j).sent = renewal(i, j + 1).sent; renewal(i, j).carries = renewal(i, j + 1).carries;
+			renewal(i, j).summary = renewal(i, j + 1).summary
+		};
+		renewal(i, LEASE).sent = false; renewal(i, LEASE).carries = NONE; renewal(i, LEASE).summary = false
 	};
 	i = 0; j = 0;
 	declaredLeft = less(declaredLeft)
@@ -388,7 +407,8 @@ active [CALLS] proctype calls() {
 #define idle(c) (!underWay(READ) && !underWay(revalidation(c)) && !(c == WATCHER && (watching || queued)))
 #define renewalsOnWay(c) (renewal(c, 1).sent + renewal(c, 2).sent + (LEASE > 2 && renewal(c, LEASE).sent))
 #define arrives(c, left) \
-	got = renewal(c, left).carries; renewal(c, left).sent = false; renewal(c, left).carries = NONE; renew(c, left, got); got = 0
+	got = renewal(c, left).carries; renewal(c, left).sent = false; renewal(c, left).carries = NONE; \
+	renew(c, left, got, renewal(c, left).summary); renewal(c, left).summary = false; got = 0
 active [CLIENTS] proctype client() {
 	byte c = _pid - 1 - CALLS;
 	do
@@ -416,7 +436,10 @@ active [CLIENTS] proctype client() {
 	:: d_step { awaited[c] > 0 -> invalidate(c, CURRENT) }
 	:: d_step { ack[c] != NONE -> ack[c] = NONE; awaited[c] = 0 }
 	:: d_step { renewal(c, LEASE).sent || renewalsOnWay(c) < RENEWALS ->
-		granted[c] = LEASE; renewal(c, LEASE).sent = true; renewal(c, LEASE).carries = owed(c)
+		granted[c] = LEASE; renewal(c, LEASE).sent = true; renewal(c, LEASE).carries = owed(c); renewal(c, LEASE).summary = false
+	}
+	:: d_step { SUMMARIES && awaited[c] > 0 && (renewal(c, LEASE).sent || renewalsOnWay(c) < RENEWALS) ->
+		granted[c] = LEASE; renewal(c, LEASE).sent = true; renewal(c, LEASE).carries = CURRENT; renewal(c, LEASE).summary = true
 	}
 	:: d_step { renewal(c, 1).sent -> arrives(c, 1) }
 	:: d_step { renewal(c, 2).sent -> arrives(c, 2) }
@@ -425,7 +448,7 @@ active [CLIENTS] proctype client() {
 #endif
 #else
 	:: d_step { awaited[c] > 0 -> invalidate(c, CURRENT); awaited[c] = 0 }
-	:: d_step { granted[c] = LEASE; renew(c, LEASE, owed(c)) }
+	:: d_step { granted[c] = LEASE; renew(c, LEASE, owed(c), false) }
 #endif
 	od
 }

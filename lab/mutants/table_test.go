@@ -135,6 +135,12 @@ var table = []mutant{
 
 	{"C5", "renewals carry no invalidations", script("cache_lost_invalidation"),
 		in("master/session.go", "if len(owed) > 0 || ", "if ")},
+	{"C5", "a session that owes much is not renewed", catcher{"master", "TestSessionIsRenewedWhateverItOwes"},
+		in("master/session.go", "if lease.expiring || ", "if len(lease.pendingAcks) > maxCarried || lease.expiring || ")},
+	{"C5", "a summary voids nothing", catcher{"master", "TestSessionIsRenewedWhateverItOwes"},
+		in("master/renewal.go", ", All: true}", "}")},
+	{"C5", "a summary stands for later invalidations too", catcher{"master", "TestAcknowledgedSummarySettlesNoLaterInvalidation"},
+		in("master/renewal.go", "id&^summaryBit+1", "id")},
 	{"C5", "a session is renewed before it is registered", script("cache_scan"),
 		in("master/session.go", "m.invalidator.registerEarly(m.now, sess)", "")},
 	{"C5", "a client ignores those that a renewal carries", script("cache_lost_invalidation"),

@@ -91,6 +91,12 @@ class SessionTest(unittest.TestCase):
 
 
 class Leases(SessionTest):
+    def test_acknowledgements_fit_in_the_frames_that_a_proxy_accepts(self):
+        self.frames = []
+        self.receive(invalidations=[m.Invalidation(epoch=3, id=i, all=True) for i in range(32769)])
+        self.assertEqual(sum(len(frame.acks) for frame in self.frames), 32769)
+        self.assertLess(max(len(frame.acks) for frame in self.frames), 32768)
+
     def test_leases_run_from_the_send_less_drift(self):
         self.wait(1)
         self.renew(delay=2)

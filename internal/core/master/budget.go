@@ -21,7 +21,7 @@ import (
 const (
 	// maxTurnCost lets one principal have five to ten milliseconds' worth, at most one request over.
 	maxTurnCost = 3 << 15
-	// listedCost is the cost of an entry in a listing, a claim in an Inspect, or an invalidation in a renewal.
+	// listedCost is the cost of an entry in a listing, or a claim in an Inspect.
 	listedCost = 3
 	// touchCost is the cost of a unit of state.TouchWork, such as a directory that a change makes without naming it.
 	touchCost = 16
@@ -73,15 +73,5 @@ func (b *cpuBudget) admit(now clock.Instant, principal string, n int) bool {
 		return false
 	}
 	b.charge(now, principal, n)
-	return true
-}
-
-// admitRenewal charges for a renewal that carries so many invalidations, unless the
-// principal has used its share of this turn. A lease never waits for the pace (L5).
-func (b *cpuBudget) admitRenewal(principal string, invalidations int) bool {
-	if !b.turn.Fits(principal, 1) {
-		return false
-	}
-	b.turn.Force(principal, listedCost*invalidations)
 	return true
 }

@@ -2,15 +2,11 @@ package master
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
-
-// maxRenewalBytes bounds the invalidations in a renewal, to keep it within a frame.
-const maxRenewalBytes = pb.MaxClientFrame / 4
 
 // An invalidation removes one name from every cache that may hold it.
 //
@@ -189,19 +185,4 @@ func (iv *invalidator) unblock(inv *invalidation) {
 		}
 	}
 	inv.cachers, inv.blocked = nil, nil
-}
-
-// unacknowledged returns the invalidations that a renewal must carry (C5). If they are
-// too many, it reports false: the session must let its cache lease lapse.
-func (l *sessionLease) unacknowledged(now clock.Instant) (messages []*pb.Invalidation, ok bool) {
-	if len(l.pendingAcks) == 0 {
-		return nil, true
-	}
-	l.pendingAcks = slices.DeleteFunc(l.pendingAcks, func(a pendingAck) bool { return !a.awaited(now) })
-	size := 0
-	for _, a := range l.pendingAcks {
-		messages = append(messages, a.invalidation.message)
-		size += a.invalidation.message.SizeVT()
-	}
-	return messages, size <= maxRenewalBytes
 }

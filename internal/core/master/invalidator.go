@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -18,8 +19,8 @@ import (
 // else with them: each method returns those that may go on.
 //
 // This file has what the other parts call. Behind it are one invalidation (invalidation.go),
-// the finding of many cachers (scan.go), the sending to many (fanout.go), the names that
-// change too often to be cached (busy.go), and the waits that outlast a master (wait.go).
+// the finding of many cachers (scan.go), the sending to many (fanout.go), what a renewal carries
+// (renewal.go), the names that change too often to be cached (busy.go), and the waits that outlast a master (wait.go).
 type invalidator struct {
 	epoch    uint64
 	state    *state.State
@@ -37,6 +38,7 @@ type invalidator struct {
 	scans   cacherScans
 	fanouts fanoutQueue
 	budget  fanoutBudget
+	naming  namingBudget
 
 	ready ready // made so by the present call
 }
@@ -88,6 +90,7 @@ func newInvalidator(epoch uint64, st *state.State, sessions *sessionTable, links
 		pending: map[string]*pendingWrite{},
 		scans:   cacherScans{step: scanStep},
 		fanouts: fanoutQueue{maxCachers: maxCachersTold},
+		naming:  namingBudget{pool: share.NewPool(namedPoolBytes)},
 	}
 }
 
@@ -145,10 +148,14 @@ func (iv *invalidator) acknowledge(now clock.Instant, acks *pb.Acks) *ready {
 		if sess == nil {
 			continue
 		}
+		lease := iv.sessions.of(sess)
+		if acks.Ack.Id&summaryBit != 0 {
+			iv.resolveSummary(now, lease, acks.Ack.Id)
+			continue
+		}
 		// There may be tens of thousands, so we neither scan nor remove: the next renewal sweeps them.
-		pending := iv.sessions.of(sess).pendingAcks
-		if i, ok := slices.BinarySearchFunc(pending, acks.Ack.Id, pendingAck.compare); ok {
-			iv.resolve(now, pending[i])
+		if i, ok := slices.BinarySearchFunc(lease.pendingAcks, acks.Ack.Id, pendingAck.compare); ok {
+			iv.resolve(now, lease.pendingAcks[i])
 		}
 	}
 	return &iv.ready

@@ -25,6 +25,9 @@ type link struct {
 	// successor is the link that its proxy uses instead, if it is closed for that reason.
 	successor *link
 
+	full         []*pb.Downlink // urgent batches that have no more room; they are sent first
+	renewalBytes int            // in the urgent batch, apart from the short form
+
 	urgent  *pb.Downlink   // renewals, invalidations and small replies
 	bulk    []*pb.Downlink // answers to reads, and large replies
 	room    int            // left in the last of bulk
@@ -113,15 +116,16 @@ func (t *linkTable) grantCredit(reads, calls bool) {
 // flush hands over all that is queued. Shared tells the proxies that several principals are calling (B3).
 func (t *linkTable) flush(epoch uint64, shared bool, send func(to LinkID, batch *pb.Downlink)) {
 	for _, l := range t.open {
-		if l.urgent != nil {
-			l.urgent.Epoch, l.urgent.Shared = epoch, shared
-			send(l.id, l.urgent)
+		l.endUrgentBatch()
+		for _, batch := range l.full {
+			batch.Epoch, batch.Shared = epoch, shared
+			send(l.id, batch)
 		}
 		for _, batch := range l.bulk {
 			batch.Epoch, batch.Shared = epoch, shared
 			send(l.id, batch)
 		}
-		l.urgent, l.bulk = nil, nil
+		l.full, l.bulk = slices.Delete(l.full, 0, len(l.full)), nil
 		l.forgetAnswers()
 	}
 }
@@ -144,6 +148,22 @@ func (l *link) invalidate(message *pb.Invalidation, token uint64) {
 	}
 	f := out.Fanouts[len(out.Fanouts)-1]
 	f.Sessions = append(f.Sessions, token)
+}
+
+// renew queues a renewal in the long form. Any number may come in one turn, and a frame has a bound.
+func (l *link) renew(r *pb.SessionRenewal) {
+	out := l.urgentBatch()
+	out.Renewals = append(out.Renewals, r)
+	l.renewalBytes += r.SizeVT()
+	if l.renewalBytes >= bulkBytes {
+		l.endUrgentBatch()
+	}
+}
+
+func (l *link) endUrgentBatch() {
+	if l.urgent != nil {
+		l.full, l.urgent, l.renewalBytes = append(l.full, l.urgent), nil, 0
+	}
 }
 
 func (l *link) urgentBatch() *pb.Downlink {

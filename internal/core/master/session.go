@@ -11,9 +11,6 @@ import (
 // A session begins and ends by a log entry (L4). This file has its life in order.
 // lease.go has the table that keeps it alive, and expiry.go says when it may be expired.
 
-// manyPendingAcks is the number of invalidations past which a renewal is charged to the cpuBudget.
-const manyPendingAcks = 1024
-
 func (m *Master) open(from caller, o *pb.Open) {
 	if o.Principal == nil {
 		from.fail(pb.Errorf(pb.Code_INVALID, "the proxy did not say whose session this is; upgrade it"))
@@ -36,6 +33,7 @@ func (m *Master) opened(sess *state.Session, secret uint64, by caller) {
 	by.reply(&pb.Reply{Opened: &pb.Opened{Secret: secret, Id: sess.ID, Leases: granted}})
 }
 
+// keepAlive renews a session, whatever it owes, unless the cell has decided to end it (L4).
 func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp int64) {
 	from.renews = true
 	out := from.urgentBatch()
@@ -48,19 +46,16 @@ func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp
 	if pb.Supersedes(stamp, lease.stamp) {
 		lease.route, lease.stamp = from, stamp
 	}
-	m.invalidator.registerEarly(m.now, sess)
-	if n := len(lease.pendingAcks); n > manyPendingAcks && !m.admission.cpu.admitRenewal(sess.Principal(), n) {
-		return // it is renewed at a later KeepAlive
-	}
-	owed, ok := lease.unacknowledged(m.now)
-	if lease.expiring || sess.Ending() || sess.Evicted || !ok {
+	if lease.expiring || sess.Evicted || sess.Ending() {
 		return
 	}
+	m.invalidator.registerEarly(m.now, sess)
+	owed := m.invalidator.unacknowledged(m.now, sess, lease)
 	m.diag.stats.Renewals++
 	granted := m.sessions.extend(m.now, sess, lease, via)
 	if len(owed) > 0 || sess.Lease != 0 { // the short form has no room for invalidations (C5), or for a lease of its own
 		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed}
-		out.Renewals = append(out.Renewals, &pb.SessionRenewal{Session: token, Renewal: renewal})
+		from.renew(&pb.SessionRenewal{Session: token, Renewal: renewal})
 		return
 	}
 	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted

@@ -365,7 +365,7 @@ func TestWatchersOfManyFilesAreWokenInParts(t *testing.T) {
 	}
 }
 
-func TestRenewalsThatCarryThousandsOfInvalidationsAreSpreadOverTurns(t *testing.T) {
+func TestRenewalsOfSessionsThatOweThousandsOfInvalidationsAreSmall(t *testing.T) {
 	const sessions, changes = 20, 40
 	r, counts := newRig(t, version.Cell.Newest), &master.Stats{}
 	r.master.RecordStatsIn(counts)
@@ -375,10 +375,16 @@ func TestRenewalsThatCarryThousandsOfInvalidationsAreSpreadOverTurns(t *testing.
 		r.send(writer[0], &pb.Request{Change: many(pb.MaxOps, pb.Op_WRITE, nil, func(j int) string { return numbered(i*pb.MaxOps + j) })})
 	}
 	r.until("the invalidations", func() bool { return counts.CachersInvalidated == sessions*changes*pb.MaxOps })
-	r.living = append(silent, writer...)
-	r.tick(tick)
-	if counts.Renewals < 2 || counts.Renewals > sessions/2 {
-		t.Errorf("one turn renewed %d sessions", counts.Renewals)
+	all := append(silent, writer...)
+	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), KeepAlives: &pb.KeepAlives{Sessions: all, Stamps: make([]int64, len(all))}})
+	carried := 0
+	r.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
+		for _, renewal := range d.Renewals {
+			carried += len(renewal.Renewal.Unacknowledged)
+		}
+	})
+	if counts.Renewals != sessions+1 || carried != sessions {
+		t.Errorf("one turn renewed %d sessions, with %d invalidations", counts.Renewals, carried)
 	}
 }
 

@@ -14,10 +14,6 @@ import (
 // and its state is not in doubt. Whether its own lease holds at the moment matters
 // only to when its answers leave.
 
-// maxHold bounds the renewals that pile up while nothing commits. Once an answer has waited
-// so long, KeepAlives are dropped until it has been sent. The proxies' windows bound the rest.
-const maxHold = 30 * time.Second
-
 func (n *Node) serving(now clock.Instant) bool { return n.isMaster(now) && !n.audits.inDoubt() }
 
 func (n *Node) isMaster(now clock.Instant) bool {

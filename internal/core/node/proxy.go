@@ -28,7 +28,7 @@ func (n *Node) LinkDown(link master.LinkID) {
 // FromProxy takes a batch from a proxy.
 func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 	if !up.IsAboutLink() {
-		if n.master != nil && (up.IsBulk() || n.outbox.wait(now) < maxHold) {
+		if n.master != nil && (up.IsBulk() || !n.outbox.isFull(now)) {
 			n.master.Receive(now, link, up)
 		}
 		return

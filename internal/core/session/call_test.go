@@ -35,3 +35,21 @@ func TestACancelledReadKeepsItsPlaceUntilItIsAnswered(t *testing.T) {
 		t.Errorf("on a new connection %d of 10 reads were sent", len(requests))
 	}
 }
+
+func TestAcknowledgementsFitInTheFramesThatAProxyAccepts(t *testing.T) {
+	const many = pb.MaxFrameParts + 1
+	c := open(1 << 20)
+	for id := range uint64(many) {
+		c.Receive(c.now, &pb.ServerFrame{Invalidations: []*pb.Invalidation{{Epoch: 1, Id: id, Name: "/f"}}})
+	}
+	acks := 0
+	c.Flush(func(f *pb.ClientFrame, _ bool) {
+		acks += len(f.Acks)
+		if err := pb.CheckParts(pb.Encode(f), f, pb.MaxFrameParts); err != nil {
+			t.Error(err)
+		}
+	})
+	if acks != many {
+		t.Errorf("%d of %d invalidations were acknowledged", acks, many)
+	}
+}

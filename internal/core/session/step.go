@@ -9,6 +9,9 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
+// maxFrameAcks leaves room in a frame for its other parts.
+const maxFrameAcks = pb.MaxFrameParts / 8
+
 // Connected starts afresh on a new connection, on which the session has said
 // hello with its Secret.
 func (s *Session) Connected(now clock.Instant) {
@@ -150,11 +153,20 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 	}
 	s.keepAliveIfDue() // in a starved process, the timer may be the last to get its turn
 	s.sendForgets()
+	s.sendSurplusAcks(send)
 	replyDue := s.calls.flush(s.out, send)
 	if replyDue {
 		s.monitor.sentCall(s.lease.now)
 	}
 	s.out = nil
+}
+
+// sendSurplusAcks sends the acknowledgements that would make the frame too large for a proxy to accept.
+func (s *Session) sendSurplusAcks(send func(f *pb.ClientFrame, urgent bool)) {
+	for len(s.out.GetAcks()) > maxFrameAcks {
+		send(&pb.ClientFrame{Acks: s.out.Acks[:maxFrameAcks:maxFrameAcks]}, true)
+		s.out.Acks = s.out.Acks[maxFrameAcks:]
+	}
 }
 
 // sendForgets starts the call for the next batch of removals of interest, unless one is in flight.

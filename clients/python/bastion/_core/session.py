@@ -18,6 +18,8 @@ from .monitor import MAX_RENEWAL_TIMEOUT, Action, Monitor
 from .protocol import MAX_FORGETS, NEVER
 from .reader import OnAnswer, Reader
 
+MAX_FRAME_ACKS = 4096  # a proxy refuses a frame of over 32,768 nested messages
+
 
 @dataclass(eq=False)
 class Claim:
@@ -132,6 +134,9 @@ class Session:
             return
         self._send_forgets()
         control, self._control = self._control, messages.ClientFrame()
+        while len(control.acks) > MAX_FRAME_ACKS:
+            send(messages.ClientFrame(acks=control.acks[:MAX_FRAME_ACKS]), True)
+            del control.acks[:MAX_FRAME_ACKS]
         if control != self._control:
             send(control, True)
         frames, reply_due = self._calls.take_frames()

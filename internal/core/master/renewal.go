@@ -1,0 +1,107 @@
+package master
+
+// A renewal extends the cache lease, so it must carry the invalidations that its session has
+// yet to acknowledge (C5). Those can be any number, and yet every KeepAlive must be answered,
+// at a bounded cost. So a renewal names them only while that is cheap. Otherwise it carries
+// a summary: one invalidation of the whole cache, which stands for all that have begun so far.
+//
+// A client treats a summary as it does the revocation of a right (A2), and revalidates what
+// it still uses (C8). Its acknowledgement says that it voided its cache after the summary was
+// made. That settles the invalidations that had begun by then, since their names have not been
+// cacheable in between (C3). It settles no later one. model/cache.pml checks this.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const (
+	// summaryBit marks the id of a summary. The other bits are the id of the newest invalidation that it stands for.
+	summaryBit = 1 << 62
+
+	// These bound the invalidations that one renewal names.
+	maxCarried      = 1024
+	maxCarriedBytes = 64 << 10
+
+	// A renewal may always name freeNamedBytes, as those of a whole fleet must after a failover.
+	// Larger ones share namedPoolBytes in each namedPeriod, by principal.
+	freeNamedBytes = 256
+	namedPoolBytes = 1 << 20
+	namedPeriod    = 100 * time.Millisecond
+)
+
+// A namingBudget bounds the bytes of all the invalidations that renewals name.
+type namingBudget struct {
+	pool    *share.Pool
+	resetAt clock.Instant
+}
+
+// admit charges for a renewal that names so many bytes, and reports false if it must not.
+func (b *namingBudget) admit(now clock.Instant, principal string, size int) bool {
+	if size <= freeNamedBytes {
+		return true
+	}
+	if now >= b.resetAt {
+		b.pool.Reset()
+		b.resetAt = now.Add(namedPeriod)
+	}
+	if size > maxCarriedBytes {
+		return false
+	}
+	_, ok := b.pool.Take(principal, size)
+	return ok
+}
+
+// unacknowledged returns what a session's renewal must carry (C5).
+func (iv *invalidator) unacknowledged(now clock.Instant, sess *state.Session, lease *sessionLease) []*pb.Invalidation {
+	if len(lease.pendingAcks) == 0 {
+		return nil
+	}
+	// Most are settled in order, so this is enough to keep a long list from being scanned at each KeepAlive.
+	for len(lease.pendingAcks) > 0 && !lease.pendingAcks[0].awaited(now) {
+		lease.dropPendingAcks(1)
+	}
+	if len(lease.pendingAcks) > maxCarried {
+		return iv.summary()
+	}
+	lease.pendingAcks = slices.DeleteFunc(lease.pendingAcks, func(a pendingAck) bool { return !a.awaited(now) })
+	size := 0
+	for _, a := range lease.pendingAcks {
+		size += a.invalidation.message.SizeVT()
+	}
+	if !iv.naming.admit(now, sess.Principal(), size) {
+		return iv.summary()
+	}
+	var named []*pb.Invalidation
+	for _, a := range lease.pendingAcks {
+		named = append(named, a.invalidation.message)
+	}
+	return named
+}
+
+func (iv *invalidator) summary() []*pb.Invalidation {
+	return []*pb.Invalidation{{Epoch: iv.epoch, Id: summaryBit | iv.lastID, All: true}}
+}
+
+// resolveSummary stops waiting for a session in the invalidations that a summary stood for.
+func (iv *invalidator) resolveSummary(now clock.Instant, lease *sessionLease, id uint64) {
+	covered, _ := slices.BinarySearchFunc(lease.pendingAcks, id&^summaryBit+1, pendingAck.compare)
+	for _, a := range lease.pendingAcks[:covered] {
+		iv.resolve(now, a)
+	}
+	lease.dropPendingAcks(covered)
+}
+
+// dropPendingAcks drops the oldest n.
+func (l *sessionLease) dropPendingAcks(n int) {
+	clear(l.pendingAcks[:n])
+	l.pendingAcks = l.pendingAcks[n:]
+	if len(l.pendingAcks) == 0 {
+		l.pendingAcks = nil // or the end of a long list would keep all of its memory
+	}
+}
