@@ -39,6 +39,12 @@ var table = []mutant{
 		in("session/lease.go", "max(l.sessionUntil, sentAt.Add(", "max(l.sessionUntil, l.now.Add(")},
 	{"L2", "a client allows for no drift", catcher{"session", "TestLeasesRunFromTheSendLessDrift"},
 		in("clock/clock.go", "return d - d/margin", "return d")},
+	{"L2", "a wait for the CPU is taken for a suspension", catcher{"clock", "TestThreadThatIsHeldBetweenAnyTwoReadingsDoesNotMoveTheClock"},
+		in("clock/steady_linux.go", "if after-before <= tolerance {\n\t\t\treturn boot - after", "if after >= before {\n\t\t\treturn boot - before")},
+	{"L2", "a wait for the CPU hides a suspension", catcher{"clock", "TestThreadThatIsHeldBetweenAnyTwoReadingsDoesNotMoveTheClock"},
+		in("clock/steady_linux.go", "if after-before <= tolerance {", "if after >= before {")},
+	{"L2", "leases are counted on a clock that is slewed", catcher{"clock", "TestSlewingDoesNotChangeTheRate"},
+		in("clock/steady_linux.go", "return c.kernel.raw() - c.rawAtStart", "return c.kernel.monotonic() - c.rawAtStart")},
 	{"L2", "a cache hit does not look at the clock", script("cache_dead_cacher"),
 		in("session/reader.go", "e == nil || !r.lease.coversCache(now) || ", "e == nil || ")},
 

@@ -6,14 +6,27 @@ import time
 from ._core.protocol import NEVER, SECOND
 
 if sys.platform == "linux":
+    # CLOCK_BOOTTIME counts a suspension, but a time daemon may slew it by 8%. CLOCK_MONOTONIC_RAW is never
+    # slewed, but stops in a suspension. So the time spent suspended is added to the raw clock.
+    _TOLERANCE = SECOND // 1000
+    _slept = 0
 
     def now() -> int:
-        return time.clock_gettime_ns(time.CLOCK_BOOTTIME)  # time.monotonic stops during a suspension
+        global _slept
+        while True:
+            # A thread may be held between any two readings, so those around them show how exact the others are.
+            known = _slept
+            before = time.clock_gettime_ns(time.CLOCK_MONOTONIC)
+            boot = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+            if boot - before - known <= 2 * _TOLERANCE:
+                return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + known
+            # This is never too much. If another thread stores a lesser value, the next turn of some loop mends that.
+            _slept = max(known, boot - time.clock_gettime_ns(time.CLOCK_MONOTONIC))
 
 elif sys.platform == "darwin":
 
     def now() -> int:
-        return time.clock_gettime_ns(time.CLOCK_MONOTONIC)  # unlike time.monotonic, this goes on during sleep
+        return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)  # here this goes on during sleep, and is not slewed
 
 elif sys.platform == "win32":
 

@@ -264,5 +264,15 @@ class ConnectionTest(unittest.TestCase):
 class ClockTest(unittest.TestCase):
     @unittest.skipUnless(sys.platform == "linux", "other systems have other clocks")
     def test_the_clock_counts_sleep(self):
-        with mock.patch.object(time, "clock_gettime_ns", lambda clock: {time.CLOCK_BOOTTIME: 7}.get(clock)):
-            self.assertEqual(_clock.now(), 7)
+        self.assertEqual(self.read(raw=5, monotonic=5, boot=12), 12 * SECOND)
+
+    @unittest.skipUnless(sys.platform == "linux", "other systems have other clocks")
+    def test_the_clock_is_not_slewed(self):
+        self.assertEqual(self.read(raw=12, monotonic=11, boot=11), 12 * SECOND)
+
+    def read(self, raw, monotonic, boot):
+        """Return what the clock says, in a new process, if the kernel's have those readings in seconds."""
+        clocks = {time.CLOCK_MONOTONIC_RAW: raw, time.CLOCK_MONOTONIC: monotonic, time.CLOCK_BOOTTIME: boot}
+        with mock.patch.object(time, "clock_gettime_ns", lambda clock: clocks[clock] * SECOND):
+            with mock.patch.object(_clock, "_slept", 0):
+                return _clock.now()

@@ -21,6 +21,7 @@ MUTANTS = [
     ("L2", "slow_open_begins_in_jeopardy", "_core/session.py", "self._opened(now, result)", "self._opened(self.leases.now, result)"),
     ("L2", "renewal_of_no_keep_alive", "_core/lease.py", "sent_at <= self.last_keep_alive and ", ""),
     ("L2", "clock_counts_sleep", "_clock.py", "time.CLOCK_BOOTTIME", "time.CLOCK_MONOTONIC"),
+    ("L2", "clock_is_not_slewed", "_clock.py", "time.CLOCK_MONOTONIC_RAW) + known", "time.CLOCK_MONOTONIC) + known"),
     ("L2", "holder_that_wakes", "_driver.py", "reader.cached(_clock.now(),", "reader.cached(self.session.leases.now,"),
     ("L3", "in_jeopardy_reads_fail", "_core/session.py", "leases.now >= leases.session_until", "leases.now >= leases.grace_until"),
     ("L3", "in_jeopardy_reads_fail", "_core/calls.py", " and call.window is not self.reads", ""),

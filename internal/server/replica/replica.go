@@ -61,6 +61,9 @@ type Replica struct {
 }
 
 func start(cfg Config) (r *Replica, err error) {
+	if !clock.NeverJumps {
+		return nil, errors.New("this system has no clock that a master could count leases on; run replicas on Linux")
+	}
 	consensusConfig, err := consensus.Config{Name: cfg.Name, Seed: rand.Uint64(), ElectionTimeout: cfg.ElectionTimeout, LogBytes: cfg.LogBytes}.WithDefaults()
 	if err != nil {
 		return nil, err

@@ -1,0 +1,23 @@
+package clock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// NeverJumps reports whether Now can tell a suspension from a step of the wall clock. A master needs that.
+const NeverJumps = true
+
+var rawAtStart = raw()
+
+func elapsed(time.Duration) time.Duration { return raw() - rawAtStart }
+
+// raw reads a clock that is never slewed and that, on this system, goes on while the machine sleeps.
+func raw() time.Duration {
+	var t unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &t); err != nil {
+		panic("clock: the kernel lacks a clock that leases need: " + err.Error())
+	}
+	return time.Duration(t.Nano())
+}
