@@ -26,6 +26,7 @@ type database struct {
 	latch     *failureLatch
 	flushSize int64
 	reclaimer reclaimer
+	scheduler compactionScheduler
 	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
@@ -66,12 +67,10 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	if err != nil {
 		return nil, db.fail(err)
 	}
-	door := newCompactionGate()
-	o.Experimental.CompactionScheduler = door
+	o.Experimental.CompactionScheduler = &db.scheduler
 	if db.pebble, err = pebble.Open(dir.path, o); err != nil {
 		return nil, db.fail(err)
 	}
-	door.open.Store(true)
 	db.users.Store(2) // the caller, and the view below
 	db.flusher.Go(db.flushOnRequest)
 
@@ -223,6 +222,7 @@ func (db *database) flush() {
 	if db.latch.err() != nil {
 		return // even if Pebble thinks that it flushed
 	}
+	db.scheduler.start()
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.durable = goal

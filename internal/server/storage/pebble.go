@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -54,27 +53,6 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
 	return o
-}
-
-// A compactionGate lets no compaction begin until the database is open, and then until
-// its first flush. Pebble's Open waits for one that has begun, which at our pace
-// can take longer than a session's grace period.
-type compactionGate struct {
-	pebble.CompactionScheduler
-	open atomic.Bool
-}
-
-func newCompactionGate() *compactionGate {
-	// This is Pebble's usual scheduler, less a timer that starts compactions unasked.
-	// The timer is for limits that vary, and ours is always one.
-	return &compactionGate{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
-}
-
-func (g *compactionGate) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	if !g.open.Load() {
-		return false, nil
-	}
-	return g.CompactionScheduler.TrySchedule()
 }
 
 // classifyError interprets an error from Pebble, which does not mark every kind of

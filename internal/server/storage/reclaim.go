@@ -187,6 +187,7 @@ func (db *database) compactAll(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}()
+	db.scheduler.start() // a Store that was opened over its share takes no saves, and so has made no flush
 	// A table in the lowest level is compacted only if something from above spans it.
 	// So we delete two keys that never exist, one before all the others and one after.
 	first, last := []byte{positionKey[0] - 1}, []byte{recordPrefix + 1}

@@ -267,3 +267,50 @@ func TestCapacityLeavesOutWhatIsSetAside(t *testing.T) {
 		t.Errorf("it went from %+v to %+v", before, after)
 	}
 }
+
+func (s *smallStore) reopen() {
+	check(errors.Join(s.Sync(), s.Close()))
+	s.Store = must(s.dir.OpenStore(0))
+}
+
+// Closing a store right after a flush leaves a compaction due, which Pebble asks for while it opens.
+func TestStoreThatIsRestartedOftenGoesOnCompacting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files = 128
+		s := newSmallStore(t, 1<<30) // so large that only Pebble's own compactions run
+		for range 20 {
+			for range files / 4 {
+				s.write(s.rng.IntN(files), false)
+			}
+			s.reopen()
+		}
+		for range 20 {
+			s.write(s.rng.IntN(files), false)
+			s.maintain()
+		}
+		if tables := s.live.pebble.Metrics().Levels[0].TablesCount; tables > 8 {
+			t.Errorf("%d tables wait to be compacted", tables)
+		}
+	})
+}
+
+func TestStoreThatIsOpenedOverItsShareMakesRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files = 128
+		s := newSmallStore(t, 8*files*smallValue)
+		for i := 0; s.space().Free > s.capacity/3; i++ {
+			s.live.scheduler.started.Do(func() {}) // it grows as it did under a release that never compacted it
+			s.write(i%files, false)
+			if i%32 == 0 {
+				s.reopen()
+			}
+		}
+		s.reopen()
+		if room := must(s.Headroom(s.space(), time.Now())); room.Bytes >= 0 {
+			t.Fatalf("it is not over its share: %+v", room)
+		}
+		if room := s.maintain(); room.Bytes <= 0 {
+			t.Errorf("it has %+v", room)
+		}
+	})
+}
