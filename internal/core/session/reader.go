@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -158,7 +160,7 @@ func (r *reader) maintain() { r.cache.sweep(r.lease.now, r.calls.lastID) }
 
 // stop ends every watch for the given cause, and empties the cache.
 func (r *reader) stop(cause error) {
-	for _, e := range r.cache.all {
+	for _, e := range slices.Clone(r.cache.all) { // a copy, since a call that ends may evict entries
 		for !e.watchers.empty() {
 			r.endWatch(e.watchers.watches[0], cause)
 		}

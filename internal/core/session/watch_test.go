@@ -3,6 +3,7 @@ package session_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -129,5 +130,44 @@ func TestAnswersInFlightFitInTheProxysQueue(t *testing.T) {
 	}
 	if len(seen) != 2*names {
 		t.Errorf("%d of %d reads and watches were answered", len(seen), 2*names)
+	}
+}
+
+// Ending a watch can end other calls, and those can evict entries while Close goes through them.
+func TestCloseWithAFullCacheAndBusyWatches(t *testing.T) {
+	for seed := range uint64(10_000) {
+		c, rng := open(1000), rand.New(rand.NewPCG(seed, 1))
+		var unanswered []*pb.Request
+		var watches []*session.Watch
+		calls := 0
+		for range 60 {
+			name := fmt.Sprint("/", rng.IntN(8))
+			asked, _ := c.sent()
+			unanswered = append(unanswered, asked...)
+			switch step := rng.IntN(8); {
+			case step == 0:
+				calls++
+				watches = append(watches, c.Watch(c.now, name, func(_ *session.Answer, err error) {
+					if err != nil {
+						calls--
+					}
+				}))
+			case step == 1 && len(watches) > 0:
+				c.EndWatch(watches[rng.IntN(len(watches))], context.Canceled)
+			case step == 2:
+				c.invalidate(name)
+			case step <= 4:
+				calls++
+				c.Read(c.now, name, rng.IntN(2) == 0, func(*session.Answer, error) { calls-- })
+			case len(unanswered) > 0:
+				i := rng.IntN(len(unanswered))
+				c.reply(unanswered[i], 1+rng.Uint64N(3), rng.IntN(4) > 0)
+				unanswered = slices.Delete(unanswered, i, i+1)
+			}
+		}
+		c.Close(c.now, func() {})
+		if calls != 0 {
+			t.Fatalf("seed %d: %d reads and watches outlived Close", seed, calls)
+		}
 	}
 }
