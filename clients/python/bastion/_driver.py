@@ -8,6 +8,9 @@ for its own thread. So they post functions for the driver to run, and hold no lo
 Two things are read without waiting for the driver: the Status, which is replaced whole, and a cache hit,
 which counts only if no step overlapped it. Both are judged by a fresh reading of the clock, so they are
 right even if the driver's thread has not run for a long time.
+
+A fork leaves a real thread behind, but copies a green one, such as eventlet's. The copy has the parent's
+socket, so it must stop without a word. Were it to acknowledge an invalidation, the parent's cache would be stale.
 """
 
 import copy
@@ -222,7 +225,7 @@ class Driver:
 
     def _run(self) -> None:
         try:
-            while not self.session.finished:
+            while not self.session.finished and not self.forked:
                 due = max(min(self.session.deadline(), self.connector.deadline()), self.session.leases.now)
                 self._selector.select(min(max(due - _clock.now(), 0) / SECOND, MAX_WAIT))
                 self._step(due)
@@ -232,12 +235,15 @@ class Driver:
             self.status = self.status._replace(state=State.EXPIRED)
             self.session.abandon(State.EXPIRED)
         finally:
-            self.link.close()
-            self._selector.close()
+            if not self.forked:
+                self.link.close()
+                self._selector.close()
             self.stopped = True
             self._on_stop.notify()
 
     def _step(self, due: int) -> None:
+        if self.forked:  # during the wait
+            return
         try:
             self._wake_reader.recv(4096)
         except BlockingIOError:
@@ -255,6 +261,8 @@ class Driver:
             self.link.receive(frame)
         for action in actions:
             action()
+        if self.forked:  # while the step was logging, which lets other green threads run
+            return
         silent = self.session.tick()
         if silent:
             self.link.hang_up("it has been silent, or without a master, for too long")

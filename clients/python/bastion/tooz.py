@@ -31,6 +31,11 @@ def _quote(name: Name) -> str:
     return quoted.replace(".", "%2E") if quoted in (".", "..") else quoted
 
 
+def _key(group_id: Name) -> bytes:
+    """Return the one form of a name that may be given as str or as bytes."""
+    return group_id.encode() if isinstance(group_id, str) else group_id
+
+
 @contextlib.contextmanager
 def _tooz_errors() -> Iterator[None]:
     try:
@@ -151,9 +156,10 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         )
         self._client: Client | None = None
         self._pid, self._reopening = os.getpid(), threading.Lock()
-        self._capabilities: dict[Name, bytes] = {}  # by the groups that it means to be in
-        self._rejoin: set[Name] = set()  # those of them that it lost with a session
-        self._terms: dict[Name, election.Term] = {}
+        self._membership = threading.Lock()  # keeps a heartbeat from undoing a leave
+        self._capabilities: dict[bytes, bytes] = {}  # by the groups that it means to be in
+        self._rejoin: set[bytes] = set()  # those of them that it lost with a session
+        self._terms: dict[bytes, election.Term] = {}
 
     def _start(self) -> None:
         try:
@@ -170,30 +176,52 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     def client(self) -> Client:
         """Return the client. One that has expired, or is the parent's of a forked process, is first replaced."""
-        if self._pid != os.getpid():  # the groups and terms are the parent's, and one of its threads may have held the mutex
-            self._pid, self._reopening = os.getpid(), threading.Lock()
+        if self._pid != os.getpid():  # the groups and terms are the parent's, and its threads may have held the mutexes
+            self._pid, self._reopening, self._membership = os.getpid(), threading.Lock(), threading.Lock()
             self._capabilities, self._rejoin, self._terms = {}, set(), {}
-        with self._reopening:
-            if self._client is None:
-                raise tooz.ToozError("the coordinator has not been started")
-            if self._client.state.final:
-                self._client = self._client.reopen(timeout=self.timeout)
-                self._rejoin, self._terms = set(self._capabilities), {}
-            return self._client
+        with self._in_turn(self._reopening):
+            lost = self._client
+            if lost and lost.state.final:
+                self._replace(lost)
+            client = self._client
+        if client is None:
+            raise tooz.ToozError("the coordinator has not been started")
+        return client
+
+    def _replace(self, lost: Client) -> None:
+        client = lost.reopen(timeout=self.timeout)
+        if self._client is lost:
+            self._client, self._rejoin, self._terms = client, set(self._capabilities), {}
+        else:  # the coordinator was stopped meanwhile
+            client.close(timeout=self.timeout)
+
+    @contextlib.contextmanager
+    def _in_turn(self, mutex: threading.Lock) -> Iterator[None]:
+        """Hold a mutex. In an outage each holder uses up a whole timeout, so nobody waits for all who are ahead."""
+        if not mutex.acquire(timeout=self.timeout):
+            raise errors.Unavailable("no answer from the cell within the timeout")
+        try:
+            yield
+        finally:
+            mutex.release()
 
     def heartbeat(self) -> float:
         """Replace a session that has expired, and join its groups again. Its locks and terms are lost for good."""
         with _tooz_errors():
             client = self.client()
             for group_id in self._rejoin.copy():
-                try:
-                    self._write_member(group_id, self._capabilities[group_id])
-                except errors.PermissionDenied:
-                    continue  # the cell has yet to end the old session
-                except (errors.NotFound, KeyError):
-                    self._capabilities.pop(group_id, None)  # the group has been deleted, or left
-                self._rejoin.discard(group_id)
+                with self._in_turn(self._membership):
+                    self._join_again(group_id)
         return client.lease().granted
+
+    def _join_again(self, group_id: bytes) -> None:
+        try:
+            self._write_member(group_id, self._capabilities[group_id])
+        except errors.PermissionDenied:
+            return  # the cell has yet to end the old session
+        except (errors.NotFound, KeyError):
+            self._capabilities.pop(group_id, None)  # the group has been deleted, or left
+        self._rejoin.discard(group_id)
 
     # Groups.
 
@@ -250,12 +278,16 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             raise coordination.GroupNotCreated(group_id) from None
         except errors.Exists:
             raise coordination.MemberAlreadyExist(group_id, self._member_id) from None
-        self._capabilities[group_id] = data
+        except errors.UnknownOutcome:
+            self._capabilities.setdefault(_key(group_id), data)  # it may be a member, and a second try would only say so
+            raise
+        self._capabilities[_key(group_id)] = data
 
     @_as_result
     def leave_group(self, group_id: Name) -> None:
         client = self.client()
-        joined = self._capabilities.pop(group_id, None) is not None
+        with self._in_turn(self._membership):
+            joined = self._capabilities.pop(_key(group_id), None) is not None
         try:
             client.delete(self._member(group_id, self._member_id), timeout=self.timeout)
         except errors.NotFound:
@@ -287,7 +319,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             self._write_member(group_id, data, self._read_member(group_id, self._member_id).stat.instance)
         except errors.Gone:
             raise coordination.MemberNotJoined(group_id, self._member_id) from None
-        self._capabilities[group_id] = data
+        self._capabilities[_key(group_id)] = data
 
     # Elections and locks.
 
@@ -304,16 +336,17 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             with _tooz_errors():
                 client, path = self.client(), self._election(group_id)
                 # The leader's file is cached, so a candidate that is not needed costs the cell nothing.
-                if group_id in self._terms or election.current(client, path, timeout=self.timeout):
+                if _key(group_id) in self._terms or election.current(client, path, timeout=self.timeout):
                     continue
                 try:
-                    self._terms[group_id] = election.campaign(client, path, _quote(self._member_id), wait=False, timeout=self.timeout)
+                    term = election.campaign(client, path, _quote(self._member_id), wait=False, timeout=self.timeout)
                 except errors.Busy:
                     continue
+                self._terms[_key(group_id)] = term
             hooks.run(coordination.LeaderElected(group_id, self._member_id))
 
     def stand_down_group_leader(self, group_id: Name) -> bool:
-        term = self._terms.pop(group_id, None)
+        term = self._terms.pop(_key(group_id), None)
         if term:
             with _tooz_errors(), contextlib.suppress(errors.Expired, errors.Closed):
                 term.resign(timeout=self.timeout)

@@ -32,7 +32,7 @@ class FakeCell:
 
     def __init__(self):
         self.listener = socket.create_server(("127.0.0.1", 0))
-        self.hellos, self.keep_alives, self.changes = queue.Queue(), queue.Queue(), queue.Queue()
+        self.hellos, self.keep_alives, self.changes, self.acks = queue.Queue(), queue.Queue(), queue.Queue(), queue.Queue()
         threading.Thread(target=self.accept, daemon=True).start()
 
     def accept(self):
@@ -53,6 +53,8 @@ class FakeCell:
             while frame := receive(m.ClientFrame):
                 if frame.keep_alive:
                     self.keep_alives.put(frame.keep_alive)
+                for ack in frame.acks:
+                    self.acks.put(ack)
                 replies = [reply for request in frame.requests if (reply := self.reply(request))]
                 sock.sendall(_framed(m.ServerFrame(replies, pong=frame.ping)))
         except OSError:
@@ -242,6 +244,40 @@ class DriverTest(unittest.TestCase):
     @unittest.skipUnless(sys.platform == "linux", "it forks")
     def test_a_child_that_c_code_forked_uses_nothing_of_the_session(self):
         self.check_fork(ctypes.PyDLL(None).fork)
+
+    def fork_the_driver(self):
+        """Fork in a step, with a change to send and an invalidation to read. Return the child, and an Event that lets the parent go on.
+
+        The child thereby has the driver's thread, as it would have a green one.
+        """
+        children, thaw = queue.Queue(), threading.Event()
+
+        def fork():
+            self.client._session.commit(m.Txn([m.Op(path="/f")]), lambda result: None)
+            self.cell.send(invalidations=[m.Invalidation(epoch=1, id=1, name="/f")])
+            pid = os.fork()
+            if pid:
+                children.put(pid)
+                thaw.wait()
+
+        self.addCleanup(thaw.set)
+        self.client._driver.post(fork)
+        pid = children.get(timeout=PATIENCE)
+        self.addCleanup(os.waitpid, pid, 0)
+        self.addCleanup(os.kill, pid, signal.SIGKILL)
+        return pid, thaw
+
+    @unittest.skipUnless(sys.platform == "linux", "it forks")
+    def test_a_driver_that_outlives_a_fork_leaves_the_connection_to_the_parent(self):
+        pid, thaw = self.fork_the_driver()
+        sock = self.client._driver.link._connection.sock
+        eventually(lambda: not self.cell.acks.empty() or os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
+        self.assertTrue(self.cell.acks.empty(), "the child acknowledged an invalidation of its parent's cache")
+        self.assertTrue(select.select([sock], [], [], 10)[0], "the child took the invalidation")
+        thaw.set()
+        self.client.fetch("/f")
+        self.assertFalse(self.hit())
+        self.assertEqual((self.cell.changes.qsize(), self.client.stats.reconnects), (1, 0))
 
 
 class ConnectionTest(unittest.TestCase):

@@ -76,6 +76,8 @@ MUTANTS = [
     ("identity", "learned_address_must_lead", "_core/addresses.py", "if address in self.given else", "if True else"),
     ("fork", "child_that_c_code_forked", "_driver.py", "return os.getpid(), _forks", "return 0, _forks"),
     ("fork", "child_that_has_its_ancestors_pid", "_driver.py", "return os.getpid(), _forks", "return os.getpid(), 0"),
+    ("fork", "driver_that_outlives_a_fork", "_driver.py", "            if not self.forked:\n", "            if True:\n"),
+    ("fork", "driver_that_outlives_a_fork", "_driver.py", "if self.forked:  # while the step", "if False:  # while the step"),
 ]
 # fmt: on
 

@@ -2,11 +2,15 @@
 
 import importlib.util
 import os
+import threading
 import unittest
 from concurrent import futures
+from unittest import mock
 from urllib import parse
 
-from .cell import Cell, eventually, needs_cell
+import bastion
+
+from .cell import PATIENCE, Cell, eventually, needs_cell
 
 
 @needs_cell
@@ -34,6 +38,96 @@ class ToozTest(unittest.TestCase):
         eventually(lambda: a.heartbeat() and b.get_members(b"..").get() == {b"../a"})
         self.assertEqual(b.get_member_capabilities(b"..", b"../a").get(), {"weight": 2})
         self.assertFalse(lock.release())
+
+    def lose_session(self, driver):
+        """End the session at once. To the driver that is the same as an expiry."""
+        driver.client().close()
+
+    def test_a_group_that_was_left_is_not_joined_again_however_it_was_named(self):
+        driver = self.start(b"a")
+        driver.join_group_create(b"group")
+        driver.leave_group("group").get()
+        self.lose_session(driver)
+        driver.heartbeat()
+        self.assertEqual(driver.get_members(b"group").get(), set())
+
+    def test_a_leader_stands_down_however_its_group_was_named(self):
+        driver = self.start(b"a")
+        driver.watch_elected_as_leader(b"group", lambda event: None)
+        driver.run_watchers()
+        self.assertTrue(driver.stand_down_group_leader("group"))
+        self.assertIsNone(driver.get_leader(b"group").get())
+
+    def test_a_group_whose_join_timed_out_but_took_effect_is_joined_again(self):
+        from tooz import coordination
+
+        driver = self.start(b"a")
+        driver.create_group(b"group").get()
+        create = driver.client().create
+
+        def lose_the_answer(*args, **kwargs):
+            create(*args, **kwargs)
+            raise bastion.UnknownOutcome("no answer")
+
+        with mock.patch.object(driver.client(), "create", lose_the_answer):
+            self.assertRaises(coordination.OperationTimedOut, driver.join_group(b"group").get)
+        self.assertRaises(coordination.MemberAlreadyExist, driver.join_group(b"group").get)
+        self.lose_session(driver)
+        driver.heartbeat()
+        self.assertEqual(driver.get_members(b"group").get(), {b"a"})
+
+    def test_a_group_that_is_left_while_a_heartbeat_joins_it_again_stays_left(self):
+        driver = self.start(b"a")
+        driver.join_group_create(b"group")
+        self.lose_session(driver)
+        write, writing, go_on = driver.client().write, threading.Event(), threading.Event()
+
+        def slow_write(*args, **kwargs):  # as if it waited for a dead cacher of the group
+            writing.set()
+            go_on.wait(PATIENCE)
+            return write(*args, **kwargs)
+
+        with mock.patch.object(driver.client(), "write", slow_write), futures.ThreadPoolExecutor(2) as threads:
+            beat = threads.submit(driver.heartbeat)
+            self.assertTrue(writing.wait(PATIENCE))
+            futures.wait([threads.submit(driver.leave_group, b"group")], timeout=0.5)  # it may rightly wait for the heartbeat
+            go_on.set()
+            beat.result()
+        self.assertEqual(driver.get_members(b"group").get(), set())
+
+    def test_a_stop_during_the_replacement_of_a_session_leaves_none_open(self):
+        import tooz
+
+        driver = self.start(b"a")
+        lost = driver.client()
+        self.lose_session(driver)
+        replacement = lost.reopen()
+        self.addCleanup(replacement.close)
+        with mock.patch.object(lost, "reopen", lambda timeout: (driver.stop(), replacement)[1]):
+            self.assertRaises(tooz.ToozError, driver.get_lock(b"lock").acquire)
+        self.assertIs(replacement.state, bastion.State.CLOSED)
+        driver.start()
+
+    def test_a_call_does_not_outlast_its_timeout_behind_another_that_is_replacing_the_session(self):
+        from tooz import coordination
+
+        driver = self.start(b"a")
+        lost, reopening, go_on = driver.client(), threading.Event(), threading.Event()
+        self.lose_session(driver)
+        driver.timeout = 0.1
+
+        def reopen_in_an_outage(timeout):
+            reopening.set()
+            go_on.wait(PATIENCE)
+            raise bastion.Unavailable("no session")
+
+        with mock.patch.object(lost, "reopen", reopen_in_an_outage), futures.ThreadPoolExecutor(2) as threads:
+            threads.submit(driver.get_groups)
+            self.assertTrue(reopening.wait(PATIENCE))
+            done, _ = futures.wait([threads.submit(driver.get_groups)], timeout=10)
+            go_on.set()
+        self.assertTrue(done)
+        self.assertRaises(coordination.OperationTimedOut, done.pop().result().get)
 
     def test_a_thread_that_lost_a_lock_neither_owns_nor_releases_the_grant_of_another(self):
         driver = self.start(b"a")
