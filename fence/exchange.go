@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -23,6 +24,10 @@ type exchange struct {
 	w         http.ResponseWriter
 	overtaken context.Context
 	in, out   direction
+	closing   direction // for the body's Close, which may be meant to end a Read
+	// header is the handler's own, since a transfer that it has left may be using that of w.
+	// published is what header was when its changes were last copied there.
+	header, published http.Header
 	// responding is set once w has been given a final status or any of a body.
 	responding bool
 	// disarm, if the connection was hijacked, cancels its closing for a successor.
@@ -36,8 +41,10 @@ type direction struct {
 }
 
 func newExchange(w http.ResponseWriter) *exchange {
-	return &exchange{w: w, in: direction{busy: make(chan struct{}, 1)}, out: direction{busy: make(chan struct{}, 1)}}
+	return &exchange{w: w, in: newDirection(), out: newDirection(), closing: newDirection(), header: w.Header().Clone(), published: w.Header().Clone()}
 }
+
+func newDirection() direction { return direction{busy: make(chan struct{}, 1)} }
 
 // serve runs next, and fails with errOvertaken if a successor came before it returned.
 func (x *exchange) serve(next http.Handler, r *http.Request, overtaken context.Context) error {
@@ -52,6 +59,7 @@ func (x *exchange) serve(next http.Handler, r *http.Request, overtaken context.C
 	if cause := context.Cause(overtaken); cause != nil {
 		return fmt.Errorf("%w: %w", errOvertaken, cause)
 	}
+	x.publishHeader() // for trailers, and for a handler that wrote nothing
 	return nil
 }
 
@@ -64,13 +72,14 @@ func (x *exchange) awaitTransfers() {
 	// Where middleware hides the connection the deadlines fail, and the wait lasts
 	// until the peer wakes or goes, or the server's own timeouts end it.
 	conn := http.NewResponseController(x.w)
-	if len(x.in.busy) > 0 {
+	if len(x.in.busy) > 0 || len(x.closing.busy) > 0 {
 		_ = conn.SetReadDeadline(time.Now())
 	}
 	if len(x.out.busy) > 0 {
 		_ = conn.SetWriteDeadline(time.Now())
 	}
 	x.in.busy <- struct{}{}
+	x.closing.busy <- struct{}{}
 	x.out.busy <- struct{}{}
 }
 
@@ -118,6 +127,9 @@ func (x *exchange) respond(op func() error) error {
 	if x.overtaken.Err() != nil {
 		return context.Cause(x.overtaken)
 	}
+	if !x.responding {
+		x.publishHeader()
+	}
 	x.responding = true
 	var opErr error
 	if err := x.transfer(&x.out, func() { opErr = op() }); err != nil {
@@ -126,21 +138,35 @@ func (x *exchange) respond(op func() error) error {
 	return opErr
 }
 
-// Header implements http.ResponseWriter. An overtaken handler gets a header that
-// is never sent, since a transfer that it left may be reading the real one.
-func (x *exchange) Header() http.Header {
-	if x.overtaken.Err() != nil {
-		return http.Header{}
+// Header implements http.ResponseWriter.
+func (x *exchange) Header() http.Header { return x.header }
+
+// publishHeader copies only what the handler has changed, since middleware may have made changes too.
+func (x *exchange) publishHeader() {
+	outer, current := x.w.Header(), x.header.Clone()
+	for key := range x.published {
+		if _, kept := current[key]; !kept {
+			delete(outer, key)
+		}
 	}
-	return x.w.Header()
+	for key, values := range current {
+		if before, known := x.published[key]; !known || !slices.Equal(before, values) {
+			outer[key] = slices.Clone(values)
+		}
+	}
+	x.published = current
 }
 
 // WriteHeader implements http.ResponseWriter.
 func (x *exchange) WriteHeader(status int) {
-	_ = x.respond(func() error {
+	informational := !x.responding && status >= 100 && status < 200 && status != http.StatusSwitchingProtocols
+	err := x.respond(func() error {
 		x.w.WriteHeader(status)
 		return nil
 	})
+	if informational && err == nil {
+		x.responding = false // the final header is still to come
+	}
 }
 
 // Write implements http.ResponseWriter.
@@ -204,7 +230,7 @@ func (b requestBody) Read(p []byte) (int, error) {
 // Close is a transfer too, since it reads what is left of the body.
 func (b requestBody) Close() error {
 	var closeErr error
-	if err := b.x.transfer(&b.x.in, func() { closeErr = b.body.Close() }); err != nil {
+	if err := b.x.transfer(&b.x.closing, func() { closeErr = b.body.Close() }); err != nil {
 		return err
 	}
 	return closeErr

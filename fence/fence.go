@@ -53,6 +53,7 @@ type Guard struct {
 	mu     sync.Mutex
 	closed bool
 	marks  marks
+	saved  marks // what the disk has; nobody is admitted while it is behind
 	// shared has the shared holders admitted since the last exclusive one, at most maxShared.
 	// The marks have only the latest, and any number below that one's could be forged.
 	shared  map[bastion.Sequencer]struct{}
@@ -100,7 +101,7 @@ func Durable(lock, dir string, cell Checker) (*Guard, error) {
 
 func newGuard(lock string, cell Checker, disk *markStore, m marks) *Guard {
 	return &Guard{
-		lock: lock, cell: cell, disk: disk, marks: m,
+		lock: lock, cell: cell, disk: disk, marks: m, saved: m,
 		shared: map[bastion.Sequencer]struct{}{}, running: map[*request]struct{}{}, moved: make(chan struct{}),
 	}
 }
@@ -139,6 +140,11 @@ type overtakenKey struct{}
 // a request began, given the context of its Write or Read, and otherwise nil. Unlike that
 // context's cause, it also tells of a successor that came after the context had ended.
 func Overtaken(ctx context.Context) error { return context.Cause(overtakenSignal(ctx)) }
+
+// AfterOvertaken is context.AfterFunc for the moment at which Overtaken(ctx) stops returning nil.
+func AfterOvertaken(ctx context.Context, f func()) (stop func() bool) {
+	return context.AfterFunc(overtakenSignal(ctx), f)
+}
 
 // overtakenSignal returns a context that ends when the request of ctx is overtaken, and for no other reason.
 func overtakenSignal(ctx context.Context) context.Context {
@@ -211,7 +217,8 @@ func (g *Guard) tryEnter(r *request) (moved <-chan struct{}, err error) {
 	if g.marks.outrank(r.sequencer) {
 		return nil, g.marks.stale(r.sequencer)
 	}
-	if err := g.raise(g.marks.after(r.sequencer)); err != nil {
+	g.raise(g.marks.after(r.sequencer))
+	if err := g.save(); err != nil {
 		return nil, err
 	}
 	for other := range g.running {
@@ -234,16 +241,23 @@ func (g *Guard) remember(s bastion.Sequencer) {
 	}
 }
 
-// raise saves the marks before any request relies on them. A crash just after
-// leaves them above every write that was made, which refuses only the stale.
-func (g *Guard) raise(m marks) error {
-	if m == g.marks {
+// save puts the marks on the disk before any request relies on them. A crash just
+// after leaves them above every write that was made, which refuses only the stale.
+func (g *Guard) save() error {
+	if g.disk == nil || g.saved == g.marks {
 		return nil
 	}
-	if g.disk != nil {
-		if err := g.disk.save(m); err != nil {
-			return fmt.Errorf("fence: saving sequencer %d: %w", m.latest.Number, err)
-		}
+	if err := g.disk.save(g.marks); err != nil {
+		return fmt.Errorf("fence: saving sequencer %d: %w", g.marks.latest.Number, err)
+	}
+	g.saved = g.marks
+	return nil
+}
+
+// raise shuts out the holders that m outranks. That is right even if m cannot be saved.
+func (g *Guard) raise(m marks) {
+	if m == g.marks {
+		return
 	}
 	g.marks = m
 	for r := range g.running {
@@ -253,7 +267,6 @@ func (g *Guard) raise(m marks) error {
 		}
 	}
 	g.wake()
-	return nil
 }
 
 func (g *Guard) leave(r *request) {

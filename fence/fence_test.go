@@ -170,11 +170,13 @@ func TestMarksAreOnDiskBeforeTheWriteBegins(t *testing.T) {
 	expect.Is(t, durable(t, crashed, nil).Write(ctx, exclusive(1), nothing), bastion.ErrStale)
 
 	obstacle := filepath.Join(dir, "marks.next")
+	expect.Is(t, os.RemoveAll(obstacle), nil)
 	expect.Is(t, os.Mkdir(obstacle, 0o700), nil)
 	for range 2 {
 		err := g.Write(ctx, exclusive(3), func(context.Context) error { return nil })
 		expect.Equal(t, err != nil && strings.Contains(err.Error(), "saving"), true)
 	}
+	expect.Is(t, g.Write(ctx, exclusive(2), nothing), bastion.ErrStale) // the guard knows of its successor, saved or not
 	expect.Is(t, os.Remove(obstacle), nil)
 	expect.Is(t, g.Write(ctx, exclusive(3), nothing), nil)
 }

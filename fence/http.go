@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -51,7 +52,8 @@ var errOvertaken = errors.New("a later holder overtook the request, which may or
 func (g *Guard) serve(w http.ResponseWriter, r *http.Request, s bastion.Sequencer, next http.Handler) error {
 	outerHeader := w.Header().Clone()
 	x := newExchange(w)
-	defer x.awaitTransfers() // outside the Guard, so that only this request waits for a frozen peer
+	awaitTransfers := sync.OnceFunc(x.awaitTransfers)
+	defer awaitTransfers() // outside the Guard, so that only this request waits for a frozen peer
 
 	writes := r.Method != http.MethodGet && r.Method != http.MethodHead
 	err := g.run(r.Context(), s, writes, func(ctx context.Context) error {
@@ -63,6 +65,7 @@ func (g *Guard) serve(w http.ResponseWriter, r *http.Request, s bastion.Sequence
 	if x.responding {
 		abort(w)
 	}
+	awaitTransfers() // even a Read may write to the header, as that of http.MaxBytesReader does
 	clear(w.Header())
 	maps.Copy(w.Header(), outerHeader)
 	w.Header().Set("Connection", "close") // or the server would first wait for the rest of the body

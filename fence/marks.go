@@ -56,6 +56,9 @@ const (
 )
 
 // A markStore is a directory with one small file, which is replaced whole.
+//
+// A full disk must not keep out the holder that would make room. So the file that was
+// replaced is kept as a spare, and the next marks are written over the space that it has.
 type markStore struct {
 	dir  *os.File // locked, since two processes would each lower the other's marks
 	lock string
@@ -77,10 +80,23 @@ func openMarks(dir, lock string) (*markStore, marks, error) {
 	if err != nil {
 		return nil, marks{}, errors.Join(err, store.close())
 	}
+	store.reserve(m)
 	return store, m, nil
 }
 
+// reserve gets space for the file and its spare, unless they have it. If it
+// cannot, the guard still serves the holder that it knows, and each save tries again.
+func (s *markStore) reserve(m marks) {
+	for range 2 {
+		if spare, err := os.Stat(s.sparePath()); err != nil || spare.Size() == 0 {
+			_ = s.save(m)
+		}
+	}
+}
+
 func (s *markStore) path() string { return filepath.Join(s.dir.Name(), marksFile) }
+
+func (s *markStore) sparePath() string { return s.path() + ".next" }
 
 func (s *markStore) encode(m marks) string {
 	text := fmt.Sprintf(marksFormat, m.exclusive, m.latest.String(), s.lock)
@@ -109,17 +125,33 @@ func (s *markStore) load() (m marks, err error) {
 }
 
 func (s *markStore) save(m marks) error {
-	next := s.path() + ".next"
-	if err := os.WriteFile(next, []byte(s.encode(m)), 0o600); err != nil {
+	replaced := s.path() + ".old"
+	_ = os.Remove(replaced) // which a crash may have left
+	if err := overwrite(s.sparePath(), s.encode(m)); err != nil {
 		return err
 	}
-	if err := syncPath(next); err != nil {
+	// A second name keeps the replaced file's space. Without hard links there is just no spare.
+	_ = os.Link(s.path(), replaced)
+	if err := os.Rename(s.sparePath(), s.path()); err != nil {
 		return err
 	}
-	if err := os.Rename(next, s.path()); err != nil {
+	if err := s.dir.Sync(); err != nil {
 		return err
 	}
-	return s.dir.Sync()
+	_ = os.Rename(replaced, s.sparePath()) // only now is it safe to write over
+	return nil
+}
+
+// overwrite gives a file new contents, and syncs it, without first giving up its space.
+func overwrite(path, text string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err := f.WriteString(text); err != nil {
+		return errors.Join(err, f.Close())
+	}
+	return errors.Join(f.Truncate(int64(len(text))), f.Sync(), f.Close())
 }
 
 func (s *markStore) close() error { return s.dir.Close() }

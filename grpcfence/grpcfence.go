@@ -58,14 +58,16 @@ func Unary(g *fence.Guard, methods Methods) grpc.UnaryServerInterceptor {
 
 // Stream returns an interceptor for a server's streaming methods. A stream is
 // one request: it is checked when it begins, and broken when a successor comes.
+//
+// The handler runs in a goroutine of its own. If it is sending or receiving when
+// it is overtaken, the interceptor returns without waiting for it, since only the end
+// of the stream interrupts that. The successor still waits for the handler.
 func Stream(g *fence.Guard, methods Methods) grpc.StreamServerInterceptor {
 	return func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		if methods[info.FullMethod] == Open {
 			return handler(server, stream)
 		}
-		return guard(stream.Context(), g, methods[info.FullMethod], codes.FailedPrecondition, func(ctx context.Context) error {
-			return handler(server, breakable{stream, ctx})
-		})
+		return runStream(g, methods[info.FullMethod], stream, func(s grpc.ServerStream) error { return handler(server, s) })
 	}
 }
 
@@ -87,8 +89,8 @@ func guard(ctx context.Context, g *fence.Guard, access Access, ifOvertaken codes
 	if err == nil {
 		err = guarded(ctx, s, func(ctx context.Context) error {
 			handled = handle(ctx)
-			if cause := fence.Overtaken(ctx); cause != nil {
-				handled = status.Errorf(ifOvertaken, "a later holder overtook the call, which may or may not have taken effect: %v", cause)
+			if err := overtaken(ctx, ifOvertaken); err != nil {
+				handled = err
 			}
 			return nil
 		})
@@ -97,6 +99,14 @@ func guard(ctx context.Context, g *fence.Guard, access Access, ifOvertaken codes
 		return refusal(err)
 	}
 	return handled
+}
+
+// overtaken returns nil unless a successor has come since the call of ctx began.
+func overtaken(ctx context.Context, code codes.Code) error {
+	if cause := fence.Overtaken(ctx); cause != nil {
+		return status.Errorf(code, "a later holder overtook the call, which may or may not have taken effect: %v", cause)
+	}
+	return nil
 }
 
 func refusal(err error) error {
@@ -110,40 +120,4 @@ func refusal(err error) error {
 		code = codes.PermissionDenied
 	}
 	return status.Error(code, err.Error())
-}
-
-// A breakable stream stops waiting for its peer when its request is overtaken.
-// A frozen holder would otherwise keep its successor out for as long as it slept.
-type breakable struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (b breakable) Context() context.Context { return b.ctx }
-func (b breakable) RecvMsg(m any) error      { return b.unlessOvertaken(b.ServerStream.RecvMsg, m) }
-func (b breakable) SendMsg(m any) error      { return b.unlessOvertaken(b.ServerStream.SendMsg, m) }
-
-// unlessOvertaken may leave transfer running. It ends with the stream, when the handler returns.
-// A panic in transfer is passed on to the handler, where the server's interceptors can recover from it.
-func (b breakable) unlessOvertaken(transfer func(any) error, m any) error {
-	if b.ctx.Err() == nil {
-		var err error
-		finished := make(chan any, 1)
-		go func() {
-			defer func() { finished <- recover() }()
-			err = transfer(m)
-		}()
-		select {
-		case panicked := <-finished:
-			if panicked != nil {
-				panic(panicked)
-			}
-			return err
-		case <-b.ctx.Done():
-		}
-	}
-	if cause := context.Cause(b.ctx); errors.Is(cause, bastion.ErrStale) {
-		return refusal(cause)
-	}
-	return status.FromContextError(b.ctx.Err()).Err()
 }

@@ -3,6 +3,8 @@ package grpcfence_test
 import (
 	"context"
 	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +39,10 @@ func serve(t *testing.T, guard *fence.Guard, methods grpcfence.Methods) *grpc.Cl
 	)
 	healthpb.RegisterHealthServer(server, health.NewServer())
 	reflection.Register(server)
+	return connect(t, server)
+}
+
+func connect(t *testing.T, server *grpc.Server) *grpc.ClientConn {
 	ln := expect.That(net.Listen("tcp", "127.0.0.1:0")).OK(t)
 	go server.Serve(ln)
 	t.Cleanup(server.Stop)
@@ -170,4 +176,89 @@ func TestPanicInATransferReachesTheHandler(t *testing.T) {
 	defer func() { expect.Equal(t, recover(), any("a bad message")) }()
 	handler := func(_ any, s grpc.ServerStream) error { return s.RecvMsg(nil) }
 	grpcfence.Stream(guard, nil)(nil, panickingStream{callStream{ctx: ctx}}, &grpc.StreamServerInfo{}, handler)
+}
+
+// A slowStream stands for a codec that is busy with a message, and then for a peer that is frozen.
+type slowStream struct {
+	callStream
+	proceed <-chan struct{}
+	inUse   *atomic.Bool
+}
+
+func (s slowStream) RecvMsg(any) error {
+	s.inUse.Store(true)
+	defer s.inUse.Store(false)
+	<-s.proceed
+	return nil
+}
+
+func (s slowStream) SendMsg(m any) error { return s.RecvMsg(m) }
+
+// The handler owns its message again once a transfer returns, and may hand it to the successor's handler.
+func TestTransferDoesNotReturnWhileItsMessageIsInUse(t *testing.T) {
+	for _, transfer := range []func(grpc.ServerStream, any) error{grpc.ServerStream.RecvMsg, grpc.ServerStream.SendMsg} {
+		for _, cancelFirst := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+				defer guard.Close()
+				ctx, cancel := context.WithCancel(incoming(t, 1))
+				defer cancel()
+				proceed, ended, admitted := make(chan struct{}), make(chan error, 1), make(chan error, 1)
+				stream := slowStream{callStream{ctx: ctx}, proceed, new(atomic.Bool)}
+				go func() {
+					ended <- grpcfence.Stream(guard, nil)(nil, stream, &grpc.StreamServerInfo{}, func(_ any, s grpc.ServerStream) error {
+						err := transfer(s, nil)
+						if stream.inUse.Load() {
+							t.Error("the transfer returned while its message was in use")
+						}
+						return err
+					})
+				}()
+				synctest.Wait()
+				if cancelFirst {
+					cancel()
+					synctest.Wait()
+				}
+				go func() {
+					admitted <- guard.Write(t.Context(), bastion.Sequencer{Path: lock, Number: 2}, func(context.Context) error { return nil })
+				}()
+				synctest.Wait()
+				if len(admitted) > 0 {
+					t.Error("the successor began while the former holder's message was in use")
+				}
+				if len(ended) == 0 {
+					t.Error("the stream was not ended, and so a frozen peer would keep the successor out")
+				}
+				close(proceed)
+				expect.Is(t, <-admitted, nil)
+				expect.Equal(t, status.Code(<-ended), codes.FailedPrecondition)
+			})
+		}
+	}
+}
+
+func incoming(t *testing.T, number uint64) context.Context {
+	return metadata.NewIncomingContext(t.Context(), metadata.Pairs(grpcfence.Key, bastion.Sequencer{Path: lock, Number: number}.String()))
+}
+
+func TestHolderThatStopsReceivingDoesNotKeepItsSuccessorOut(t *testing.T) {
+	t.Parallel()
+	guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+	t.Cleanup(func() { guard.Close() })
+	windowIsFull := make(chan struct{})
+	server := grpc.NewServer(grpc.StreamInterceptor(grpcfence.Stream(guard, nil)), grpc.UnknownServiceHandler(func(_ any, s grpc.ServerStream) error {
+		large := &healthpb.HealthCheckRequest{Service: strings.Repeat("x", 1<<20)}
+		err := s.SendMsg(large)
+		close(windowIsFull)
+		for err == nil {
+			err = s.SendMsg(large)
+		}
+		return err
+	}))
+	conn := connect(t, server)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	expect.That(conn.NewStream(grpcfence.Attach(t.Context(), bastion.Sequencer{Path: lock, Number: 1}), &grpc.StreamDesc{ServerStreams: true}, "/store/Follow")).OK(t)
+	<-windowIsFull
+	expect.Is(t, guard.Write(ctx, bastion.Sequencer{Path: lock, Number: 2}, func(context.Context) error { return nil }), nil)
 }
