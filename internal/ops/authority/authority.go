@@ -63,10 +63,10 @@ func Create(dir, cell string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = write(own, map[string][]byte{
-		trust.CertificateFile: cert, trust.KeyFile: key,
-		trust.AuthorityFile: cert, trust.RevokedFile: nil, seedFile: newTicketSeed(),
-	})
+	err = write(own,
+		file{trust.CertificateFile, cert}, file{trust.AuthorityFile, cert}, file{trust.RevokedFile, nil}, file{seedFile, newTicketSeed()},
+		file{trust.KeyFile, key}, // last, so that an interrupted Create can be repeated
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func Open(dir string) (*Authority, error) {
 	return a, nil
 }
 
-func (a *Authority) own(file string) string { return filepath.Join(a.dir, home, file) }
+func (a *Authority) own(name string) string { return filepath.Join(a.dir, home, name) }
 
 // Dir returns the directory of a holder's credentials.
 func (a *Authority) Dir(name string) string { return filepath.Join(a.dir, name) }
@@ -123,8 +123,8 @@ func (a *Authority) Issue(r Request) (Issued, error) {
 	if err != nil {
 		return Issued{}, err
 	}
-	pair := map[string][]byte{trust.CertificateFile: cert, trust.KeyFile: key}
-	return issued, errors.Join(a.shareLists(id.Name), a.shareSecret(issued), write(a.Dir(id.Name), pair))
+	pair := []file{{trust.KeyFile, key}, {trust.CertificateFile, cert}}
+	return issued, errors.Join(a.shareLists(id.Name), a.shareSecret(issued), write(a.Dir(id.Name), pair...))
 }
 
 // latest describes the certificate in a holder's directory, if it has one.
@@ -185,21 +185,3 @@ func sign(template *x509.Certificate, signer *tls.Certificate) (certPEM, keyPEM 
 }
 
 func newTicketSeed() []byte { return []byte(rand.Text() + rand.Text() + "\n") }
-
-// write replaces each file in one step, since a running server may be reading
-// it. Only their owner can read them.
-func write(dir string, files map[string][]byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	for name, content := range files {
-		path := filepath.Join(dir, name)
-		if err := os.WriteFile(path+".new", content, 0o600); err != nil {
-			return err
-		}
-		if err := os.Rename(path+".new", path); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -44,7 +44,7 @@ func (a *Authority) record(certPEM []byte) (Issued, error) {
 	if err != nil {
 		return Issued{}, err
 	}
-	return issued, write(filepath.Join(a.own(issuedDir), issued.Name), map[string][]byte{issued.Serial: certPEM})
+	return issued, write(filepath.Join(a.own(issuedDir), issued.Name), file{issued.Serial, certPEM})
 }
 
 // List returns the issued certificates, by name.
@@ -65,15 +65,18 @@ func (a *Authority) list(name string) (list []Issued, err error) {
 		return nil, err
 	}
 	issuedFS := os.DirFS(a.own(issuedDir))
-	files, err := fs.Glob(issuedFS, name+"/*")
-	for _, file := range files {
+	paths, err := fs.Glob(issuedFS, name+"/*")
+	for _, path := range paths {
+		if strings.HasSuffix(path, unfinishedSuffix) {
+			continue // an interrupted Issue left it, before any holder had the certificate
+		}
 		var issued Issued
-		text, err := fs.ReadFile(issuedFS, file)
+		text, err := fs.ReadFile(issuedFS, path)
 		if err == nil {
 			issued, err = describe(text)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", filepath.Join(a.own(issuedDir), file), err)
+			return nil, fmt.Errorf("%s: %w", filepath.Join(a.own(issuedDir), path), err)
 		}
 		issued.Revoked = revoked[issued.Serial]
 		list = append(list, issued)
@@ -108,17 +111,17 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := map[string][]byte{}
 	for i, issued := range list {
 		if list[i].Revoked = true; !issued.Revoked {
 			lines = fmt.Appendf(lines, "%s %v\n", issued.Serial, issued.Identity)
 		}
-		if issued.IsServer() { // with the old secret it could forge any client's ticket
-			changes[seedFile] = newTicketSeed()
-		}
 	}
-	changes[trust.RevokedFile] = lines
-	if err := write(filepath.Join(a.dir, home), changes); err != nil {
+	var changes []file
+	if slices.ContainsFunc(list, Issued.IsServer) { // with the old secret it could forge any client's ticket
+		changes = append(changes, file{seedFile, newTicketSeed()})
+	}
+	changes = append(changes, file{trust.RevokedFile, lines}) // last, so that what is listed as revoked is wholly so
+	if err := write(filepath.Join(a.dir, home), changes...); err != nil {
 		return nil, err
 	}
 	return list, a.Share()
@@ -142,13 +145,13 @@ func (a *Authority) Share() error {
 }
 
 func (a *Authority) shareLists(name string) (err error) {
-	files := map[string][]byte{trust.AuthorityFile: nil, trust.RevokedFile: nil}
-	for file := range files {
-		if files[file], err = os.ReadFile(a.own(file)); err != nil {
+	files := []file{{name: trust.AuthorityFile}, {name: trust.RevokedFile}}
+	for i, f := range files {
+		if files[i].content, err = os.ReadFile(a.own(f.name)); err != nil {
 			return err
 		}
 	}
-	return write(a.Dir(name), files)
+	return write(a.Dir(name), files...)
 }
 
 // shareSecret gives a server a ticket secret that expires before its certificate.
@@ -160,7 +163,7 @@ func (a *Authority) shareSecret(with Issued) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		// Earlier releases kept no seed, and gave every server the secret that they did keep.
 		seed = newTicketSeed()
-		err = write(filepath.Join(a.dir, home), map[string][]byte{seedFile: seed})
+		err = write(filepath.Join(a.dir, home), file{seedFile, seed})
 	}
 	if err != nil {
 		return err
@@ -169,5 +172,5 @@ func (a *Authority) shareSecret(with Issued) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", a.own(seedFile), err)
 	}
-	return write(a.Dir(with.Name), map[string][]byte{trust.TicketFile: secret.Until(with.Expires).Encode()})
+	return write(a.Dir(with.Name), file{trust.TicketFile, secret.Until(with.Expires).Encode()})
 }
