@@ -29,7 +29,8 @@ const (
 // the session:
 //
 //   - If the session survives its jeopardy, the lock was never lost, and serve runs
-//     again with the same sequencer. An outage of the cell changes no leader.
+//     again with the same sequencer. An outage of the cell changes no leader. A fence
+//     admits a late request of the earlier call, so the later one must allow for that.
 //   - If the session expires, Lead opens another with c's options, campaigns again,
 //     and runs serve with a higher sequencer when it wins. Since c is then of no
 //     more use, serve should take its client from Client.

@@ -46,7 +46,7 @@ func runDisk(ctx context.Context, dir string, fencing bool) error {
 	}
 	go func() { _ = server.Serve(ln) }()
 	<-ctx.Done()
-	return server.Shutdown(context.Background())
+	return drain(server)
 }
 
 func (d disk) count(w http.ResponseWriter, _ *http.Request) {

@@ -11,13 +11,24 @@ import (
 	"os"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
 	"github.com/tallowmere/bastion/fence"
 )
 
-// A master is one spell of leadership. It appends each record that is posted to it, and answers with its slot.
+// drainTimeout is how long a server that is stopping waits for the requests that it has accepted.
+const drainTimeout = 5 * time.Second
+
+// A candidate takes part in the election. Lead calls it for each spell of leadership, one at a time.
+type candidate struct {
+	disk   string
+	port   *net.TCPListener
+	latest *master // nil until it first leads
+}
+
+// A master is one grant of the lock. It appends each record that is posted to it, and answers with its slot.
 type master struct {
 	sequencer bastion.Sequencer
 	disk      string
@@ -36,31 +47,47 @@ func runMaster(ctx context.Context, disk string) error {
 	}
 	defer ln.Close()
 	log.Print("is a candidate")
-	err = election.Lead(ctx, c, primary, ln.Addr().String(), func(ctx context.Context, s bastion.Sequencer) error {
-		m := &master{sequencer: s, disk: disk}
-		return m.lead(ctx, ln)
-	})
+	k := &candidate{disk: disk, port: ln}
+	err = election.Lead(ctx, c, primary, ln.Addr().String(), k.lead)
 	if ctx.Err() != nil {
 		return nil // we were told to stop
 	}
 	return err
 }
 
-// lead serves until ctx ends, and then waits for the requests that it has accepted.
-func (m *master) lead(ctx context.Context, port *net.TCPListener) error {
-	if err := m.takeOver(ctx); err != nil {
-		return err
+// lead serves until ctx ends.
+//
+// After a jeopardy it is called again with the same sequencer, and must then go on with the same master.
+// A write of the last spell may still be on its way to the disk, and the fence will admit it. If we
+// counted the slots afresh, we could give that write's slot to another record.
+func (k *candidate) lead(ctx context.Context, s bastion.Sequencer) error {
+	if k.latest == nil || k.latest.sequencer != s {
+		m := &master{sequencer: s, disk: k.disk}
+		if err := m.takeOver(ctx); err != nil {
+			return err
+		}
+		k.latest = m
 	}
-	ln, err := duplicate(port) // for the server to close, while the port stays ours
+	ln, err := duplicate(k.port) // for the server to close, while the port stays ours
 	if err != nil {
 		return err
 	}
-	log.Printf("leading, with sequencer %d", m.sequencer.Number)
-	server := &http.Server{Handler: m}
+	log.Printf("leading, with sequencer %d", s.Number)
+	server := &http.Server{Handler: k.latest}
 	go func() { _ = server.Serve(ln) }()
 	<-ctx.Done()
 	log.Printf("no longer leading: %v", context.Cause(ctx))
-	return server.Shutdown(context.Background())
+	return drain(server)
+}
+
+// drain waits for no client for long. Until lead returns we keep the lock, and serve nobody else.
+func drain(server *http.Server) error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		return server.Close()
+	}
+	return nil
 }
 
 func duplicate(ln *net.TCPListener) (net.Listener, error) {
