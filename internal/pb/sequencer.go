@@ -5,7 +5,12 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+
+	"github.com/tallowmere/bastion/internal/name"
 )
+
+// maxSequencerText has room for the longest path, and all that follows it.
+const maxSequencerText = name.MaxPath + 64
 
 // Text returns the form in which a sequencer is passed around:
 // path, mode, number, and the cell's tag with a checksum of the whole.
@@ -21,7 +26,7 @@ func (s *Sequencer) Text() string {
 // ParseSequencer reads what Text wrote, and refuses it if it has been altered.
 func ParseSequencer(text string) (*Sequencer, error) {
 	s := &Sequencer{}
-	parts := strings.Split(text, ":")
+	parts := strings.Split(text[:min(len(text), maxSequencerText)], ":") // a longer text cannot print as it was
 	if n := len(parts) - 3; n > 0 && len(parts[n+2]) > 16 {
 		// A field that does not parse cannot print as it was, which is tested below.
 		s.Path, s.Shared = strings.Join(parts[:n], ":"), parts[n] == "shared"

@@ -71,6 +71,10 @@ type cell struct {
 }
 
 func startCell(t testing.TB, memory int) *cell {
+	return startCellWith(t, memory, "--election-timeout="+electionTimeout.String())
+}
+
+func startCellWith(t testing.TB, memory int, serveFlags ...string) *cell {
 	ctx, stop := context.WithTimeout(context.Background(), 4*waitLimit)
 	c := &cell{t: t, ctx: ctx, dir: t.TempDir(), memory: memory, mostHeld: map[string]int{}}
 	if *program == "" {
@@ -81,7 +85,7 @@ func startCell(t testing.TB, memory int) *cell {
 	t.Setenv("GOMEMLIMIT", strconv.Itoa(memory))
 	cfg := devcell.Config{
 		Program: cmp.Or(*program, filepath.Join(c.dir, "bastion")), Dir: c.dir, Port: testcell.PortsFor(t).First,
-		Replicas: 3, Proxies: 1, TLS: !*inClear, ServeFlags: []string{"--election-timeout=" + electionTimeout.String()},
+		Replicas: 3, Proxies: 1, TLS: !*inClear, ServeFlags: serveFlags,
 		StartTimeout: waitLimit, Logger: slog.New(slog.DiscardHandler),
 	}
 	ready, ended := make(chan devcell.Manifest), make(chan struct{})

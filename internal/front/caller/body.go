@@ -3,10 +3,10 @@ package caller
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 
-	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -19,6 +19,9 @@ const (
 	// for the proxy. A response's are held encoded, and as the message that they were made from.
 	bodyCopies     = 4
 	responseCopies = 2
+
+	// messageSteps is the work of passing one message of a stream on to the proxy.
+	messageSteps = 2
 )
 
 type meteredHandler struct{ next http.Handler }
@@ -27,12 +30,15 @@ func (h meteredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := r.Context().Value(connKey{}).(*meteredConn)
 	stream := r.ProtoMajor == 2 && !c.streams.http1 // and so it was charged by Read
 	if !stream {
+		if !c.awaitLimiter(1, 0) {
+			panic(http.ErrAbortHandler) // the connection is closed, and package http may have read further requests ahead
+		}
 		c.memory.Add(requestBytes)
 		c.open.Add(1)
 	}
 	defer c.open.Add(-1)
 	defer c.memory.Add(-requestBytes)
-	body := &MeteredBody{ReadCloser: r.Body, memory: c.memory, maxParts: CallParts}
+	body := &MeteredBody{ReadCloser: r.Body, conn: c, maxParts: CallParts}
 	defer body.end()
 	if c.stranger {
 		w.Header().Set("Connection", "close") // before its time runs out in the middle of a request
@@ -40,7 +46,7 @@ func (h meteredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
 	r.Body, r.TLS = body, c.tls
-	out := meteredWriter{w, c.memory}
+	out := meteredWriter{w, c}
 	h.next.ServeHTTP(out, r)
 	if stream {
 		out.Flush() // or the stream would wait for a caller that does not read, and not be charged
@@ -53,7 +59,7 @@ type bodyKey struct{}
 // take once decoded. The methods of a nil MeteredBody, other than Read and Close, do nothing.
 type MeteredBody struct {
 	io.ReadCloser
-	memory *fair.Allocation
+	conn *meteredConn
 
 	mu       sync.Mutex
 	maxParts int
@@ -78,7 +84,13 @@ func (b *MeteredBody) Read(p []byte) (int, error) {
 func (b *MeteredBody) Expect(maxParts int) { b.change(func() { b.maxParts = maxParts }) }
 
 // Consumed says that nothing is left of the messages read so far. A handler of a long stream calls it after each.
-func (b *MeteredBody) Consumed() { b.change(func() { b.bytes = 0 }) }
+// One frame of HTTP/2 can hold thousands of messages, so it waits until the caller may send another.
+func (b *MeteredBody) Consumed() {
+	b.change(func() { b.bytes = 0 })
+	if b != nil {
+		b.conn.awaitLimiter(0, messageSteps) // if the connection is closed, the body soon ends
+	}
+}
 
 func (b *MeteredBody) end() { b.change(func() { b.ended = true }) }
 
@@ -93,19 +105,22 @@ func (b *MeteredBody) change(f func()) {
 	if !b.ended {
 		due = bodyCopies*b.bytes + pb.PartBytes*min(b.bytes/2, b.maxParts)
 	}
-	b.memory.Add(due - b.charged)
+	b.conn.memory.Add(due - b.charged)
 	b.charged = due
 }
 
 // A meteredWriter charges for a response's bytes while the caller has yet to take them.
 type meteredWriter struct {
 	http.ResponseWriter
-	memory *fair.Allocation
+	conn *meteredConn
 }
 
 func (w meteredWriter) Write(p []byte) (int, error) {
-	w.memory.Add(responseCopies * len(p))
-	defer w.memory.Add(-responseCopies * len(p))
+	w.conn.memory.Add(responseCopies * len(p))
+	defer w.conn.memory.Add(-responseCopies * len(p))
+	if !w.conn.awaitLimiter(0, 1+len(p)/writtenBytesPerStep) {
+		return 0, net.ErrClosed
+	}
 	return w.ResponseWriter.Write(p)
 }
 

@@ -1,11 +1,14 @@
 package caller
 
-// This file and body.go charge callers for the memory that is held for them (P11).
+// This file and body.go charge callers for the memory that is held for them, and for the work that they cause (P11).
 //
 // Each connection has one claim on its kind of caller's pool of memory (wire.Gate), and is
 // closed if that is evicted. The claim covers the connection's own buffers, each request,
 // the bytes of a request's body from when they are read, and those of a response while
 // they are being written.
+//
+// Work is charged to a workLimiter before it is done: each request, each read of the connection
+// with its frames and bytes, and each write of a response.
 //
 // Package http keeps some HTTP/2 streams that it never shows to a handler: those that it
 // answers by itself, and those that wait for their turn. So a stream is charged when its
@@ -51,7 +54,7 @@ func ServeMetered(srv *http.Server, l net.Listener, gate *wire.Gate) error {
 		return context.WithValue(ctx, connKey{}, nc)
 	}
 	srv.Handler = meteredHandler{srv.Handler}
-	return srv.Serve(meteredListener{l, gate, newStreamLimiter(runtime.GOMAXPROCS(0)), cmp.Or(srv.ErrorLog, log.Default())})
+	return srv.Serve(meteredListener{l, gate, newPort(cmp.Or(srv.ErrorLog, log.Default()))})
 }
 
 type connKey struct{}
@@ -60,10 +63,24 @@ var errNoPreface = errors.New("the caller chose HTTP/2 in its TLS handshake, and
 
 type meteredListener struct {
 	net.Listener
-	gate    *wire.Gate
-	limiter *streamLimiter
-	log     *log.Logger
+	gate *wire.Gate
+	*port
 }
+
+// A port has what a listener's connections share.
+type port struct {
+	principals, strangers *workLimiter
+	cpu                   cpuShare
+	log                   *log.Logger
+}
+
+func newPort(log *log.Logger) *port {
+	threads := runtime.GOMAXPROCS(0)
+	return &port{newWorkLimiter(threads), newWorkLimiter(threads), newCPUShare(), log}
+}
+
+// allStrangers is charged for each stranger's work too, since one stranger may have any number of addresses.
+var allStrangers = fair.Owner{Group: "strangers"}
 
 func (l meteredListener) Accept() (net.Conn, error) {
 	for {
@@ -71,7 +88,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		c := &meteredConn{Conn: nc, raw: fair.ConnOf(nc), limiter: l.limiter, log: l.log}
+		c := &meteredConn{Conn: nc, raw: fair.ConnOf(nc), port: l.port}
 		if c.admit(l.gate) {
 			return c, nil
 		}
@@ -82,13 +99,12 @@ func (l meteredListener) Accept() (net.Conn, error) {
 // A meteredConn is a caller's connection, outside TLS.
 type meteredConn struct {
 	net.Conn
+	*port
 	raw      *fair.Conn
-	log      *log.Logger
 	tls      *tls.ConnectionState // nil in the clear
 	stranger bool                 // it has shown no certificate
 	owner    fair.Owner
 	memory   *fair.Allocation
-	limiter  *streamLimiter
 	streams  streamCounter
 	open     atomic.Int32 // streams that no handler has finished
 }
@@ -96,7 +112,7 @@ type meteredConn struct {
 // admit reports whether there is room for the connection.
 func (c *meteredConn) admit(gate *wire.Gate) bool {
 	hello := &pb.Hello{Principal: wire.Anonymous}
-	if secured, ok := c.Conn.(*tls.Conn); ok {
+	if secured, ok := c.Conn.(*trust.Conn); ok {
 		c.tls = new(secured.ConnectionState())
 		c.stranger = len(c.tls.VerifiedChains) == 0
 	}
@@ -123,12 +139,22 @@ func (c *meteredConn) drop() {
 	_ = c.raw.Close()
 }
 
-func (c *meteredConn) noteEnd() { c.limiter.ended(time.Now(), c.owner, int(c.open.Load())) }
+func (c *meteredConn) noteEnd() { c.limiter().ended(time.Now(), c.owner, int(c.open.Load())) }
 
-// awaitLimiter reports false if the connection is closed first.
-func (c *meteredConn) awaitLimiter(streams int) bool {
-	delay := c.limiter.delay(time.Now(), c.owner, streams)
-	return delay <= 0 || clock.Sleep(c.raw.Context(), delay)
+func (c *meteredConn) limiter() *workLimiter {
+	if c.stranger {
+		return c.strangers
+	}
+	return c.principals
+}
+
+// awaitLimiter waits until the caller may have so much work done. It reports false if the connection is closed first.
+func (c *meteredConn) awaitLimiter(requests, steps int) bool {
+	await := func(owner fair.Owner) bool {
+		delay := c.limiter().delay(time.Now(), owner, requests, steps)
+		return delay <= 0 || clock.Sleep(c.raw.Context(), delay)
+	}
+	return await(c.owner) && (!c.stranger || await(allStrangers))
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
@@ -139,8 +165,8 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	if err != nil {
 		c.noteEnd()
 	}
-	opened := c.streams.feed(p[:n])
-	if opened > 0 && !c.awaitLimiter(opened) {
+	frames, opened := c.streams.feed(p[:n])
+	if n > 0 && !c.awaitLimiter(opened, max(frames, 1)+n/readBytesPerStep) {
 		return 0, net.ErrClosed
 	}
 	c.open.Add(int32(opened))

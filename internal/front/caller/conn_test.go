@@ -102,7 +102,8 @@ func TestStreamsAreCountedInAnyPieces(t *testing.T) {
 		var counter streamCounter
 		opened := 0
 		for rest := sent; len(rest) > 0; rest = rest[min(piece, len(rest)):] {
-			opened += counter.feed(rest[:min(piece, len(rest))])
+			_, streams := counter.feed(rest[:min(piece, len(rest))])
+			opened += streams
 		}
 		if opened != 7 {
 			t.Fatalf("in pieces of %d bytes it found %d streams", piece, opened)

@@ -15,8 +15,8 @@ type streamCounter struct {
 	payload     int // bytes of the current frame that have yet to come
 }
 
-// feed takes the connection's next bytes, and returns how many streams they open.
-func (s *streamCounter) feed(data []byte) (opened int) {
+// feed takes the connection's next bytes, and returns how many frames they begin, and how many of those open streams.
+func (s *streamCounter) feed(data []byte) (frames, opened int) {
 	for len(data) > 0 && !s.http1 {
 		n := 1
 		switch {
@@ -33,10 +33,11 @@ func (s *streamCounter) feed(data []byte) (opened int) {
 		data = data[n:]
 		if s.filled == frameHeaderLen {
 			s.filled, s.payload = 0, int(s.header[0])<<16|int(s.header[1])<<8|int(s.header[2])
+			frames++
 			if s.header[3] == headersFrame {
 				opened++
 			}
 		}
 	}
-	return opened
+	return frames, opened
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -16,15 +17,44 @@ import (
 // gzip would make a thousand of each. A compressor also holds a megabyte.
 var uncompressed = connect.WithCompression("gzip", nil, nil)
 
-// bounded limits a message's bytes, and its parts before any is decoded.
-func bounded(bytes int) connect.HandlerOption {
+// bounded limits a message's bytes, and its parts before any is decoded. It has the work on a large one wait for the call's turn.
+func bounded(call context.Context, bytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(bytes),
 		uncompressed,
-		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(strictJSON("json")),
-		connect.WithCodec(strictJSON("json; charset=utf-8")),
+		connect.WithCodec(scheduledCodec{binaryCodec{}, call}),
+		connect.WithCodec(scheduledCodec{strictJSON("json"), call}),
+		connect.WithCodec(scheduledCodec{strictJSON("json; charset=utf-8"), call}),
 	)
+}
+
+// A scheduledCodec is a connect.Codec that works in the turn of one call.
+type scheduledCodec struct {
+	connect.Codec
+	call context.Context
+}
+
+// smallMessage is the size up to which the work on a message is covered by what its request is charged.
+const smallMessage = 4 << 10
+
+// compute does the work on a message of so many bytes.
+func (c scheduledCodec) compute(bytes int, work func() error) error {
+	if bytes <= smallMessage {
+		return work()
+	}
+	return caller.Compute(c.call, work)
+}
+
+func (c scheduledCodec) Marshal(m any) (data []byte, err error) {
+	err = c.compute(proto.Size(m.(proto.Message)), func() error {
+		data, err = c.Codec.Marshal(m)
+		return err
+	})
+	return data, err
+}
+
+func (c scheduledCodec) Unmarshal(data []byte, m any) error {
+	return c.compute(len(data), func() error { return c.Codec.Unmarshal(data, m) })
 }
 
 func maxParts(m any) int {

@@ -47,12 +47,8 @@ type service struct{ Config }
 
 // Register adds the gateway's routes to a mux. For gRPC its server must speak HTTP/2.
 func Register(mux *http.ServeMux, cfg Config) {
-	path, handler := api.NewBastionHandler(service{cfg},
-		bounded(maxMessage),
-		connect.WithInterceptors(translator{}, connect.UnaryInterceptorFunc(refuseUnknownFields)),
-	)
 	d := newAdmission()
-	mux.Handle(path, d.admit(d.limit(handler)))
+	mux.Handle("/"+api.BastionName+"/", d.admit(d.limit(proceduresOf(service{cfg}))))
 
 	// These tell nothing of the cell's data, and so need not know who calls.
 	open := func(path string, handler http.Handler) { mux.Handle(path, d.limitStrangers(handler)) }

@@ -40,6 +40,8 @@ func guard(next http.Handler, log *slog.Logger) http.Handler {
 		switch principal, path := caller.PrincipalOf(r), r.URL.Path; {
 		case slices.Contains(probes, path):
 			next.ServeHTTP(w, r)
+		case mayBeRebound(r):
+			http.Error(w, "in the clear, call this server by its IP address or as localhost, since a web page could have its own name resolve to it", http.StatusForbidden)
 		case principal == nil:
 			http.Error(w, caller.ErrUnknown.Error(), http.StatusUnauthorized)
 		case !strings.HasPrefix(path, "/debug/"):

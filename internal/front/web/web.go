@@ -39,6 +39,8 @@ type Config struct {
 const (
 	// drainTime is how long requests in flight may delay a stop.
 	drainTime = time.Second
+	// pageRequests is how many ordinary requests a page counts as, since it gathers hundreds of figures.
+	pageRequests = 32
 )
 
 // Serve answers on ln until ctx ends, and then returns nil.
@@ -100,8 +102,15 @@ func newHandler(cfg Config, sessions *caller.SessionPool) http.Handler {
 			files.ServeHTTP(w, r)
 			return
 		}
-		mux.ServeHTTP(w, r)
+		if !isPage(r.URL.Path) || caller.ChargeRequests(r.Context(), pageRequests) {
+			mux.ServeHTTP(w, r)
+		}
 	})
+}
+
+// isPage reports whether a path is that of the metrics, or of a part of the status page.
+func isPage(path string) bool {
+	return path == "/" || path == "/metrics" || strings.HasPrefix(path, "/console/")
 }
 
 func probe(check func() error) http.HandlerFunc {

@@ -2,7 +2,6 @@ package trust_test
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -114,7 +113,7 @@ func (c cell) serve(name string) *server {
 		for nc, err := l.Accept(); err == nil; nc, err = l.Accept() {
 			running.Go(func() {
 				defer nc.Close()
-				peer, resumed := trust.PeerOf(nc), nc.(*tls.Conn).ConnectionState().DidResume
+				peer, resumed := trust.PeerOf(nc), nc.(*trust.Conn).ConnectionState().DidResume
 				fmt.Fprintf(nc, "%s,resumed=%v\n", peer.Name, resumed)
 				io.Copy(io.Discard, nc)
 			})

@@ -102,7 +102,7 @@ func Explain(err error) error {
 // PeerOf returns who is at the other end of a connection that this package
 // made or accepted. In the clear it is nil.
 func PeerOf(nc net.Conn) *pb.Principal {
-	conn, ok := nc.(*tls.Conn)
+	conn, ok := nc.(interface{ ConnectionState() tls.ConnectionState })
 	if !ok {
 		return nil
 	}

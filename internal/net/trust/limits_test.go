@@ -34,9 +34,13 @@ func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
 			}
 		}
 		near, far := net.Pipe()
-		conn, second := &pacedConn{Conn: near, ctx: t.Context()}, &pacedConn{Conn: far, ctx: t.Context()}
-		conn.begin(first, then)
-		if err := second.begin(first, then); !errors.Is(err, errBusy) {
+		conn, second := newPacedConn(t.Context(), near, then), newPacedConn(t.Context(), far, then)
+		go far.Write([]byte{1})
+		conn.Read(make([]byte, 1))
+		want("while it parses the caller's hello", 0, 1)
+		conn.begin(first)
+		want("once it has begun", 1, 0)
+		if err := second.begin(first); !errors.Is(err, errBusy) {
 			t.Fatalf("a second in a scheduler for one: %v", err)
 		}
 		go conn.Read(make([]byte, 1))

@@ -52,7 +52,7 @@ type listener struct {
 	day    int64
 }
 
-// Listener returns l if c is nil. Otherwise what it accepts is a *tls.Conn
+// Listener returns l if c is nil. Otherwise what it accepts is a *Conn
 // whose caller has been verified, and which Watch reviews. It is for l to bound
 // how many callers there are and how much they send, as a fair.Listener does.
 func (c *Credentials) Listener(l net.Listener, port Port) net.Listener {
@@ -108,8 +108,9 @@ func (l *listener) handshake(nc net.Conn, cfg *tls.Config) bool {
 	b, _ := l.creds.current()
 	ctx, cancel := context.WithTimeout(connContext(nc), handshakeTimeout)
 	defer cancel()
-	paced := &pacedConn{Conn: nc, ctx: ctx}
-	conn := tls.Server(paced, cfg)
+	paced := newPacedConn(ctx, nc, l.laterSteps)
+	records := &recordConn{Conn: paced}
+	conn := tls.Server(records, cfg)
 	stop := context.AfterFunc(l.ctx, func() { _ = nc.Close() })
 	defer stop()
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // if that fails, so does what follows
@@ -126,8 +127,9 @@ func (l *listener) handshake(nc net.Conn, cfg *tls.Config) bool {
 	} else if len(state.VerifiedChains) > 0 {
 		l.creds.open.add(conn, state.VerifiedChains[0], nil)
 	}
+	records.established = true
 	select {
-	case l.ready <- conn:
+	case l.ready <- &Conn{conn, records}:
 		return true
 	case <-l.ctx.Done():
 		return false
@@ -161,7 +163,7 @@ func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if slices.Contains(hello.SupportedProtos, serverProtocol) {
 		first = l.servers
 	}
-	if err := hello.Conn.(*pacedConn).begin(first, l.laterSteps); err != nil {
+	if err := hello.Conn.(*recordConn).Conn.(*pacedConn).begin(first); err != nil {
 		return nil, err
 	}
 	return l.currentConfig(), nil

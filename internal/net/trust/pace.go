@@ -27,29 +27,33 @@ var errBusy = errors.New("too many handshakes are waiting")
 func newScheduler() *fair.CPUScheduler { return fair.NewCPUScheduler(max(1, runtime.GOMAXPROCS(0)/4)) }
 
 // A pacedConn holds a place in a scheduler from the end of one read to the start of
-// the next. Outside begin and end it is a plain connection.
+// the next. After end it is a plain connection.
 type pacedConn struct {
 	net.Conn
 	ctx   context.Context // ends when the handshake is given up; nil after end
 	from  fair.Owner
-	then  *fair.CPUScheduler // for the steps after the first
+	then  *fair.CPUScheduler // for all steps but the one that begin starts
 	leave func()             // nil unless it is in a scheduler
+}
+
+// newPacedConn paces from the first byte, since even to parse a caller's hello takes time if thousands come at once.
+func newPacedConn(ctx context.Context, nc net.Conn, steps *fair.CPUScheduler) *pacedConn {
+	return &pacedConn{Conn: nc, ctx: ctx, from: fair.Address(nc.RemoteAddr().String()), then: steps}
 }
 
 // NetConn gives package wire the socket.
 func (c *pacedConn) NetConn() net.Conn { return c.Conn }
 
-// begin waits for a place in first. Later steps take one in then, so that a
+// begin waits for a place in first. Other steps take one in c.then, so that a
 // handshake that has been paid for does not queue behind new ones.
-func (c *pacedConn) begin(first, then *fair.CPUScheduler) error {
+func (c *pacedConn) begin(first *fair.CPUScheduler) error {
 	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
 	defer cancel()
-	c.from = fair.Address(c.RemoteAddr().String())
+	c.leaveScheduler()
 	c.leave = first.Enter(ctx, c.from)
 	if c.leave == nil {
 		return errBusy
 	}
-	c.then = then
 	return nil
 }
 

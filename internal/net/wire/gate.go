@@ -26,6 +26,8 @@ type Gate struct {
 	Clients Budget
 	// Servers are peers, proxies and administrators' commands. They share by role, and then by name.
 	Servers Budget
+
+	largeHellos *fair.CPUScheduler
 }
 
 // A Budget is what one kind of caller may hold.
@@ -36,7 +38,7 @@ type Budget struct {
 
 // NewGate returns a Gate with no callers. It follows changes to the limit on descriptors.
 func NewGate() *Gate {
-	g := &Gate{}
+	g := &Gate{largeHellos: fair.NewCPUScheduler(1)}
 	g.Clients = Budget{fair.NewEvictingPool(MaxClients), fair.NewEvictingPool(fair.Fixed(maxClientMemory))}
 	g.Servers = Budget{fair.NewEvictingPool(maxServers), fair.NewEvictingPool(fair.Fixed(maxServerMemory))}
 	g.Strangers = Budget{fair.NewEvictingPool(g.maxStrangers), fair.NewEvictingPool(fair.Fixed(maxStrangerMemory))}

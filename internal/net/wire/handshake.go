@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -14,6 +16,11 @@ import (
 const (
 	maxHelloBytes = 16 << 10
 	helloTimeout  = 10 * time.Second
+
+	// A hello may come in so many pieces. Each may be a TLS record, which costs as much as a large one.
+	maxHelloReads = 32
+	// A hello of over smallHello bytes waits for a turn to be decoded. Honest ones are smaller.
+	smallHello = 1 << 10
 )
 
 // Anonymous is whoever calls in the clear and gives no name. It may do anything.
@@ -71,7 +78,7 @@ func acceptHello(nc net.Conn, s Service) (*pb.Hello, error) {
 		return nil, err
 	}
 	hello, welcome := &pb.Hello{}, &pb.Welcome{}
-	switch err := ReadMessage(nc, hello); {
+	switch err := s.Gate().readHello(nc, hello); {
 	case errors.Is(err, ErrMalformed):
 		welcome.Error = pb.Errorf(pb.Code_INVALID, "this port speaks Bastion's frames: %v", err)
 	case err != nil:
@@ -87,6 +94,36 @@ func acceptHello(nc net.Conn, s Service) (*pb.Hello, error) {
 		}
 	}
 	return hello, errors.Join(WriteMessage(nc, welcome), welcome.Error.Err(), nc.SetDeadline(time.Time{}))
+}
+
+// readHello is ReadMessage for a caller that may have thousands of connections, and make them all work at once (P11).
+func (g *Gate) readHello(nc net.Conn, hello *pb.Hello) error {
+	pieces := &limitedReads{nc, maxHelloReads}
+	size, err := readHeader(pieces, maxHelloBytes)
+	if err != nil {
+		return err
+	}
+	return readBody(pieces, frameFunc(func(frame []byte) error {
+		if size > smallHello {
+			leave := g.largeHellos.Enter(context.Background(), fair.Address(nc.RemoteAddr().String()))
+			defer leave()
+		}
+		return hello.UnmarshalVT(frame)
+	}), make([]byte, size))
+}
+
+// A limitedReads fails once it has been read so many times.
+type limitedReads struct {
+	io.Reader
+	left int
+}
+
+func (r *limitedReads) Read(p []byte) (int, error) {
+	if r.left == 0 {
+		return 0, fmt.Errorf("%w: send the hello in one piece", ErrMalformed)
+	}
+	r.left--
+	return r.Reader.Read(p)
 }
 
 // ReadMessage reads one small message, and nothing beyond it.

@@ -66,8 +66,21 @@ func (l *loop) adopt(c *Conn, idleTimeout time.Duration, take func([]byte) error
 		return
 	}
 	p.checkIdle()
-	visit([]*polled{p}) // TLS may have read ahead already
+	p.visitFirst()
 	l.afterBatch()
+}
+
+// visitFirst takes what TLS may have read ahead already. Each new connection does this on a
+// goroutine of its own, so a client waits for a turn, lest thousands do it at once (L5).
+func (p *polled) visitFirst() {
+	if !p.isLink() {
+		leave := p.loop.scheduler.Enter(p.ctx, p.conn.meter.owner)
+		if leave == nil {
+			return
+		}
+		defer leave()
+	}
+	visit([]*polled{p})
 }
 
 // takeOver moves the socket to a descriptor that Go knows nothing of.
