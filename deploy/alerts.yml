@@ -182,11 +182,11 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks."
 
       - alert: BastionSessionMemoryHigh
-        # The pool is the least of 2 GiB, twice the cap on memory and two thirds of that on disk. One principal alone stops caching at 57%.
+        # The pool is 2 GiB or twice the cap in memory, and two thirds of the cap on disk. One principal alone stops caching at 57%.
         expr: >
           max by (job) (bastion_session_memory_bytes) > 2^30
           or max by (job) (bastion_session_memory_bytes) > max by (job) (bastion_cap_bytes{resource="memory"})
-          or max by (job) (bastion_session_memory_bytes) > max by (job) (bastion_cap_bytes{resource="disk"}) / 3
+          or max by (job) (bastion_session_disk_bytes) > max by (job) (bastion_cap_bytes{resource="disk"}) / 3
         for: 5m
         labels: {severity: ticket}
         annotations:

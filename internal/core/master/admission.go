@@ -77,7 +77,7 @@ type admission struct {
 
 	pools  pools
 	cpu    cpuBudget
-	memory sessionMemory
+	memory *sessionMemory
 	rates  rateLimits
 	space  diskSpace
 }
@@ -97,7 +97,7 @@ type changesAhead struct {
 
 // admit charges for a session's change and returns the names that it touches, or else
 // returns why it must be sent again. It may replace the change with its refusal (Q2).
-// The caller releases ch.charge when the change is finished.
+// The caller calls release when the change is finished.
 func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ahead changesAhead) (touches []string, retry *pb.Error) {
 	c, pool := ch.command, a.pools.changes
 	ch.principal, ch.size = sess.Principal(), commandWeight(c)
@@ -127,8 +127,14 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 		touches, ch.size = nil, commandWeight(c)
 	}
 	a.space.spent += ch.size
-	ch.charge = pool.Force(ch.principal, ch.size)
+	ch.charge, ch.growth = pool.Force(ch.principal, ch.size), a.memory.expectChange(sess, c)
 	return touches, nil
+}
+
+// release gives back what a finished change was charged, if anything.
+func (a *admission) release(ch *change) {
+	ch.charge.Release()
+	a.memory.arrived(ch.command.Session, &ch.growth)
 }
 
 // admitOpen charges for the opening of a session, or returns why it may not be opened.
@@ -143,6 +149,7 @@ func (a *admission) admitOpen(ch *change) *pb.Error {
 	if !ok {
 		return errChangesFull
 	}
+	ch.growth = a.memory.expectSession(ch.principal)
 	return nil
 }
 

@@ -73,14 +73,21 @@ type batcher struct {
 
 	unproposed, proposed []*proposal // oldest first
 	proposedAt           clock.Instant
-	stepWork             int // the sum of all those proposals'
+	stepWork             int                  // the sum of all those proposals'
+	removing             map[interestKey]bool // those that removeInterest has put in them
 
 	encoding   []byte // of the last
 	spareReads []read // room for the next that has any
 }
 
+// An interestKey names one session's interest in one name.
+type interestKey struct {
+	session uint64
+	name    string
+}
+
 func newBatcher(epoch uint64, st *state.State) *batcher {
-	return &batcher{state: st, epoch: epoch, version: st.VersionToPropose()}
+	return &batcher{state: st, epoch: epoch, version: st.VersionToPropose(), removing: map[interestKey]bool{}}
 }
 
 // reserve returns the proposal that takes the next item, of the given size.
@@ -110,19 +117,27 @@ func (b *batcher) add(changes []*change) {
 	}
 }
 
+// interestSize is what an interest, or its removal, fills of an entry.
+func interestSize(name string) int {
+	return max(len(name)+interestOverhead, state.InterestWork(name)-interestOverhead)
+}
+
 // addInterest logs the interest of a read, which then waits for the entry.
 func (b *batcher) addInterest(r read) {
-	p := b.reserve(len(r.Name) + interestOverhead)
+	p := b.reserve(interestSize(r.Name))
 	if p.reads == nil {
 		p.reads, b.spareReads = b.spareReads, nil
 	}
 	p.reads = append(p.reads, r)
 }
 
-// removeInterest logs the removal of an interest, unless there is no such interest to remove.
+// removeInterest logs the removal of an interest, unless there is no such interest to remove,
+// or its removal is on its way already. So an interest is removed in the log only once.
 func (b *batcher) removeInterest(sess *state.Session, name string, number uint64) {
-	if b.state.Lookup(name).WouldForget(sess, number) {
-		p := b.reserve(len(name) + interestOverhead)
+	key := interestKey{sess.Token, name}
+	if !b.removing[key] && b.state.Lookup(name).WouldForget(sess, number) {
+		b.removing[key] = true
+		p := b.reserve(interestSize(name))
 		p.batch.RemovedInterests = append(p.batch.RemovedInterests, &pb.Interest{Session: sess.Token, Name: name, Number: number})
 	}
 }
@@ -254,6 +269,9 @@ func (b *batcher) applied() *proposal {
 	b.proposed[0] = nil
 	b.proposed = b.proposed[1:]
 	b.stepWork -= p.stepWork
+	for _, in := range p.batch.RemovedInterests {
+		delete(b.removing, interestKey{in.Session, in.Name})
+	}
 	return p
 }
 

@@ -30,6 +30,7 @@ type change struct {
 	principal string
 	size      int          // its commandWeight when it was accepted
 	charge    share.Charge // for that size, and for its invalidations
+	growth    growth       // what it may add to the state of sessions
 
 	// The invalidator's.
 	blockedBy int // open invalidations that it waits for
@@ -160,7 +161,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 // finish gives back all that a change holds, and acts on its outcome.
 func (m *Master) finish(ch *change, out *state.Outcome) {
 	c := ch.command
-	ch.charge.Release()
+	m.admission.release(ch)
 	m.scheduler.untrack(ch)
 	delete(m.changes, requestID{c.Session, c.Request})
 	if c.Expire && !ch.paced {

@@ -2,9 +2,11 @@ package master
 
 import "github.com/tallowmere/bastion/internal/core/state"
 
-// FitsByDefault reports whether a principal that is alone in a cell, and weighs so much, may still cache more.
-func FitsByDefault(weight int) bool {
-	return newSessionMemory(defaultSessionMemory).hasRoom(state.Memory{Cell: weight, Principal: weight}, toCache)
+// FitsByDefault reports whether a principal that is alone in a cell, and weighs so much, may still cache more under a cap.
+func FitsByDefault(weight state.Weight, limit state.Footprint) bool {
+	p := newSessionMemory(defaultSessionMemory)
+	p.fit(limit)
+	return p.refuse("", state.Memory{Cell: weight, Principal: weight}, toCache) == nil
 }
 
 // SetPacedFanoutMax says how many cachers may be told apart from their renewals.

@@ -187,7 +187,7 @@ func (m *Master) sessionCall(from caller, call *pb.Call) {
 		return
 	}
 	m.admission.cpu.noteCall(m.now, sess.Principal())
-	if isFirst(r.Read) && m.reader.parkFirst(sess, newRead(from, call)) {
+	if isFirst(r.Read) && m.reader.parkFirst(m.now, sess, newRead(from, call)) {
 		return
 	}
 	if lease := m.sessions.of(sess); !lease.reachable() {

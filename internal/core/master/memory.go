@@ -1,13 +1,15 @@
 package master
 
-// Sessions, with their interests, claims and remembered results, are held in memory
-// at every replica. They are one pool for the cell, which state/memory.go weighs and
-// principals share by the rule of share.Fits, whatever their quotas or roles.
+// Sessions, with their interests, claims and remembered results, are held in memory at every
+// replica, and stored. They are one pool of each for the cell, which state/memory.go weighs
+// and principals share by the rule of share.Fits, whatever their quotas or roles.
 //
-// The master proposes nothing that would add to a principal that has used its share.
-// What is already on its way is not counted, and is bounded by the pools of admission.go.
+// The master proposes nothing that would add to a principal that has used its share. What is
+// on its way through the log counts too, at the most that it may add, or a burst would pass unweighed.
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/share"
@@ -27,6 +29,10 @@ const (
 
 	// shortPath is the longest that an error may quote without much adding to its lane's weight.
 	shortPath = 128
+	// A principal that has used its share still writes, and so still has errors remembered. Once the text
+	// in its lanes is this part of the pool, it makes one change at a time, and its errors are brief.
+	textDivisor = 64
+	briefError  = "refused; no session memory is left to say why"
 )
 
 // A need says how much of the pool something may use, in sixteenths. So caching
@@ -41,47 +47,96 @@ const (
 
 var errUnreadable = pb.Errorf(pb.Code_LIMIT, "a principal may cache or watch %d MiB at most of names in directories that it may not read", maxUnreadable>>20)
 
-// sessionMemory is the pool's size, and the errors that name it.
-type sessionMemory struct {
-	most    int // its size, if the replicas have room for that
+// A sessionPool is the size of the pool in memory or on disk, and the errors that name it.
+type sessionPool struct {
 	size    int
 	errFull *pb.Error // the result of a request
-	errWait *pb.Error // for one that cannot be given a result
+	errWait *pb.Error // for one that must be sent again
 }
 
-func newSessionMemory(most int) sessionMemory {
-	p := sessionMemory{most: most}
+func newSessionPool(size int, where string) sessionPool {
+	const format = "this principal has used its share of the cell's %d MiB of %s for sessions, locks and caches; %s"
+	return sessionPool{
+		size:    size,
+		errFull: pb.Errorf(pb.Code_LIMIT, format, size>>20, where, "close some"),
+		errWait: pb.Errorf(pb.Code_OVERLOADED, format, size>>20, where, "try again"),
+	}
+}
+
+// sessionMemory decides who may add to the sessions' state.
+type sessionMemory struct {
+	most         int // the size in memory, if the replicas have room for that
+	memory, disk sessionPool
+
+	coming      *share.Pool    // the most that what is on its way will add to either pool; it has no size of its own
+	comingLanes map[uint64]int // by token, how many lanes a session will then have, if that is more than now
+}
+
+// A growth is what one change has in sessionMemory.coming.
+type growth struct {
+	charge share.Charge
+	lanes  int // unless zero, what it put in comingLanes
+}
+
+func newSessionMemory(most int) *sessionMemory {
+	p := &sessionMemory{most: most, coming: share.NewPool(0), comingLanes: map[uint64]int{}}
 	p.fit(state.Footprint{})
 	return p
 }
 
-// fit sizes the pool to suit the cell's cap, in which zero is no limit. Sessions are stored as well as
-// held in memory, so they may have a quarter of a replica's memory and a sixth of its disk.
+// fit sizes the pools to suit the cell's cap, in which zero is no limit.
+// Sessions may have a quarter of a replica's memory and a sixth of its disk.
 func (p *sessionMemory) fit(limit state.Footprint) {
-	const format = "this principal has used its share of the cell's %d MiB for sessions, locks and caches; %s"
-	p.size = p.most
+	const unlimited = math.MaxInt / 4
+	memory, disk := p.most, unlimited
 	if limit.Memory != 0 {
-		p.size = min(p.size, 2*limit.Memory)
+		memory = min(memory, 2*limit.Memory)
 	}
 	if limit.Disk != 0 {
-		p.size = min(p.size, max(limit.Disk/3*2, leastOnDisk))
+		disk = min(disk, max(limit.Disk/3*2, leastOnDisk))
 	}
-	p.errFull = pb.Errorf(pb.Code_LIMIT, format, p.size>>20, "close some")
-	p.errWait = pb.Errorf(pb.Code_OVERLOADED, format, p.size>>20, "try again")
+	p.memory, p.disk = newSessionPool(memory, "memory"), newSessionPool(disk, "disk")
 }
 
-func (p sessionMemory) hasRoom(used state.Memory, n need) bool {
-	return share.Fits(p.size/16*int(n), used.Cell, used.Principal, 0)
+// shortPool returns a pool in which a principal has no room, if the cell and it had so much more. It returns nil if there is room.
+func (p *sessionMemory) shortPool(used state.Memory, n need, cell, own int) *sessionPool {
+	switch {
+	case !share.Fits(p.memory.size/16*int(n), used.Cell.Memory+cell, used.Principal.Memory+own, 0):
+		return &p.memory
+	case !share.Fits(p.disk.size/16*int(n), used.Cell.Disk+cell, used.Principal.Disk+own, 0):
+		return &p.disk
+	}
+	return nil
+}
+
+// shortage returns a pool in which a principal has no room, or nil. It is passing if only what is on its way fills it.
+func (p *sessionMemory) shortage(principal string, used state.Memory, n need) (short *sessionPool, passing bool) {
+	short = p.shortPool(used, n, p.coming.Used(), p.coming.Held(principal))
+	return short, short != nil && p.shortPool(used, n, 0, 0) == nil
+}
+
+// refuse returns why a principal may not add to the pools, or nil.
+func (p *sessionMemory) refuse(principal string, used state.Memory, n need) *pb.Error {
+	switch short, passing := p.shortage(principal, used, n); {
+	case short == nil:
+		return nil
+	case passing:
+		return short.errWait
+	default:
+		return short.errFull
+	}
 }
 
 // refuseInterest returns why a session may not gain an interest in a name, or nil.
-func (p sessionMemory) refuseInterest(st *state.State, sess *state.Session, name string) *pb.Error {
-	switch used := st.MemoryOf(sess); {
-	case !st.Accounts.CanAddInterest(sess):
+func (p *sessionMemory) refuseInterest(st *state.State, sess *state.Session, name string) *pb.Error {
+	if !st.Accounts.CanAddInterest(sess) {
 		return st.Accounts.InterestLimit(sess)
-	case !p.hasRoom(used, toCache):
-		return p.errFull
-	case used.Unreadable >= maxUnreadable && st.Interests.Unreadable(sess, name):
+	}
+	used := st.MemoryOf(sess)
+	if err := p.refuse(sess.Principal(), used, toCache); err != nil {
+		return err
+	}
+	if used.Unreadable >= maxUnreadable && st.Interests.Unreadable(sess, name) {
 		return errUnreadable
 	}
 	return nil
@@ -89,26 +144,71 @@ func (p sessionMemory) refuseInterest(st *state.State, sess *state.Session, name
 
 // refuseSession returns why a principal may not open a session, or nil. Such a refusal
 // need not be logged: were a copy of the request to succeed, its session would only expire.
-func (p sessionMemory) refuseSession(st *state.State, who *pb.Principal) *pb.Error {
-	if !p.hasRoom(st.Memory(who.Name), toGrow) {
-		return p.errFull
-	}
-	return st.Accounts.AdmitSession(who)
+func (p *sessionMemory) refuseSession(st *state.State, who *pb.Principal) *pb.Error {
+	return cmp.Or(p.refuse(who.Name, st.Memory(who.Name), toGrow), st.Accounts.AdmitSession(who))
 }
 
-// refuseChange returns a refusal to log in a change's place (Q2), or why it must be sent
-// again: to remember a refusal in a new lane would itself take memory. Frees says that the
-// change is expected to free something. Writes in the lanes that a session has go on.
-func (p sessionMemory) refuseChange(used state.Memory, sess *state.Session, c *pb.Change, frees bool) (refusal, retry *pb.Error) {
+// refuseChange returns a refusal to log in a change's place (Q2), or why it must be sent again:
+// to remember a refusal in a new lane would itself take memory. Writes in the lanes that a session has go on.
+func (p *sessionMemory) refuseChange(used state.Memory, sess *state.Session, c *pb.Change, expected preview) (refusal, retry *pb.Error) {
+	short, passing := p.shortage(sess.Principal(), used, toGrow)
+	if short == nil || c.Close {
+		return nil, nil
+	}
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
 	switch {
-	case p.hasRoom(used, toGrow), c.Close:
-	case frees && c.Release != 0 && int(c.Lane) < sess.Lanes()+state.LanesPerClaim: // it frees more than its lane takes
-	case int(c.Lane) >= max(sess.Lanes(), 1) && (!frees || !p.hasRoom(used, toFree)):
-		return nil, p.errWait
-	case frees:
-	case c.Acquire != nil, slices.ContainsFunc(c.Txn.GetOps(), long):
-		return p.errFull, nil
+	case p.lacksLane(used, sess, c, expected.frees):
+		return nil, short.errWait
+	case c.Release != 0:
+		return nil, nil // its result has no text
+	case expected.frees, c.Acquire == nil && !slices.ContainsFunc(c.Txn.GetOps(), long):
+	case passing:
+		return nil, short.errWait
+	default:
+		refusal = short.errFull
 	}
-	return nil, nil
+	switch coming := p.coming.Held(sess.Principal()); {
+	case used.Text+coming <= short.size/textDivisor:
+	case coming > 0: // it could make this change fail in a way that the preview does not show
+		return nil, short.errWait
+	case refusal != nil || expected.failure != nil:
+		refusal = &pb.Error{Code: cmp.Or(refusal, expected.failure).Code, Message: briefError}
+	}
+	return refusal, nil
+}
+
+// lacksLane reports whether a change, of a principal that has no room to grow, needs a new lane that it may not have.
+// Frees says that the change is expected to free something.
+func (p *sessionMemory) lacksLane(used state.Memory, sess *state.Session, c *pb.Change, frees bool) bool {
+	switch lane := int(c.Lane); {
+	case lane < max(sess.Lanes(), 1):
+		return false
+	case frees && c.Release != 0 && lane < sess.Lanes()+state.LanesPerClaim: // it frees more than its lane takes
+		return false
+	}
+	return !frees || p.refuse(sess.Principal(), used, toFree) != nil
+}
+
+// expectChange counts a change that has been admitted, until it is passed to arrived.
+func (p *sessionMemory) expectChange(sess *state.Session, c *pb.Command) (g growth) {
+	lanes, before := int(c.Change.Lane)+1, max(sess.Lanes(), p.comingLanes[sess.Token])
+	if lanes > before {
+		g.lanes, p.comingLanes[sess.Token] = lanes, lanes
+	}
+	g.charge = p.coming.Force(sess.Principal(), state.ChangeGrowth(c, max(lanes-before, 0)))
+	return g
+}
+
+// expectSession is expectChange for the opening of a session.
+func (p *sessionMemory) expectSession(principal string) growth {
+	w := state.SessionWeight(principal)
+	return growth{charge: p.coming.Force(principal, max(w.Disk, w.Memory))}
+}
+
+// arrived stops counting a change of the session with that token, now that the state has weighed what it added.
+func (p *sessionMemory) arrived(token uint64, g *growth) {
+	g.charge.Release()
+	if g.lanes != 0 && p.comingLanes[token] == g.lanes {
+		delete(p.comingLanes, token)
+	}
 }

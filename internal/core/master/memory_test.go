@@ -105,7 +105,7 @@ func TestAPrincipalWithNoRightsHoldsLittleMemory(t *testing.T) {
 	c.expectRefusal(c.untilRefused("n", watchesIn("/alice")), pb.Code_LIMIT, "1 MiB at most")
 	before := c.logged
 	c.call("n", &pb.Request{Read: &pb.Read{Name: "/alice", Interest: 1, First: true}})
-	if held := c.state.Memory("nobody").Principal; held > 1100<<10 || c.logged > before {
+	if held := c.state.Memory("nobody").Principal.Memory; held > 1100<<10 || c.logged > before {
 		t.Errorf("it holds %d bytes, and its next read put %d in the log", held, c.logged-before)
 	}
 	c.script("root mkdir /public\nroot acl /public read=*")
@@ -143,11 +143,11 @@ func TestAMillionSessionsOfOnePrincipalFitTheDefault(t *testing.T) {
 		}
 	}
 	join("m0")
-	before := c.state.Memory("mallory").Principal
+	before := c.state.Memory("mallory").Principal.Memory
 	c.script("as mallory next")
 	join("next")
 	const names = 250_000 * (96 + 64)
-	if each := c.state.Memory("mallory").Principal - before; each < 600 || !master.FitsByDefault(1_100_000*each+names) {
+	if each := c.state.Memory("mallory").Principal.Memory - before; each < 600 || !master.FitsByDefault(state.Weight{Memory: 1_100_000*each + names}, state.Footprint{}) {
 		t.Errorf("a session weighs %d bytes", each)
 	}
 }

@@ -85,11 +85,11 @@ type preview struct {
 // checkLimits decides what is logged for a change: the change itself, a refusal, or nothing until it is sent again.
 func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Command, p preview) (refusal, retry *pb.Error) {
 	principal, quota := sess.Principal(), a.state.Accounts.Quota(sess)
-	refusal, retry = a.memory.refuseChange(a.state.MemoryOf(sess), sess, c.Change, p.frees)
+	refusal, retry = a.memory.refuseChange(a.state.MemoryOf(sess), sess, c.Change, p)
 	if retry != nil {
 		return nil, retry
 	}
-	forbidden := refusal != nil || p.failure.GetCode() == pb.Code_PERMISSION
+	forbidden := refusal.GetCode() == pb.Code_LIMIT || p.failure.GetCode() == pb.Code_PERMISSION
 	if refusal == nil && len(p.touches) == 0 && c.SizeVT() > largestFailure {
 		refusal = p.failure
 		cost := time.Duration(c.Change.SizeVT()) * time.Second / noOpBytesPerSecond

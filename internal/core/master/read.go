@@ -45,6 +45,7 @@ type read struct {
 	session  uint64
 	atProxy  uint64       // the version that the proxy has
 	charge   share.Charge // while it waits
+	growth   share.Charge // what its interest will weigh, while that is on its way
 	held     bool         // it is a watcher's, and has been parked with the invalidator
 	proposed bool         // its interest has been through the log
 }
@@ -75,18 +76,21 @@ func (rd *reader) park(pool *share.Pool, sess *state.Session, r *read) (ok bool)
 }
 
 // parkFirst parks a read of which isFirst is true, and reports whether there was room.
-func (rd *reader) parkFirst(sess *state.Session, r read) bool {
-	return rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(sess, r)
+func (rd *reader) parkFirst(now clock.Instant, sess *state.Session, r read) bool {
+	return rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(now, sess, r) == nil
 }
 
-// awaitInterest parks a read until its interest is committed, and reports whether there was room.
-func (rd *reader) awaitInterest(sess *state.Session, r read) bool {
-	if !rd.park(rd.admission.pools.reads, sess, &r) {
-		return false
+// awaitInterest parks a read until its interest is committed, or returns why there is no room.
+func (rd *reader) awaitInterest(now clock.Instant, sess *state.Session, r read) *pb.Error {
+	if !rd.admission.space.admitsInterest(now, sess.Principal(), r.Name) {
+		return errDisksBehind
 	}
-	r.proposed = true
+	if !rd.park(rd.admission.pools.reads, sess, &r) {
+		return errReadsFull
+	}
+	r.proposed, r.growth = true, rd.admission.memory.coming.Force(sess.Principal(), state.InterestGrowth(r.Name))
 	rd.batcher.addInterest(r)
-	return true
+	return nil
 }
 
 // read answers a read, or parks it.
@@ -118,10 +122,10 @@ func (rd *reader) read(now clock.Instant, r read) {
 		}
 		noRoom = errReadsFull
 	case noRoom == nil && !r.proposed:
-		if rd.awaitInterest(sess, r) {
+		noRoom = rd.awaitInterest(now, sess, r)
+		if noRoom == nil {
 			return
 		}
-		noRoom = errReadsFull
 	}
 	if noNews && noRoom != nil {
 		r.caller.fail(noRoom)
@@ -218,6 +222,7 @@ func (rd *reader) resume(now clock.Instant, reads []read) {
 		rd.prefetch.Prefetch(rd.state)
 		for _, r := range part {
 			r.charge.Release()
+			r.growth.Release()
 			rd.read(now, r)
 		}
 	}

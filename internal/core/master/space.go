@@ -46,7 +46,8 @@ type diskSpace struct {
 	spent     int // of that; it starts with the changes that are still on their way
 
 	// With no room, the changes that free something or set a quota have a lowSpaceLimiter to themselves.
-	repairs, others lowSpaceLimiter
+	// So have interests.
+	repairs, others, interests lowSpaceLimiter
 }
 
 // SetSpace tells the master how much room there is. Call it after each audit.
@@ -60,6 +61,7 @@ func (a *admission) setSpace(now clock.Instant, s Space) {
 	a.space.Space, a.space.allowance, a.space.spent = s, s.Writable/2, a.pools.changes.Used()
 	a.space.repairs.prune(now)
 	a.space.others.prune(now)
+	a.space.interests.prune(now)
 	a.memory.fit(s.Cap)
 }
 
@@ -81,6 +83,18 @@ func (s *diskSpace) holdsBack(now clock.Instant, sess *state.Session, c *pb.Chan
 		return !s.repairs.admit(now, sess.Principal(), size)
 	}
 	return !s.others.admit(now, sess.Principal(), size)
+}
+
+// admitsInterest reports whether there is room to log an interest, and later its removal. Like large
+// writes, interests may use only the first half of an allowance. After that they go at a low rate, so that watches go on.
+func (s *diskSpace) admitsInterest(now clock.Instant, principal, name string) bool {
+	const framing = 16
+	size := 2 * (len(name) + framing)
+	if (s.Full || s.Limited && s.spent >= s.allowance/2) && !s.interests.admit(now, principal, size) {
+		return false
+	}
+	s.spent += size
+	return true
 }
 
 // A lowSpaceLimiter lets changes through at a low rate, of which no principal can take more than a quarter.

@@ -15,11 +15,15 @@ type AccountTable struct {
 
 	// The sums over all accounts:
 	footprints    footprints
-	sessionMemory int
+	sessionWeight Weight // with the claims that are in their lock-delay
+
+	// delayedClaims counts those by principal. It keeps no account alive, because
+	// audits count the accounts, and a replica that has restarted does not know whose the claims are.
+	delayedClaims map[string]int
 }
 
 func newAccountTable(changes *changeSet) AccountTable {
-	return AccountTable{changes: changes, byName: map[string]*account{}, quotas: map[string]*pb.Quota{}}
+	return AccountTable{changes: changes, byName: map[string]*account{}, quotas: map[string]*pb.Quota{}, delayedClaims: map[string]int{}}
 }
 
 // An account is what the principals of one name have in the cell. It follows
@@ -31,7 +35,9 @@ type account struct {
 	fileUsage
 	footprints footprints // of the same nodes
 
-	memory, unreadable int // see Memory
+	// See Memory.
+	weight           Weight
+	unreadable, text int
 }
 
 // fileUsage counts the nodes that a principal was the last to write.
@@ -98,25 +104,28 @@ func (at *AccountTable) addSession(sess *Session, p *pb.Principal) {
 	sess.account, sess.role, sess.accountIndex = a, p.Role, int32(len(a.sessions))
 	a.sessions = append(a.sessions, sess)
 	for _, r := range sess.lanes { // of a session that is being restored
-		sess.errorBytes += messageBytes(r)
+		sess.countText(r, +1)
 	}
 	at.chargeSession(sess)
 }
 
 func (at *AccountTable) removeSession(sess *Session) {
 	a := sess.account
-	at.charge(a, -int(sess.charged))
+	at.charge(a, sess.charged, -1)
+	a.text -= int(sess.text)
 	last := len(a.sessions) - 1
 	moved := a.sessions[last]
 	a.sessions[sess.accountIndex], moved.accountIndex = moved, sess.accountIndex
 	a.sessions[last], a.sessions = nil, a.sessions[:last]
+	a.sessions = shrink(a.sessions)
 	at.prune(a)
 }
 
 // clearSessionCharges is for when all sessions are gone at once, without giving up their interests.
 func (at *AccountTable) clearSessionCharges() {
-	at.sessionMemory = 0
+	at.sessionWeight = Weight{}
+	clear(at.delayedClaims)
 	for _, a := range at.byName {
-		a.interests, a.memory, a.unreadable = 0, 0, 0
+		a.interests, a.weight, a.unreadable = 0, Weight{}, 0
 	}
 }

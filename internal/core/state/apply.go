@@ -30,6 +30,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.meta.raiseVersion(b.Version)
 	s.Locks.beginEntry()
 	s.cap = capOf(b)
+	logged := s.Interests.log.bytes
 	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
 	outcomes := make([]Outcome, len(b.Commands))
 	for i, c := range b.Commands {
@@ -42,7 +43,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 		}
 		s.apply(c, &outcomes[i])
 	}
-	s.Interests.compactLog(b)
+	s.Interests.compactLog(b, s.Interests.log.bytes-logged)
 	return outcomes
 }
 

@@ -69,7 +69,12 @@ func (t *sessionClaims) add(c *Claim) {
 	t.tree.ReplaceOrInsert(claimByID{c.ID, c})
 }
 
-func (t *sessionClaims) remove(c *Claim) { t.tree.Delete(claimByID{id: c.ID}) }
+func (t *sessionClaims) remove(c *Claim) {
+	t.tree.Delete(claimByID{id: c.ID})
+	if t.tree.Len() == 0 {
+		t.tree = nil // a session with no claims is not charged for it
+	}
+}
 
 func (t *sessionClaims) len() int {
 	if t.tree == nil {

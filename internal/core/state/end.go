@@ -52,7 +52,7 @@ func (lt *LockTable) releaseSome(sess *Session, expired bool, out *Outcome) {
 		c := sess.claims.newest()
 		sess.removeClaim(c)
 		if expired && c.Granted() && c.Delay > 0 {
-			lt.delay(c, out)
+			lt.delay(c, sess.account, out)
 		} else {
 			lt.withdraw(c, out)
 		}

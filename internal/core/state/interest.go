@@ -33,6 +33,7 @@ type InterestTable struct {
 
 	topics topicSet
 	count  int // of all sessions' interests
+	bytes  int // that those would take in the log, with one event each
 	log    interestLog
 	// loaded is set by the first entry. Before that the tree cannot
 	// be relied on, because interests are restored before nodes.
@@ -139,10 +140,10 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 	}
 	t := it.topic(in)
 	in.at, t.sessions = int32(len(t.sessions)), append(t.sessions, int32(sess.Slot))
+	it.accounts.chargeInterest(sess, name, +1)
 	sess.insertInterest(i, in)
 	it.count++
-	sess.account.interests++
-	it.accounts.charge(sess.account, interestBytes)
+	it.bytes += eventBytes(name)
 	return true
 }
 
@@ -184,12 +185,12 @@ func (it *InterestTable) drop(sess *Session, i int) {
 	}
 	j, _ := moved.findTopic(in.topic)
 	moved.interests[j].at, t.sessions[in.at] = in.at, t.sessions[last]
-	t.sessions = t.sessions[:last]
+	t.sessions = shrink(t.sessions[:last])
+	sess.deleteInterest(i)
+	it.count--
+	it.bytes -= eventBytes(t.name)
+	it.accounts.chargeInterest(sess, t.name, -1)
 	if last == 0 {
 		it.topics.remove(in.topic)
 	}
-	sess.deleteInterest(i)
-	it.count--
-	sess.account.interests--
-	it.accounts.charge(sess.account, -interestBytes)
 }

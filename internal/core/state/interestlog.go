@@ -6,8 +6,8 @@ package state
 // for each addition and removal, in the order of the entries, and many to a page. Loading
 // replays the pages, and skips the events of sessions that have ended.
 //
-// Once most events are out of date, a compaction goes round the sessions and logs all
-// their interests again. When it is done, no page from before it is needed:
+// Once most events are out of date, or most of their bytes, a compaction goes round the sessions
+// and logs all their interests again. When it is done, no page from before it is needed:
 //
 //	... deleted │ first ... │ compactFrom ... last
 //
@@ -29,6 +29,14 @@ const (
 	pageEvents = 64
 	// A compaction makes two events for each of an entry's own, and so many more.
 	compactionEvents = 16
+	// Names differ in length, so it also has a pace in bytes. While the log has over twice the bytes that it needs,
+	// and spareLogBytes, a compaction logs compactionPace bytes for each of an entry's own, and compactionBytes more.
+	spareLogBytes   = 256 << 10
+	compactionPace  = 4
+	compactionBytes = 16 << 10
+	// So a compaction begins with twice the bytes that are needed. It logs those again, and all that is
+	// added meanwhile, which is a quarter of what it logs. That makes 2 + 4/3 + 1/3 times what is needed.
+	interestLogGrowth = 4
 	// allNames is logged as removed when a session ends. A client that chooses its
 	// nonces can give a later session the same token, and so the same events.
 	allNames = ""
@@ -40,6 +48,19 @@ const interestLogKey = string(rune(kindInterest)) + "\x00\x00\x00\x00\x00\x00\x0
 
 var errPage = errors.New("it is not a page of interests")
 
+// eventBytes returns the most that an event takes in the store, with its part of a page's key.
+func eventBytes(name string) int { return 24 + len(name) }
+
+// InterestWork returns how many bytes of the interest log an entry may have to write for each interest that it adds or removes.
+func InterestWork(name string) int { return compactionPace * eventBytes(name) }
+
+func pageBytesOf(p *pb.InterestLogPage) (bytes int) {
+	for _, name := range p.Names {
+		bytes += eventBytes(name)
+	}
+	return bytes
+}
+
 func pageKey(page uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(interestLogKey), page))
 }
@@ -50,6 +71,9 @@ type interestLog struct {
 	compactFrom uint64 // the page at which the compaction began
 	compactedID uint64 // the ID of the last session that it logged; 0 if none has begun
 	credit      int    // its work beyond its pace, since most sessions are logged all at once
+
+	// The eventBytes of all pages from first, and of those from compactFrom. These follow from the pages.
+	bytes, compactedBytes int
 
 	// The session that is being logged in parts, if any, and how many of its first
 	// interests are left. These are not saved: after a restart it is logged again.
@@ -74,35 +98,44 @@ func (l *interestLog) append(token uint64, name string, number uint64) {
 		l.pages, l.last = append(l.pages, p), l.last+1
 	}
 	p.Sessions, p.Names, p.Numbers = append(p.Sessions, token), append(p.Names, name), append(p.Numbers, number)
+	l.bytes += eventBytes(name)
+	l.compactedBytes += eventBytes(name)
 	l.changed = true
 }
 
-// compactLog does an entry's part, which is enough to outrun the entry's own events.
-func (it *InterestTable) compactLog(b *pb.Batch) {
+// isBehind reports whether a compaction has yet to do an entry's part, which ends when the log has grown to so many bytes.
+func (l *interestLog) isBehind(goal int) bool { return l.credit < 0 || l.bytes < goal }
+
+// compactLog does an entry's part, which is enough to outrun the entry's own events. Those took so many bytes.
+func (it *InterestTable) compactLog(b *pb.Batch, added int) {
 	l := &it.log
-	if int(l.last-l.first)*pageEvents <= 2*it.count+pageEvents {
+	goal := 0
+	if l.bytes > 2*it.bytes+spareLogBytes {
+		goal = l.bytes + compactionPace*added + compactionBytes
+	} else if int(l.last-l.first)*pageEvents <= 2*it.count+pageEvents {
 		return
 	}
 	l.changed = true
 	if l.compactedID == 0 && l.partID == 0 {
-		l.compactFrom = l.last
+		l.compactFrom, l.compactedBytes = l.last, pageBytesOf(l.lastPage())
 	}
 	l.credit -= 2*(len(b.AddedInterests)+len(b.RemovedInterests)+len(b.Commands)) + compactionEvents
-	if l.credit >= 0 {
+	if !l.isBehind(goal) {
 		return
 	}
 	it.sessions.byID.AscendGreaterOrEqual(idAndSlot{id: l.compactedID + 1}, func(next idAndSlot) bool {
 		sess := it.sessions.bySlot[next.slot]
 		if sess.positions != nil && it.meta.boundsWork() {
-			it.relogPart(sess)
+			it.relogPart(sess, goal)
 		} else {
 			it.relogAll(sess)
 			l.compactedID, l.credit = sess.ID, l.credit+1+len(sess.interests)
 		}
-		return l.credit < 0
+		return l.isBehind(goal)
 	})
-	if l.credit < 0 { // it ran out of sessions
+	if l.isBehind(goal) { // it ran out of sessions
 		l.first, l.compactedID, l.credit, l.partID = l.compactFrom, 0, 0, 0
+		l.bytes = l.compactedBytes
 	}
 }
 
@@ -115,13 +148,13 @@ func (it *InterestTable) relogAll(sess *Session) {
 
 // relogPart logs as many of a session's interests as the compaction's pace asks for. It goes from the
 // last to the first, and so misses none: an interest that has a position moves only to an earlier one.
-func (it *InterestTable) relogPart(sess *Session) {
+func (it *InterestTable) relogPart(sess *Session, goal int) {
 	l := &it.log
 	if l.partID != sess.ID {
 		l.partID, l.partLeft = sess.ID, len(sess.interests)
 	}
 	l.partLeft = min(l.partLeft, len(sess.interests))
-	for ; l.partLeft > 0 && l.credit < 0; l.credit++ {
+	for ; l.partLeft > 0 && l.isBehind(goal); l.credit++ {
 		l.partLeft--
 		in := sess.interests[l.partLeft]
 		l.append(sess.Token, it.topic(in).name, in.number)
@@ -170,6 +203,11 @@ func (it *InterestTable) restorePage(page string, p *pb.InterestLogPage) error {
 		return errPage
 	}
 	it.log.last, it.log.pages[0] = binary.BigEndian.Uint64([]byte(page)), p
+	bytes := pageBytesOf(p)
+	it.log.bytes += bytes
+	if it.log.last >= it.log.compactFrom {
+		it.log.compactedBytes += bytes
+	}
 	it.prefetcher.Sessions(p.Sessions...)
 	it.prefetcher.Names(p.Names...)
 	it.prefetcher.prefetchInterestChanges(it.sessions, &it.topics)

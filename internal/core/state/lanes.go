@@ -30,7 +30,8 @@ func lanePageKey(token uint64, page int) string {
 func (st *SessionTable) remember(sess *Session, lane uint32, r *pb.Reply) {
 	st.mark(sess)
 	sess.padLanes(int(lane) + 1)
-	sess.errorBytes += messageBytes(r) - messageBytes(sess.lanes[lane])
+	sess.countText(sess.lanes[lane], -1)
+	sess.countText(r, +1)
 	sess.lanes[lane] = r
 	st.accounts.chargeSession(sess)
 	if sess.paged && lane >= pageLanes {
@@ -111,7 +112,7 @@ func (st *SessionTable) restoreLanePage(rest string, value []byte) error {
 	sess.padLanes(int(rest[tokenLen]) * pageLanes)
 	for _, reply := range r.Lanes {
 		sess.lanes = append(sess.lanes, reply)
-		sess.errorBytes += messageBytes(reply)
+		sess.countText(reply, +1)
 	}
 	st.accounts.chargeSession(sess)
 	return nil

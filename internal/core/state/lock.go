@@ -71,6 +71,7 @@ type Claim struct {
 	// but keeps others out until the master ends its lock-delay.
 	Delayed bool
 
+	payer   *account // only its name counts, and only in the lock-delay; nil if that began before a restart
 	path    string
 	session uint64 // the public ID, which outlives the session
 	shared  bool
@@ -255,10 +256,12 @@ func (lt *LockTable) NextGrantable(after string) (path string) {
 	return path
 }
 
-func (lt *LockTable) delay(c *Claim, out *Outcome) {
+func (lt *LockTable) delay(c *Claim, payer *account, out *Outcome) {
 	l := lt.byPath[c.path]
 	lt.markLock(l)
 	c.Delayed = true
+	c.payer = payer
+	lt.accounts.chargeDelayed(c, +1)
 	lt.claims.delayed.ReplaceOrInsert(c)
 	lt.markClaim(l, c)
 	out.Claims = append(out.Claims, c)
@@ -267,6 +270,7 @@ func (lt *LockTable) delay(c *Claim, out *Outcome) {
 func (lt *LockTable) endDelay(seq *pb.Sequencer, out *Outcome) {
 	if c := lt.holder(seq); c != nil && c.Delayed {
 		lt.claims.delayed.Delete(c)
+		lt.accounts.chargeDelayed(c, -1)
 		lt.withdraw(c, out)
 	}
 }

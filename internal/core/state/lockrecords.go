@@ -147,6 +147,7 @@ func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) e
 	switch sess := lt.sessions.get(c.Token); {
 	case c.Delayed:
 		lt.claims.delayed.ReplaceOrInsert(c)
+		lt.accounts.chargeDelayed(c, +1)
 	case sess == nil:
 		return errOrphan
 	default:

@@ -1,24 +1,43 @@
 package state
 
-// Every replica holds the sessions in memory, with their interests, claims and
-// remembered results. This file weighs those for each principal and for the cell.
+// Every replica holds the sessions in memory, and stores them, with their interests, claims and
+// remembered results. This file weighs those for each principal and for the cell, both ways.
+// TestWeightsCoverWhatIsStored and TestWeightsCoverWhatIsHeld compare the weights with the real bytes.
 //
 // The weights decide nothing at apply. The master alone consults them, before it
 // proposes what would add to them (master/memory.go). So they need not be the same
 // at every replica, and to change them needs no new cell version.
 
 import (
+	"slices"
+
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// About what each thing takes, in bytes.
+// A Weight is the most that something takes in a replica's store, and about what it takes in its memory.
+type Weight = Footprint
+
+var (
+	// A session is in memory with what the master knows of its leases, and is stored with its principal's name.
+	sessionWeight = Weight{Disk: 64, Memory: 320}
+	// A lane also has its text: the message of the error, or the path of the grant, that it remembers.
+	laneWeight = Weight{Disk: 80, Memory: laneBytes}
+	// The path is in a claim's key, and in that of its lock, which the claim may be alone in keeping.
+	claimWeight        = Weight{Disk: 128 + 2*name.MaxPath, Memory: claimBytes}
+	cancellationWeight = Weight{Disk: 10, Memory: 16}
+)
+
+// Bytes of memory.
 const (
-	sessionBytes  = 320 // with what the master knows of its leases
-	laneBytes     = 160 // and the message of the error that it remembers, if any
-	claimBytes    = 256 + name.MaxPath
-	interestBytes = 24
-	topicBytes    = 96 // and its name
+	laneBytes  = 160
+	claimBytes = 256 + name.MaxPath
+	topicBytes = 96 // and its name
+
+	// A session's first interests are in a small list. A long one has room to spare, and may have an index.
+	interestBytes      = 24
+	laterInterestBytes = 64
+	earlyInterests     = 32
 )
 
 // LanesPerClaim is how many lanes weigh no more than one claim.
@@ -26,59 +45,142 @@ const LanesPerClaim = claimBytes / laneBytes
 
 // Memory is the weight of what sessions hold.
 type Memory struct {
-	Cell      int // of all sessions, and of the claims that have outlived theirs
-	Principal int // of one principal's sessions
-	// Unreadable is the part of that which is for names that the principal could
+	Cell      Weight // of all sessions, and of the claims that have outlived theirs
+	Principal Weight // the same of one principal
+	// Unreadable is the part of the principal's memory which is for names that it could
 	// not read, nor the nearest node above them if absent, when it showed its interest.
 	Unreadable int
+	// Text is the part, on disk and in memory alike, which is the text in its lanes.
+	Text int
 }
 
 // Memory returns the weights for a principal.
-func (s *State) Memory(principal string) Memory { return s.memoryOf(s.Accounts.byName[principal]) }
+func (s *State) Memory(principal string) Memory {
+	return s.Accounts.memoryOf(principal, s.Accounts.byName[principal])
+}
 
 // MemoryOf is Memory for a session's principal.
-func (s *State) MemoryOf(sess *Session) Memory { return s.memoryOf(sess.account) }
+func (s *State) MemoryOf(sess *Session) Memory {
+	return s.Accounts.memoryOf(sess.Principal(), sess.account)
+}
 
-func (s *State) memoryOf(a *account) Memory {
-	m := Memory{Cell: s.Accounts.sessionMemory + s.Locks.claims.delayed.Len()*claimBytes}
+// memoryOf takes the principal's account, or nil.
+func (at *AccountTable) memoryOf(principal string, a *account) Memory {
+	m := Memory{Cell: at.sessionWeight}
 	if a != nil {
-		m.Principal, m.Unreadable = a.memory, a.unreadable
+		m.Principal, m.Unreadable, m.Text = a.weight, a.unreadable, a.text
 	}
+	m.Principal.add(claimWeight, at.delayedClaims[principal])
 	return m
 }
 
-func (at *AccountTable) charge(a *account, bytes int) {
-	at.sessionMemory += bytes
-	a.memory += bytes
+// charge adds a weight to an account, or with a sign of -1 takes it off.
+func (at *AccountTable) charge(a *account, w Weight, sign int) {
+	at.sessionWeight.add(w, sign)
+	a.weight.add(w, sign)
+}
+
+// chargeDelayed counts a claim that begins its lock-delay, or with a sign of -1 one that ends it.
+// A claim's record does not name its principal, so one that was read back counts for the cell alone.
+func (at *AccountTable) chargeDelayed(c *Claim, sign int) {
+	at.sessionWeight.add(claimWeight, sign)
+	if c.payer == nil {
+		return
+	}
+	at.delayedClaims[c.payer.name] += sign
+	if at.delayedClaims[c.payer.name] == 0 {
+		delete(at.delayedClaims, c.payer.name)
+	}
 }
 
 // chargeSession brings up to date the charge for a session, but for its interests. A claim
 // that is withdrawn by another's doing stays charged until the session's next change.
 func (at *AccountTable) chargeSession(sess *Session) {
-	weight := sessionBytes + len(sess.lanes)*laneBytes + int(sess.errorBytes) + sess.claims.len()*claimBytes
-	at.charge(sess.account, weight-int(sess.charged))
-	sess.charged = int32(weight)
+	w := SessionWeight(sess.Principal())
+	w.add(laneWeight, len(sess.lanes))
+	w.add(Weight{1, 1}, int(sess.text))
+	w.add(claimWeight, sess.claims.len())
+	w.add(cancellationWeight, len(sess.cancelled))
+	at.charge(sess.account, sess.charged, -1)
+	at.charge(sess.account, w, +1)
+	sess.charged = w
 }
 
-// messageBytes returns the length of the error message in a lane's result.
-func messageBytes(r *pb.Reply) int32 {
-	if r.Id == 0 { // the lane is unused
-		return 0
+// countText adds a lane's text to its session's, or with a sign of -1 takes it off. Call chargeSession afterwards.
+func (sess *Session) countText(lane *pb.Reply, sign int) {
+	if isUnused(lane) {
+		return
 	}
-	return int32(len(r.Error.GetMessage()))
+	bytes := sign * (len(lane.Error.GetMessage()) + len(lane.Grant.GetPath()))
+	sess.text += int32(bytes)
+	sess.account.text += bytes
 }
 
-// chargeTopic adds a topic to an account, or with a sign of -1 takes it off. However
-// many share a name it is held once, so only the first in the topic's list pays for it.
+// chargeInterest counts an interest that is about to be added to a session, or with a sign of -1 one that has been taken away.
+func (at *AccountTable) chargeInterest(sess *Session, of string, sign int) {
+	w := Weight{Disk: InterestGrowth(of), Memory: interestBytes}
+	if len(sess.interests) >= earlyInterests {
+		w.Memory = laterInterestBytes
+	}
+	sess.account.interests += sign
+	at.charge(sess.account, w, sign)
+}
+
+// chargeTopic adds a topic to an account, or with a sign of -1 takes it off. However many share
+// a name it is in memory once, so only the first in the topic's list pays for it.
 func (at *AccountTable) chargeTopic(payer *Session, of *topic, sign int) {
-	bytes := sign * (topicBytes + len(of.name))
-	at.charge(payer.account, bytes)
+	bytes := topicBytes + len(of.name)
+	at.charge(payer.account, Weight{Memory: bytes}, sign)
 	if of.unreadable {
-		payer.account.unreadable += bytes
+		payer.account.unreadable += sign * bytes
 	}
+}
+
+// SessionWeight returns the weight of a new session.
+func SessionWeight(principal string) Weight {
+	return Weight{Disk: sessionWeight.Disk + len(principal), Memory: sessionWeight.Memory}
+}
+
+// InterestGrowth returns what an interest weighs on disk, where every session's has the whole name. That is more than in memory.
+func InterestGrowth(of string) int { return interestLogGrowth * eventBytes(of) }
+
+// ChangeGrowth returns about the most that a change can add to either weight, if its session gains so many lanes by it.
+func ChangeGrowth(command *pb.Command, newLanes int) int {
+	const wording = 256 // of an error, beside its path
+	c := command.Change
+	path := max(len(c.Acquire.GetPath()), len(command.Refusal.GetMessage()))
+	for _, op := range c.Txn.GetOps() {
+		path = max(path, len(op.Path), len(op.IfHeld.GetPath()))
+	}
+	growth := newLanes*laneBytes + wording + path
+	if c.Acquire != nil {
+		growth += claimWeight.Disk
+	}
+	return growth
 }
 
 // Unreadable reports whether an interest in a name would add to Memory.Unreadable.
 func (it *InterestTable) Unreadable(sess *Session, of string) bool {
 	return !sess.Admin() && it.topics.find(of) == noTopic && !it.access.mayReadNear(sess, of)
+}
+
+// isSparse reports whether a list or a map that has room for so many should give some back. Only
+// what is in it is weighed, so a client could otherwise hold memory by adding and then removing.
+func isSparse(length, room int) bool { return room > 2*length+8 }
+
+// shrink returns a list that has little room to spare. It keeps some, so that it is seldom copied.
+func shrink[T any](list []T) []T {
+	if !isSparse(len(list), cap(list)) {
+		return list
+	}
+	return append(slices.Grow([]T(nil), len(list)+len(list)/4), list...)
+}
+
+// shrinkMap returns a copy that has no room to spare, which maps.Clone does not.
+func shrinkMap[K comparable, V any](m map[K]V) map[K]V {
+	small := make(map[K]V, len(m))
+	for k, v := range m {
+		small[k] = v
+	}
+	return small
 }

@@ -94,13 +94,13 @@ func TestAccountLastsAsLongAsItHasANodeOrASession(t *testing.T) {
 	var out Outcome
 	sessions.open(&pb.Open{Principal: &pb.Principal{Name: "alice"}}, &out)
 	sess := out.Opened
-	if sessions.get(sess.Token) != sess || sessions.ByID(sess.ID) != sess || accounts.sessionMemory == 0 {
+	if sessions.get(sess.Token) != sess || sessions.ByID(sess.ID) != sess || accounts.sessionWeight.Memory == 0 {
 		t.Fatal("the session is not in every index, or is not charged")
 	}
 	file := &node{writer: sess.account, contents: []byte("abc")}
 	accounts.chargeNode("/f", nil, file)
 	sessions.remove(sess)
-	if a := accounts.byName["alice"]; a == nil || a.bytes != 3 || accounts.sessionMemory != 0 || sessions.Len() != 0 {
+	if a := accounts.byName["alice"]; a == nil || a.bytes != 3 || accounts.sessionWeight.Memory != 0 || sessions.Len() != 0 {
 		t.Fatalf("once the session has gone the account is %+v", a)
 	}
 	accounts.chargeNode("/f", file, nil)

@@ -37,13 +37,14 @@ type Session struct {
 	// Lease is the length of session lease that it chose, or zero for the cell's own. It never changes.
 	Lease time.Duration
 
-	role         pb.Principal_Role
-	interests    []interest      // in order of topic, unless there are positions
-	positions    map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
-	account      *account
-	accountIndex int32 // account.sessions[inAccount] is this session
-	charged      int32 // what the account has been charged for it; see chargeSession
-	errorBytes   int32 // bytes of the error messages in lanes
+	role           pb.Principal_Role
+	interests      []interest      // in order of topic, unless there are positions
+	positions      map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
+	account        *account
+	accountIndex   int32  // account.sessions[inAccount] is this session
+	charged        Weight // what the account has been charged for it; see chargeSession
+	text           int32  // bytes of the error messages and paths in lanes
+	mostEphemerals int32  // that the map has held
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
 	ephemerals map[string]struct{}

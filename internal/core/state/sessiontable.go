@@ -128,7 +128,7 @@ func (st *SessionTable) trackEphemeral(path string, old, n *node) {
 		return
 	}
 	if old != nil && old.owner != 0 {
-		delete(st.get(old.owner).ephemerals, path)
+		st.get(old.owner).removeEphemeral(path)
 	}
 	if n != nil && n.owner != 0 {
 		sess := st.get(n.owner)
@@ -136,6 +136,14 @@ func (st *SessionTable) trackEphemeral(path string, old, n *node) {
 			sess.ephemerals = map[string]struct{}{}
 		}
 		sess.ephemerals[path] = struct{}{}
+		sess.mostEphemerals = max(sess.mostEphemerals, int32(len(sess.ephemerals)))
+	}
+}
+
+func (sess *Session) removeEphemeral(path string) {
+	delete(sess.ephemerals, path)
+	if n := len(sess.ephemerals); isSparse(n, int(sess.mostEphemerals)) {
+		sess.ephemerals, sess.mostEphemerals = shrinkMap(sess.ephemerals), int32(n)
 	}
 }
 

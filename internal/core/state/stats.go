@@ -8,13 +8,14 @@ import (
 
 // A Size is how much the state holds.
 type Size struct {
-	Interests, Nodes, Bytes, SessionMemory int
-	Footprint                              Footprint
+	Interests, Nodes, Bytes, SessionMemory, SessionDisk int
+	Footprint                                           Footprint
 }
 
 // Size takes constant time.
 func (s *State) Size() Size {
-	return Size{s.Interests.count, len(s.tree.nodes), s.tree.bytes, s.memoryOf(nil).Cell, s.Accounts.footprints.total()}
+	sessions := s.Accounts.sessionWeight
+	return Size{s.Interests.count, len(s.tree.nodes), s.tree.bytes, sessions.Memory, sessions.Disk, s.Accounts.footprints.total()}
 }
 
 // Summary describes a session, but for what only the master knows.

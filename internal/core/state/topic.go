@@ -93,7 +93,7 @@ func (sess *Session) insertInterest(i int, in interest) {
 // deleteInterest moves no interest to a later position.
 func (sess *Session) deleteInterest(i int) {
 	if sess.positions == nil {
-		sess.interests = slices.Delete(sess.interests, i, i+1)
+		sess.interests = shrink(slices.Delete(sess.interests, i, i+1))
 		return
 	}
 	last := len(sess.interests) - 1
@@ -101,4 +101,8 @@ func (sess *Session) deleteInterest(i int) {
 	sess.interests[i], sess.positions[moved.topic] = moved, int32(i)
 	delete(sess.positions, gone.topic)
 	sess.interests = sess.interests[:last]
+	if isSparse(last, cap(sess.interests)) {
+		// The positions stay, however few: a compaction of the interest log may be relying on their order.
+		sess.interests, sess.positions = shrink(sess.interests), shrinkMap(sess.positions)
+	}
 }

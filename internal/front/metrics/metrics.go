@@ -146,6 +146,7 @@ func (out scrape) replica(v *replica.Metrics) {
 	gauge(out, "stored_bytes", "Bytes in files.", v.Size.Bytes)
 	gauge(out, "stored_interests", "Names that sessions cache or watch, counted for each session.", v.Size.Interests)
 	gauge(out, "session_memory_bytes", "The weight of all sessions, with their interests, claims and remembered results.", v.Size.SessionMemory)
+	gauge(out, "session_disk_bytes", "The most that those can take in the store.", v.Size.SessionDisk)
 }
 
 func (out scrape) space(v *replica.Metrics) {

@@ -147,7 +147,8 @@ func (r *Replica) reclaim() {
 		if r.watch.latest.Load() == nil {
 			continue
 		}
-		if err := r.disk.store.Reclaim(r.ctx, space, int64(r.Metrics().Size.Footprint.Disk)); err != nil {
+		size := r.Metrics().Size
+		if err := r.disk.store.Reclaim(r.ctx, space, int64(size.Footprint.Disk+size.SessionDisk)); err != nil {
 			r.stop(fmt.Errorf("cannot use the store in %s: %w", r.cfg.Dir, err))
 		}
 	}
