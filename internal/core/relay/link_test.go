@@ -120,9 +120,10 @@ func TestAFloodOfAcknowledgementsFitsTheLink(t *testing.T) {
 	const frames, each = 5, pb.MaxFrameParts
 	w := newRecorder(1)
 	w.announce("r1", 1)
-	w.FromClient(1, 0, &pb.ClientFrame{KeepAlive: 1})
 	for frame := range uint64(frames) {
-		renewal := &pb.Renewal{Unacknowledged: make([]*pb.Invalidation, each)}
+		stamp := int64(frame + 1)
+		w.FromClient(1, 0, &pb.ClientFrame{KeepAlive: stamp})
+		renewal := &pb.Renewal{KeepAlive: stamp, Unacknowledged: make([]*pb.Invalidation, each)}
 		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Renewals: []*pb.SessionRenewal{{Session: 100, Renewal: renewal}}})
 		f := &pb.ClientFrame{}
 		for i := range uint64(each) {
