@@ -69,6 +69,7 @@ func (g *globals) memberAdd() *cobra.Command {
 
 Start it first, with 'bastion serve' on an empty directory and itself among the --members.
 It may have the name of a member that was removed, but never that member's data.
+A cell has room for one member more than the size that it was founded for: see 'bastion init'.
 If --timeout passes, the catching up goes on; run this again to wait for it.`,
 		Example: "  bastion member add r6=10.0.0.6:7400 --timeout 5m",
 		Args:    argCount(1, 1),

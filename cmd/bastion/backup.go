@@ -167,6 +167,7 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 		},
 	}
 	identityFlags(cmd, &cfg)
+	planFlags(cmd, &cfg.Plan)
 	cmd.Flags().Uint64Var(&incarnation, "incarnation", 0, "a `number` above that of the backup and of every earlier restore")
 	require(cmd, "incarnation")
 	return cmd

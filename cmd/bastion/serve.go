@@ -47,6 +47,12 @@ func identityFlags(cmd *cobra.Command, cfg *replica.Config) {
 	require(cmd, "cell-name", "name", "members", "data")
 }
 
+// planFlags adds the flags with which init and restore fix a new cell's future.
+func planFlags(cmd *cobra.Command, plan *consensus.Plan) {
+	cmd.Flags().IntVar(&plan.GrowTo, "grow-to", 0, "the `size` to which the cell may grow; while it is smaller, it needs 'bastion vouch' to start (default: that of --members)")
+	cmd.Flags().BoolVar(&plan.RequireProof, "require-proof", false, "never start without a majority that is proven or vouched for, even after a power cut; the cell may then grow to any size")
+}
+
 func require(cmd *cobra.Command, flags ...string) {
 	for _, name := range flags {
 		if err := cmd.MarkFlagRequired(name); err != nil {
@@ -82,7 +88,10 @@ func (g *globals) init() *cobra.Command {
 
 Run it once on each replica when the cell is founded, and never again: keep it out of
 start-up scripts. A replica that has lost its disk needs only 'bastion serve', and
-catches up from the others before it votes.`,
+catches up from the others before it votes.
+
+A cell can replace its members, but cannot grow unless --grow-to or --require-proof is given
+here, alike for every founder. Neither can be changed later, except by a restore.`,
 		Example: "  bastion init " + exampleIdentity,
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) (err error) {
@@ -98,6 +107,7 @@ catches up from the others before it votes.`,
 		},
 	}
 	identityFlags(cmd, &cfg)
+	planFlags(cmd, &cfg.Plan)
 	return cmd
 }
 

@@ -800,7 +800,9 @@ type PeerFounding struct {
 	// A hash of the founders' names and of the first state, which all must share.
 	ConfigHash uint64 `protobuf:"fixed64,1,opt,name=config_hash,json=configHash,proto3" json:"config_hash,omitempty"`
 	// Each founder's random number, in order of name; zero if not yet known.
-	Nonces        []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
+	Nonces []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
+	// The most bad disks that the cell will ever allow for. Zero means half the number of founders, rounded down.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +849,13 @@ func (x *PeerFounding) GetNonces() []uint64 {
 		return x.Nonces
 	}
 	return nil
+}
+
+func (x *PeerFounding) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 // A PeerAdmission says which run speaks for a member.
@@ -1099,14 +1108,16 @@ func (x *PeerLease) GetNote() []byte {
 
 // A PeerPosition is a place in the log, and what consensus knew there.
 type PeerPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Membership    *PeerMembership        `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	Lease         *PeerLease             `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
-	Founding      *PeerFounding          `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
-	Admissions    []*PeerAdmission       `protobuf:"bytes,6,rep,name=admissions,proto3" json:"admissions,omitempty"` // in order of member
-	Former        []string               `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`         // the names of the last members to be removed
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Membership *PeerMembership        `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	Lease      *PeerLease             `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	Founding   *PeerFounding          `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	Admissions []*PeerAdmission       `protobuf:"bytes,6,rep,name=admissions,proto3" json:"admissions,omitempty"` // in order of member
+	Former     []string               `protobuf:"bytes,7,rep,name=former,proto3" json:"former,omitempty"`         // no longer written or read
+	// The most voters that the cell has had, if an earlier release let it grow past the limit of its founding.
+	GrownTo       uint32 `protobuf:"varint,8,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1199,13 @@ func (x *PeerPosition) GetFormer() []string {
 		return x.Former
 	}
 	return nil
+}
+
+func (x *PeerPosition) GetGrownTo() uint32 {
+	if x != nil {
+		return x.GrownTo
+	}
+	return 0
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -1294,11 +1312,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\x06R\x02id\"G\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\"]\n" +
 	"\fPeerFounding\x12\x1f\n" +
 	"\vconfig_hash\x18\x01 \x01(\x06R\n" +
 	"configHash\x12\x16\n" +
-	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\"c\n" +
+	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"c\n" +
 	"\rPeerAdmission\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
@@ -1314,7 +1333,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tPeerLease\x12\x14\n" +
 	"\x05nanos\x18\x01 \x01(\x03R\x05nanos\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\bR\breleased\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04note\"\xaa\x02\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\xc5\x02\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -1326,7 +1345,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"admissions\x18\x06 \x03(\v2\x19.bastion.v1.PeerAdmissionR\n" +
 	"admissions\x12\x16\n" +
-	"\x06former\x18\a \x03(\tR\x06formerB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x06former\x18\a \x03(\tR\x06former\x12\x19\n" +
+	"\bgrown_to\x18\b \x01(\rR\agrownToB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

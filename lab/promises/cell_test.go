@@ -30,6 +30,7 @@ type setup struct {
 	lease, grace time.Duration
 	cache        time.Duration // 0 means cacheLease
 	size         int           // 0 means five
+	growTo       int           // unless 0, the size for which it is founded; it then needs a vouch to start
 	cuttable     bool          // whether cell.net stands between the replicas
 	tls          bool          // whether everybody has a certificate
 	spills       bool          // whether replicas have next to no memory for contents
@@ -83,12 +84,28 @@ func startCell(t *testing.T, s setup) *cell {
 func (c *cell) found() {
 	c.t.Helper()
 	for _, r := range c.replicas {
-		commandOf(c.t, cmp.Or(r.program, program), append([]string{"init"}, c.identity(r)...)...).exits(c.t, 0)
+		args := append([]string{"init"}, c.identity(r)...)
+		if c.growTo != 0 {
+			args = append(args, "--grow-to", fmt.Sprint(c.growTo))
+		}
+		commandOf(c.t, cmp.Or(r.program, program), args...).exits(c.t, 0)
 	}
 	start(c.replicas...)
+	if c.growTo != 0 {
+		c.vouchForSmallCell()
+	}
 	c.settle()
 	if c.tls {
 		c.command("acl", "set", "/", "--read", "*", "--write", "*", "--change", "*").exits(c.t, 0)
+	}
+}
+
+// vouchForSmallCell waits until a cell that is below its size asks for a vouch, and gives it.
+func (c *cell) vouchForSmallCell() {
+	c.t.Helper()
+	c.showsInStatus("it may have grown", "bastion vouch")
+	for _, r := range c.replicas {
+		eventually(c.t, r.name+" is vouched for", func() bool { return c.command("vouch", r.name).status == 0 })
 	}
 }
 

@@ -56,17 +56,16 @@ func TestCopiedDirectoryMakesNoSecondMaster(t *testing.T) {
 }
 
 // A cell grows from one replica to five. Then the first one's disk goes back to
-// when it needed nobody's vote, and it is started while the others cannot answer.
+// when it needed nobody's vote, and it is started, with its first --members, while the others cannot answer.
 func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	ctx := parallel(t)
-	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 1})
+	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 1, growTo: 5})
 	first := c.replicas[0]
 	got(c.dial().Write(ctx, "/file", []byte("old"))).ok(t)
 	older := copyDisk(t, first)
 	for range 4 {
 		c.addReplica()
 	}
-	c.configure(first)
 	got(c.dial().Write(ctx, "/file", []byte("new"))).ok(t)
 	others := c.except(first)
 	kill(first)
@@ -81,10 +80,9 @@ func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	if len(write) > 0 {
 		t.Fatalf("P7: one replica of five answered a write (error: %v)", (<-write).err)
 	}
-	const reason = "the disk lists 1 voters but --members lists 5"
+	const reason = "it may have grown"
 	first.isUnready(reason)
 	c.showsInStatus(reason)
-	first.logs(reason)
 
 	for _, r := range others {
 		r.resume()
@@ -92,6 +90,15 @@ func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	(<-write).ok(t)
 	c.settle()
 	equal(t, "the file", read(ctx, c.dialAt(first.addr, only(first)).Fetch, "/file").ok(t).Data, "new")
+}
+
+func TestCellThatWasNotFoundedToGrowRefusesTo(t *testing.T) {
+	parallel(t)
+	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 1})
+	c.addReplica() // there is room for a replacement
+	if add := c.command("member", "add", "r3="+c.newProcess("r").addr).exits(t, 1); !strings.Contains(add.stderr, "--grow-to") {
+		t.Fatalf("member add complained %q", add.stderr)
+	}
 }
 
 // A start-up script runs init whenever it finds the disk empty.

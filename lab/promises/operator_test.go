@@ -90,6 +90,7 @@ func TestLoadThroughShrinkingAndRestart(t *testing.T) {
 	}
 	reboot(c.replicas...)
 	start(c.replicas...)
+	c.vouchForSmallCell()
 	c.settle()
 	kill(c.master()) // two of three are a majority, and two of five were not
 	l.finish()

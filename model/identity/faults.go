@@ -58,14 +58,17 @@ func (m *member) start(from source, slot int) *run {
 	return r
 }
 
-// tolerates reports whether more members may go bad. This is the assumption: in
-// every membership that has been proposed, the bad voters are fewer than a majority.
+// tolerates reports whether more members may go bad. Without -limit the assumption is
+// that in every membership that has been proposed, the bad voters are fewer than a majority.
 func (m *model) tolerates(s *state, more memberSet) bool {
 	bad := more
 	for i := range m.size {
 		if s.members[i].bad {
 			bad |= onlyMember(i)
 		}
+	}
+	if m.hasLimit() {
+		return m.toleratesNow(s, bad)
 	}
 	if m.weakened == removedRolledBack {
 		bad &^= m.removed(s)
@@ -100,7 +103,7 @@ func (m *model) isCurrent(s *state, mem *member, r *run) bool {
 // recordVote notes a bad member's vote. That is needed only if half of some
 // membership may be bad, for then the two halves could take turns to be copied.
 func (m *model) recordVote(mem *member, term uint8) {
-	halfMayBeBad := !m.minority && (m.voters%2 == 0 || m.maxChanges > 0)
+	halfMayBeBad := !m.minority && !m.hasLimit() && (m.voters%2 == 0 || m.maxChanges > 0)
 	if mem.bad && halfMayBeBad {
 		mem.votedIn = max(mem.votedIn, term)
 	}

@@ -127,6 +127,9 @@ func (x *expansion) proposeChanges(p proposal) {
 		if !isLearner && (!voters.has(i) || voters.count() <= x.minVoters) {
 			continue
 		}
+		if isLearner && !x.hasRoomBeside(voters) {
+			continue
+		}
 		s := x.begin()
 		s.terms[p.term].log |= only(p.entry)
 		s.members[i].changedBy |= only(p.entry)

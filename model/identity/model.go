@@ -26,6 +26,8 @@ type bounds struct {
 	emptyDisks                 int
 	stepwise, lateReplies      bool
 	witnesses, leftBehind      bool
+	limit                      int // see limit.go
+	anyFormerDisks             bool
 }
 
 func newModel(b bounds, weakened weakening) *model {
@@ -115,6 +117,9 @@ func (x *expansion) finish(how step) {
 		}
 		x.recover(s)
 		s.violation = x.judge(s)
+		if x.hasLimit() && s.violation == none && !x.tolerates(s, 0) {
+			return // a change has been committed among too many bad disks
+		}
 	}
 	x.yield(s, how)
 }

@@ -64,6 +64,6 @@ func (m *model) quorum(c configuration, t tally) bool {
 func (m *model) quorumOf(voters memberSet, t tally) bool {
 	majority := voters.count()/2 + 1
 	missing := (voters &^ t.answered).count()
-	everyVoter := missing == 0 || missing == 1 && m.weakened == allButOne
+	everyVoter := m.allowsDoubt(voters) && (missing == 0 || missing == 1 && m.weakened == allButOne)
 	return (voters&t.sure).count() >= majority || everyVoter && (voters&t.notLost).count() >= majority
 }

@@ -24,6 +24,7 @@ type cell struct {
 	now      time.Duration // true time
 	events   map[time.Duration][]func()
 	replicas []*replica
+	plan     Plan // of the founders that are prepared from now on
 
 	blocked map[[2]string]bool
 	delays  map[string]time.Duration // what each sender's messages take, beyond a millisecond
@@ -67,7 +68,7 @@ func (c *cell) prepare(r *replica, founders []*replica) {
 	for _, founder := range founders {
 		members = append(members, Member{Name: founder.as, Addr: founder.addr()})
 	}
-	founding, err := Found(members, r.as, c.rand.Uint64(), 0)
+	founding, err := c.plan.Found(members, r.as, c.rand.Uint64(), 0)
 	c.check(err)
 	r.disk = image{store: store{at: founding}}
 }

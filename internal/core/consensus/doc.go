@@ -8,7 +8,7 @@
 // A Node is made of parts, each of which owns some of the state:
 //
 //	localReplica     self.go      who this replica is, and its term
-//	raftLog          log.go       the entries, the writes to the disk, and who may vote (quorum.go)
+//	raftLog          log.go       the entries, the writes to the disk, and who may vote (quorum.go, limit.go)
 //	raftNode         raft.go      the library, told that we are its only voter
 //	rejoin           rejoin.go    how a replica counts again after a restart (P7, P13), with witness.go
 //	peerHealth       ping.go      round trips to the others, and complaints of a slow master (fitness.go)

@@ -126,7 +126,7 @@ func (e *election) ownVote() *raftpb.Message { return toRaft(e.votes[e.self.name
 // awaits a replica with a longer log, it goes on to the later memberships, unless that log may replace them.
 func (e *election) explain() string {
 	memberships := e.log.electorate.memberships
-	lacking := slices.IndexFunc(memberships, func(members membership) bool { return !members.quorum(e.weighVotes(e.votes)) })
+	lacking := slices.IndexFunc(memberships, func(members membership) bool { return !members.quorum(e.log.electorate.limit, e.weighVotes(e.votes)) })
 	for _, members := range memberships[max(lacking, 0):] {
 		if reason := e.explainIn(members); reason != "" {
 			return reason
@@ -184,6 +184,8 @@ func (e *election) explainIn(members membership) string {
 		return fmt.Sprintf("too many disks have lost data: without %s there is no majority of %d voters, so no master can be elected; "+
 			"stop the replicas, save the best disk with 'bastion backup --data', and restore that", strings.Join(lostDisks, ", "), members.voters())
 	case usable-len(unsure) >= majority:
+	case usable >= majority && !e.log.electorate.limit.allowsDoubt(members):
+		return e.log.electorate.limit.describeWait(members, unsure)
 	case len(silent) > 0 && usable >= majority:
 		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
 			"start the missing replicas or, if you know that no disk of the rest is an old one, %s", names, vouchAdvice(unsure...))

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -51,7 +50,7 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 	switch {
 	case changesMembers(e):
 		next.members, err = decodeMembership(e.Data)
-		next.admissions, next.former = p.admissions.of(next.members), p.formerOf(next.members)
+		next.admissions, next.grownTo = p.admissions.of(next.members), p.grownToAfter()
 	case len(e.Data) == 0:
 	case e.Data[0] == tagData:
 		data = e.Data[1:]
@@ -63,16 +62,6 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 		err = ErrUnknownEntry
 	}
 	return next, data, err
-}
-
-// formerOf returns the former members once p's membership has given way to next.
-func (p Position) formerOf(next membership) []string {
-	former := slices.Clone(p.former)
-	for _, m := range p.members {
-		former = append(former, m.Name)
-	}
-	former = slices.DeleteFunc(former, func(name string) bool { return next.find(name) >= 0 })
-	return former[max(0, len(former)-maxMembers):]
 }
 
 func changesMembers(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }

@@ -21,9 +21,12 @@ import (
 // Every Position has its cell's founding, so that any member can tell a founder
 // whose disk has gone back to before the exchange from the founder of another cell.
 type founding struct {
-	configHash uint64   // a hash of the founders' names and of the first state
+	configHash uint64   // a hash of the founders' names, the first state, and any raised limit
 	nonces     []uint64 // in order of name; zero if not yet known; never changed in place
+	raised     limit    // the cell's limit, if its Plan gave it a higher one than the founders' number does; otherwise zero
 }
+
+func (f founding) limit() limit { return max(f.raised, limitOfSize(len(f.nonces))) }
 
 // Found returns the Position that the store of the founder called self must hold
 // before its first start; its log may be empty. The nonce must be random, and
@@ -32,6 +35,11 @@ type founding struct {
 // All founders must be given the same members and contents, and all must be up
 // for the first election.
 func Found(members []Member, self string, nonce, contents uint64) (Position, error) {
+	return Plan{}.Found(members, self, nonce, contents)
+}
+
+// Found is the function Found for a cell with this plan, which all founders must share.
+func (p Plan) Found(members []Member, self string, nonce, contents uint64) (Position, error) {
 	sorted := membership(slices.Clone(members))
 	slices.SortFunc(sorted, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	configHash := binary.BigEndian.AppendUint64(nil, contents)
@@ -46,7 +54,15 @@ func Found(members []Member, self string, nonce, contents uint64) (Position, err
 	if place < 0 {
 		return Position{}, fmt.Errorf("replica %q is not among the founders: add it to the list", self)
 	}
-	f := founding{configHash: xxhash.Sum64(configHash), nonces: make([]uint64, len(sorted))}
+	planned, err := p.limitFor(len(sorted))
+	if err != nil {
+		return Position{}, err
+	}
+	f := founding{nonces: make([]uint64, len(sorted))}
+	if planned > f.limit() {
+		f.raised, configHash = planned, append(configHash, byte(planned))
+	}
+	f.configHash = xxhash.Sum64(configHash)
 	f.nonces[place] = nonce | 1
 	// No log holds entry 1, so an empty replica always begins with a snapshot,
 	// which tells it who the members are.
@@ -67,21 +83,21 @@ func (f founding) cell() uint64 {
 
 // agrees reports whether other is the same founding, as far as f knows it.
 func (f founding) agrees(other founding) bool {
-	return f.configHash == other.configHash &&
+	return f.configHash == other.configHash && f.raised == other.raised &&
 		slices.EqualFunc(f.nonces, other.nonces, func(known, nonce uint64) bool { return known == 0 || known == nonce })
 }
 
 // only returns f with no nonce but that of the founder in one place.
 func (f founding) only(place int) founding {
-	own := founding{configHash: f.configHash, nonces: make([]uint64, len(f.nonces))}
+	own := founding{configHash: f.configHash, nonces: make([]uint64, len(f.nonces)), raised: f.raised}
 	own.nonces[place] = f.nonces[place]
 	return own
 }
 
 func (f founding) proto() *pb.PeerFounding {
-	return &pb.PeerFounding{ConfigHash: f.configHash, Nonces: f.nonces}
+	return &pb.PeerFounding{ConfigHash: f.configHash, Nonces: f.nonces, Limit: uint32(f.raised)}
 }
 
 func foundingFrom(m *pb.PeerFounding) founding {
-	return founding{configHash: m.GetConfigHash(), nonces: m.GetNonces()}
+	return founding{configHash: m.GetConfigHash(), nonces: m.GetNonces(), raised: limit(min(m.GetLimit(), uint32(unlimited)))}
 }

@@ -247,6 +247,7 @@ func TestHalvesOfDifferentCellsDoNotStart(t *testing.T) {
 	}
 }
 
+// The cell grew under a release that had no limit, so only --members tells of its size.
 func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 	for _, size := range []int{1, 2, 3} {
 		c, master, _ := servingCell(t, size)
@@ -260,7 +261,7 @@ func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 			return slices.Contains(early, c.replica(m.To)) && !slices.Contains(spoiled, c.replica(m.To))
 		}
 		for len(c.replicas) < 5 {
-			c.join(master)
+			c.joinAsOfOld(master)
 		}
 		c.write(master, 1)
 
@@ -277,7 +278,7 @@ func TestDisksRolledBackToASmallerCellDoNotTakeOver(t *testing.T) {
 	}
 }
 
-func TestShrunkenCellRestartsThoughItsOldMembersAreListed(t *testing.T) {
+func TestShrunkenCellRestartsOnceItIsVouchedFor(t *testing.T) {
 	c, master, rest := servingCell(t, 5)
 	c.remove(master, rest[0])
 	c.remove(master, rest[1])
@@ -288,6 +289,7 @@ func TestShrunkenCellRestartsThoughItsOldMembersAreListed(t *testing.T) {
 		r.cfg.Listed = []string{"a", "b", "c", "d", "e"}
 		r.start()
 	}
+	c.vouchAsAdvised(master, rest[3])
 	c.settle()
 }
 
@@ -368,7 +370,7 @@ func TestStatusNamesAVoterWhosePromotionIsPending(t *testing.T) {
 	c.settle()
 }
 
-// The master of a cell of three is paused while the others grow it to five. They
+// The master of a cell of three is paused while the others grow it to five, under a release that had no limit. They
 // go back to their old disks, and are all the voters that it knows of when it wakes.
 func TestSleepingMasterOfASmallerCellCommitsNothing(t *testing.T) {
 	c, sleeper, rest := servingCell(t, 3)
@@ -384,16 +386,13 @@ func TestSleepingMasterOfASmallerCellCommitsNothing(t *testing.T) {
 		}
 		return master != nil
 	})
-	for _, name := range []string{"d", "e"} {
-		r := c.addReplica()
-		c.split(sleeper)
-		r.start()
-		c.await("added "+name, func() bool {
-			_ = master.node.AddMember(master.clock(), r.name, r.addr())
-			return master.store.at.members.isVoter(r.name)
-		})
+	c.intercept = func(m *pb.PeerMessage) bool { return m.To == sleeper.name || m.From == sleeper.name }
+	for range 2 {
+		c.await("it may change the members", func() bool { return master.node.leader.mayChangeMembers(master.clock()) == nil })
+		c.joinAsOfOld(master)
 	}
 	c.write(master, 1)
+	c.intercept = nil
 	c.split(sleeper, rest[0], rest[1])
 	for i, r := range rest {
 		r.cfg.Listed = []string{"a", "b", "c", "d", "e"}

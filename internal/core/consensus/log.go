@@ -82,7 +82,7 @@ func (l *raftLog) updateElectorate() {
 	if l.installing != nil {
 		at = *l.installing
 	}
-	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, former: at.former}
+	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, limit: at.limit()}
 	for _, e := range l.tail.between(at.Index, l.tail.last()) {
 		var err error
 		if changesMembers(e) {

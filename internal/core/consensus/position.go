@@ -20,7 +20,7 @@ type Position struct {
 
 	founding   founding
 	members    membership
-	former     []string // the names of the last members to be removed, unless they have been used again
+	grownTo    int // the most voters that an earlier membership had, if that was past the founding's limit; otherwise zero
 	admissions admissions
 	lease      leaseTerms
 }
@@ -35,7 +35,7 @@ func (p Position) Marshal() []byte {
 	}
 	return pb.Encode(&pb.PeerPosition{
 		Index: p.Index, Term: p.Term, Founding: p.founding.proto(),
-		Membership: p.members.proto(), Former: p.former, Admissions: p.admissions.proto(), Lease: p.lease.proto(),
+		Membership: p.members.proto(), GrownTo: uint32(p.grownTo), Admissions: p.admissions.proto(), Lease: p.lease.proto(),
 	})
 }
 
@@ -58,7 +58,7 @@ func ParsePosition(b []byte) (Position, error) {
 	}
 	at := Position{
 		Index: m.Index, Term: m.Term, founding: foundingFrom(m.Founding),
-		members: members, former: m.Former, admissions: admissionsFrom(m.Admissions), lease: lease,
+		members: members, grownTo: int(min(m.GrownTo, maxMembers)), admissions: admissionsFrom(m.Admissions), lease: lease,
 	}
 	if at.founding.cell() == 0 && (at.Index > 1 || len(at.founding.nonces) != len(members)) {
 		return Position{}, errors.New("malformed log position: it does not say how its cell was founded")

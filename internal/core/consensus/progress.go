@@ -138,7 +138,7 @@ func (t *progressTracker) isHeldByQuorum(index uint64) bool {
 		return t.weighCopy(m, index)
 	}
 	return !slices.ContainsFunc(t.log.electorate.memberships, func(members membership) bool {
-		return !members.quorum(sureOnly) && !members.quorum(confirmed)
+		return !members.quorum(t.log.electorate.limit, sureOnly) && !members.quorum(t.log.electorate.limit, confirmed)
 	})
 }
 

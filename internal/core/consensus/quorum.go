@@ -24,7 +24,7 @@ type electorate struct {
 	// replaced has those that pending ones have taken the place of, by member.
 	replaced map[uint64][]admission
 
-	former []string // see Position
+	limit limit
 }
 
 // admit takes in a pending admission.
@@ -76,7 +76,7 @@ const (
 // quorum reports whether the members' support suffices in every membership.
 func (e electorate) quorum(weigh func(Member) support) bool {
 	for _, members := range e.memberships {
-		if !members.quorum(weigh) {
+		if !members.quorum(e.limit, weigh) {
 			return false
 		}
 	}
@@ -85,15 +85,16 @@ func (e electorate) quorum(weigh func(Member) support) bool {
 
 // quorum reports whether a majority of the voters are sure, or else must have
 // sound disks. Any doubtful voter may be among the minority of bad disks, so the
-// second is certain only once every voter has been heard.
-func (ms membership) quorum(weigh func(Member) support) bool {
+// second is certain only once every voter has been heard, and never if the cell
+// may since have grown so large that a majority of these could be bad (limit.go).
+func (ms membership) quorum(l limit, weigh func(Member) support) bool {
 	var count [sure + 1]int
 	for _, m := range ms {
 		if !m.Learner {
 			count[weigh(m)]++
 		}
 	}
-	return count[sure] >= ms.majority() || count[absent] == 0 && count[sure]+count[doubtful] >= ms.majority()
+	return count[sure] >= ms.majority() || l.allowsDoubt(ms) && count[absent] == 0 && count[sure]+count[doubtful] >= ms.majority()
 }
 
 // weighVote returns the worth of a vote from a run of m.
@@ -120,17 +121,9 @@ func (e electorate) admitsAnotherSince(m Member, vouchedAt admission) bool {
 // isSuspect reports whether the electorate is too small to be believed by a run
 // that is not yet proven, and whose operator lists these members.
 //
-// If the cell was once so small that the bad disks which it now allows for would
-// have been a majority, they could return to that time together and support a
-// master of their own. Nothing on those disks can show it, so we go by the list.
-// One that still has former members is let pass in a cell of three or more, so
-// that a cell which has shrunk can restart unattended.
+// The limit rule makes this needless, except in a cell that an earlier release let
+// grow. The disks of its small past do not record its limit, so we go by the list.
 func (e electorate) isSuspect(listed []string) bool {
-	voters, count := e.size(), 0
-	for _, name := range listed {
-		if voters < 3 || !slices.Contains(e.former, name) {
-			count++
-		}
-	}
-	return voters/2+1 <= (count-1)/2
+	allowedFor := (len(listed) - 1) / 2
+	return allowedFor > int(e.limit) && e.size()/2+1 <= allowedFor
 }

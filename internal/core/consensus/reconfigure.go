@@ -12,6 +12,7 @@ import (
 
 // AddMember proposes a new replica, which should be started with an empty disk.
 // It gets an id of its own, even if its name has been used before.
+// It is refused if the cell would then be larger than its limit allows (limit.go).
 // It joins as a learner, and the master makes it a voter once it has caught up.
 // A nil error means only that the change is proposed, or already made: it shows
 // in Members when it commits, and may be asked for again if the master changes.
@@ -25,6 +26,9 @@ func (n *Node) AddMember(now clock.Instant, name, addr string) error {
 			return errors.New(d.reason)
 		}
 		return nil
+	}
+	if err := n.log.position.checkRoomForMember(); err != nil {
+		return err
 	}
 	members = append(slices.Clone(members), Member{Name: name, Addr: addr, ID: n.rand.Uint64() | 1, Learner: true})
 	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })

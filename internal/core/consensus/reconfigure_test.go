@@ -45,7 +45,7 @@ func TestEveryReplicaIsReplaced(t *testing.T) {
 }
 
 func TestCellGrowsFromOneAndShrinksBack(t *testing.T) {
-	c, master, _ := servingCell(t, 1)
+	c, master, _ := plannedCell(t, 1, Plan{GrowTo: 5})
 	for range 4 {
 		c.join(master)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/trust"
@@ -27,8 +28,10 @@ type Config struct {
 	// Members lists the replicas, this one included. Once the data directory
 	// has a list of its own that one counts, unless this replica has moved.
 	Members []Member
-	Dir     string
-	Listen  string // by default, this member's address
+	// Plan is used only by Found.
+	Plan   consensus.Plan
+	Dir    string
+	Listen string // by default, this member's address
 	// WitnessDir is a directory in a tmpfs, for the record that lets a restarted process count at once.
 	// By default it is one in /dev/shm.
 	WitnessDir string

@@ -19,7 +19,8 @@ const foundChunk = 128
 // It is a step of its own so that a replica that has lost its disk, and is
 // started as before, can never begin a second cell.
 func Found(cfg Config) error {
-	return FoundWith(cfg, version.Cell.Oldest, func(func(state.Record) error) error { return nil })
+	// The cell will start at the newest version. Older releases are shut out from the first, since they keep no limit on its size.
+	return FoundWith(cfg, version.Cell.Newest, func(func(state.Record) error) error { return nil })
 }
 
 // FoundWith is Found for a cell that begins with the records, of a cell version, that are
@@ -32,7 +33,7 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	for i, m := range cfg.Members {
 		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
 	}
-	if _, err := consensus.Found(members, cfg.Name, 0, 0); err != nil { // to refuse before the disk is touched
+	if _, err := cfg.Plan.Found(members, cfg.Name, 0, 0); err != nil { // to refuse before the disk is touched
 		return err
 	}
 	d, err := lockDisk(cfg)
@@ -45,6 +46,9 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	}
 	if _, _, err := d.load(); err != nil {
 		return err
+	}
+	if cfg.Plan != (consensus.Plan{}) { // which an older release would ignore
+		cellVersion = version.Cell.Newest
 	}
 	if err := d.dir.RaiseVersion(cellVersion); err != nil {
 		return err
@@ -62,7 +66,7 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	if err != nil {
 		return err
 	}
-	at, err := consensus.Found(members, cfg.Name, rand.Uint64(), contents)
+	at, err := cfg.Plan.Found(members, cfg.Name, rand.Uint64(), contents)
 	if err != nil {
 		return err
 	}

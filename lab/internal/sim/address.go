@@ -61,6 +61,19 @@ func (w *world) listFor(member string) []*pb.Address {
 	return addressesOf(names)
 }
 
+// configuredMembers returns the members that r is started with. An old disk brings back the list of its own time.
+func (r *replica) configuredMembers() []*pb.Address {
+	then := membership(r.disk.store.at.Members())
+	if !r.disk.bad || !then.has(r.member) {
+		return r.listFor(r.member)
+	}
+	var names []string
+	for _, m := range then {
+		names = append(names, m.Name)
+	}
+	return addressesOf(names)
+}
+
 // point makes a member's address lead to a replica.
 func (w *world) point(member string, to *replica) {
 	if w.addresses[member] != to {

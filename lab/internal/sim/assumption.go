@@ -7,18 +7,17 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// P7 and P13 assume that in every membership that the cell has ever had, fewer
-// than a majority of the voters are bad at once. The faults go up to that limit,
-// and this file keeps them from going beyond it.
+// P7 and P13 assume that fewer than half of the present voters are bad at once, and count
+// a former member's bad disk as one of them. The faults go up to that limit and somewhat
+// beyond: to fewer than a majority in each membership that the cell has had. This file keeps them there.
 //
 // A member is bad from when a run starts on a rolled-back, copied or empty disk
 // under its name, until isRepaired. A removed member's own sound disk is never
 // bad. An empty disk counts for every member that has had its name, until it takes
 // a new id. A removed member's bad disk counts until it is stopped.
 //
-// There is one exception, without which a cell that began with one replica could
-// never have a bad disk. Until it is proven, a replica has no say among far fewer
-// voters than it was started with, and so does not count in such memberships.
+// Any number may be bad in a membership that the cell has outgrown, so that
+// its majority is among the bad disks that are now allowed for.
 
 // A diskOwner is what a directory says of whose it is.
 type diskOwner struct {
@@ -93,19 +92,15 @@ func (w *world) soundDisk(m consensus.Member) *replica {
 func (w *world) isBad(m consensus.Member) bool { return w.isBadAmong(m, w.settings.replicas) }
 
 func (w *world) isBadAmong(m consensus.Member, voters int) bool {
-	abstains := func(list []*pb.Address) bool { return voters/2+1 <= (len(list)-1)/2 }
-	for _, r := range w.replicas {
-		list := r.seeds
-		if !r.up {
-			list = w.listFor(r.member)
-		}
-		if r.disk.bad && r.mayActAs(m.Name, m.ID) && !abstains(list) {
-			return true
-		}
+	if outgrown := voters/2+1 <= (min(w.memberHistory.largest, w.settings.replicas)-1)/2; outgrown {
+		return false
+	}
+	if slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.disk.bad && r.mayActAs(m.Name, m.ID) }) {
+		return true
 	}
 	// A present member that has no sound disk will have to be started on a bad one, perhaps an empty one.
 	now := w.memberHistory.members.find(m.Name)
-	if !w.memberHistory.adopted[now.ID] || abstains(w.listFor(m.Name)) {
+	if !w.memberHistory.adopted[now.ID] {
 		return false
 	}
 	gone := !slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.disk.id == now.ID })
@@ -140,8 +135,8 @@ func (w *world) allowsImage(r *replica, i image) bool {
 	}
 	before := *r
 	defer func() {
-		r.disk.diskOwner, r.disk.bad, r.inUse, r.seeds = before.disk.diskOwner, before.disk.bad, before.inUse, before.seeds
+		r.disk.diskOwner, r.disk.bad, r.inUse = before.disk.diskOwner, before.disk.bad, before.inUse
 	}()
-	r.disk.diskOwner, r.disk.bad, r.inUse, r.seeds = w.ownerOf(r.member, i), true, true, w.listFor(r.member)
+	r.disk.diskOwner, r.disk.bad, r.inUse = w.ownerOf(r.member, i), true, true
 	return !slices.ContainsFunc(w.memberHistory.past, func(members membership) bool { return !w.allows(members) })
 }

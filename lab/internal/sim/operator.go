@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -56,6 +57,8 @@ func (f *mistakes) grow() {
 		f.sleepThroughGrowth(m, now)
 	} else if m != nil && !m.paused {
 		f.operator.addMember()
+	} else {
+		f.operator.vouchForSmallCell()
 	}
 	f.after(f.upTo(400*ms), f.grow)
 }
@@ -190,4 +193,21 @@ func (o *operator) vouchFor(r *replica) {
 			r.vouched = r.vouched || err == nil
 		}
 	})
+}
+
+// vouchForSmallCell gives the word that status asks for in a cell that is below the size
+// for which it was founded. A cell that has outgrown that need gets no such help.
+func (o *operator) vouchForSmallCell() {
+	isSmall := func(members membership) bool { return members.majority() <= o.world.settings.replicas/2 }
+	for _, asker := range o.world.members() {
+		if asker == nil || !asker.up || asker.disk.bad || !slices.ContainsFunc(asker.memberships(), isSmall) {
+			continue
+		}
+		_, names, _ := strings.Cut(asker.status.Detail, "bastion vouch")
+		for _, r := range o.world.replicas {
+			if r.up && mentions(r.member, names) && r == o.world.memberDirectory(r.member) {
+				o.vouchFor(r)
+			}
+		}
+	}
 }

@@ -102,6 +102,9 @@ func (rp *repairer) repair() {
 	for _, p := range rp.world.proxies {
 		rp.repairProxy(p)
 	}
+	if rp.world.master() == nil {
+		rp.operator.vouchForSmallCell()
+	}
 }
 
 // isReportedStray reports whether a stray's own status says what is wrong with it. If it
@@ -235,7 +238,7 @@ func (rp *repairer) reclaimAddresses() {
 
 // needsRestore reports whether the cell is rightly without a master for good, and status says why.
 // Half of an even number of voters may be bad. But if they have lost their data,
-// or one has since been removed and is gone, the other half are no majority.
+// or one has since been removed and is gone, or the cell is below its size, the other half are no majority.
 // Only a replica with all that was revealed is believed: a stray or an old disk waits for former members in any cell.
 func (rp *repairer) needsRestore() bool {
 	isSound := func(m consensus.Member) bool {
@@ -247,7 +250,8 @@ func (rp *repairer) needsRestore() bool {
 			return rp.world.memberHistory.members.find(m.Name).ID != m.ID && !isSound(m) && mentions(m.Name, r.status.Detail)
 		})
 		lost := strings.Contains(r.status.Detail, "too many disks have lost data")
-		return (lost || awaitsRemoved) && slices.ContainsFunc(r.memberships(), func(each membership) bool { return each.count(isSound) < each.majority() })
+		needsProof := strings.Contains(r.status.Detail, "may have grown")
+		return (lost || awaitsRemoved || needsProof) && slices.ContainsFunc(r.memberships(), func(each membership) bool { return each.count(isSound) < each.majority() })
 	}
 	return rp.now-rp.servedAt > 4*noMasterTimeout && rp.anyReplica(func(r *replica) bool {
 		current := max(r.log.last(), r.disk.saved.at.Index) >= rp.world.ledger.revealed && r == rp.world.memberDirectory(r.member)

@@ -82,7 +82,7 @@ func (w *world) prepare(name string, founders []string, first store) image {
 		members = append(members, consensus.Member{Name: a.Name, Addr: a.Addr})
 	}
 	var err error
-	first.at, err = consensus.Found(members, name, w.rand.Uint64(), first.digest)
+	first.at, err = consensus.Plan{GrowTo: max(w.settings.replicas, len(founders))}.Found(members, name, w.rand.Uint64(), first.digest)
 	must(err)
 	return image{store: first}
 }
@@ -116,7 +116,7 @@ func (r *replica) start() {
 	found.Witness = r.openWitness()
 	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings), log: r.disk.log, mustHave: r.ledger.revealed}
 	r.linkClaims = newLinkClaims()
-	r.seeds, r.callers, r.peerConns = r.listFor(r.member), map[uint64]dialler{}, map[string]*replica{}
+	r.seeds, r.callers, r.peerConns = r.configuredMembers(), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
