@@ -237,6 +237,8 @@ type PeerMessage struct {
 	Sick bool `protobuf:"varint,45,opt,name=sick,proto3" json:"sick,omitempty"`
 	// On HEARTBEAT_REPLY: the sender has synced every entry that has reached it, but for any that came a moment ago.
 	Idle bool `protobuf:"varint,46,opt,name=idle,proto3" json:"idle,omitempty"`
+	// On HEARTBEAT_REPLY: an audit has left the sender's state in doubt, so it could not serve as master.
+	InDoubt bool `protobuf:"varint,102,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -499,6 +501,13 @@ func (x *PeerMessage) GetIdle() bool {
 	return false
 }
 
+func (x *PeerMessage) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
 func (x *PeerMessage) GetDigest() *PeerDigest {
 	if x != nil {
 		return x.Digest
@@ -520,7 +529,9 @@ type PeerDigest struct {
 	Hash    uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Program *Program               `protobuf:"bytes,30,opt,name=program,proto3" json:"program,omitempty"` // that the sender ran when it applied that entry
 	// In place of the hash: the sender has halted, because no majority can agree on this audit.
-	NoMajority    bool       `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	NoMajority bool `protobuf:"varint,31,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	// The sender's state came by snapshot, and audits have yet to confirm all of it.
+	Copied        bool       `protobuf:"varint,32,opt,name=copied,proto3" json:"copied,omitempty"`
 	Space         *PeerSpace `protobuf:"bytes,60,opt,name=space,proto3" json:"space,omitempty"` // that the sender had when it applied that entry; absent if it does not say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -580,6 +591,13 @@ func (x *PeerDigest) GetProgram() *Program {
 func (x *PeerDigest) GetNoMajority() bool {
 	if x != nil {
 		return x.NoMajority
+	}
+	return false
+}
+
+func (x *PeerDigest) GetCopied() bool {
+	if x != nil {
+		return x.Copied
 	}
 	return false
 }
@@ -1214,7 +1232,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x8d\v\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa8\v\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1255,7 +1273,8 @@ const file_peer_proto_rawDesc = "" +
 	"\breleased\x18+ \x01(\bR\breleased\x12\x12\n" +
 	"\x04note\x18, \x01(\fR\x04note\x12\x12\n" +
 	"\x04sick\x18- \x01(\bR\x04sick\x12\x12\n" +
-	"\x04idle\x18. \x01(\bR\x04idle\x12.\n" +
+	"\x04idle\x18. \x01(\bR\x04idle\x12\x19\n" +
+	"\bin_doubt\x18f \x01(\bR\ainDoubt\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\x97\x02\n" +
 	"\x04Kind\x12\x0f\n" +
@@ -1286,14 +1305,15 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
 	"\x04LOST\x10\x02\x12\v\n" +
-	"\aVOUCHED\x10\x03J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xb3\x01\n" +
+	"\aVOUCHED\x10\x03J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xcb\x01\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12-\n" +
 	"\aprogram\x18\x1e \x01(\v2\x13.bastion.v1.ProgramR\aprogram\x12\x1f\n" +
 	"\vno_majority\x18\x1f \x01(\bR\n" +
-	"noMajority\x12+\n" +
+	"noMajority\x12\x16\n" +
+	"\x06copied\x18  \x01(\bR\x06copied\x12+\n" +
 	"\x05space\x18< \x01(\v2\x15.bastion.v1.PeerSpaceR\x05space\"u\n" +
 	"\tPeerSpace\x12\x19\n" +
 	"\bdisk_cap\x18\x01 \x01(\x04R\adiskCap\x12\x1d\n" +

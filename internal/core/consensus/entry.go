@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -22,16 +23,10 @@ type Entry struct {
 	members membership
 }
 
-// Voters returns the names of those who were voters at this entry. By the time that it is
+// Voters returns those who were voters at this entry. By the time that it is
 // handed out, Node.Position may be past later changes.
-func (e Entry) Voters() []string {
-	var names []string
-	for _, m := range e.members {
-		if !m.Learner {
-			names = append(names, m.Name)
-		}
-	}
-	return names
+func (e Entry) Voters() []Member {
+	return slices.DeleteFunc(slices.Clone(e.members), func(m Member) bool { return m.Learner })
 }
 
 // The first byte of a normal entry says what the rest is. An entry with no

@@ -87,6 +87,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		msg.Complaint, msg.Backlogged, msg.Sick = n.peers.complains(), n.log.backlogged(), n.ticks.last < n.follower.sickUntil
+		msg.InDoubt = n.self.inDoubt
 		msg.Idle = n.log.writes.hasNoneBefore(n.ticks.last.Add(-n.cfg.normalDelay()))
 	}
 	return msg

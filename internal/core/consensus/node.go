@@ -214,6 +214,13 @@ func (n *Node) Envelope(to Member) *pb.PeerMessage {
 	return n.self.message(pb.PeerMessage_UNSPECIFIED, to.peer(), 0)
 }
 
+// MemberID returns the id of the member that this replica is, or zero if it has none yet.
+func (n *Node) MemberID() uint64 { return n.self.identity.member }
+
+// SetInDoubt says whether an audit has left this replica's state in doubt. Such a replica
+// votes, but cannot serve. So it is not counted as spare, and is the last choice of successor.
+func (n *Node) SetInDoubt(inDoubt bool) { n.self.inDoubt = inDoubt }
+
 // FromMember reports whether msg comes from a present member of this cell.
 func (n *Node) FromMember(msg *pb.PeerMessage) bool {
 	return msg.Cell == n.self.identity.cell && n.log.position.HasMember(msg.From, msg.FromId)

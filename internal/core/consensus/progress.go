@@ -24,6 +24,8 @@ type progress struct {
 	retryAt clock.Instant // no snapshot is sent before this
 
 	complains, backlogged, wasSick, idle bool // as of its last reply to a heartbeat
+
+	inDoubt bool // likewise: see Node.SetInDoubt
 }
 
 func (f *progress) peer() peer { return peer{f.name, f.id, f.run} }
@@ -43,6 +45,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
+		f.inDoubt = msg.InDoubt
 	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)
@@ -53,6 +56,9 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 // could pass the mastership back and forth. Then it prefers one that finds the master slow,
 // since that has a quicker way to a majority, and then the one with the longer log.
 func (f *progress) isBetterPlacedThan(other *progress) bool {
+	if f.inDoubt != other.inDoubt {
+		return other.inDoubt // whatever its place, it could not serve
+	}
 	if f.wasSick != other.wasSick {
 		return other.wasSick
 	}

@@ -14,6 +14,7 @@ type localReplica struct {
 	identity identity
 	runInfo
 	repaired bool // it was lost, and the Write that says otherwise is under way or done
+	inDoubt  bool // see Node.SetInDoubt
 
 	// These are raft's, as of the last call to Node.observe.
 	term    uint64

@@ -48,7 +48,7 @@ type Status struct {
 	Refusals []string
 
 	// Spare is how many more voters can fail before commits stop. Only a master
-	// can tell, and it counts no follower that is silent, unproven or far behind.
+	// can tell, and it counts no follower that is silent, unproven, far behind or in doubt.
 	Spare int
 	// Succession is how this replica came to be master, or zero if it is not.
 	Succession Succession
@@ -69,7 +69,7 @@ func (n *Node) Status(now clock.Instant) Status {
 	switch {
 	case n.leader != nil:
 		s.Detail, s.Succession = n.leader.describe(now), n.leader.succession()
-		s.Spare = max(n.leader.tracker.spare(now, n.log.position.members), 0)
+		s.Spare = max(n.leader.tracker.spare(now, n.log.position.members)-n.votersInDoubt(now), 0)
 	case n.log.isFounding():
 		s.Detail = n.founder.describe()
 	default:
@@ -89,6 +89,19 @@ func (n *Node) Status(now clock.Instant) Status {
 	}
 	s.AwaitsVouch = strings.Contains(s.Detail, vouchCommand)
 	return s
+}
+
+// votersInDoubt counts, at a master, those that keep up with the log but could not serve.
+func (n *Node) votersInDoubt(now clock.Instant) (count int) {
+	if n.self.inDoubt {
+		count++
+	}
+	for _, f := range n.leader.tracker.followers {
+		if f.inDoubt && n.log.position.members.isVoter(f.name) && n.leader.tracker.keepsUp(now, f) {
+			count++
+		}
+	}
+	return count
 }
 
 func (ld *leader) succession() Succession {

@@ -2,25 +2,28 @@ package node
 
 // At each audit every replica hashes the same part of its state, and sends the
 // hash, in a digest, to all the others. Each judges only itself, so the master is
-// no arbiter. From the voters' hashes that it has received, a replica concludes (V4):
+// no arbiter.
 //
-//	a majority share its hash                  it goes on
-//	a majority share another, and one of them  its state is damaged: it sets its data
-//	runs the same program                      aside, and is repaired
-//	a majority share another, and all of them  the programs may differ in a way that no version
-//	run other programs                         covers, and it may be the right one: it halts
+// A state that came by snapshot is a copy: it is wrong wherever its source was, so its hash is
+// no second opinion. Any other state is an original. The weight of a hash is the number of
+// originals that have it, or one if only copies do. From the voters' hashes that it has
+// received, a replica concludes (V4):
+//
+//	a majority, all originals, share another   its state is damaged: it sets its data
+//	hash, and one runs the same program        aside, and is repaired
+//	the same, but all of them run other        the programs may differ in a way that no version
+//	programs                                   covers, and it may be the right one: it halts
 //	no hash can reach a majority               it halts, and so do all that it tells
-//	too few have answered                      it does not serve while as many share
-//	                                           some other hash as share its own
+//	another hash weighs as much as its own     it is in doubt: it neither serves nor is copied
+//	its own hash weighs most                   it goes on
 //
-// In that last case it is in doubt. A doubt ends when more digests of that audit come. They may
-// never come, so it also ends when later audits have gone round the whole state and raised no other.
+// A doubt ends when more digests of that audit tip the balance, or a snapshot replaces the state.
+// Otherwise it ends, as being a copy does, when later audits have confirmed the whole state:
+// see confirmation.go. Both are kept on disk. model/copies checks these rules.
 
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,12 +35,15 @@ import (
 
 // audit tells the others what we made of the audit in an entry.
 func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
-	digest := &pb.PeerDigest{Index: e.Index, Hash: n.state.Audit(a), Program: n.audits.program, Space: n.spaces.report(n.consensus.LogRoom())}
+	digest := &pb.PeerDigest{
+		Index: e.Index, Hash: n.state.Audit(a), Copied: n.audits.copied,
+		Program: n.audits.program, Space: n.spaces.report(n.consensus.LogRoom()),
+	}
 	n.broadcast(digest)
 	n.spaces.audits++
 	n.spaces.record(n.cfg.Consensus.Name, digest)
 	n.spaces.share(n.consensus, n.master)
-	n.actOnAudit(now, n.audits.addOwn(digest, e.Voters(), a, n.state))
+	n.actOnAudit(now, n.audits.addOwn(n.consensus.MemberID(), digest, e.Voters(), a, n.state))
 }
 
 // actOnAudit stops the node if the auditor has found cause to.
@@ -61,11 +67,13 @@ func (n *Node) broadcast(d *pb.PeerDigest) {
 	}
 }
 
-// addOwn takes this replica's digest of an audit that it has just applied to st. It returns what evaluate does.
-func (as *auditor) addOwn(digest *pb.PeerDigest, voters []string, a *pb.Audit, st *state.State) error {
+// addOwn takes the digest of an audit that this replica, the member with the given id, has just applied to st.
+// It returns what evaluate does.
+func (as *auditor) addOwn(id uint64, digest *pb.PeerDigest, voters []consensus.Member, a *pb.Audit, st *state.State) error {
 	record := as.at(digest.Index)
 	record.own, record.voters, record.progress = digest, voters, as.progress
-	record.digests[as.name] = digest
+	record.digests[memberKey{as.name, id}] = digest
+	as.progress.audits++
 	if st.AuditedAll() {
 		as.progress.passes++
 	}
@@ -79,9 +87,9 @@ func (as *auditor) addOwn(digest *pb.PeerDigest, voters []string, a *pb.Audit, s
 }
 
 // add takes another replica's digest. It returns what evaluate does.
-func (as *auditor) add(from string, d *pb.PeerDigest, sessions int) error {
+func (as *auditor) add(from memberKey, d *pb.PeerDigest, sessions int) error {
 	if d.NoMajority {
-		return as.haltCell(d.Index, "says "+from)
+		return as.haltCell(d.Index, "says "+from.name)
 	}
 	record := as.at(d.Index)
 	if proto.Equal(record.digests[from], d) {
@@ -97,44 +105,29 @@ func (as *auditor) evaluate(a *auditRecord, sessions int) error {
 	if a.own == nil {
 		return nil
 	}
-	if !a.differs() {
-		as.endOldDoubts(a, sessions)
-		return nil
-	}
-	if !a.counted {
+	if a.differs() && !a.counted {
 		a.counted = true
 		as.disagreements++
 	}
-	agreeing, differing, unheard := a.sides()
+	ours, rival, largest, unheard := a.sides(as.program)
 	majority := len(a.voters)/2 + 1
-	runsOurProgram := func(d *pb.PeerDigest) bool { return proto.Equal(d.Program, as.program) }
 	switch {
-	case len(differing) >= majority && slices.ContainsFunc(differing, runsOurProgram):
+	case rival.originals >= majority && rival.runsOurProgram:
 		return fmt.Errorf("%w: at log entry %d the hashes are %v", ErrDiverged, a.own.Index, a)
-	case len(differing) >= majority:
+	case rival.originals >= majority:
 		return fmt.Errorf("%w: at log entry %d this one was outvoted by replicas that run another release (%v)", ErrDisputed, a.own.Index, a)
-	case max(len(agreeing), len(differing))+unheard < majority:
+	case largest+unheard < majority:
 		return as.haltCell(a.own.Index, a.String())
-	case len(differing) >= max(len(agreeing), 1):
+	case rival.weight() >= max(ours.weight(), 1):
 		as.raiseDoubt(a)
-	default:
-		delete(as.doubts, a.own.Index)
-		as.endOldDoubts(a, sessions)
+		return nil
+	}
+	delete(as.doubts, a.own.Index)
+	// Were every voter's agreement not enough, a cell whose states are mostly copies could never be confirmed.
+	if ours.originals >= majority || ours.holders == len(a.voters) {
+		as.confirm(a, sessions)
 	}
 	return nil
-}
-
-// endOldDoubts ends those that the audits have gone all round since, given one in which
-// another replica shares our hash. Had the difference lasted, there would be a newer doubt.
-func (as *auditor) endOldDoubts(agreed *auditRecord, sessions int) {
-	if len(agreed.digests) < 2 {
-		return
-	}
-	latest := agreed.progress
-	maps.DeleteFunc(as.doubts, func(_ uint64, doubt *auditRecord) bool {
-		then := doubt.progress
-		return latest.passes > then.passes+1 && latest.sessions >= then.sessions+2*sessions
-	})
 }
 
 // haltCell returns why this replica halts, and has it tell the others to do the same from now on.

@@ -8,7 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -26,6 +29,10 @@ type auditor struct {
 	doubts   map[uint64]*auditRecord // the records that keep this replica from serving; they outlast the others
 	resignAt clock.Instant           // when a master that is in doubt hands over
 
+	oldDoubt  Doubt // the newest whose digests are gone, so that only later audits can end it
+	copied    bool  // see Marks
+	confirmed confirmedRun
+
 	progress    progress
 	lastSession uint64 // the ID of the last session that was audited
 
@@ -36,21 +43,29 @@ type auditor struct {
 	disagreements uint64 // audits in which some hash was not ours
 }
 
-// progress counts the sessions in the audits that this replica has applied, and their complete passes over the tree.
-type progress struct{ sessions, passes int }
+// progress counts the audits that this replica has applied, the sessions in them, and their complete passes over the tree.
+type progress struct{ audits, sessions, passes int }
+
+// A memberKey tells a member from any other that has had its name (P13).
+type memberKey struct {
+	name string
+	id   uint64
+}
+
+func keyOf(m consensus.Member) memberKey { return memberKey{m.Name, m.ID} }
 
 // An auditRecord holds the digests of one audit. Others' may come before we have applied it.
 type auditRecord struct {
-	digests  map[string]*pb.PeerDigest // by replica, ours included
-	own      *pb.PeerDigest            // nil until we have applied it
-	voters   []string                  // as they were then
-	progress progress                  // before it
-	counted  bool                      // in disagreements
+	digests  map[memberKey]*pb.PeerDigest // ours included
+	own      *pb.PeerDigest               // nil until we have applied it
+	voters   []consensus.Member           // as they were then
+	progress progress                     // before it
+	counted  bool                         // in disagreements
 }
 
-func newAuditor(name string, program *pb.Program, resignAfter time.Duration) auditor {
+func newAuditor(name string, program *pb.Program, resignAfter time.Duration, marks Marks) auditor {
 	return auditor{
-		name: name, program: program, resignAfter: resignAfter,
+		name: name, program: program, resignAfter: resignAfter, copied: marks.Copied, oldDoubt: marks.Doubt,
 		records: map[uint64]*auditRecord{}, doubts: map[uint64]*auditRecord{},
 	}
 }
@@ -63,28 +78,27 @@ func (as *auditor) at(index uint64) *auditRecord {
 	if len(as.records) == maxAudits {
 		delete(as.records, slices.Min(slices.Collect(maps.Keys(as.records))))
 	}
-	as.records[index] = &auditRecord{digests: map[string]*pb.PeerDigest{}}
+	as.records[index] = &auditRecord{digests: map[memberKey]*pb.PeerDigest{}}
 	return as.records[index]
 }
 
-func (as *auditor) inDoubt() bool { return len(as.doubts) > 0 }
+func (as *auditor) inDoubt() bool { return len(as.doubts) > 0 || as.oldDoubt.Index != 0 }
 
-// raiseDoubt makes room, if need be, by dropping the oldest doubt: the newer ones last longer.
+// raiseDoubt makes room, if need be, by dropping the digests of the oldest doubt.
 func (as *auditor) raiseDoubt(a *auditRecord) {
 	as.doubts[a.own.Index] = a
-	if len(as.doubts) > maxAudits {
-		delete(as.doubts, as.oldestDoubt().own.Index)
+	if len(as.doubts) <= maxAudits {
+		return
 	}
+	oldest := slices.Min(slices.Collect(maps.Keys(as.doubts)))
+	if oldest > as.oldDoubt.Index {
+		as.oldDoubt = as.doubts[oldest].doubt()
+	}
+	delete(as.doubts, oldest)
 }
 
-func (as *auditor) oldestDoubt() *auditRecord {
-	return as.doubts[slices.Min(slices.Collect(maps.Keys(as.doubts)))]
-}
-
-func (as *auditor) describeDoubt() string {
-	a := as.oldestDoubt()
-	return fmt.Sprintf("this replica's state is in doubt: at log entry %d the hashes are %v; "+
-		`start the missing replicas, or see "A replica has halted" in docs/runbook.md`, a.own.Index, a)
+func (as *auditor) doubtError() error {
+	return fmt.Errorf(`this replica's state is in doubt: %v; start any missing replicas, or see "A replica has halted" in docs/runbook.md`, as.marks().Doubt)
 }
 
 // nextToRepeat returns each of the audits that differed in turn, or nil if there is none.
@@ -109,14 +123,15 @@ func (as *auditor) nextToRepeat() *auditRecord {
 func (as *auditor) forget() {
 	clear(as.records)
 	clear(as.doubts)
+	as.copied, as.oldDoubt, as.confirmed = true, Doubt{}, confirmedRun{}
 }
 
 // programAfter returns what a replica ran at its newest audit after an index. It
 // returns nil if there is none, or if that replica's hash was not ours.
-func (as *auditor) programAfter(index uint64, replica string) *pb.Program {
+func (as *auditor) programAfter(index uint64, replica consensus.Member) *pb.Program {
 	for _, i := range slices.Backward(slices.Sorted(maps.Keys(as.records))) {
 		a := as.records[i]
-		if d := a.digests[replica]; i > index && d != nil && a.own != nil {
+		if d := a.digests[keyOf(replica)]; i > index && d != nil && a.own != nil {
 			if d.Hash != a.own.Hash {
 				return nil
 			}
@@ -136,29 +151,52 @@ func (a *auditRecord) differs() bool {
 	return false
 }
 
-// sides returns the digests of the voters that share our hash, those of the
-// largest group of voters that share another, and how many voters have sent none.
-func (a *auditRecord) sides() (agreeing, differing []*pb.PeerDigest, unheard int) {
-	byHash := map[uint64][]*pb.PeerDigest{}
+// A side is the voters that share a hash in one audit.
+type side struct {
+	holders        int
+	originals      int  // the holders that are not copies
+	runsOurProgram bool // one of those does
+}
+
+// weight counts all the copies of a state as one opinion at most, since they may have had one source.
+func (s side) weight() int { return max(s.originals, min(s.holders, 1)) }
+
+// sides returns the side that shares our hash, the other side with the most originals, the
+// number of holders on the largest side, and how many voters have sent no digest.
+func (a *auditRecord) sides(ourProgram *pb.Program) (ours, rival side, largest, unheard int) {
+	byHash := map[uint64]side{}
 	for _, voter := range a.voters {
-		d := a.digests[voter]
+		d := a.digests[keyOf(voter)]
 		if d == nil {
 			unheard++
 			continue
 		}
-		byHash[d.Hash] = append(byHash[d.Hash], d)
-		if d.Hash != a.own.Hash && len(byHash[d.Hash]) > len(differing) {
-			differing = byHash[d.Hash]
+		s := byHash[d.Hash]
+		s.holders++
+		if !d.Copied {
+			s.originals++
+			s.runsOurProgram = s.runsOurProgram || proto.Equal(d.Program, ourProgram)
+		}
+		byHash[d.Hash], largest = s, max(largest, s.holders)
+		if d.Hash != a.own.Hash && s.originals >= rival.originals {
+			rival = s
 		}
 	}
-	return byHash[a.own.Hash], differing, unheard
+	return byHash[a.own.Hash], rival, largest, unheard
 }
+
+func (a *auditRecord) doubt() Doubt { return Doubt{Index: a.own.Index, Hashes: a.String()} }
 
 // String lists each replica's hash, so that an operator can see who agrees with whom.
 func (a *auditRecord) String() string {
 	var parts []string
-	for _, name := range slices.Sorted(maps.Keys(a.digests)) {
-		parts = append(parts, fmt.Sprintf("%s=%016x", name, a.digests[name].Hash))
+	for member, d := range a.digests {
+		part := fmt.Sprintf("%s=%016x", member.name, d.Hash)
+		if d.Copied {
+			part += "(copy)"
+		}
+		parts = append(parts, part)
 	}
+	slices.Sort(parts)
 	return strings.Join(parts, " ")
 }

@@ -12,6 +12,7 @@ func (n *Node) Written(now clock.Instant, w consensus.Write) {
 	if w.Install {
 		n.state, n.incoming, n.saves.savedIndex = n.incoming, nil, w.Reset.Index
 		n.audits.forget()
+		n.saves.marks = n.audits.marks()
 	}
 	n.consensus.Written(now, w)
 }
@@ -22,10 +23,14 @@ func (n *Node) save(now clock.Instant) {
 	if n.halted != nil {
 		return // the position may be past entries that were not applied
 	}
-	if n.incoming != nil || !n.saves.due(now, n.state) {
+	if n.incoming != nil || n.saves.saving {
 		return
 	}
-	if save, ok := n.saves.begin(now, n.state, n.consensus.Position()); ok {
+	marks := n.audits.marks()
+	if !n.saves.due(now, n.state, marks) {
+		return
+	}
+	if save, ok := n.saves.begin(now, n.state, n.consensus.Position(), marks); ok {
 		n.out.Save(save)
 	}
 }
@@ -60,8 +65,8 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at conse
 	return true
 }
 
-// sendSnapshot lets no copy be made of a state that is in doubt. The copy would side
-// with its source in the next audit, and the two could outvote a correct replica (V4).
+// sendSnapshot lets no copy be made of a state that is in doubt. The copy would not know of
+// the doubt, and it might take the place of the last state that is right (V4).
 func (n *Node) sendSnapshot(now clock.Instant, s consensus.SnapshotRequest) {
 	if n.audits.inDoubt() || n.halted != nil {
 		n.consensus.SnapshotSent(now, s.Header.To, false)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -88,10 +89,7 @@ func TestDoubtEndsByLaterAudits(t *testing.T) {
 	if rs[0] == third {
 		t.Fatal("the test needs another master")
 	}
-	c.editDigests(func(m *pb.PeerMessage) bool { return m.From != third.name })
-	damaged.corrupt(1)
-	c.run(300 * time.Millisecond)
-	forgotten := third.node.Status(c.now).Applied
+	forgotten := uint64(math.MaxUint64)
 	c.editDigests(func(m *pb.PeerMessage) bool { return m.From != third.name || m.Digest.Index > forgotten })
 	network := c.network
 	c.network = func(m *pb.PeerMessage) *pb.PeerMessage { // the third has no doubt, so it must not become master
@@ -100,6 +98,9 @@ func TestDoubtEndsByLaterAudits(t *testing.T) {
 		}
 		return network(m)
 	}
+	damaged.corrupt(1)
+	c.run(300 * time.Millisecond)
+	forgotten = third.node.Status(c.now).Applied
 	c.run(10 * time.Second)
 	damaged.wantDiverged()
 	if c.server() == nil {

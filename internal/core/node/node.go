@@ -25,6 +25,8 @@ type Config struct {
 	Release     string        // names the program; see version.Release
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
+	// Marks are those that the disk holds: see Save.
+	Marks Marks
 
 	CacherScanStep, FanoutRate int // see master.Config
 }
@@ -58,6 +60,9 @@ type Save struct {
 	Version  uint32 // the cell version there
 	Changes  state.Changes
 	Flush    bool // start to make it durable
+	// Marks, unless nil, are to be made durable first, for the next start's Config. They also change with
+	// a Write that installs a snapshot: Copied must be durable before that is, and the doubt ends afterwards.
+	Marks *Marks
 }
 
 // Node is one replica. It is not safe for concurrent use.
@@ -101,10 +106,10 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 	return &Node{
 		cfg: cfg, out: out, consensus: c, state: st, halted: cfg.Disputed,
 		commits: commitHistory{replayed: disk.BaseIndex + uint64(len(disk.Entries))},
-		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout),
+		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout, cfg.Marks),
 		fetches: fetcher{timeout: fetchTimeouts * cfg.Consensus.ElectionTimeout},
 		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
-		saves:   saver{savedIndex: disk.Position.Index},
+		saves:   saver{savedIndex: disk.Position.Index, marks: cfg.Marks},
 	}, nil
 }
 
@@ -139,7 +144,7 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 		if !m.Digest.NoMajority {
 			n.spaces.record(m.From, m.Digest)
 		}
-		n.actOnAudit(now, n.audits.add(m.From, m.Digest, n.state.Sessions.Len()))
+		n.actOnAudit(now, n.audits.add(memberKey{m.From, m.FromId}, m.Digest, n.state.Sessions.Len()))
 	}
 }
 
@@ -157,6 +162,7 @@ func (n *Node) Process(now clock.Instant) (more bool) {
 	if now >= n.consensus.Deadline() {
 		n.consensus.Tick(now)
 	}
+	n.consensus.SetInDoubt(n.audits.inDoubt())
 	n.resignIfUnfit(now)
 	if moved := n.lists.exchange(now, n.consensus, n.out); n.master != nil && len(moved) > 0 {
 		_ = n.consensus.MoveMembers(now, moved) // if it cannot be done now, it is tried again

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ type cell struct {
 	syncTime time.Duration // what a Write takes, beyond that millisecond
 	// network, if set, returns what arrives in place of a message, or nil to lose it.
 	network func(*pb.PeerMessage) *pb.PeerMessage
+	// snapshots lets them be sent. Otherwise one fails the test.
+	snapshots bool
 }
 
 // A replica is a node, and its node.Effects.
@@ -37,8 +40,11 @@ type replica struct {
 
 	state     *state.State // with no room for contents
 	store     map[string][]byte
-	saved     uint64 // the index that the store has reached
-	flushes   int    // that it has been asked for
+	saved     uint64             // the index that the store has reached
+	position  consensus.Position // likewise
+	marks     node.Marks
+	incoming  *state.State // a snapshot that is being installed
+	flushes   int          // that it has been asked for
 	readsHang bool
 	served    []string       // the contents in its answers
 	sent      []*pb.Downlink // as master
@@ -159,6 +165,9 @@ func (r *replica) Write(w consensus.Write) {
 			r.inbox = append(r.inbox, finish)
 			return
 		}
+		if w.Install {
+			r.state, r.marks = r.incoming, node.Marks{Copied: true}
+		}
 		r.node.Written(r.now, w)
 	}
 	r.inbox = append(r.inbox, finish)
@@ -168,9 +177,15 @@ func (r *replica) Save(s node.Save) {
 	if s.Flush {
 		r.flushes++
 	}
-	r.saved = s.Position.Index
+	if s.Marks != nil {
+		r.marks = *s.Marks
+	}
+	r.saved, r.position = s.Position.Index, s.Position
 	for record := range s.Changes.Records() {
 		r.store[string(record.Key)] = record.Value
+		if record.Delete {
+			delete(r.store, string(record.Key))
+		}
 	}
 	r.inbox = append(r.inbox, r.node.Saved)
 }
@@ -184,11 +199,30 @@ func (r *replica) Fetch(f *node.Fetch) {
 	}
 }
 
-func (r *replica) SendSnapshot(consensus.SnapshotRequest) { r.t.Errorf("%s sends a snapshot", r.name) }
-func (r *replica) Warn(text string)                       { r.t.Error(r.name, text) }
-func (r *replica) Notice(text string)                     { r.t.Log(r.name, text) }
-func (r *replica) Diverged(err error)                     { r.damage = err }
-func (r *replica) Halted(err error)                       { r.halt = err }
+func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
+	if !r.snapshots {
+		r.t.Errorf("%s sends a snapshot", r.name)
+		return
+	}
+	to := r.replicas[slices.IndexFunc(r.replicas, func(to *replica) bool { return to.name == req.Header.To })]
+	store, at, st := maps.Clone(r.store), r.position, state.NewWith(state.ContentsLimits{})
+	for _, key := range slices.Sorted(maps.Keys(store)) {
+		if err := st.Restore([]byte(key), store[key]); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	to.inbox = append(to.inbox, func() {
+		if to.node.OfferSnapshot(r.now, req.Header, at, st) {
+			to.store, to.incoming = store, st
+		}
+		r.inbox = append(r.inbox, func() { r.node.SnapshotSent(r.now, to.name, true) })
+	})
+}
+
+func (r *replica) Warn(text string)   { r.t.Error(r.name, text) }
+func (r *replica) Notice(text string) { r.t.Log(r.name, text) }
+func (r *replica) Diverged(err error) { r.damage = err }
+func (r *replica) Halted(err error)   { r.halt = err }
 
 // L1: a master that wakes has heard of no successor, and no timer has yet made it
 // step down. Only its lease stands between it and a stale answer. With real

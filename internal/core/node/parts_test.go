@@ -23,10 +23,10 @@ func TestAuditorConcludesFromTheVotersDigests(t *testing.T) {
 		"another release outvotes us":   {[]uint64{2, 2}, other, ErrDisputed, true},
 		"all differ":                    {[]uint64{2, 3}, ours, ErrDisputed, true},
 	} {
-		as, voters := newAuditor("a", ours, time.Second), []string{"a", "b", "c"}
-		err := as.addOwn(&pb.PeerDigest{Index: 7, Hash: 1, Program: ours}, voters, &pb.Audit{}, state.NewWith(state.ContentsLimits{}))
+		as, voters := newAuditor("a", ours, time.Second, Marks{}), votersNamed("abc")
+		err := as.addOwn(voters[0].ID, &pb.PeerDigest{Index: 7, Hash: 1, Program: ours}, voters, &pb.Audit{}, state.NewWith(state.ContentsLimits{}))
 		for i, hash := range c.hashes {
-			err = errors.Join(err, as.add(voters[i+1], &pb.PeerDigest{Index: 7, Hash: hash, Program: c.program}, 0))
+			err = errors.Join(err, as.add(keyOf(voters[i+1]), &pb.PeerDigest{Index: 7, Hash: hash, Program: c.program}, 0))
 		}
 		if !errors.Is(err, c.want) || as.inDoubt() != c.inDoubt {
 			t.Errorf("%s: it concludes %v, and is in doubt: %v", what, err, as.inDoubt())

@@ -20,13 +20,17 @@ type saver struct {
 	saving     bool   // a Save is under way; there is one at a time
 	flush      bool   // the next must ask for a flush
 	savedIndex uint64 // where the last brings the store
+	marks      Marks  // that the disk holds, or will after the Save that is under way
 	saveAt     clock.Instant
 	flushes    flushTimer
 }
 
-// due reports whether a Save may begin. If so, st has prepared its changes.
-func (s *saver) due(now clock.Instant, st *state.State) bool {
-	if s.saving || now < s.saveAt {
+// due reports whether a Save may begin, given that none is under way. If so, st has prepared its changes.
+func (s *saver) due(now clock.Instant, st *state.State, marks Marks) bool {
+	if s.marks.Doubt.Index == 0 && marks.Doubt.Index != 0 {
+		return st.PrepareChanges() // until it is saved, a crash would forget the doubt
+	}
+	if now < s.saveAt {
 		return false
 	}
 	s.flush = s.flushes.due(now, s.savedIndex) || s.flush
@@ -37,11 +41,14 @@ func (s *saver) due(now clock.Instant, st *state.State) bool {
 }
 
 // begin returns the Save that is due, of a state that is at a position. It reports false if there is nothing to do.
-func (s *saver) begin(now clock.Instant, st *state.State, at consensus.Position) (Save, bool) {
-	if at.Index <= s.savedIndex && !s.flush {
+func (s *saver) begin(now clock.Instant, st *state.State, at consensus.Position, marks Marks) (Save, bool) {
+	if at.Index <= s.savedIndex && !s.flush && marks == s.marks {
 		return Save{}, false
 	}
 	save := Save{Position: at, Version: st.Version(), Changes: st.TakeChanges(), Flush: s.flush}
+	if marks != s.marks {
+		save.Marks, s.marks = new(marks), marks
+	}
 	s.saving, s.flush, s.savedIndex, s.saveAt = true, false, at.Index, now.Add(saveEvery)
 	return save, true
 }

@@ -28,7 +28,7 @@ func supported(p *pb.Program) version.Range {
 func (as *auditor) checkSupport(members []consensus.Member, r *pb.RaiseVersion) error {
 	var silent []string
 	for _, m := range members {
-		program := as.programAfter(r.After, m.Name)
+		program := as.programAfter(r.After, m)
 		switch {
 		case program == nil:
 			silent = append(silent, m.Name)

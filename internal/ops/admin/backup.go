@@ -43,11 +43,13 @@ type Summary struct {
 func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	var source net.Conn
 	var cell string
+	tried := map[string]bool{}
 	err := c.retry(start, func(status bastion.Status) error {
 		at, err := c.ask(start, status, status.Master, &pb.AdminRequest{Locate: true})
 		if err == nil {
-			cell = status.Cell
-			source, _, err = c.open(start, status, backupSource(status), &pb.AdminRequest{Backup: at.Index})
+			from := backupSource(status, tried)
+			cell, tried[from] = status.Cell, true
+			source, _, err = c.open(start, status, from, &pb.AdminRequest{Backup: at.Index})
 		}
 		return err
 	})
@@ -59,15 +61,17 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	return save(file, cell, c.Progress.count("receiving", wire.WithIdleTimeout(source), 0), c.Progress)
 }
 
-// backupSource prefers a follower: the master's outgoing bytes are scarce.
-func backupSource(status bastion.Status) string {
+// backupSource prefers a follower: the master's outgoing bytes are scarce. A follower may be behind
+// or in doubt, so once all have been tried it is the master's turn, and then they are tried afresh.
+func backupSource(status bastion.Status, tried map[string]bool) string {
 	var followers []string
 	for _, r := range status.Replicas {
-		if r.State == "follower" {
+		if r.State == "follower" && !tried[r.Name] {
 			followers = append(followers, r.Name)
 		}
 	}
 	if len(followers) == 0 {
+		clear(tried)
 		return status.Master
 	}
 	return followers[rand.N(len(followers))]

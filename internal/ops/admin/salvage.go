@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -80,7 +82,7 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 	if err != nil {
 		return Salvaged{}, fmt.Errorf("%s: %w", dir, err)
 	}
-	result := Salvaged{Replica: source.Replica, CommittedIndex: r.at.Index, Warnings: append([]string{}, source.Warnings...)}
+	result := Salvaged{Replica: source.Replica, CommittedIndex: r.at.Index, Warnings: warningsOf(source)}
 	if cell := r.at.Cell(); cell != 0 {
 		result.CellID = pb.CellID(cell)
 	}
@@ -103,6 +105,22 @@ func salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 	}
 	result.Summary, err = r.save(ctx, source, file, progress)
 	return result, err
+}
+
+// warningsOf adds to a directory's warnings what audits have found. Each that
+// gives cause to think that the state is wrong begins with SUSPECT.
+func warningsOf(source *storage.Salvage) []string {
+	warnings := append([]string{}, source.Warnings...)
+	if slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, node.ErrDiverged.Error()) }) {
+		warnings = append(warnings, "SUSPECT: This state was outvoted in an audit.")
+	}
+	var marks node.Marks
+	if err := source.ReadMarks(&marks); err != nil {
+		warnings = append(warnings, fmt.Sprintf("SUSPECT: It is not known whether this state was in doubt: %v.", err))
+	} else if marks.Doubt.Index != 0 {
+		warnings = append(warnings, fmt.Sprintf("SUSPECT: This state was in doubt: %v.", marks.Doubt))
+	}
+	return warnings
 }
 
 // laterTermWarning is needed because indexes alone may not show the loss: a later master

@@ -144,6 +144,27 @@ func TestSalvageReadsPastDamageThatTheStoreCovers(t *testing.T) {
 	}
 }
 
+func TestSalvageReportsThatTheEndOfTheLogIsLost(t *testing.T) {
+	for what, lose := range map[string]func(path string) error{
+		"nothing": func(string) error { return nil },
+		"removed": os.Remove,
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			c := crash(t.Context(), t)
+			for path, contents := range describeTree(t, filepath.Join(c.cfg.Dir, "raft-log")) {
+				if strings.Contains(contents, "fourth") {
+					must(t, lose(path))
+				}
+			}
+			result, err := Salvage(t.Context(), c.cfg.Dir, 0, filepath.Join(t.TempDir(), "backup"), nil)
+			if must(t, err); strings.Contains(fmt.Sprint(result.Warnings), "MISSING") != (what != "nothing") {
+				t.Errorf("the warnings are %q", result.Warnings)
+			}
+		})
+	}
+}
+
 func TestSalvageOfACopyThatWasSetAside(t *testing.T) {
 	t.Parallel()
 	ctx := withLongTimeout(t)

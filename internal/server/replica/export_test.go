@@ -28,6 +28,21 @@ func (r *Replica) Dispute() {
 	r.inputs.ask(func(now clock.Instant) { r.node.Halt(now, node.ErrDisputed) })
 }
 
+// Marks returns those on the disk of a running replica.
+func (r *Replica) Marks() (marks node.Marks, err error) {
+	err = r.disk.dir.ReadMarks(&marks)
+	return marks, err
+}
+
+// SetMarks writes marks behind the back of a running replica, for its next start.
+func (r *Replica) SetMarks(marks node.Marks) error { return r.disk.dir.WriteMarks(marks) }
+
+// CheckState is the node's.
+func (r *Replica) CheckState() (err error) {
+	r.inputs.ask(func(clock.Instant) { err = r.node.CheckState() })
+	return err
+}
+
 // StartStandby starts a replica as if its disk were full.
 func StartStandby(cfg Config) (*Replica, error) {
 	if err := cfg.complete(); err != nil {

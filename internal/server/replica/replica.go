@@ -119,6 +119,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Seeds:       r.cfg.seeds(),
 			Release:     release(),
 			Disputed:    dispute,
+			Marks:       r.disk.marks,
 		}, found, st, effects{r})
 	}
 	if err != nil {

@@ -161,10 +161,11 @@ func (d *Dir) checkIdentity(label identityLabel) error {
 	return nil
 }
 
-// isReplicaData reports whether name is part of a replica's data.
+// isReplicaData reports whether name is part of a replica's data, its marks included.
 func isReplicaData(name string) bool {
 	_, isStore := parseStoreName(name)
-	return isStore || name == identityName || name == logName || strings.TrimSuffix(name, tempSuffix) == liveStoreName
+	label := strings.TrimSuffix(name, tempSuffix)
+	return isStore || name == identityName || name == logName || label == liveStoreName || label == marksName
 }
 
 // isForeign reports whether name shows that some other program uses the directory.

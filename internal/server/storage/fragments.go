@@ -21,6 +21,9 @@ type logFragments struct {
 	runs  [][]*raftpb.Entry // in the order written; each is consecutive, and not empty
 	start logStart          // the last that was read
 	gap   bool              // frames may be missing since the last entries
+
+	lostEnd   bool // they are: a later frame has been read
+	continues bool // the last frame that was read says that the Log goes on in the next segment
 }
 
 func (f *logFragments) read(dir folder) error {
@@ -77,7 +80,8 @@ func (f *logFragments) readSegment(segment segmentImage) {
 			continue
 		}
 		f.gap = f.gap || offset != next
-		if c.flags&endsSegment != 0 {
+		f.lostEnd, f.continues = f.gap, c.flags&endsSegment != 0
+		if f.continues {
 			return // what lies beyond is a torn tail that recovery cut off
 		}
 		f.apply(&c)
@@ -88,7 +92,7 @@ func (f *logFragments) readSegment(segment segmentImage) {
 
 func (f *logFragments) apply(c *change) {
 	if c.flags&dropsEntries != 0 {
-		f.runs = nil
+		f.runs, f.gap, f.lostEnd = nil, false, false
 	}
 	if c.flags&setsStart != 0 {
 		f.start = c.start
@@ -102,7 +106,7 @@ func (f *logFragments) apply(c *change) {
 	} else {
 		f.runs = append(f.runs, c.entries)
 	}
-	f.gap = false
+	f.gap, f.lostEnd = false, false
 }
 
 // joins reports whether e belongs in the last run, and how many entries come before it there.

@@ -51,7 +51,11 @@ func (d *Dir) moveToQuarantine() error {
 	}
 	incoming := d.incoming()
 	for _, name := range names {
-		if !isReplicaData(name) {
+		if name == disputeName { // it goes with the data that it is about, if any is being set aside
+			if _, err := d.root.fs.Stat(incoming.path); errors.Is(err, os.ErrNotExist) {
+				continue
+			}
+		} else if !isReplicaData(name) {
 			continue
 		}
 		move := func() error { return d.root.fs.Rename(d.root.join(name), incoming.join(name)) }

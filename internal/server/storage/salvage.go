@@ -76,7 +76,7 @@ func (s *Salvage) readMarkerFiles() {
 		s.warn("This copy was set aside because: %s.", bytes.TrimSpace(cause))
 	}
 	if why, err := s.root.read(disputeName); err == nil {
-		s.warn("The replica halted because its state is in dispute: %s.", bytes.TrimSpace(why))
+		s.warn("SUSPECT: The replica halted because its state is in dispute: %s.", bytes.TrimSpace(why))
 	}
 }
 
@@ -129,7 +129,13 @@ func (s *Salvage) readLog() error {
 	case r.torn:
 		s.warn("The log's last write is broken. Either a crash cut it short before it was acknowledged, or it has been damaged since.")
 	}
-	return s.log.read(r.dir)
+	if err := s.log.read(r.dir); err != nil {
+		return err
+	}
+	if s.log.lostEnd || s.log.continues {
+		s.warn("MISSING: the log shows that more was written after the last entry that can be read. That may hold acknowledged writes.")
+	}
+	return nil
 }
 
 // EntriesAfter returns the most up-to-date consecutive entries in the Log that

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// An audit confirms a replica if a majority of the voters, all originals, share its hash, or if every
+// voter does. Each audit covers only a part of the state, so it takes an unbroken run of such audits,
+// all the way round, to turn a copy into an original or to end a doubt (V4).
+
+// Marks are what a replica must remember about its state through a restart.
+type Marks struct {
+	// Copied means that the state came by snapshot, and has yet to be confirmed.
+	Copied bool `json:"copied,omitempty"`
+	// Doubt is the newest audit that has left the state in doubt, if any.
+	Doubt Doubt `json:"doubt,omitzero"`
+}
+
+// A Doubt names an audit in which another hash weighed as much as this replica's.
+type Doubt struct {
+	Index  uint64 `json:"index"`
+	Hashes string `json:"hashes"` // each replica's, for an operator
+}
+
+func (d Doubt) String() string {
+	return fmt.Sprintf("at log entry %d the hashes are %s", d.Index, d.Hashes)
+}
+
+// A confirmedRun is the latest run of consecutive audits that have all confirmed this replica.
+type confirmedRun struct {
+	firstIndex uint64   // in the log; zero if there is no run
+	from       progress // before its first audit
+	next       int      // the value of progress.audits before the audit that would extend it
+}
+
+// confirm takes an audit that has confirmed this replica, in a state that has so many sessions.
+// Each replica sends its digests in order, so an earlier audit that is still unconfirmed is not waited for.
+func (as *auditor) confirm(a *auditRecord, sessions int) {
+	run, latest := &as.confirmed, a.progress
+	switch {
+	case latest.audits < run.next:
+		return
+	case latest.audits > run.next || run.firstIndex == 0:
+		run.firstIndex, run.from = a.own.Index, latest
+	}
+	run.next = latest.audits + 1
+	if latest.passes > run.from.passes+1 && latest.sessions >= run.from.sessions+2*sessions {
+		as.endMarksBefore(run.firstIndex)
+		run.firstIndex = 0 // a doubt that this run was too early to end needs a run of its own
+	}
+}
+
+// endMarksBefore is for when the audits from an index on have confirmed the whole state.
+// After a restart they may be old ones, which say nothing of a doubt that came later.
+func (as *auditor) endMarksBefore(index uint64) {
+	as.copied = false
+	maps.DeleteFunc(as.doubts, func(at uint64, _ *auditRecord) bool { return at < index })
+	if as.oldDoubt.Index < index {
+		as.oldDoubt = Doubt{}
+	}
+}
+
+// marks returns what the disk should say.
+func (as *auditor) marks() Marks {
+	marks := Marks{Copied: as.copied, Doubt: as.oldDoubt}
+	if len(as.doubts) > 0 {
+		if newest := slices.Max(slices.Collect(maps.Keys(as.doubts))); newest > marks.Doubt.Index {
+			marks.Doubt = as.doubts[newest].doubt()
+		}
+	}
+	return marks
+}
+
+// CheckState returns nil unless an audit has given cause to think that this replica's state may be wrong.
+func (n *Node) CheckState() error {
+	if n.halted == nil && n.audits.inDoubt() {
+		return n.audits.doubtError()
+	}
+	return n.halted
+}

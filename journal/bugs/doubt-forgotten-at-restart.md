@@ -1,0 +1,26 @@
+# A restart ended a doubt, and backups ignored one
+
+## How it showed
+
+With two of five down, an audit outnumbered a replica whose state was wrong. After a restart it served that state. Without one,
+7 of 12 backups were taken from it, and passed `bastion verify`. Status counted it as spare.
+
+## Cause
+
+A doubt was kept only in memory, and only the master's code asked about it. It was also dropped when 64 newer doubts had come, and
+was ended by later audits in which any one replica agreed, even a copy of the same state.
+
+## Fix
+
+The newest doubt is saved in `MARKS`, ahead of the store's next save. One whose digests are gone, through a restart or for want of room, ends only when later
+audits have confirmed the whole state, or with a snapshot. A replica that is in doubt or has halted refuses to give a backup, and the command tries
+the others. A salvage of its directory says `SUSPECT`. Its replies to heartbeats say that it is in doubt, so the master does not count it as spare, and hands over to it last.
+
+## Test
+
+`TestDoubtOutlivesARestart`, `TestStateInDoubtIsNotBackedUp`, `TestDoubtOutlastsItsDigests`.
+
+## Cost
+
+A replica that is restarted while in doubt cannot serve for a tour of the audits, 10 to 20 minutes at full size, even if its state is right. Replies to heartbeats
+have a new field, which earlier releases ignore.
