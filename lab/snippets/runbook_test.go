@@ -87,6 +87,9 @@ func poisonLogs(dirs []string) {
 // refused waits until the cell turns credentials away. They are kept from seeing their own revocation.
 const refused = `refused() { rm -f $2/revoked; until [[ $(bastion status "$@" 2>&1) == *"refused our certificate"* ]]; do sleep 0.1; done; }`
 
+// succeeded stops the script if a block has failed. "set -e" overlooks a failure in the middle of a list.
+const succeeded = `(( $? == 0 ))`
+
 func TestRunbook(t *testing.T) {
 	t.Parallel()
 	root, _ := filepath.Abs(repository)
@@ -108,7 +111,7 @@ func TestRunbook(t *testing.T) {
 			played++
 		}
 		for _, b := range blocksOf(section) {
-			script = append(script, scene.before, b.text, scene.after)
+			script = append(script, scene.before, b.text, succeeded, scene.after)
 		}
 	}
 	if played != len(scenes) {

@@ -7,7 +7,7 @@ ssh() (
 	export ROOT=$MACHINES/${1#root@}
 	unset "${!BASTION_@}"
 	export BASTION_WITNESS_DIR=$MEMORY/${1#root@}
-	mkdir -p "$ROOT"/{etc/systemd/system,usr/local/bin}
+	mkdir -p "$ROOT"/{etc/systemd/system/multi-user.target.wants,usr/local/bin}
 	cd "$ROOT"
 	bash -c "$(moved <<<"$2")" || return
 	for file in etc/bastion/*.yaml; do
