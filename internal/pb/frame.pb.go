@@ -709,7 +709,7 @@ type Invalidation struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,json=round,proto3" json:"id,omitempty"` // unique within the epoch
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"` // a right is being revoked: distrust the whole cache, whatever the name
+	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"` // distrust the whole cache: a right is being revoked, or the names are too many
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
