@@ -15,6 +15,9 @@
 #ifndef DEFAULT
 #define DEFAULT 4  /* the cell's lease; the session's is one less, the same, or one more */
 #endif
+#ifndef LATE
+#define LATE 0     /* with 1, either proxy may deliver an old KeepAlive at any time */
+#endif
 #define BREAK_AFTER 2  /* steps without an answer that end a contact */
 #define OVERDUE 1      /* a session that was renewed longer ago than this is overdue */
 #define DELAY 3        /* its lock-delay */
@@ -35,6 +38,9 @@ mtype = {
 	NoFallback,       /* a session for which the note has no room loses its grace period */
 	NoFailoverInNote, /* a handover ends a failover's grace period */
 	DefaultLease,     /* a successor assumes the cell's lease */
+	LateEndsGrace,    /* any KeepAlive ends a grace period */
+	LateEndsContact,  /* after any KeepAlive, it no longer matters what becomes of the proxy before */
+	NoEarlierInNote,  /* a handover forgets those earlier contacts */
 
 	NoSessionsInNote, /* each handover starts every lease again */
 	OnlyOverdue,      /* a session that this master has never renewed is listed only once it is overdue */
@@ -65,6 +71,10 @@ bool renewedHere, listed;
 byte spared;       /* what is left of the fallback, or of the time allowed after a stall */
 byte inherited;    /* and of a failover's grace period */
 byte delayLeft;
+/* The contacts before the last. One that is broken leaves only its grace period. The model has room for one that is not. */
+byte earlierGrace;
+bool earlierWaits[2];
+short earlierLeft;
 
 byte p, works;
 #define BOTH_WAYS 0
@@ -76,12 +86,31 @@ byte p, works;
 #define less(a)   ((a) > 0 -> (a) - 1 : 0)
 #define assumed   (broken(DefaultLease) -> DEFAULT : lease)
 #define graceOver (left + GRACE <= 0 && !(broken(UnboundedFallback) && spared > 0))
-#define due       (inherited == 0 && left <= 0 && (graceOver || spared == 0 && (confirmed || broken(NoProxyGrace))))
+#define undecided (earlierWaits[0] || earlierWaits[1])
+#define due       (inherited == 0 && left <= 0 && \
+	(graceOver || spared == 0 && earlierGrace == 0 && !undecided && (confirmed || broken(NoProxyGrace))))
+
+inline decide() { earlierWaits[0] = false; earlierWaits[1] = false; earlierLeft = 0 }
+inline forgetEarlier() { decide(); earlierGrace = 0 }
 
 /* Master.extend. A KeepAlive can arrive by a proxy that hears nothing, until that gives the master up. */
 inline renew() {
 	age = 0; owed = false; troubled = missed > 0 || silent[1] > 0 || spared > 0; restarted = failoverLeft > 0;
 	left = lease; waitsFor[0] = true; waitsFor[1] = false;
+	cutOff = false; confirmed = false; renewedHere = true;
+	forgetEarlier() /* the master does so only after a whole lease of renewals, which can only keep the session longer */
+}
+
+/* The same for a KeepAlive that was held up. Its client has left that proxy, and learns nothing. */
+inline renewLate(via) {
+	if
+	:: cutOff && !broken(LateEndsGrace) -> earlierGrace = max(earlierGrace, left + GRACE)
+	:: !cutOff && !confirmed && !broken(LateEndsContact) ->
+		earlierWaits[0] = waitsFor[0]; earlierWaits[1] = waitsFor[1]; earlierLeft = (undecided -> left : 0)
+	:: else
+	fi;
+	restarted = true;
+	left = max(left, lease); waitsFor[via] = true; waitsFor[1 - via] = false;
 	cutOff = false; confirmed = false; renewedHere = true
 }
 
@@ -100,6 +129,10 @@ inline hear() {
 	:: waitsFor[p] && silent[p] == 0 && broken(BreakForgotten) -> cutOff = false
 	:: else
 	fi;
+	if
+	:: earlierWaits[p] && silent[p] == BREAK_AFTER -> earlierGrace = max(earlierGrace, earlierLeft + GRACE); decide()
+	:: else
+	fi;
 	p++
 }
 
@@ -109,6 +142,10 @@ inline sweep() {
 	owed = owed || missed == BREAK_AFTER && age - missed < lease;
 	confirmed = confirmed || left <= 0 && !cutOff &&
 		(broken(NoLastAnswer) || !(waitsFor[0] && silent[0] > 0) && !(waitsFor[1] && silent[1] > 0));
+	if
+	:: earlierLeft <= 0 && !(earlierWaits[0] && silent[0] > 0) && !(earlierWaits[1] && silent[1] > 0) -> decide()
+	:: else
+	fi;
 	if
 	:: due ->
 		assert(age >= lease && failoverLeft == 0);
@@ -128,6 +165,13 @@ inline leaveOut() {
 
 /* Master.HandoverState and sessionTable.inherit. A session that is listed once stays listed until it is renewed. */
 inline handOver() {
+	if
+	:: !broken(NoEarlierInNote) ->
+		cutOff = cutOff || earlierGrace > 0;
+		waitsFor[0] = waitsFor[0] || earlierWaits[0]; waitsFor[1] = waitsFor[1] || earlierWaits[1]
+	:: else
+	fi;
+	forgetEarlier();
 	if
 	:: cutOff || (renewedHere || broken(OnlyOverdue) -> lease - left > OVERDUE : true) ->
 		if
@@ -151,7 +195,8 @@ inline failOver() {
 	failoverLeft = lease + GRACE; restarted = true;
 	left = assumed; inherited = assumed + GRACE; spared = 0;
 	waitsFor[0] = false; waitsFor[1] = false;
-	cutOff = false; confirmed = false; renewedHere = false; listed = false
+	cutOff = false; confirmed = false; renewedHere = false; listed = false;
+	forgetEarlier()
 }
 
 active proctype cell() {
@@ -163,6 +208,8 @@ active proctype cell() {
 	d_step { renew() };
 	do
 	:: d_step { !expired && missed < BREAK_AFTER -> renew() }
+	:: d_step { LATE && !expired && !undecided && silent[0] < BREAK_AFTER -> renewLate(0) }
+	:: d_step { LATE && !expired && !undecided && silent[1] < BREAK_AFTER -> renewLate(1) }
 	:: atomic { !expired -> handOver() }
 	:: d_step { !expired -> failOver() }
 	:: d_step { !expired -> spared = max(spared, 2); troubled = true } /* a stall, or others overflow a note */
@@ -170,6 +217,7 @@ active proctype cell() {
 		!expired ->
 		age = min(age + 1, OLDEST); failoverLeft = less(failoverLeft);
 		left = max(left - 1, -GRACE); inherited = less(inherited); spared = less(spared);
+		earlierGrace = less(earlierGrace); earlierLeft = (undecided -> max(earlierLeft - 1, -GRACE) : 0);
 		do
 		:: p < 2 ->
 			if

@@ -49,6 +49,7 @@ type cell struct {
 	cacheBytes    int           // of each client that is opened
 	askedLease    time.Duration // by each client that is opened
 	proxyLink     proxyLink
+	otherProxy    bool // see otherLink
 
 	logHeld, stalled bool
 	storeHeld        bool

@@ -8,6 +8,7 @@ package master
 //   - contact: the proxy through which a session was last renewed must go on
 //     answering, without a break, until after the lease has ended. If not, the
 //     session has a grace period, counted from the end of its lease.
+//     A KeepAlive that may be an old one does not take that away (contact.go).
 //   - L5: a master that stalled waits a while for the KeepAlives that it missed.
 //
 // Only a failover ever starts a new period. Nothing else keeps a session past its
@@ -81,21 +82,15 @@ func (e *expiry) deadlines(now clock.Instant, sess *state.Session, lease *sessio
 	if sess.Ending() {
 		return deadlines{} // an earlier master may have begun its end
 	}
-	length := e.leaseLength(sess)
 	d := deadlines{lease: e.leaseEnd(sess, lease)}
-	d.latest = d.lease.Add(clock.PlusDrift(length+e.grace) - length)
+	d.latest = e.graceEnd(sess, d.lease)
 	if sess.ID <= e.failoverID {
-		d.grace = e.failoverGrace.Add(clock.PlusDrift(length)) // F2
+		d.grace = e.failoverGrace.Add(clock.PlusDrift(e.leaseLength(sess))) // F2
 	}
-	if lease.streak == nil {
-		d.grace = max(d.grace, min(e.unlistedGrace, d.latest))
-	}
+	earned := e.judge(now, sess, contact{lease.streak, d.lease}).and(e.judgeEarlier(now, sess, lease.earlier))
+	d.grace = max(d.grace, earned.grace)
 	wait := max(d.lease, e.suspendedUntil)
-	switch heardAt := e.heardAt(lease); {
-	case heardAt >= d.lease:
-	case e.streaks.isBroken(now, heardAt):
-		d.grace = max(d.grace, d.latest)
-	default:
+	if earned.undecided {
 		wait = max(wait, now+1) // for the proxy's next answer
 	}
 	d.expire = max(d.grace, min(wait, d.latest))
@@ -115,12 +110,12 @@ func (e *expiry) leaseEnd(sess *state.Session, lease *sessionLease) clock.Instan
 	return max(lease.sessionUntil, e.masterSince.Add(clock.PlusDrift(e.leaseLength(sess))))
 }
 
-// heardAt returns until when the session's proxy has answered without a break since its last renewal.
-func (e *expiry) heardAt(lease *sessionLease) clock.Instant {
-	if lease.streak == nil {
+// heardAt returns until when a streak's proxy has answered without a break. Nil stands for all that were handed over.
+func (e *expiry) heardAt(streak *heartbeatStreak) clock.Instant {
+	if streak == nil {
 		return e.inheritedHeardAt
 	}
-	return lease.streak.heardAt
+	return streak.heardAt
 }
 
 // isDue reports whether a session may be expired now. The sweep asks it of each

@@ -19,9 +19,21 @@ type proxyLink struct {
 	heartbeatAt                          clock.Instant
 }
 
+// otherLink is that of a second proxy, which has no clients and only answers heartbeats.
+const otherLink = master.LinkID(9)
+
+func (c *cell) fromOtherProxy(up *pb.Uplink) {
+	up.Epoch, up.ProxyId = c.master.Epoch(), 2
+	c.master.Receive(c.now, otherLink, up)
+}
+
 func (c *cell) linkUp() {
 	c.proxyLink.closed, c.proxyLink.heartbeatAt = false, 0
 	c.master.LinkUp(c.now, link)
+	if c.otherProxy {
+		c.master.LinkDown(otherLink)
+		c.master.LinkUp(c.now, otherLink)
+	}
 	c.heartbeat()
 }
 
@@ -35,6 +47,9 @@ func (c *cell) heartbeat() {
 	if c.now >= c.proxyLink.heartbeatAt {
 		c.proxyLink.heartbeatAt = c.now.Add(pb.Heartbeat)
 		c.toProxy(&pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: c.master.Epoch()}}})
+		if c.otherProxy {
+			c.fromOtherProxy(&pb.Uplink{Echo: true})
+		}
 	}
 }
 
@@ -67,6 +82,14 @@ func (c *cell) runLeases(verb string, args []string) bool {
 		c.settle()
 		c.relay.SetID(0)
 		c.runLeases("new-link", nil)
+	case "other-proxy":
+		c.otherProxy, c.overhear = true, func(*pb.Downlink) {}
+		c.master.LinkUp(c.now, otherLink)
+	case "late-keepalive": // the other proxy delivers one that the master cannot tell from a new one
+		cl := c.client(args[0])
+		c.fromOtherProxy(&pb.Uplink{KeepAlives: &pb.KeepAlives{Sessions: []uint64{pb.Token(cl.session.Secret(), cl.who)}, Stamps: []int64{int64(c.now)}}})
+	case "grace": // for the next master
+		c.leases = &pb.Leases{Session: c.leases.Session, Cache: c.leases.Cache, Grace: int64(c.duration(args[0]))}
 	case "lag":
 		c.master.Lagged(c.now, c.duration(args[0]))
 	case "lease": // that the clients which are opened next ask for

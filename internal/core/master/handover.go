@@ -50,9 +50,8 @@ func (t *sessionTable) handOver(now clock.Instant) *pb.HandoverState {
 	slots := t.state.Sessions.Slots()
 	scan := func(from, to int) {
 		for slot := from; slot < to; slot++ {
-			lease := t.leases.at(slot)
-			if (lease.cacheUntil <= overdue || n.isCutOff(lease)) && slots[slot] != nil {
-				n.offer(slots[slot], lease)
+			if c := (candidate{slots[slot], t.leases.at(slot)}); c.session != nil && (c.lease.cacheUntil <= overdue || n.isCutOff(c)) {
+				n.offer(c.session, c.lease)
 			}
 		}
 	}
@@ -79,8 +78,10 @@ type candidate struct {
 	lease   *sessionLease
 }
 
-func (n *handoverWriter) isCutOff(lease *sessionLease) bool {
-	return n.expiry.streaks.isBroken(n.now, n.expiry.heardAt(lease))
+// isCutOff reports whether a session has a grace period for its last contact, or for an earlier one.
+func (n *handoverWriter) isCutOff(c candidate) bool {
+	e := n.expiry
+	return e.streaks.isBroken(n.now, e.heardAt(c.lease.streak)) || n.now < e.judgeEarlier(n.now, c.session, c.lease.earlier).grace
 }
 
 func (n *handoverWriter) offer(sess *state.Session, lease *sessionLease) {
@@ -98,7 +99,7 @@ func (n *handoverWriter) offer(sess *state.Session, lease *sessionLease) {
 }
 
 func (n *handoverWriter) leaveOut(c candidate) {
-	if n.isCutOff(c.lease) {
+	if n.isCutOff(c) {
 		n.unlistedGrace = max(n.unlistedGrace, n.expiry.deadlines(n.now, c.session, c.lease).latest)
 	}
 }
@@ -119,8 +120,8 @@ func (n *handoverWriter) finish() *pb.HandoverState {
 			continue
 		}
 		end := e.deadlines(n.now, c.session, c.lease).lease
-		s := &pb.HandoverState_Session{Id: c.session.ID, Lease: n.left(end), CutOff: n.isCutOff(c.lease)}
-		if !s.CutOff && c.lease.streak != nil {
+		s := &pb.HandoverState_Session{Id: c.session.ID, Lease: n.left(end), CutOff: n.isCutOff(c)}
+		if !s.CutOff && c.lease.streak != nil && c.lease.earlier == nil { // or else it may be behind any
 			s.Proxy = n.proxyNumber(c.lease.streak)
 		}
 		note.Sessions = append(note.Sessions, s)

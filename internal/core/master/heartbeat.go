@@ -87,8 +87,12 @@ func (t *streakTable) hear(now clock.Instant, proxy proxyKey) {
 // receive takes any batch from a link, and returns its proxy's streak.
 // A proxy of an earlier release answers no heartbeats, so whatever it sends must do.
 func (t *streakTable) receive(now clock.Instant, l *link, up *pb.Uplink) *heartbeatStreak {
-	if up.ProxyId != 0 {
+	if up.ProxyId != 0 && up.ProxyId != l.proxyID {
+		nameless := t.unbroken(now, l.proxy())
 		l.proxyID = up.ProxyId
+		if nameless != nil && nameless.proxy.id == 0 && t.unbroken(now, l.proxy()) == nil {
+			nameless.proxy = l.proxy() // it is the same proxy, and has not gone silent
+		}
 	}
 	if up.Echo || l.proxyID == 0 {
 		t.hear(now, l.proxy())

@@ -35,7 +35,8 @@ type sessionTable struct {
 	configured *pb.Leases
 	granted    *pb.Leases // no longer than those committed (L1); they never shrink
 	bounds     LeaseBounds
-	shortened  bool // the configured lengths have been proposed
+
+	shortened, graceShortened bool // the configured lengths of leases, and of the grace period, have been proposed
 
 	inheritedCache clock.Instant // the cache leases of earlier masters may run until then (F1)
 	expiry         expiry
@@ -53,6 +54,7 @@ type sessionLease struct {
 	expiring     bool             // it will be renewed no more (L4)
 	listed       bool             // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
 	streak       *heartbeatStreak // through which it was last renewed; nil if that is not known
+	earlier      *earlierContacts // nil unless a streak before that one may still matter
 
 	route *link // where it was last heard
 	stamp int64 // of its newest KeepAlive
@@ -114,14 +116,18 @@ func (t *sessionTable) initialLengths() *pb.Leases {
 	}
 }
 
-// shorterLengths returns the configured lengths once, when no longer lease can be running. At all other times it returns nil.
+// shorterLengths returns the configured leases once, when no longer one can be running. It does the same for the grace
+// period when all that earlier masters have promised are over. At all other times it returns nil.
 func (t *sessionTable) shorterLengths(now clock.Instant) *pb.Leases {
-	e := &t.expiry
-	if t.shortened || now < max(e.masterSince, e.failoverGrace).Add(clock.PlusDrift(e.inheritedLease)) {
-		return nil
+	switch e, want := &t.expiry, t.configured; {
+	case !t.shortened && now >= max(e.masterSince, e.failoverGrace).Add(clock.PlusDrift(e.inheritedLease)):
+		t.shortened = true
+		return &pb.Leases{Session: want.Session, Cache: want.Cache, Grace: max(want.Grace, int64(e.grace))}
+	case t.shortened && !t.graceShortened && now >= e.masterSince.Add(clock.PlusDrift(pb.MaxSessionLease+e.grace)):
+		t.graceShortened = true
+		return want
 	}
-	t.shortened = true
-	return t.configured
+	return nil
 }
 
 // adoptLengths starts to grant what has been committed.

@@ -51,6 +51,7 @@ type ledger struct {
 	openedAt    map[uint64]time.Duration // by token
 	ownLeases   map[uint64]time.Duration // by token, for the sessions that chose one
 	contacts    map[uint64]*lastContact  // by token
+	echoes      map[uint64]echoTimes     // by the proxy's id
 	opens       openHistory
 	sequencers  []*pb.Sequencer // all that clients were given
 }
@@ -77,7 +78,7 @@ func newLedger(w *world) *ledger {
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
 		large: map[request]*largeChange{}, needRoom: map[request]bool{},
 		endBegan: map[uint64]uint64{}, openedAt: map[uint64]time.Duration{},
-		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{},
+		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{}, echoes: map[uint64]echoTimes{},
 		opens: openHistory{senders: map[uint64][]uint64{}, openers: map[uint64][]uint64{}, proxies: map[uint64]*proxyHistory{}},
 	}
 	l.publish(0)

@@ -105,6 +105,9 @@ func (l *ledger) observeDownlink(by *replica, d *pb.Downlink) {
 			}
 			by.granted = &pb.Leases{Cache: leases.Cache, Grace: leases.Grace}
 		}
+		if h := l.contacts[token]; h != nil {
+			h.granted = time.Duration(leases.Grace)
+		}
 		if c := l.owners[token]; c != nil {
 			until := c.trueTime(clock.Instant(stamp)) + onFastestClock(time.Duration(leases.Session))
 			l.promised[token] = max(l.promised[token], until)

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -21,7 +23,20 @@ type lastContact struct {
 	epoch        uint64        // of the last master that could reach that proxy
 	reachedUntil time.Duration // and when it last could
 	lost         bool          // a master has been unable to for a while, since before the lease ended
-	grace        time.Duration // the shortest that has been committed since
+	grace        time.Duration // the shortest that has been committed since, but no less than granted
+	granted      time.Duration // the grace period of its last renewal
+
+	newest, newestEpoch uint64 // the highest stamp that the master of that epoch has heard
+
+	// A KeepAlive that is known to be old is no sign of where its client is. So the contact
+	// before it still counts, with the lease that had been promised by then.
+	earlier  *lastContact
+	promised time.Duration // set once it is an earlier one
+}
+
+// leaseEnd returns the end of the lease that was promised through this contact.
+func (h *lastContact) leaseEnd(l *ledger, token uint64) time.Duration {
+	return cmp.Or(h.promised, l.promised[token])
 }
 
 // observeUplink takes a batch that a replica has been given in this step, by the proxy with that id.
@@ -31,15 +46,49 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 	}
 	at := r.reading.at
 	l.opens.observe(at, proxy, up)
-	for _, token := range up.KeepAlives.GetSessions() {
-		l.contacts[token] = &lastContact{proxy: up.ProxyId, epoch: up.Epoch, reachedUntil: at, grace: time.Duration(l.state.Leases().GetGrace())}
+	for i, token := range up.KeepAlives.GetSessions() {
+		h := &lastContact{proxy: up.ProxyId, epoch: up.Epoch, reachedUntil: at, grace: time.Duration(l.state.Leases().GetGrace())}
+		l.replaceContact(token, uint64(up.KeepAlives.Stamps[i]), h)
 		r.heard = append(r.heard, token)
 	}
+	if up.Echo {
+		l.observeEcho(at, up)
+	}
+}
+
+func (l *ledger) observeEcho(at time.Duration, up *pb.Uplink) {
+	last := l.echoes[up.ProxyId]
+	if at-last.at > proxyLost {
+		last.wokeAt = at
+	}
+	l.echoes[up.ProxyId] = echoTimes{at, last.wokeAt}
 	for token, h := range l.contacts {
-		if up.Echo && h.proxy == up.ProxyId {
-			h.lost = h.lost || h.epoch == up.Epoch && at-h.reachedUntil > proxyLost && h.reachedUntil < l.promised[token]
-			h.epoch, h.reachedUntil = up.Epoch, at
+		for ; h != nil; h = h.earlier {
+			if h.proxy == up.ProxyId {
+				h.lost = h.lost || h.epoch == up.Epoch && at-h.reachedUntil > proxyLost && h.reachedUntil < h.leaseEnd(l, token)
+				h.epoch, h.reachedUntil = up.Epoch, at
+			}
 		}
+	}
+}
+
+// echoTimes has when a proxy last answered a master, and when it last did so after it had been out of reach.
+type echoTimes struct{ at, wokeAt time.Duration }
+
+// replaceContact takes a KeepAlive, which is old if the master has heard a later one, or if it was held up in a proxy that has just woken.
+func (l *ledger) replaceContact(token, stamp uint64, h *lastContact) {
+	before, c := l.contacts[token], l.owners[token]
+	l.contacts[token], h.newest, h.newestEpoch = h, stamp, h.epoch
+	if before == nil || c == nil || l.promised[token] == 0 {
+		return
+	}
+	overtaken := before.newestEpoch == h.epoch && stamp <= before.newest
+	if overtaken {
+		h.newest = before.newest
+	}
+	justWoken := h.reachedUntil-l.echoes[h.proxy].wokeAt < leaseBounds.Min/3
+	if overtaken || justWoken && h.reachedUntil-c.trueTime(clock.Instant(stamp)) > proxyLost {
+		h.earlier, before.promised = before, l.promised[token]
 	}
 }
 
@@ -65,21 +114,25 @@ func (l *ledger) endContacts(r *replica, observeMaster bool) {
 
 func (l *ledger) commitGrace(grace time.Duration) {
 	for _, h := range l.contacts {
-		h.grace = min(h.grace, grace)
+		for ; h != nil; h = h.earlier {
+			h.grace = max(min(h.grace, grace), h.granted)
+		}
 	}
 }
 
 // checkProxyGrace holds the expiry of a session to the last sentence of P6.
 func (l *ledger) checkProxyGrace(token uint64) {
-	h, promised := l.contacts[token], l.promised[token]
+	for h := l.contacts[token]; h != nil; h = h.earlier {
+		promised := h.leaseEnd(l, token)
+		if !h.lost && h.reachedUntil+rounding >= promised {
+			continue
+		}
+		l.reach(ProxyGraceRanOut)
+		if until := promised + onFastestClock(h.grace); l.now+rounding < until {
+			l.fail("P6", "session %d has expired, though its proxy was out of reach and its grace period lasts until %v", l.model.sessions[token], until)
+		}
+	}
 	delete(l.contacts, token)
-	if h == nil || !h.lost && h.reachedUntil+rounding >= promised {
-		return
-	}
-	l.reach(ProxyGraceRanOut)
-	if until := promised + onFastestClock(h.grace); l.now+rounding < until {
-		l.fail("P6", "session %d has expired, though its proxy was out of reach and its grace period lasts until %v", l.model.sessions[token], until)
-	}
 }
 
 // cutOffProxies parts one proxy or all from the master, or from every replica.
