@@ -438,6 +438,8 @@ var table = []mutant{
 		in("master/wait.go", "w.restoredBy = now", "w.restoredBy = 1")},
 	{"R1", "a restored cell writes at once", script("restore_writes"),
 		in("master/change.go", "len(touches) > 0 && m.state.WritesBlocked()", "false")},
+	{"R1", "it makes ephemeral files as soon as others", script("restore_ephemeral"),
+		in("master/restore.go", "w.ephemeralAt = since.Add(clock.PlusDrift(session))", "")},
 	{"R1", "writes wait only for the backup's cache lease", script("restore_writes"),
 		in("master/restore.go", "max(pb.MaxCacheLease, ", "max(0, ")},
 	{"R1", "locks wait only for the backup's session lease", script("restore_locks"),

@@ -99,6 +99,9 @@ func (m *Master) invalidate(ch *change, touches []string) {
 		m.restore.hold(ch)
 		return
 	}
+	if len(touches) > 0 && m.restore.holdIfEphemeral(m.now, ch) {
+		return
+	}
 	if m.invalidator.begin(m.now, ch, touches) {
 		m.enqueue(ch)
 	}

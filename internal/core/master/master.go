@@ -222,6 +222,9 @@ func (m *Master) Tick(now clock.Instant) {
 	m.delays.inherit(now, m.state)
 	m.delays.queueEnded(now, &m.steps.queue)
 	m.expireSessions()
+	for _, held := range m.restore.releaseEphemeral(now) {
+		m.invalidate(held, m.state.Touches(held.command))
+	}
 	for _, ch := range m.steps.start(m.state, m.batcher.stepWork) {
 		m.accept(ch)
 	}

@@ -5,14 +5,17 @@ package master
 // and act as holders. Nor does the backup say how long those leases are, since the
 // old cell may have been given longer ones afterwards. So the new cell waits for the
 // longest that any cell may grant (R1): it makes no write for pb.MaxCacheLease, and
-// grants no lock for pb.MaxSessionLease and pb.MaxLockDelay. Reads do not wait.
+// grants no lock for pb.MaxSessionLease and pb.MaxLockDelay. An ephemeral file can keep others out as a
+// lock does, so it makes none for pb.MaxSessionLease. Reads do not wait.
 //
 // Each replica counts the waits from the first entry of the new cell that it applies, by
 // when the operator has stopped the old cell. So a change of master does not start them
-// again, but a restart of the successor does. The end of each is written in the log.
+// again, but a restart of the successor does. The ends of the waits for writes and locks are written
+// in the log. That for ephemeral files lies within the one for locks, and needs no entry.
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +28,9 @@ import (
 type restoreWait struct {
 	writesAt, locksAt clock.Instant
 	held              []*change // accepted, and waiting for writesAt
+
+	ephemeralAt   clock.Instant
+	heldEphemeral []*change
 }
 
 // newRestoreWait adds to the delays the end of each wait that the state still has, counted from since.
@@ -38,6 +44,7 @@ func newRestoreWait(since clock.Instant, st *state.State, delays *lockDelays) (w
 	}
 	if st.LocksBlocked() {
 		w.locksAt = delays.add(since, session+pb.MaxLockDelay, stepOwner{}, &pb.Command{UnblockLocks: true})
+		w.ephemeralAt = since.Add(clock.PlusDrift(session))
 	}
 	return w
 }
@@ -52,12 +59,32 @@ func (w *restoreWait) release() []*change {
 	return held
 }
 
+// holdIfEphemeral keeps back a change that may make an ephemeral file while one of the old cell's could still be owned, and reports whether it did.
+func (w *restoreWait) holdIfEphemeral(now clock.Instant, ch *change) bool {
+	if now >= w.ephemeralAt || !slices.ContainsFunc(ch.command.Change.GetTxn().GetOps(), (*pb.Op).GetEphemeral) {
+		return false
+	}
+	w.heldEphemeral = append(w.heldEphemeral, ch)
+	return true
+}
+
+// releaseEphemeral returns those changes, once their wait is over.
+func (w *restoreWait) releaseEphemeral(now clock.Instant) (held []*change) {
+	if now >= w.ephemeralAt {
+		held, w.heldEphemeral = w.heldEphemeral, nil
+	}
+	return held
+}
+
 // RestoreStatus says what a restored cell is still waiting for, or returns "".
 func (m *Master) RestoreStatus(now clock.Instant) string {
 	left := func(until clock.Instant) time.Duration { return max(until.Sub(now), time.Second).Round(time.Second) }
 	var waits []string
 	if m.state.WritesBlocked() {
 		waits = append(waits, fmt.Sprintf("writes wait %v more", left(m.restore.writesAt)))
+	}
+	if now < m.restore.ephemeralAt {
+		waits = append(waits, fmt.Sprintf("ephemeral files wait %v more", left(m.restore.ephemeralAt)))
 	}
 	if m.state.LocksBlocked() {
 		waits = append(waits, fmt.Sprintf("locks wait %v more", left(m.restore.locksAt)))

@@ -53,6 +53,9 @@ func (c *client) drawActions() {
 	}
 	c.cancelChance = pick(c.rng, 0, 0.1, 0.5)
 	c.ephemeralChance = pick(c.rng, 0, 0.15, 0.7)
+	if c.restored { // which makes no ephemeral file for minutes
+		c.ephemeralChance = 0
+	}
 	c.sent, c.lastSeen = map[any]uint64{}, map[string]*pb.Stat{}
 }
 

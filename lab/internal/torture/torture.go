@@ -142,7 +142,7 @@ func (r *run) makeLayout(ctx context.Context, cell string) error {
 
 // startClients asks place where each process is to dial, and from which address.
 func (r *run) startClients(processes int, place func(i int) (cell string, from netip.Addr)) error {
-	cfg := load.Config{Layout: r.layout, Start: history.Now(), Python: r.Python}
+	cfg := load.Config{Layout: r.layout, Start: history.Now(), Python: r.Python, Restored: r.history.LocksBarredUntil != 0}
 	for i := range processes {
 		cfg.Cell, cfg.From = place(i)
 		cfg.Seed, cfg.Steady = r.Seed*clientProcesses+uint64(i), i%2 == 0

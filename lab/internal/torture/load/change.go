@@ -25,7 +25,7 @@ func (s *session) writeOnce(ctx context.Context, rng *rand.Rand, v *visit) {
 		s.check(ctx, v, *sequencer)
 	case n == 2 && sequencer != nil:
 		s.change(ctx, rng, v, sequencer, drawSteps(rng, v))
-	case n == 3:
+	case n == 3 && !s.Restored:
 		verb := [...]record.Verb{record.Create, record.Delete}[rng.IntN(2)]
 		s.change(ctx, rng, v, nil, []record.Step{{Verb: verb, File: record.Ephemeral}})
 	default:

@@ -36,6 +36,8 @@ type Config struct {
 	Start history.Time // of the run, from which rooms are numbered
 	// Steady sessions never close or crash of their own accord.
 	Steady bool
+	// Restored says that the cell is so new from a backup that it makes no ephemeral file.
+	Restored bool
 	// Placement says whether its sessions can be moved between proxies.
 	Placement bastion.Placement
 	// Python is the directory of the Python package, if the sessions are to be that client's and not the Go one's.

@@ -126,10 +126,15 @@ func followLease(client client) (safeUntil, expired history.Time) {
 }
 
 func (s *session) work(ctx context.Context, seeds *rand.Rand) {
-	// The audit knows that a session can do no more when this file has gone.
-	_, err := s.client.commit(ctx,
-		step{Verb: record.Create, Path: fmt.Sprint(s.sessions(), "/", s.client.ID()), Parents: true, Ephemeral: true},
-		step{Verb: mkdir, Path: s.receipts(s.client.ID()), Parents: true})
+	first := []step{
+		// The audit knows that a session can do no more when this file has gone.
+		{Verb: record.Create, Path: fmt.Sprint(s.sessions(), "/", s.client.ID()), Parents: true, Ephemeral: true},
+		{Verb: mkdir, Path: s.receipts(s.client.ID()), Parents: true},
+	}
+	if s.Restored { // its sessions are steady, and are closed before the audit
+		first = first[1:]
+	}
+	_, err := s.client.commit(ctx, first...)
 	if err != nil || !s.moveOn(ctx) {
 		return
 	}
