@@ -87,6 +87,7 @@ mtype = {
 	WaitOutlivesChange, /* F5: a declared wait is believed though a change follows it in the log */
 	WaitOutlivesEpoch,  /* F5: a third master believes the first */
 	DeclareInherited,   /* F5: an inherited wait is declared though no change has joined it */
+	RestOutlivesWait,   /* F5: what was left of an inherited wait is declared after the name has been let into caches */
 	DeclareRevocation   /* F5: a revocation's wait is declared */
 };
 #define broken(rule) (BREAK == rule)
@@ -150,6 +151,7 @@ byte declaredLeft;        /* until all copies will have expired */
 byte granted[CLIENTS];    /* what is left of each cache lease */
 byte changes;             /* on their way */
 bool busy, inherited;
+byte rest = LEASE;        /* of the inherited wait, if the present invalidation is that one */
 byte awaited[CLIENTS];    /* how much longer the invalidation waits for each */
 
 byte i, j, got;           /* zero between steps */
@@ -305,7 +307,7 @@ inline write() {
 
 /* invalidator.end, and Waits.Note. */
 inline end() {
-	changes--; inherited = false;
+	changes--; inherited = false; rest = LEASE;
 	declared = declared && broken(WaitOutlivesChange); declaredLeft = (declared -> declaredLeft : 0);
 	if
 	:: !broken(NoWakeAfterChange) -> wake()
@@ -340,7 +342,7 @@ inline failOver(knowsWaits) {
 		granted[i] = (broken(NoInheritedLease) -> 0 : LEASE)
 	};
 	i = 0;
-	inherited = declared && knowsWaits;
+	inherited = declared && knowsWaits; rest = (inherited -> declaredLeft : LEASE);
 	if
 	:: inherited -> start(declaredLeft)
 	:: else
@@ -358,7 +360,7 @@ inline tick() {
 		renewal(i, LEASE).sent = false; renewal(i, LEASE).carries = NONE; renewal(i, LEASE).summary = false
 	};
 	i = 0; j = 0;
-	declaredLeft = less(declaredLeft)
+	declaredLeft = less(declaredLeft); rest = (inherited -> less(rest) : rest)
 }
 
 #define mayApply (changes > 0 && (!open || broken(ProposeFirst) || broken(LaterChangeFirst) && (changes > 1 || inherited)))
@@ -376,13 +378,13 @@ active proctype master() {
 	:: d_step { mayApply -> end() } /* it fails, and changes nothing */
 	:: d_step { /* invalidator.review and invalidator.noteAnswer */
 		changes == 0 && (busy || inherited) ->
-		busy = false; inherited = false;
+		busy = false; inherited = false; rest = (broken(RestOutlivesWait) -> rest : LEASE);
 		if
 		:: !broken(NoWakeWhenLetIn) -> wake()
 		:: else
 		fi
 	}
-	:: d_step { mayDeclare -> declared = true; declaredLeft = LEASE }
+	:: d_step { mayDeclare -> declared = true; declaredLeft = rest }
 	:: d_step { failOver(true) }
 	:: d_step { declared -> failOver(false) }
 	:: d_step { tick() }

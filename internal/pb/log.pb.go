@@ -82,6 +82,9 @@ type Batch struct {
 	RemovedInterests []*Interest            `protobuf:"bytes,4,rep,name=removed_interests,json=removedInterests,proto3" json:"removed_interests,omitempty"`
 	Audit            *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
 	Waiting          []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
+	// For each of those, from the first, the nanoseconds until all copies will have expired. Where that
+	// is zero or missing, it is a whole cache lease. From cell version 3; the state ignores it too.
+	WaitingLeft []int64 `protobuf:"varint,17,rep,packed,name=waiting_left,json=waitingLeft,proto3" json:"waiting_left,omitempty"`
 	// The cell version under which this entry and all later ones are applied (V1).
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
@@ -158,6 +161,13 @@ func (x *Batch) GetAudit() *Audit {
 func (x *Batch) GetWaiting() []string {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Batch) GetWaitingLeft() []int64 {
+	if x != nil {
+		return x.WaitingLeft
 	}
 	return nil
 }
@@ -1352,14 +1362,15 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xd6\x02\n" +
+	"link.proto\x1a\rrequest.proto\"\xf9\x02\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
 	"\x0fadded_interests\x18\x03 \x03(\v2\x14.bastion.v1.InterestR\x0eaddedInterests\x12A\n" +
 	"\x11removed_interests\x18\x04 \x03(\v2\x14.bastion.v1.InterestR\x10removedInterests\x12'\n" +
 	"\x05audit\x18\x05 \x01(\v2\x11.bastion.v1.AuditR\x05audit\x12\x18\n" +
-	"\awaiting\x18\x06 \x03(\tR\awaiting\x12\x18\n" +
+	"\awaiting\x18\x06 \x03(\tR\awaiting\x12!\n" +
+	"\fwaiting_left\x18\x11 \x03(\x03R\vwaitingLeft\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
 	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\"7\n" +
 	"\tFootprint\x12\x12\n" +

@@ -321,7 +321,11 @@ var table = []mutant{
 		in("session/watch.go", "if g.poll != c {", "if g.poll == nil && c.phase == queued {")},
 
 	{"F5", "a declared wait is taken to be over", script("failover_wait"),
-		in("master/wait.go", "now.Add(time.Duration(st.Leases().GetCache()))", "now")},
+		in("master/wait.go", "now.Add(left)", "now.Add(0 * left)")},
+	{"F5", "each master declares a whole lease again", script("failover_wait_often"),
+		in("master/wait.go", "wait.left = max(inv.inheritedUntil.Sub(now), 1)", "")},
+	{"F5", "an inherited wait is declared to be over", script("failover_wait_often"),
+		in("master/wait.go", "max(inv.inheritedUntil.Sub(now), 1)", "1")},
 	{"F5", "a change in the log does not end it", script("failover_wait"),
 		in("master/wait.go", "delete(w.current, name)", "_ = name")},
 	{"F5", "it is believed across a snapshot", script("failover_wait_skipped"),

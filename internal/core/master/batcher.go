@@ -149,9 +149,13 @@ func (b *batcher) addRemoval(r removal) {
 }
 
 // addWait declares that changes to a name have long been waiting for cachers (F5).
-func (b *batcher) addWait(name string) {
-	p := b.reserve(len(name))
-	p.batch.Waiting = append(p.batch.Waiting, name)
+func (b *batcher) addWait(w longWait) {
+	batch := &b.reserve(len(w.name)).batch
+	if w.left != 0 && b.version >= waitLeftVersion {
+		skipped := make([]int64, len(batch.Waiting)-len(batch.WaitingLeft))
+		batch.WaitingLeft = append(append(batch.WaitingLeft, skipped...), int64(w.left))
+	}
+	batch.Waiting = append(batch.Waiting, w.name)
 }
 
 func (b *batcher) addAudit(a *pb.Audit) { b.reserve(a.SizeVT() + itemOverhead).batch.Audit = a }

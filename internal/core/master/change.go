@@ -112,8 +112,8 @@ func (m *Master) proceed(r *ready) {
 	for _, ch := range r.changes {
 		m.enqueue(ch)
 	}
-	for _, name := range r.longWaits {
-		m.batcher.addWait(name)
+	for _, wait := range r.longWaits {
+		m.batcher.addWait(wait)
 	}
 	for _, slow := range r.slow {
 		m.diag.noteSlow(m.now, slow)

@@ -222,3 +222,24 @@ func BenchmarkHandoverState(b *testing.B) {
 		})
 	}
 }
+
+func TestCellAtVersionTwoLogsNoRestOfAWait(t *testing.T) {
+	c := newCell(t)
+	c.depose()
+	c.state = state.NewWith(state.ContentsLimits{})
+	c.state.Apply(0, &pb.Batch{Version: 2})
+	clear(c.disk)
+	c.elect(nil)
+	c.script("open a w\na read /f\na cut\nw write /f x\nadvance 1s\nhold-log\nfailover\nadvance 1s")
+	declared := 0
+	for _, entry := range c.log {
+		batch, _ := state.DecodeEntry(entry)
+		declared += len(batch.Waiting)
+		if len(batch.WaitingLeft) > 0 {
+			t.Errorf("a replica of an earlier release would halt at %v", batch)
+		}
+	}
+	if declared != 1 {
+		t.Errorf("%d waits were declared", declared)
+	}
+}

@@ -28,7 +28,8 @@ type invalidation struct {
 	inFlight int  // about how many of those have yet to answer; the silent are soon forgotten
 	offers   int  // see maxOffers
 
-	declared bool // to the log (F5)
+	declared       bool          // to the log (F5)
+	inheritedUntil clock.Instant // when the wait of an earlier master ends; zero unless this is one
 }
 
 // A cacher is a session that may have a copy of the name.

@@ -72,7 +72,7 @@ type review struct {
 // ready is what one call of the invalidator has made ready. It is good until the next call that returns one.
 type ready struct {
 	changes   []*change          // they wait for no cacher, and may be proposed
-	longWaits []string           // names whose waits are to be declared in the log (F5)
+	longWaits []longWait         // to be declared in the log (F5)
 	slow      []slowInvalidation // that have ended, for the diagnostics
 }
 

@@ -93,8 +93,8 @@ func TestInvalidatorWaitsOutASilentCacher(t *testing.T) {
 	lapse := f.sessions.cacheUntil(f.opened[0])
 	r := iv.tick(lapse - 1)
 	expectChanges(t, "within the cache lease", r.changes)
-	if !slices.Equal(r.longWaits, []string{"/f"}) {
-		t.Errorf("the waits to declare are %q", r.longWaits)
+	if !slices.Equal(r.longWaits, []longWait{{name: "/f"}}) {
+		t.Errorf("the waits to declare are %v", r.longWaits)
 	}
 	r = iv.tick(lapse)
 	expectChanges(t, "at its end", r.changes, ch)

@@ -9,6 +9,7 @@ package master
 // heard. Unless a change to the name follows in the log, every copy is gone a
 // cache lease after that. The next master keeps it so, by giving the name a pending write
 // before it answers anything, and waits only for the rest of that lease (F5).
+// It declares that rest in its turn, so that the wait goes on through any number of masters.
 // journal/lapse.md has the argument in full.
 
 import (
@@ -26,7 +27,16 @@ const (
 	declareAfter = 32
 
 	maxWaits = 4096 // past it, a change may wait twice
+
+	// waitLeftVersion is the first cell version whose entries can say how much is left of a wait.
+	waitLeftVersion = 3
 )
+
+// A longWait is what is declared of an invalidation.
+type longWait struct {
+	name string
+	left time.Duration // until all copies will have expired; zero for a whole cache lease
+}
 
 // A WaitHistory is what a replica has learned from the log of changes that wait for
 // cachers, and of a restore's waits. It has times in it, and so is no part of
@@ -53,9 +63,13 @@ func (w *WaitHistory) Observe(now clock.Instant, index, term uint64, b *pb.Batch
 		w.restoredBy = now
 	}
 	w.index = index
-	for _, name := range b.GetWaiting() {
+	for i, name := range b.GetWaiting() {
+		left := time.Duration(st.Leases().GetCache())
+		if i < len(b.WaitingLeft) && b.WaitingLeft[i] > 0 {
+			left = time.Duration(b.WaitingLeft[i])
+		}
 		if b.Epoch == w.epoch && len(w.current) < maxWaits {
-			w.current[name] = now.Add(time.Duration(st.Leases().GetCache()))
+			w.current[name] = now.Add(left)
 		}
 	}
 	for _, c := range b.GetCommands() {
@@ -79,16 +93,25 @@ func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant
 		w := iv.pendingWrite(name)
 		w.inherited, w.history.changedAt = true, now
 		w.invalidation = iv.start(now, name, waits[name])
+		if w.invalidation != nil {
+			w.invalidation.inheritedUntil = waits[name]
+		}
 		iv.keepHistory(now, w)
 	}
 }
 
-// declareWait has the log told of an invalidation that has grown old, if only the log can end its pending write.
+// declareWait has the log told of an invalidation that has grown old or was inherited, if only the log can end its pending write.
 // A revocation is left out: its pending write counts only beside that of its list (A2).
 func (iv *invalidator) declareWait(now clock.Instant, inv *invalidation) {
-	if inv.declared || len(inv.blocked) == 0 || inv.message.All || now.Sub(inv.began) < time.Duration(iv.sessions.granted.Cache)/declareAfter {
+	if inv.declared || len(inv.blocked) == 0 || inv.message.All {
+		return
+	}
+	wait := longWait{name: inv.message.Name}
+	if inv.inheritedUntil != 0 {
+		wait.left = max(inv.inheritedUntil.Sub(now), 1)
+	} else if now.Sub(inv.began) < time.Duration(iv.sessions.granted.Cache)/declareAfter {
 		return
 	}
 	inv.declared = true
-	iv.ready.longWaits = append(iv.ready.longWaits, inv.message.Name)
+	iv.ready.longWaits = append(iv.ready.longWaits, wait)
 }

@@ -116,6 +116,9 @@ func (g *generator) batch() *pb.Batch {
 	}
 	if g.oneIn(100) {
 		b.Epoch, b.Waiting = 1, paths[:1] // another master's
+		if g.version >= 3 {
+			b.WaitingLeft = []int64{1}
+		}
 	}
 	return b
 }
