@@ -395,6 +395,8 @@ type Command struct {
 	UnblockWrites bool                   `protobuf:"varint,20,opt,name=unblock_writes,json=unblockWrites,proto3" json:"unblock_writes,omitempty"` // and make writes
 	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                      // a session's public id
 	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                                   // the path of a lock that is to be granted to more of its waiters; from cell version 2
+	// With a refusal or a release, from cell version 3: if the session lacks the change's lane, it is not given it. See state/lanes.go.
+	NoNewLane     bool `protobuf:"varint,70,opt,name=no_new_lane,json=noNewLane,proto3" json:"no_new_lane,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *Command) GetPromote() string {
 	return ""
 }
 
+func (x *Command) GetNoNewLane() bool {
+	if x != nil {
+		return x.NoNewLane
+	}
+	return false
+}
+
 type CellRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -606,16 +615,19 @@ func (x *CellRecord) GetWritesBlocked() bool {
 
 // From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
 type SessionRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Lanes         []*Reply               `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	Principal     *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
-	Evicted       bool                   `protobuf:"varint,4,opt,name=evicted,proto3" json:"evicted,omitempty"`
-	Lease         int64                  `protobuf:"varint,22,opt,name=lease,proto3" json:"lease,omitempty"`                                        // from cell version 2: the session lease that it chose, if any
-	Cancelled     []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`                         // claims that were released before they were made, in rising order
-	Ending        SessionRecord_Ending   `protobuf:"varint,21,opt,name=ending,proto3,enum=bastion.v1.SessionRecord_Ending" json:"ending,omitempty"` // from cell version 2
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lanes     []*Reply               `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	Principal *Principal             `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	Evicted   bool                   `protobuf:"varint,4,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Lease     int64                  `protobuf:"varint,22,opt,name=lease,proto3" json:"lease,omitempty"`                                        // from cell version 2: the session lease that it chose, if any
+	Cancelled []uint64               `protobuf:"varint,40,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`                         // claims that were released before they were made, in rising order
+	Ending    SessionRecord_Ending   `protobuf:"varint,21,opt,name=ending,proto3,enum=bastion.v1.SessionRecord_Ending" json:"ending,omitempty"` // from cell version 2
+	// From cell version 3: changes up to this number, in lanes from this one on, are refused. See state/lanes.go.
+	BarredThrough  uint64 `protobuf:"varint,70,opt,name=barred_through,json=barredThrough,proto3" json:"barred_through,omitempty"`
+	BarredFromLane uint32 `protobuf:"varint,71,opt,name=barred_from_lane,json=barredFromLane,proto3" json:"barred_from_lane,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionRecord) Reset() {
@@ -695,6 +707,20 @@ func (x *SessionRecord) GetEnding() SessionRecord_Ending {
 		return x.Ending
 	}
 	return SessionRecord_NOT_ENDING
+}
+
+func (x *SessionRecord) GetBarredThrough() uint64 {
+	if x != nil {
+		return x.BarredThrough
+	}
+	return 0
+}
+
+func (x *SessionRecord) GetBarredFromLane() uint32 {
+	if x != nil {
+		return x.BarredFromLane
+	}
+	return 0
 }
 
 // Interests are saved as a log of their additions and removals: see state/interestlog.go.
@@ -1400,7 +1426,7 @@ const file_log_proto_rawDesc = "" +
 	"\acut_off\x18\x04 \x01(\bR\x06cutOff\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
-	"\x04left\x18\x02 \x01(\x12R\x04left\"\xd2\x03\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\"\xf2\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1415,7 +1441,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0eunblock_writes\x18\x14 \x01(\bR\runblockWrites\x12\x14\n" +
 	"\x05evict\x18\n" +
 	" \x01(\x04R\x05evict\x12\x18\n" +
-	"\apromote\x18\x15 \x01(\tR\apromote\"\xdd\x01\n" +
+	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
+	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\"\xdd\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1423,7 +1450,7 @@ const file_log_proto_rawDesc = "" +
 	"\rlocks_blocked\x18\x03 \x01(\bR\flocksBlocked\x12!\n" +
 	"\faudit_cursor\x18\x04 \x01(\tR\vauditCursor\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12%\n" +
-	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\"\xb8\x02\n" +
+	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\"\x89\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
@@ -1431,7 +1458,9 @@ const file_log_proto_rawDesc = "" +
 	"\aevicted\x18\x04 \x01(\bR\aevicted\x12\x14\n" +
 	"\x05lease\x18\x16 \x01(\x03R\x05lease\x12\x1c\n" +
 	"\tcancelled\x18( \x03(\x04R\tcancelled\x128\n" +
-	"\x06ending\x18\x15 \x01(\x0e2 .bastion.v1.SessionRecord.EndingR\x06ending\"1\n" +
+	"\x06ending\x18\x15 \x01(\x0e2 .bastion.v1.SessionRecord.EndingR\x06ending\x12%\n" +
+	"\x0ebarred_through\x18F \x01(\x04R\rbarredThrough\x12(\n" +
+	"\x10barred_from_lane\x18G \x01(\rR\x0ebarredFromLane\"1\n" +
 	"\x06Ending\x12\x0e\n" +
 	"\n" +
 	"NOT_ENDING\x10\x00\x12\n" +

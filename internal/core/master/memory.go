@@ -148,19 +148,24 @@ func (p *sessionMemory) refuseSession(st *state.State, who *pb.Principal) *pb.Er
 	return cmp.Or(p.refuse(who.Name, st.Memory(who.Name), toGrow), st.Accounts.AdmitSession(who))
 }
 
-// refuseChange returns a refusal to log in a change's place (Q2), or why it must be sent again:
-// to remember a refusal in a new lane would itself take memory. Writes in the lanes that a session has go on.
-func (p *sessionMemory) refuseChange(used state.Memory, sess *state.Session, c *pb.Change, expected preview) (refusal, retry *pb.Error) {
+// refuseChange returns a refusal to log in a change's place (Q2), or why it must be sent again. Writes in the
+// lanes that a session has go on. A new lane would itself take memory, so it may set the command's NoNewLane.
+func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, command *pb.Command, expected preview) (refusal, retry *pb.Error) {
+	c, used := command.Change, st.MemoryOf(sess)
 	short, passing := p.shortage(sess.Principal(), used, toGrow)
 	if short == nil || c.Close {
 		return nil, nil
 	}
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
-	switch {
-	case p.lacksLane(used, sess, c, expected.frees):
+	switch lacksLane := p.lacksLane(used, sess, c, expected.frees); {
+	case lacksLane && (passing || st.Version() < state.LaneBarVersion):
 		return nil, short.errWait
-	case c.Release != 0:
-		return nil, nil // its result has no text
+	case c.Release != 0: // it is never refused, and its result has no text
+		command.NoNewLane = lacksLane
+		return nil, nil
+	case lacksLane:
+		command.NoNewLane = true
+		return short.errFull, nil
 	case expected.frees, c.Acquire == nil && !slices.ContainsFunc(c.Txn.GetOps(), long):
 	case passing:
 		return nil, short.errWait
@@ -192,6 +197,9 @@ func (p *sessionMemory) lacksLane(used state.Memory, sess *state.Session, c *pb.
 // expectChange counts a change that has been admitted, until it is passed to arrived.
 func (p *sessionMemory) expectChange(sess *state.Session, c *pb.Command) (g growth) {
 	lanes, before := int(c.Change.Lane)+1, max(sess.Lanes(), p.comingLanes[sess.Token])
+	if c.NoNewLane {
+		lanes = 0
+	}
 	if lanes > before {
 		g.lanes, p.comingLanes[sess.Token] = lanes, lanes
 	}

@@ -54,7 +54,7 @@ func TestSessionMemoryIsBoundedWithoutAQuotaAndForAdministrators(t *testing.T) {
 
 		c.expectRefusal(c.untilRefused(hog, sharedClaim), pb.Code_LIMIT, limit)
 		c.expectRefusal(c.call(hog, &pb.Request{Open: &pb.Open{Principal: c.client(hog).who}}), pb.Code_LIMIT, limit)
-		c.expectRefusal(c.call(hog, txnIn(pb.MaxLanes-1, writeOp("/mallory/f", nil))), pb.Code_OVERLOADED, limit)
+		c.expectRefusal(c.call(hog, txnIn(pb.MaxLanes-1, writeOp("/mallory/f", nil))), pb.Code_LIMIT, limit)
 		c.expectRefusal(c.call(hog, txnIn(0, writeOp(longName("/mallory", 0), nil))), pb.Code_LIMIT, limit)
 		if used := c.state.Size().SessionMemory; used < smallMemory/2 || used > smallMemory*3/4 {
 			t.Errorf("%s took %d of %d bytes", hog, used, smallMemory)
@@ -84,7 +84,7 @@ func TestSessionMemorySuitsTheReplicas(t *testing.T) {
 
 // Others may be waiting for the lock, and a client cannot move a change to another lane.
 func TestReleaseInANewLaneGoesOnFarBeyondTheShare(t *testing.T) {
-	c := newTenants(t, 1)
+	c := newTenantsAt(t, state.LaneBarVersion-1, 1) // lanes_test.go has the later versions
 	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: 2 << 20}})
 	first := sharedClaim(0)
 	c.call("m0", first)

@@ -85,7 +85,7 @@ type preview struct {
 // checkLimits decides what is logged for a change: the change itself, a refusal, or nothing until it is sent again.
 func (a *admission) checkLimits(now clock.Instant, sess *state.Session, c *pb.Command, p preview) (refusal, retry *pb.Error) {
 	principal, quota := sess.Principal(), a.state.Accounts.Quota(sess)
-	refusal, retry = a.memory.refuseChange(a.state.MemoryOf(sess), sess, c.Change, p)
+	refusal, retry = a.memory.refuseChange(a.state, sess, c, p)
 	if retry != nil {
 		return nil, retry
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -23,8 +24,21 @@ type tenants struct {
 }
 
 // newTenants opens sessions named a, n, and m0, m1 and so on for mallory.
-func newTenants(t *testing.T, sessions int) *tenants {
-	c := &tenants{cell: newCell(t), lastID: 1 << 20, replies: map[uint64]*pb.Reply{}}
+func newTenants(t *testing.T, sessions int) *tenants { return tenantsOf(newCell(t), sessions) }
+
+// newTenantsAt is newTenants in a cell of an earlier version.
+func newTenantsAt(t *testing.T, version uint32, sessions int) *tenants {
+	c := newCell(t)
+	c.depose()
+	c.state = state.NewWith(state.ContentsLimits{})
+	c.state.Apply(0, &pb.Batch{Version: version})
+	clear(c.disk)
+	c.elect(nil)
+	return tenantsOf(c, sessions)
+}
+
+func tenantsOf(cell *cell, sessions int) *tenants {
+	c := &tenants{cell: cell, lastID: 1 << 20, replies: map[uint64]*pb.Reply{}}
 	c.script("open root\nas alice a\nas nobody n")
 	for _, who := range []string{"alice", "mallory"} {
 		c.script(fmt.Sprintf("root write /acl/%s %[1]s\nroot mkdir /%[1]s\nroot acl /%[1]s read=%[1]s write=%[1]s", who))

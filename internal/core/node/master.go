@@ -48,7 +48,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 	}
 	cfg := master.Config{
 		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession,
-		CacherScanStep: n.cfg.CacherScanStep, FanoutRate: n.cfg.FanoutRate,
+		CacherScanStep: n.cfg.CacherScanStep, FanoutRate: n.cfg.FanoutRate, SessionMemory: n.cfg.SessionMemory,
 	}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note), &n.waits)
 	n.master.RecordStatsIn(&n.masterStats)

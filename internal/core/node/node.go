@@ -28,7 +28,7 @@ type Config struct {
 	// Marks are those that the disk holds: see Save.
 	Marks Marks
 
-	CacherScanStep, FanoutRate int // see master.Config
+	CacherScanStep, FanoutRate, SessionMemory int // see master.Config
 }
 
 // Effects is what a Node asks of its caller. No method may block or call back.

@@ -22,6 +22,9 @@ type Outcome struct {
 	Ending *Session // if its end needs more commands; there is then no Reply yet
 	Notice string   // for the operator's log
 	Claims []*Claim // those granted, delayed or withdrawn
+
+	// KeptWriters says that the cell was over its cap, so that the files which the change made no larger are charged as before.
+	KeptWriters bool
 }
 
 // Apply applies the entry that was committed in the given term, and returns
@@ -87,6 +90,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		}
 	}
 	s.commit(d)
+	out.KeptWriters = d != nil && d.keepsWriters
 
 	out.Reply = &pb.Reply{Id: c.Request, Error: err, Fingerprint: c.Change.GetFingerprint()}
 	switch {
@@ -105,7 +109,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	default:
 		out.Reply.Revision, out.Notice = s.meta.revision, describeAdminChange(sess, c.Change.Txn)
 	}
-	s.Sessions.remember(sess, c.Change.Lane, out.Reply)
+	s.Sessions.finish(sess, c, out.Reply)
 }
 
 // commit makes the edits of a draft, which may be nil.

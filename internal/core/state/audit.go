@@ -158,6 +158,9 @@ func (h *auditor) session(sess *Session) {
 	if h.state.meta.version >= OwnLeaseVersion {
 		h.numbers(uint64(sess.Lease))
 	}
+	if sess.bar.through != 0 {
+		h.numbers(sess.bar.through, uint64(sess.bar.fromLane))
+	}
 	var sum uint64 // the same in any order
 	one := auditor{sum: xxhash.New()}
 	for _, in := range h.sampleInterests(sess) {

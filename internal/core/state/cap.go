@@ -14,6 +14,7 @@ package state
 //     files are. They have a whole reserve, of which a principal may have as much as it leaves free.
 //
 // Whatever is borrowed in one of these ways cannot be traded for a class of node that could not have been.
+// Nor, from cell version 3, can it be passed to another principal, which would leave the borrower free to borrow again.
 
 import (
 	"fmt"
@@ -24,6 +25,9 @@ import (
 
 // CapVersion is the first cell version whose entries may carry a cap.
 const CapVersion = 2
+
+// ownGrowthVersion is the cell version from which checkBorrowing applies.
+const ownGrowthVersion = 3
 
 // These decide what an entry does, so they are fixed for each cell version.
 const (
@@ -156,6 +160,60 @@ func (d *draft) checkCap() *pb.Error {
 		changed.count(e.path, e.next, +1)
 		changed.count(e.path, e.old, -1)
 	}
+	if err := d.checkGrowth(&changed); err != nil {
+		return err
+	}
+	after := d.state.Accounts.footprints.total()
+	after.add(changed.total(), +1)
+	if d.state.meta.version < ownGrowthVersion || d.state.cap.excess(after) == (Footprint{}) {
+		return nil
+	}
+	return d.checkBorrowing(d.state.cap.excess(after))
+}
+
+// excess takes f for a cap, and returns how far a footprint is over it.
+func (f *Footprint) excess(of Footprint) (over Footprint) {
+	if f.Disk != 0 {
+		over.Disk = max(of.Disk-f.Disk, 0)
+	}
+	if f.Memory != 0 {
+		over.Memory = max(of.Memory-f.Memory, 0)
+	}
+	return over
+}
+
+// checkBorrowing is for a draft that leaves the cell so far over its cap. All that it adds must be its own principal's,
+// and nothing of another's that it frees makes up for that. So that overwrites that are no larger
+// still go on, it leaves those files with the principal that has them.
+func (d *draft) checkBorrowing(over Footprint) *pb.Error {
+	d.keepsWriters = true
+	var own, others footprints
+	count := func(path string, n *node, sign int) {
+		if n != nil && n.writer == d.session.account {
+			own.count(path, n, sign)
+		} else {
+			others.count(path, n, sign)
+		}
+	}
+	for e := range d.edits.made {
+		if e.old.sameInstance(e.next) && e.next.size() <= e.old.size() {
+			e.next.writer = e.old.writer
+		}
+		count(e.path, e.next, +1)
+		count(e.path, e.old, -1)
+	}
+	switch added := others.growth(); { // only a longer ACL adds to another's node
+	case d.session.Admin():
+	case over.Disk > 0 && added.Disk > 0:
+		return overDiskCap(d.state.cap)
+	case over.Memory > 0 && added.Memory > 0:
+		return overMemoryCap(d.state.cap)
+	}
+	return d.checkGrowth(&own)
+}
+
+// checkGrowth refuses a draft that changes the footprints by so much, if there is no room for that.
+func (d *draft) checkGrowth(changed *footprints) *pb.Error {
 	limit, cell, own := d.state.cap, &d.state.Accounts.footprints, &d.session.account.footprints
 	added := changed.growth()
 	disk := demand{limit.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
@@ -169,9 +227,9 @@ func (d *draft) checkCap() *pb.Error {
 	}
 	switch {
 	case !disk.fits(class):
-		return overCap("disk", limit.Disk, "delete files, or give the replicas larger disks")
+		return overDiskCap(limit)
 	case !memory.fits(class):
-		return overCap("memory", limit.Memory, "delete files, or give the replicas more memory")
+		return overMemoryCap(limit)
 	}
 	return nil
 }
@@ -192,6 +250,14 @@ func (d *draft) reserveClass() nodeClass {
 		}
 	}
 	return class
+}
+
+func overDiskCap(limit Footprint) *pb.Error {
+	return overCap("disk", limit.Disk, "delete files, or give the replicas larger disks")
+}
+
+func overMemoryCap(limit Footprint) *pb.Error {
+	return overCap("memory", limit.Memory, "delete files, or give the replicas more memory")
 }
 
 func overCap(resource string, limit int, remedy string) *pb.Error {

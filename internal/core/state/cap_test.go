@@ -225,3 +225,38 @@ func BenchmarkOverwrite(b *testing.B) {
 		}
 	}
 }
+
+// Mallory borrows from the reserve again and again, and each time bob, who has filled the cell, takes the loan off her hands.
+func TestTwoPrincipalsCannotUseUpTheReserve(t *testing.T) {
+	const limit, size = 1 << 20, 1000
+	longACL := &pb.ACL{Read: strings.Repeat("r", 255), Write: "*", Change: strings.Repeat("c", 255)}
+	for way, trade := range map[string]func(c *cappedCell, bob, mallory *Session, i int){
+		"overwriting": func(c *cappedCell, bob, mallory *Session, i int) {
+			path := fmt.Sprint("/loan", i)
+			if c.apply(c.command(mallory, writeOf(path, size))).Reply.Error == nil {
+				c.accepts(bob, writeOf(path, size))
+			}
+		},
+		"moving": func(c *cappedCell, bob, mallory *Session, i int) {
+			path := fmt.Sprint("/loan", i)
+			c.apply(c.command(mallory, writeOf(path, size)))
+			c.apply(c.command(bob, &pb.Op{Kind: pb.Op_DELETE, Path: path}, writeOf(fmt.Sprint("/kept", i), size)))
+		},
+		"lengthening ACLs": func(c *cappedCell, _, mallory *Session, i int) {
+			c.apply(c.command(mallory, &pb.Op{Kind: pb.Op_SET_ACL, Path: fmt.Sprint("/f", i), Acl: longACL}))
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			c, root := newCappedCell(t, &pb.Footprint{Disk: limit})
+			c.version = ownGrowthVersion
+			c.accepts(root, &pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: "*", Write: "*", Change: "*"}})
+			bob, mallory, alice := c.open(&pb.Principal{Name: "bob"}), c.open(&pb.Principal{Name: "mallory"}), c.open(&pb.Principal{Name: "alice"})
+			_ = c.flood(bob, writeOf("/f", size))
+			for i := range 500 {
+				trade(c, bob, mallory, i)
+			}
+			c.accepts(alice, writeOf("/alice", limit/64))
+			c.accepts(alice, writeOf("/lock", 0))
+		})
+	}
+}

@@ -23,6 +23,8 @@ type draft struct {
 	revision   uint64
 	edits      edits
 	ephemerals int // that the session would own
+
+	keepsWriters bool // see Outcome
 }
 
 // draft works out what a command does to the tree.

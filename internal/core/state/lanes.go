@@ -15,6 +15,45 @@ import (
 
 const pageLanes = 16
 
+// LaneBarVersion is the cell version from which a change can be finished without giving its session a new lane.
+const LaneBarVersion = 3
+
+var errBarred = pb.Errorf(pb.Code_LIMIT, "the cell had no memory for more of this session's changes at once; send fewer together, or close some sessions")
+
+// A laneBar stands in for the lanes that a session had no memory for. A change in such a lane must be
+// refused, or if it is a release applied, or its client would wait for ever. But then neither it nor the change
+// before it in that lane may take effect later (P8), and there is no lane to remember that in. So the bar
+// refuses every change that might be one of those, unless a lane remembers another result for it.
+//
+// Releases and closes pass the bar: to repeat one does nothing, and none may be refused.
+type laneBar struct {
+	through  uint64 // the highest request that it refuses; zero if there is no bar
+	fromLane uint32 // the lowest lane in which it does
+}
+
+func (b laneBar) refuses(c *pb.Command) bool {
+	return b.through != 0 && c.Request <= b.through && c.Change.Lane >= b.fromLane && c.Change.Release == 0 && !c.Change.Close
+}
+
+// raise bars a command, and all that came before it in its lane.
+func (b *laneBar) raise(c *pb.Command) {
+	if b.through == 0 || c.Change.Lane < b.fromLane {
+		b.fromLane = c.Change.Lane
+	}
+	b.through = max(b.through, c.Request, 1)
+}
+
+// finish sees that a change that has had its result never has another.
+func (st *SessionTable) finish(sess *Session, c *pb.Command, r *pb.Reply) {
+	if !c.NoNewLane || int(c.Change.Lane) < len(sess.lanes) {
+		st.remember(sess, c.Change.Lane, r)
+		return
+	}
+	st.mark(sess)
+	sess.bar.raise(c)
+	st.accounts.chargeSession(sess)
+}
+
 // Lanes returns the most changes that the session has had in flight.
 func (sess *Session) Lanes() int { return len(sess.lanes) }
 
@@ -94,7 +133,7 @@ func (st *SessionTable) record(rest string) pb.Message {
 	}
 	return &pb.SessionRecord{
 		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: slices.Clone(lanes), Cancelled: slices.Clone(sess.cancelled),
-		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role},
+		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}, BarredThrough: sess.bar.through, BarredFromLane: sess.bar.fromLane,
 	}
 }
 

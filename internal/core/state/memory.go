@@ -20,7 +20,7 @@ type Weight = Footprint
 
 var (
 	// A session is in memory with what the master knows of its leases, and is stored with its principal's name.
-	sessionWeight = Weight{Disk: 64, Memory: 320}
+	sessionWeight = Weight{Disk: 80, Memory: 320}
 	// A lane also has its text: the message of the error, or the path of the grant, that it remembers.
 	laneWeight = Weight{Disk: 80, Memory: laneBytes}
 	// The path is in a claim's key, and in that of its lock, which the claim may be alone in keeping.

@@ -47,6 +47,7 @@ type Session struct {
 	mostEphemerals int32  // that the map has held
 
 	lanes      []*pb.Reply // the last reply in each lane; its Id is the request's
+	bar        laneBar
 	ephemerals map[string]struct{}
 	claims     sessionClaims
 	cancelled  cancellations
@@ -59,7 +60,19 @@ func (sess *Session) PriorReply(c *pb.Command) *pb.Reply {
 	if sess == nil || sess.Ending() && !ends(c) {
 		return &pb.Reply{Id: c.Request, Error: ErrExpired}
 	}
-	if c.Change == nil || int(c.Change.Lane) >= len(sess.lanes) {
+	if c.Change == nil {
+		return nil
+	}
+	reply := sess.replyInLane(c)
+	if reply == nil && sess.bar.refuses(c) {
+		return &pb.Reply{Id: c.Request, Error: errBarred}
+	}
+	return reply
+}
+
+// replyInLane returns the reply to a change that its lane shows must not take effect, or nil.
+func (sess *Session) replyInLane(c *pb.Command) *pb.Reply {
+	if int(c.Change.Lane) >= len(sess.lanes) {
 		return nil
 	}
 	switch last := sess.lanes[c.Change.Lane]; {

@@ -159,7 +159,7 @@ func (st *SessionTable) byKey(rest string) *Session {
 func (st *SessionTable) restore(rest string, r *pb.SessionRecord) {
 	st.add(&Session{
 		Token: binary.BigEndian.Uint64([]byte(rest)), ID: r.Id, Evicted: r.Evicted, ending: r.Ending, Lease: time.Duration(r.Lease),
-		lanes: r.Lanes, cancelled: r.Cancelled,
+		lanes: r.Lanes, cancelled: r.Cancelled, bar: laneBar{r.BarredThrough, r.BarredFromLane},
 	}, r.Principal)
 }
 

@@ -51,6 +51,53 @@ func (g *generator) exerciseRareRules() {
 	if g.version >= state.CapVersion {
 		carol.exceedCap(g.open(principals[0]))
 	}
+	if g.version >= state.LaneBarVersion {
+		g.open(principals[0]).goWithoutLanes()
+		carol.tradeOverTheCap(g.open(&pb.Principal{Name: "dave"}), root)
+	}
+}
+
+// goWithoutLanes has a change refused and a claim released in lanes that the session lacks, and then repeats what they bar.
+func (a testSession) goWithoutLanes() {
+	claim, first := a.do(acquire("/rare/laneless")), a.request+1
+	a.request += 4
+	for _, c := range []*pb.Command{
+		{Request: first + 1, Change: &pb.Change{Lane: 7}, Refusal: &pb.Error{Code: pb.Code_LIMIT, Message: "no room"}},
+		{Request: first + 2, Change: &pb.Change{Lane: 5, Release: claim}},
+		{Request: first, Change: &pb.Change{Release: claim}},
+	} {
+		c.Session, c.NoNewLane = a.sess.Token, true
+		a.propose(&pb.Batch{Commands: []*pb.Command{c}, Audit: &pb.Audit{Sessions: []uint64{a.sess.Token}}})
+	}
+	for lane := range uint32(4) {
+		change := acquire("/rare/laneless")
+		change.Lane = 4 + lane
+		a.doAs(first+uint64(lane), change)
+	}
+}
+
+// tradeOverTheCap has another principal overwrite, replace and set the ACL of a's files, just over a cap on disk and then one on memory.
+func (a testSession) tradeOverTheCap(other, root testSession) {
+	write := func(path string, size int) *pb.Op {
+		return &pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: make([]byte, size)}
+	}
+	for i, dir := range []string{"/rare/disk", "/rare/memory"} {
+		root.do(txnOf(&pb.Op{Kind: pb.Op_MKDIR, Path: dir}))
+		root.do(txnOf(&pb.Op{Kind: pb.Op_SET_ACL, Path: dir, Acl: &pb.ACL{Read: "*", Write: "*", Change: "*"}}))
+		a.do(txnOf(write(dir+"/f", 200)))
+		used := a.state.Size().Footprint
+		limit := []*pb.Footprint{{Disk: uint64(used.Disk) - 100}, {Memory: uint64(used.Memory) - 100}}[i]
+		for _, ops := range [][]*pb.Op{
+			{write(dir+"/f", 199)},
+			{{Kind: pb.Op_SET_ACL, Path: dir + "/f", Acl: &pb.ACL{Read: "readers", Write: "*", Change: "*"}}},
+			{{Kind: pb.Op_DELETE, Path: dir + "/f"}, write(dir+"/g", 199)},
+		} {
+			a.request++
+			c := &pb.Command{Session: other.sess.Token, Request: a.request, Change: &pb.Change{Txn: &pb.Txn{Ops: ops}}}
+			c.Invalidated = a.state.Touches(c)
+			a.propose(&pb.Batch{Cap: limit, Commands: []*pb.Command{c}})
+		}
+	}
 }
 
 // exceedCap tries each kind of change at, and ever further over, a cap on disk and then one on memory.

@@ -30,16 +30,17 @@ type ledger struct {
 	digests  []uint64        // of the records after each
 	revealed uint64
 
-	model    *model
-	names    []string // that clients read
-	history  map[string][]period
-	results  map[request]result
-	large    map[request]*largeChange // that have been sent, and have no result yet
-	needRoom map[request]bool         // the changes that full disks may refuse
-	diskCap  int                      // that the last entry carried
-	endBegan map[uint64]uint64        // by token, the term of the first step in the end of a session
-	changed  uint64                   // the last index that had a command
-	waiting  map[string]uint64        // by name, the term that declared a wait that no change has ended
+	model         *model
+	names         []string // that clients read
+	history       map[string][]period
+	results       map[request]result
+	large         map[request]*largeChange // that have been sent, and have no result yet
+	needRoom      map[request]bool         // the changes that full disks may refuse
+	barredThrough map[uint64]uint64        // by token, the last request that the log has denied a new lane
+	diskCap       int                      // that the last entry carried
+	endBegan      map[uint64]uint64        // by token, the term of the first step in the end of a session
+	changed       uint64                   // the last index that had a command
+	waiting       map[string]uint64        // by name, the term that declared a wait that no change has ended
 
 	state   *state.State
 	records store
@@ -76,7 +77,7 @@ func newLedger(w *world) *ledger {
 		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
 		state: w.settings.newState(), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
-		large: map[request]*largeChange{}, needRoom: map[request]bool{},
+		large: map[request]*largeChange{}, needRoom: map[request]bool{}, barredThrough: map[uint64]uint64{},
 		endBegan: map[uint64]uint64{}, openedAt: map[uint64]time.Duration{},
 		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{}, echoes: map[uint64]echoTimes{},
 		opens: openHistory{senders: map[uint64][]uint64{}, openers: map[uint64][]uint64{}, proxies: map[uint64]*proxyHistory{}},
@@ -190,12 +191,22 @@ func (l *ledger) command(r *replica, c *pb.Command, outcome state.Outcome) {
 	case !l.model.isOpen(c.Session):
 	case done || outcome.Reply.Error.GetCode() == pb.Code_UNKNOWN_OUTCOME:
 		l.reach(DuplicateInLog)
+	case l.isBarred(by, outcome.Reply.Error):
+		l.results[by] = result{code: pb.Code_LIMIT}
 	case c.Refusal != nil:
 		l.results[by] = l.refuse(by, c.Refusal)
 	case isOverCap(outcome.Reply.Error):
 		l.results[by] = l.refuseForCap(by, c.Change)
 	default:
+		before := l.model.files
 		l.results[by] = l.model.change(by, c.Change)
+		if outcome.KeptWriters {
+			l.keepWriters(before)
+		}
+	}
+	if c.NoNewLane && !outcome.Redo {
+		l.reach(NoNewLane)
+		l.barredThrough[c.Session] = max(l.barredThrough[c.Session], c.Request)
 	}
 }
 
@@ -257,6 +268,7 @@ func (l *ledger) explain(c *client, promise, name string, since uint64, fits fun
 // checkResult holds the answer to a change to what the log made of it (P8).
 func (l *ledger) checkResult(c *client, id uint64, told result) {
 	l.Answers++
+	l.noteBarred(request{c.token(), id}, told)
 	if truth, done := l.results[request{c.token(), id}]; !done || told != truth {
 		l.fail("P8", "%s is told %+v of request %d; in the log: %v, with %+v", c.name, told, id, done, truth)
 	}

@@ -112,6 +112,8 @@ const (
 	GrantedInSteps Path = "waiters granted by a later entry"
 	OverCap        Path = "change refused for the cap"
 	DisksFull      Path = "change refused for full disks"
+	PoolFull       Path = "change refused for the pool for sessions"
+	NoNewLane      Path = "change finished without a lane"
 	FailureLogged  Path = "large change logged as its failure"
 
 	WaitCancelled      Path = "claim withdrawn before its grant was known"

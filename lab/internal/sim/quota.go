@@ -50,9 +50,9 @@ func (l *ledger) refuseForRate(by request) result {
 	return result{code: pb.Code_LIMIT}
 }
 
-// overInterests reports whether a watch has ended for want of room, as it may under a quota.
+// overInterests reports whether a watch has ended for want of room, as it may under a quota or with a small pool.
 func (c *client) overInterests(err error) bool {
-	return errors.Is(err, errLimit) && c.ledger.model.quotas[c.who.Name].hadInterests
+	return errors.Is(err, errLimit) && (c.ledger.model.quotas[c.who.Name].hadInterests || c.settings.sessionMemory != 0)
 }
 
 // setQuota sets a quota, which as often as not has no limit of each kind.

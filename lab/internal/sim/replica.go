@@ -127,6 +127,7 @@ func (r *replica) start() {
 
 		CacherScanStep: r.settings.cacherScanStep,
 		FanoutRate:     r.settings.fanoutRate,
+		SessionMemory:  r.settings.sessionMemory,
 	}, found, r.state, r)
 	must(err)
 	r.checkInheritedProof()

@@ -38,6 +38,7 @@ type settings struct {
 	stepped        bool             // see steps.go
 	steps          state.StepLimits // if it is stepped
 	lowSpace       bool             // see space.go
+	sessionMemory  int              // unless zero, see pool.go
 
 	paths     int           // how many of allPaths are used
 	thinkTime time.Duration // between a client's operations
@@ -113,6 +114,9 @@ func drawSettings(d rng, seed uint64) settings {
 		s.stepped, s.steps = true, s.drawSteps(d)
 	}
 	s.lowSpace = seed%lowSpaceEvery == 0
+	if seed > SmallPoolSeeds {
+		s.sessionMemory = pick(d, 8, 12, 20, 40) << 10
+	}
 	return s
 }
 

@@ -67,3 +67,17 @@ func TestSeedReplaysExactly(t *testing.T) {
 		seen[hash] = true
 	}
 }
+
+func TestSeedsWithASmallPoolForSessions(t *testing.T) {
+	count := *seeds / 4
+	if testing.Short() || raceDetector {
+		count /= 10
+	}
+	s := Sweep(t.Context(), SmallPoolSeeds+1, SmallPoolSeeds+count, runtime.GOMAXPROCS(0), func(v *Violation) {
+		t.Errorf("%v\nto see why: bastion-lab sim --seeds %d --trace", v, v.Seed)
+	})
+	if count >= 90 && (s.Reached[PoolFull].Times == 0 || s.Reached[NoNewLane].Times == 0) {
+		t.Errorf("the pool refused %d changes, and %d were finished without a lane", s.Reached[PoolFull].Times, s.Reached[NoNewLane].Times)
+	}
+	t.Logf("%d seeds, of which %d denied a change its lane", s.Seeds, s.Reached[NoNewLane].Seeds)
+}

@@ -41,7 +41,8 @@ func (l *ledger) follow(by request, txn *pb.Txn) {
 	if l.settings.lowSpace && slices.ContainsFunc(txn.GetOps(), needsRoom) {
 		l.needRoom[by] = true
 	}
-	if l.large[by] == nil && slices.ContainsFunc(txn.GetOps(), isLarge) {
+	anySize := txn != nil && l.settings.sessionMemory != 0 // with a small pool, any failure may be logged in brief
+	if l.large[by] == nil && (anySize || slices.ContainsFunc(txn.GetOps(), isLarge)) {
 		l.large[by] = &largeChange{txn, map[pb.Code]bool{}}
 		l.noteFailures()
 	}
@@ -68,6 +69,8 @@ func (l *ledger) refuse(by request, refusal *pb.Error) result {
 			l.fail("B2", "request %d is refused for full disks, though none fills or it needs no room", by.id)
 		}
 		return result{code: pb.Code_LIMIT}
+	case l.isForSmallPool(refusal):
+		l.reach(PoolFull)
 	case c != nil && refusal.Code != succeeded && c.codes[refusal.Code]:
 		l.reach(FailureLogged)
 	case refusal.Code == pb.Code_LIMIT:
@@ -95,6 +98,19 @@ func (l *ledger) refuseForCap(by request, c *pb.Change) result {
 		l.fail("B1", "request %d is refused for a cap of %d bytes, though the files would take at most %d", by.id, l.diskCap, most)
 	}
 	return result{code: pb.Code_LIMIT}
+}
+
+// keepWriters leaves each file that the last change made no larger with its writer from before.
+func (l *ledger) keepWriters(before files) {
+	if !l.settings.lowSpace {
+		l.fail("B1", "a change is taken to be over the cap, though there is none")
+	}
+	for path, f := range l.model.files {
+		if old, ok := before[path]; ok && old.instance == f.instance && len(f.contents) <= len(old.contents) {
+			f.writer = old.writer
+			l.model.files[path] = f
+		}
+	}
 }
 
 // mostDiskBeyond returns an upper bound on the disk that is reckoned for the files that are not the same in old.
