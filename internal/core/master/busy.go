@@ -90,5 +90,18 @@ func (b *fanoutBudget) answerAt(now clock.Instant, watchers int) clock.Instant {
 	return min(b.availableAt(), now.Add(time.Duration(watchers)*maxLagPerWatcher))
 }
 
+// sessionsAmong counts the sessions that the watchers belong to, as far as more would add to their lag.
+// One session can leave any number of reads waiting, and must not thereby put off the others (P11).
+func sessionsAmong(watchers []read) int {
+	sessions := map[uint64]bool{}
+	for _, r := range watchers {
+		sessions[r.session] = true
+		if len(sessions) == int(maxWatchersLag/maxLagPerWatcher) {
+			break
+		}
+	}
+	return len(sessions)
+}
+
 // availableAt returns when there will be some left, which may have passed.
 func (b *fanoutBudget) availableAt() clock.Instant { return b.paidAt.Add(-fanoutSavings) }

@@ -49,6 +49,26 @@ func TestLargeFanoutsDoNotDelayTheWatchersOfASmallOne(t *testing.T) {
 	}
 }
 
+// P11: watchers are put off for each session that watches, and not for each read that one of them has left waiting.
+func TestOneSessionsManyReadsDoNotDelayAnothersWatch(t *testing.T) {
+	c := newWatchedCell(t, 1500)
+	c.script("open a w hostile\nadvance 100ms\nw write /leader old")
+	var leader string
+	c.watch("a", "/leader", &leader)
+	for revision := c.write("/f"); c.current(*revision) == len(c.seen); {
+		revision = c.write("/f") // until fan-outs are over their budget
+	}
+	c.script("w write /leader one\nadvance 10ms\nw write /leader two\nadvance 10ms")
+	busy := &pb.Read{Name: "/leader", Interest: 1 << 20, Wait: true, Known: c.state.Lookup("/leader").Version()}
+	for range 100 {
+		c.client("hostile").session.Fetch(c.now, busy, func(*session.Answer, error) {})
+	}
+	c.write("/f")
+	if c.script("w write /leader three\nadvance 20ms"); leader != "three" {
+		t.Fatalf("20 ms after a change to a name that two sessions watch, one has %q", leader)
+	}
+}
+
 // A watcher that is slower than the changes always has news when it asks, and never waits for a change.
 func TestWatcherThatIsAlwaysBehindIsPutOffToo(t *testing.T) {
 	c := newWatchedCell(t, 1500)

@@ -241,7 +241,10 @@ func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 	}
 	startAt, frames := now, len(w.watchers)
 	if w.blocksCaching() {
-		startAt, frames = iv.budget.answerAt(now, len(w.watchers)), uncachedAnswerFrames*len(w.watchers)
+		frames *= uncachedAnswerFrames
+		if now < iv.budget.availableAt() {
+			startAt = iv.budget.answerAt(now, sessionsAmong(w.watchers))
+		}
 	}
 	if startAt > now {
 		iv.stats.WatchersDelayed += uint64(len(w.watchers))
