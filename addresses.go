@@ -58,9 +58,27 @@ func newAddressBook(cell string, placement Placement) (addressBook, error) {
 func (b *addressBook) round() []string {
 	n := min(maxUnverifiedProxies, len(b.proxies))
 	if b.direct {
-		return slices.Concat(b.proxies[:n], b.given, b.proxies[n:], b.replicas)
+		return distinct(b.proxies[:n], b.given, b.proxies[n:], b.replicas)
 	}
-	return slices.Concat(b.given, b.proxies[:n], b.replicas)
+	return distinct(b.given, b.proxies[:n], b.replicas)
+}
+
+// distinct joins lists, and keeps only the first place of each address.
+func distinct(lists ...[]string) (joined []string) {
+	for _, addr := range slices.Concat(lists...) {
+		if !slices.Contains(joined, addr) {
+			joined = append(joined, addr)
+		}
+	}
+	return joined
+}
+
+// knownReplicas returns a copy of the addresses that the cell last said were its replicas'.
+func (b *addressBook) knownReplicas() []string { return slices.Clone(b.members) }
+
+// others returns a round without the server of a connection.
+func (b *addressBook) others(than dialResult) []string {
+	return slices.DeleteFunc(b.round(), func(addr string) bool { return addr == than.addr || addr == than.remote })
 }
 
 // tried sends an address to the back of its kind.

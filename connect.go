@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	dialTimeout    = time.Second // at first; it grows with each attempt that takes it all
+	dialTimeout    = time.Second // for a connection, and again for its handshake; each grows if it proves too short
 	maxDialTimeout = 8 * time.Second
-	minBackoff     = 25 * time.Millisecond // after a round, doubled up to maxBackoff
-	maxBackoff     = time.Second
+	// hungServers is how many handshakes may time out before the client suspects that it is slow itself.
+	hungServers = 3
+	minBackoff  = 25 * time.Millisecond // after a round, doubled up to maxBackoff
+	maxBackoff  = time.Second
 	// reconnectJitter spreads out the clients of a dead proxy, who all find out at one moment.
 	reconnectJitter = 50 * time.Millisecond
 )
@@ -25,10 +27,13 @@ const (
 // A connector makes one connection after another.
 type connector struct {
 	dialer
-	book    addressBook
-	untried []string // in this round
-	rounds  int      // begun since a connection was last of use
-	timeout time.Duration
+	book  addressBook
+	round addressQueue
+
+	// These count from when a connection was last of use.
+	rounds            int // begun
+	connectTimeouts   int // races in which no connection was made in time
+	handshakeTimeouts int
 
 	// These two are about the given addresses only, since a learned one may have passed
 	// to a stranger long ago. Both are forgotten when a server of the cell answers.
@@ -57,7 +62,7 @@ type dialResult struct {
 
 func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
-	return &connector{dialer: dialer{transport: o.dial, principal: o.principal}, book: book, timeout: dialTimeout, otherCell: map[string]bool{}}, err
+	return &connector{dialer: dialer{transport: o.dial, principal: o.principal}, book: book, otherCell: map[string]bool{}}, err
 }
 
 func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResult, error) {
@@ -70,39 +75,67 @@ func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResul
 
 // connect makes one attempt, which counts as failed until succeeded is called.
 func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, error) {
-	if len(k.untried) == 0 {
+	if len(k.round.untried) == 0 {
 		k.backOff(ctx, secret)
-		k.untried, k.rounds = k.book.round(), k.rounds+1
+		k.round = addressQueue{untried: k.book.round(), replicas: k.book.knownReplicas()}
+		k.rounds++
 	}
-	addr := k.untried[0]
-	k.untried = k.untried[1:]
+	r := &race{
+		dial: func(ctx context.Context, addr string) (dialResult, error) {
+			return k.dialerFor(addr).dial(ctx, addr, secret)
+		},
+		queue:            &k.round,
+		connectTimeout:   grownTimeout(k.connectTimeouts),
+		handshakeTimeout: grownTimeout(k.handshakeTimeouts - hungServers),
+		retry:            k.book.round(),
+	}
+	finished := r.run(ctx)
+	if len(finished) == 0 {
+		return dialResult{}, ctx.Err()
+	}
+	for _, a := range finished {
+		k.noteResult(a.result, a.err)
+	}
+	last := finished[len(finished)-1]
+	switch {
+	case last.connected && last.timedOut():
+		k.handshakeTimedOut(last.addr)
+	case !last.connected && slices.ContainsFunc(finished, (*attempt).timedOut):
+		k.connectTimeouts++
+	}
+	return last.result, last.err
+}
 
-	ctx, cancel := context.WithTimeout(ctx, k.timeout)
-	defer cancel()
-	l, err := k.dialWithFallback(ctx, addr, secret)
-	if ctx.Err() != nil { // it may be we who are slow, and hurrying on would not help
-		k.timedOut(addr)
+// grownTimeout returns how long to allow after so many timeouts. It may be we who are slow, and hurrying on would not help.
+func grownTimeout(timeouts int) time.Duration {
+	timeout := dialTimeout
+	for ; timeouts > 0 && timeout < maxDialTimeout; timeouts-- {
+		timeout = timeout * 3 / 2
 	}
+	return min(timeout, maxDialTimeout)
+}
+
+func (k *connector) noteResult(l dialResult, err error) {
 	if err == nil || l.welcome.GetError().GetCode() == pb.Code_OVERLOADED {
 		k.learn(l)
 		k.refusal = nil
 		clear(k.otherCell)
-	} else if slices.Contains(k.book.given, addr) {
+	} else if slices.Contains(k.book.given, l.addr) {
 		k.noteFailure(l, err)
 	}
-	k.book.tried(addr)
-	return l, err
+	k.book.tried(l.addr)
 }
 
-// timedOut gives the next attempt longer. A firewall may drop all that is sent to learned
-// addresses, and a round of those would outlast the session. So once attempts
-// have grown long, the given addresses are tried again after each learned one.
-func (k *connector) timedOut(addr string) {
-	if k.timeout > 2*dialTimeout && !slices.Contains(k.book.given, addr) {
-		learned := slices.DeleteFunc(k.untried, func(a string) bool { return slices.Contains(k.book.given, a) })
-		k.untried = slices.Concat(k.book.given, learned)
+// handshakeTimedOut gives the next one longer. Something in the network may accept every connection to a
+// learned address and never answer, and a round of those would outlast the session. So once
+// handshakes have grown long, a given address is tried again after each learned one.
+func (k *connector) handshakeTimedOut(addr string) {
+	if grownTimeout(k.handshakeTimeouts-hungServers) > 2*dialTimeout && !slices.Contains(k.book.given, addr) {
+		given := k.book.given[0]
+		others := slices.DeleteFunc(k.round.untried, func(a string) bool { return a == given })
+		k.round.untried = slices.Concat([]string{given}, others)
 	}
-	k.timeout = min(k.timeout*3/2, maxDialTimeout)
+	k.handshakeTimeouts++
 }
 
 // dialerFor returns how to dial addr. Until there is a session, a given address may lead to any
@@ -148,10 +181,13 @@ func (k *connector) learn(l dialResult) {
 
 // finalRefusal returns the refusal, once a round has ended with nobody letting us in.
 func (k *connector) finalRefusal() error {
-	if len(k.untried) > 0 {
+	if len(k.round.untried) > 0 {
 		return nil
 	}
 	return k.refusal
 }
 
-func (k *connector) succeeded() { k.untried, k.rounds, k.timeout = nil, 0, dialTimeout }
+func (k *connector) succeeded() {
+	k.round = addressQueue{}
+	k.rounds, k.connectTimeouts, k.handshakeTimeouts = 0, 0, 0
+}

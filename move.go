@@ -35,10 +35,11 @@ func (k *connector) startMove(ctx context.Context, asked *pb.Move, latest *move,
 	k.cooldownUntil = now.Add(moveCooldown) // finishMove lifts it
 	m := &move{draining: asked.Draining, done: make(chan struct{})}
 	ctx, m.cancel = context.WithCancel(ctx)
+	queue := addressQueue{untried: to, replicas: k.book.knownReplicas()}
 	go func(c dialer) {
 		defer close(m.done)
 		// Unless anywhere will do, an address that from here leads somewhere else is no good.
-		m.found = c.dialFirst(ctx, to, secret, func(l dialResult) bool { return m.draining || l.welcome.Addr == l.addr })
+		m.found = c.dialFirst(ctx, queue, secret, func(l dialResult) bool { return m.draining || l.welcome.Addr == l.addr })
 		if m.found.conn != nil {
 			from.Hangup()
 		}
@@ -47,19 +48,17 @@ func (k *connector) startMove(ctx context.Context, asked *pb.Move, latest *move,
 }
 
 // dialFirst returns the first good connection to be had, if any.
-func (c dialer) dialFirst(ctx context.Context, to []string, secret uint64, good func(dialResult) bool) dialResult {
-	for _, addr := range to {
-		attempt, cancel := context.WithTimeout(ctx, dialTimeout)
-		l, err := c.dial(attempt, addr, secret)
-		cancel()
+func (c dialer) dialFirst(ctx context.Context, to addressQueue, secret uint64, good func(dialResult) bool) dialResult {
+	dial := func(ctx context.Context, addr string) (dialResult, error) { return c.dial(ctx, addr, secret) }
+	for len(to.untried) > 0 && ctx.Err() == nil {
+		r := &race{dial: dial, queue: &to, connectTimeout: dialTimeout, handshakeTimeout: dialTimeout}
+		r.run(ctx)
 		switch {
-		case ctx.Err() != nil && err != nil:
-			return dialResult{}
-		case err != nil:
-		case good(l):
-			return l
+		case r.winner == nil || r.winner.err != nil:
+		case good(r.winner.result):
+			return r.winner.result
 		default:
-			l.conn.Close()
+			r.winner.result.conn.Close()
 		}
 	}
 	return dialResult{}

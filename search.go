@@ -40,11 +40,13 @@ func (s *searcher) do(search session.Search, secret uint64) {
 		return
 	}
 	c, book := s.connector.dialer, &s.connector.book
-	dial, to := c.dialFirst, book.alternatives(s.from, search == session.SearchReplicas, s.unreachable)
+	dial, to := c.dialFirst, addressQueue{untried: book.alternatives(s.from, search == session.SearchReplicas, s.unreachable)}
 	reconnect := search == session.SearchNewConnection
 	switch {
 	case reconnect:
-		to = book.round()
+		to = addressQueue{untried: book.round(), replicas: book.knownReplicas()}
+	case search == session.SearchAnyServer: // the first to answer ends it, so a long list costs no more handshakes
+		to = addressQueue{untried: book.others(s.from), replicas: book.knownReplicas()}
 	case len(s.unreachable) > 0:
 		dial = c.dialStaggered // most of them may be dead, or hidden from this client too
 	}
@@ -80,15 +82,16 @@ func (s *searcher) end() dialResult {
 	return s.found
 }
 
-// dialStaggered is dialFirst, but it waits no longer than dialStagger for one address before it tries the next as well.
-func (c dialer) dialStaggered(ctx context.Context, to []string, secret uint64, good func(dialResult) bool) (found dialResult) {
+// dialStaggered is dialFirst, but it overlaps handshakes too: it waits no longer than dialStagger for one address before it tries the next as well.
+func (c dialer) dialStaggered(ctx context.Context, queue addressQueue, secret uint64, good func(dialResult) bool) (found dialResult) {
+	to := queue.untried
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan dialResult)
 	for running := 0; running > 0 || len(to) > 0 && ctx.Err() == nil; {
 		var next <-chan time.Time
 		if len(to) > 0 && ctx.Err() == nil {
-			go func(addr []string) { results <- c.dialFirst(ctx, addr, secret, good) }(to[:1])
+			go func(addr []string) { results <- c.dialFirst(ctx, addressQueue{untried: addr}, secret, good) }(to[:1])
 			to, running, next = to[1:], running+1, time.After(dialStagger)
 		}
 		select {

@@ -1,6 +1,6 @@
 # Three ways in which a client stayed where it could not be served (P10)
 
-Code: `internal/core/relay/route.go`, `internal/core/relay/connectivity.go`, `search.go` and `fallback.go`. This follows [paths](paths.md).
+Code: `internal/core/relay/route.go`, `internal/core/relay/connectivity.go`, `search.go` and `race.go`, which [replaced the last of these fixes](bugs/clients-dial-dead-addresses-one-at-a-time.md). This follows [paths](paths.md).
 
 Figures for real processes are from a 32-core machine that other work held at load averages of 25 to 150, with session leases of 10 s. The tests log them:
 `cd lab && go test ./promises -v -run 'SmallPackets|OneMinority'`. Of the options below we built only those that were chosen.

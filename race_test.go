@@ -1,0 +1,161 @@
+package bastion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+const sixProxies = "proxy:0,proxy:1,proxy:2,proxy:3,proxy:4,proxy:5"
+
+func dropPackets(ctx context.Context, _ string) (net.Conn, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func hang(context.Context, string) (net.Conn, error) {
+	near, _ := net.Pipe()
+	return near, nil
+}
+
+func refuse(context.Context, string) (net.Conn, error) { return nil, errors.New("refused") }
+
+// connectorAmong has been given six proxies and told of five replicas. Only those that are well answer it.
+func connectorAmong(t *testing.T, well func(addr string) bool, fault wire.Dialer) *connector {
+	k, err := newConnector(sixProxies, newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if well(addr) {
+			return answering(addr, true), nil
+		}
+		return fault(ctx, addr)
+	})}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	k.learn(dialResult{welcome: &pb.Welcome{Addr: "proxy:0", Proxies: strings.Split(sixProxies, ",")[:3], Replicas: fiveReplicas()}, addr: "proxy:0"})
+	return k
+}
+
+func connectUntilAnswered(t *testing.T, k *connector) (addr string) {
+	for began := time.Now(); time.Since(began) < 5*time.Minute; {
+		if l, err := k.connect(t.Context(), 1); err == nil {
+			l.conn.Close()
+			return l.addr
+		}
+	}
+	t.Fatal("it never connected")
+	return ""
+}
+
+// A session of 3 s has about 1.5 s in which to find another server (P10).
+func TestClientFindsTheOneServerThatItCanReach(t *testing.T) {
+	for i := range 11 {
+		good := fmt.Sprint("proxy:", i)
+		if i >= 6 {
+			good = fmt.Sprint("replica:", i-6)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			k, began := connectorAmong(t, func(addr string) bool { return addr == good }, dropPackets), time.Now()
+			connectUntilAnswered(t, k)
+			if took := time.Since(began); took > 1100*time.Millisecond {
+				t.Errorf("it took %v to connect to %s", took, good)
+			}
+
+			near, _ := net.Pipe()
+			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:9"}}
+			defer s.from.conn.Close()
+			s.do(session.SearchAnyServer, 1)
+			time.Sleep(1100 * time.Millisecond)
+			found := s.end()
+			if found.addr != good {
+				t.Fatalf("a search found %q, and not %s", found.addr, good)
+			}
+			found.conn.Close()
+		})
+	}
+}
+
+func TestClientPassesHungProxiesAndAHungMinority(t *testing.T) {
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			k, began := connectorAmong(t, func(addr string) bool { return addr >= "replica:2" }, hang), time.Now()
+			connectUntilAnswered(t, k)
+			if took := time.Since(began); took > 4100*time.Millisecond {
+				t.Fatalf("it took %v", took)
+			}
+		})
+	}
+}
+
+func TestClientSoonFindsTheFewServersThatReturnAfterAnOutage(t *testing.T) {
+	for outage := time.Second; outage < 45*time.Second; outage += 330 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			ends := time.Now().Add(outage)
+			connectUntilAnswered(t, connectorAmong(t, func(addr string) bool { return addr == "replica:3" && time.Now().After(ends) }, dropPackets))
+			if late := time.Since(ends); late > 4500*time.Millisecond {
+				t.Errorf("it connected %v after an outage of %v", late, outage)
+			}
+		})
+	}
+}
+
+// A whole fleet must not land on the replicas because some proxies have been stopped, or one is silent.
+func TestClientPrefersAProxyThatAnswers(t *testing.T) {
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			allButOneStopped := connectorAmong(t, func(addr string) bool { return addr >= "proxy:5" }, refuse)
+			oneSilent := connectorAmong(t, func(addr string) bool { return addr != "proxy:0" }, dropPackets)
+			for _, k := range []*connector{allButOneStopped, oneSilent} {
+				if addr := connectUntilAnswered(t, k); !strings.HasPrefix(addr, "proxy") {
+					t.Fatalf("it went to %s", addr)
+				}
+			}
+		})
+	}
+}
+
+func TestSlowClientConnectsWithOneHandshakeAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var handshake sync.Mutex
+		k := connectorAmong(t, func(string) bool { return false }, func(ctx context.Context, addr string) (net.Conn, error) {
+			select {
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-time.After(3 * time.Second):
+			}
+			return &slowConn{Conn: answering(addr, true), ctx: ctx, t: t, handshake: &handshake}, nil
+		})
+		connectUntilAnswered(t, k)
+	})
+}
+
+// A slowConn takes 3 s to send a hello.
+type slowConn struct {
+	net.Conn
+	ctx       context.Context
+	t         *testing.T
+	handshake *sync.Mutex
+}
+
+func (c *slowConn) Write(p []byte) (int, error) {
+	if !c.handshake.TryLock() {
+		c.t.Error("two handshakes overlapped")
+		return 0, net.ErrClosed
+	}
+	defer c.handshake.Unlock()
+	select {
+	case <-c.ctx.Done():
+		return 0, net.ErrClosed
+	case <-time.After(3 * time.Second):
+		return c.Conn.Write(p)
+	}
+}
