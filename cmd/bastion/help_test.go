@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
-	eachCommand(newRoot(), func(cmd *cobra.Command) {
+	eachCommand(newRoot(&printer{}), func(cmd *cobra.Command) {
 		if cmd.Hidden {
 			return
 		}
@@ -44,7 +44,7 @@ func invocations(script string) (all [][]string) {
 
 // parse does all that comes before running a command, but for required flags, which a file may give.
 func parse(args []string) error {
-	cmd, rest, err := newRoot().Find(args)
+	cmd, rest, err := newRoot(&printer{}).Find(args)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func TestBadExamplesDoNotParse(t *testing.T) {
 }
 
 func TestAMistypedSubcommandIsAnError(t *testing.T) {
-	eachCommand(newRoot(), func(cmd *cobra.Command) {
+	eachCommand(newRoot(&printer{}), func(cmd *cobra.Command) {
 		if cmd.HasSubCommands() {
 			start(t, append(strings.Fields(cmd.CommandPath()), "sett", "alice")...).wantFailure(exitUsage, `"sett"`)
 		}

@@ -15,13 +15,15 @@ import (
 )
 
 func main() {
-	err := newRoot().Execute()
+	out := &printer{}
+	err := newRoot(out).Execute()
 	if errors.Is(err, syscall.EMFILE) {
 		err = fmt.Errorf("%w; raise the limit with 'ulimit -n', or a service's LimitNOFILE", err)
 	}
 	if err != nil && !errors.Is(err, errSilent) {
-		fmt.Fprintln(os.Stderr, "bastion:", err)
+		fmt.Fprintln(out.stderr(), "bastion:", err)
 	}
+	out.flushLog()
 	os.Exit(exitStatus(err))
 }
 
@@ -32,8 +34,8 @@ type globals struct {
 	config string // the file of settings, if any
 }
 
-func newRoot() *cobra.Command {
-	g := &globals{conn: &connector{timeout: 10 * time.Second}, out: &printer{}}
+func newRoot(out *printer) *cobra.Command {
+	g := &globals{conn: &connector{timeout: 10 * time.Second}, out: out}
 	root := &cobra.Command{
 		Use:   "bastion",
 		Short: "Locks, leaders and small files for many machines",

@@ -4,15 +4,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"unicode/utf8"
 )
 
 // A printer writes results and logs, as JSON or as text.
-type printer struct{ json bool }
+type printer struct {
+	json bool
+
+	startLog sync.Once
+	log      *logQueue // nil unless the command has asked for a logger
+}
 
 // print writes a result: v as one line of JSON for scripts, or text for people.
 func (out *printer) print(v any, text string) error { return out.printTo(os.Stdout, v, text) }
@@ -49,11 +54,4 @@ func contentsOf(data string) contents {
 		return contents{Value: &data}
 	}
 	return contents{Binary: []byte(data)}
-}
-
-func (out *printer) logger() *slog.Logger {
-	if out.json {
-		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, nil))
 }
