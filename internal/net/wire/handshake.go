@@ -29,24 +29,6 @@ var Anonymous = &pb.Principal{Name: "anonymous", Role: pb.Principal_ADMIN}
 // A Dialer opens a connection to an address.
 type Dialer = trust.Dialer
 
-// DialerFrom returns a TCP dialer for a process that listens at local, which
-// may be nil. If that is one IP the dialer uses it too, so that others see the
-// process at a single address.
-func DialerFrom(local net.Addr) Dialer {
-	d := &net.Dialer{KeepAlive: -1} // the protocol has heartbeats of its own
-	if a, ok := local.(*net.TCPAddr); ok && !a.IP.IsUnspecified() {
-		d.LocalAddr = &net.TCPAddr{IP: a.IP}
-	}
-	return func(ctx context.Context, addr string) (net.Conn, error) {
-		nc, err := d.DialContext(ctx, "tcp", addr)
-		if err == nil && nc.LocalAddr().String() == nc.RemoteAddr().String() {
-			_ = nc.Close() // TCP lets a socket meet itself on a port that nobody holds
-			return nil, fmt.Errorf("dial %s: connection refused", addr)
-		}
-		return WrapSocket(nc), err
-	}
-}
-
 // Dial connects and says hello. A refusal comes back as a *pb.Error, with its Welcome.
 func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	nc, err := dial(ctx, addr)
