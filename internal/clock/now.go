@@ -18,5 +18,5 @@ func Now() Instant {
 // isSimulated reports whether t comes from testing/synctest, whose time begins
 // in the year 2000 and, unlike a real one of that century, has no monotonic reading.
 func isSimulated(t time.Time) bool {
-	return t == t.Round(0) && t.Year() < 2100 //nolint:staticcheck // Equal would ignore the monotonic reading
+	return t == t.Round(0) && t.Year() < 2100 // Equal would ignore the monotonic reading
 }
