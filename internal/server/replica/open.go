@@ -36,7 +36,11 @@ func lockDisk(cfg Config) (*disk, error) {
 		return nil, err
 	}
 	// A Format that ran out of room would leave its pieces to be set aside, at every attempt.
-	if err := storage.ProbeSpace(cfg.Dir, opts); err != nil {
+	err = storage.ProbeSpace(cfg.Dir, opts)
+	if storage.IsFull(err) && dir.RemoveLeftovers() == nil { // any other trouble shows when the store is opened
+		err = storage.ProbeSpace(cfg.Dir, opts)
+	}
+	if err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
 	return &disk{dir: dir, contentsLimits: cfg.contentsLimits(), logger: cfg.Logger}, nil

@@ -90,11 +90,11 @@ func BenchmarkCheckAtStart(b *testing.B) {
 	r.close()
 	live := r.store.current()
 	o := pebbleOptions(r.store.opts, newFailureLatch(), func() {})
-	b.Run("warm", func(*testing.B) { check(checkManifest(live.dir, o)) })
+	b.Run("warm", func(*testing.B) { must(checkManifest(live.dir, o)) })
 	b.Run("cold", func(b *testing.B) {
 		evict(live.dir)
 		b.ResetTimer()
-		check(checkManifest(live.dir, o))
+		must(checkManifest(live.dir, o))
 	})
 }
 

@@ -32,9 +32,8 @@ func blobPolicy() pebble.ValueSeparationPolicy {
 
 func checkBlobsExist(dir folder, tables []pebble.SSTableInfo) error {
 	for _, table := range tables {
-		// A blob file that is never rewritten keeps its ID as its name.
 		for _, id := range table.GetBlobReferenceFiles() {
-			if _, err := dir.fs.Stat(dir.join(fmt.Sprintf("%06d%s", uint64(id), blobSuffix))); err != nil {
+			if _, err := dir.fs.Stat(dir.join(blobName(uint64(id)))); err != nil {
 				return err
 			}
 		}

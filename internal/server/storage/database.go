@@ -54,7 +54,8 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		dir: dir, latch: newFailureLatch(), flushSize: opts.FlushSize, fullDisk: opts.fullDisk,
 		flushRequest: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
-	opts.FS = retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
+	retrying := retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
+	opts.FS = compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}
 	o := pebbleOptions(opts, db.latch, db.throttleBackground)
 	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
@@ -62,7 +63,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	if create {
 		err = dir.create()
 	} else {
-		err = checkManifest(dir, o)
+		_, err = checkManifest(dir, o)
 	}
 	if err != nil {
 		return nil, db.fail(err)

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,39 +12,39 @@ import (
 )
 
 // checkManifest looks for the damage that Pebble would not notice, or not
-// survive. It opens the database read-only, so that no compaction starts.
-func checkManifest(dir folder, o *pebble.Options) error {
+// survive. It opens the database read-only, so that no compaction starts, and returns its tables.
+func checkManifest(dir folder, o *pebble.Options) ([]pebble.SSTableInfo, error) {
 	o = o.Clone()
 	o.ReadOnly = true
 	o.EnsureDefaults()
 	db, err := pebble.Open(dir.path, o)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	snapshot := db.NewSnapshot() // the only way to learn the next sequence number
 	next := db.Metrics().Snapshots.EarliestSeqNum
 	levels, err := db.SSTables()
 	if err := errors.Join(err, snapshot.Close(), db.Close()); err != nil {
-		return err
+		return nil, err
 	}
 	tables := slices.Concat(levels...)
 	// Pebble takes a broken last record for the end of the manifest. If that was
 	// the one to say where sequence numbers go on from, it starts them again,
 	// and what is saved from then on hides behind older records.
 	if slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.LargestSeqNum >= next }) {
-		return damaged("the manifest has lost its end")
+		return nil, damaged("the manifest has lost its end")
 	}
 	for _, table := range tables {
 		if err := checkTable(dir, table, o); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return checkBlobsExist(dir, tables)
+	return tables, checkBlobsExist(dir, tables)
 }
 
 // checkTable reads every block. Loading does not, for a scan has no use for a filter.
 func checkTable(dir folder, table pebble.SSTableInfo, o *pebble.Options) error {
-	readable, err := openReadable(dir.fs, dir.join(fmt.Sprintf("%06d.sst", uint64(table.BackingSSTNum))))
+	readable, err := openReadable(dir.fs, dir.join(tableName(table)))
 	if err != nil {
 		return err
 	}

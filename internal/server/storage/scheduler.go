@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -14,6 +15,7 @@ import (
 type compactionScheduler struct {
 	db      pebble.DBForCompaction
 	started sync.Once
+	written atomic.Int64   // bytes, by the compaction that has the turn
 	offers  sync.WaitGroup // calls into db, which Unregister waits for
 
 	mu      sync.Mutex
@@ -47,6 +49,7 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 
 // Done gives up the turn.
 func (s *compactionScheduler) Done() {
+	s.written.Store(0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for !s.closed {

@@ -314,3 +314,44 @@ func TestStoreThatIsOpenedOverItsShareMakesRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestRewriteThatFillsTheDiskGivesUpAndIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files = 256
+		disk := newTestDisk(vfs.NewCrashableMem())
+		d := openFormatted(testOptions(disk))
+		s := &smallStore{Store: must(d.OpenStore(0)), dir: d, want: map[string]string{}, rng: rand.New(rand.NewPCG(1, 1))}
+		for i := range files {
+			s.write(i, false)
+		}
+		check(s.Sync())
+		time.Sleep(time.Minute)
+		d.WaitForSpace(t.Context().Done())
+		mem := folder{disk.mem, testPath}
+		before := must(mem.size(isReplicaData))
+		disk.beforeChange(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && must(mem.size(isReplicaData)) > before+files*smallValue/2 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.live.reclaimer.rewriting.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := errors.Join(s.live.compactAll(ctx), s.Close()); !IsFull(err) || errors.Is(err, ErrDamaged) || ctx.Err() != nil {
+			t.Errorf("the rewrite ended with %v", err)
+		}
+
+		check(d.RemoveLeftovers())
+		if after := must(mem.size(isReplicaData)); after > before+files*smallValue/16 {
+			t.Errorf("the directory took %d bytes before the rewrite, and now takes %d", before, after)
+		}
+		s.Store = must(d.OpenStore(0))
+		got := newCollector()
+		must(s.Load(got.visit))
+		if !maps.Equal(got.contents, s.want) {
+			t.Error("the store has other contents")
+		}
+		check(errors.Join(s.Close(), d.Close()))
+	})
+}

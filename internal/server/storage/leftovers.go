@@ -1,0 +1,125 @@
+package storage
+
+// A compaction writes a copy of what it merges, and frees the originals only when it has finished. If
+// its own copy is what has filled the disk, waiting for room would never end. So a large one fails
+// instead, which stops the Store. The replica then starts again, and removes the copy before it needs room.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	compactionWrite vfs.DiskWriteCategory = "pebble-compaction"
+	// compactionWait is how long a large compaction waits for room, which the removal of old files may yet make.
+	compactionWait = 2 * time.Second
+	// largeCompaction is in flushes. To give up a smaller one would free too little to be worth a restart.
+	largeCompaction = 4
+)
+
+// A compactionFS is a retryingFS on which a large compaction does not wait for long.
+type compactionFS struct {
+	retryingFS
+	written *atomic.Int64 // by the compaction that is running
+	large   int64
+}
+
+func (fs compactionFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != compactionWrite {
+		return fs.retryingFS.Create(name, category)
+	}
+	var waitingSince time.Time // zero while writes succeed
+	impatient := fs.retryingFS
+	impatient.wanted = func() bool {
+		if waitingSince.IsZero() {
+			waitingSince = time.Now()
+		}
+		return fs.wanted() && (fs.written.Load() < fs.large || time.Since(waitingSince) < compactionWait)
+	}
+	file, err := impatient.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &reportingFile{file, func(n int) {
+		fs.written.Add(int64(n))
+		waitingSince = time.Time{}
+	}}, nil
+}
+
+type reportingFile struct {
+	vfs.File
+	wrote func(bytes int)
+}
+
+func (f *reportingFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.wrote(n)
+	return n, err
+}
+
+// RemoveLeftovers removes the files that the Store does not use, as opening it would, but needs no room
+// for that. It removes nothing from a Store that seems damaged. Call it only while the Store is closed.
+func (d *Dir) RemoveLeftovers() error {
+	if d.unusable != nil {
+		return d.unusable
+	}
+	var label liveStoreLabel
+	if err := d.root.readLabel(liveStoreName, &label); err != nil {
+		return err
+	}
+	dir, latch := d.root.sub(storeName(label.ID)), newFailureLatch()
+	o := pebbleOptions(d.opts, latch, func() {})
+	o.ErrorIfNotExists = true
+	tables, err := checkManifest(dir, o)
+	if err := errors.Join(err, latch.err()); err != nil {
+		return err
+	}
+	names, err := dir.list()
+	if err != nil {
+		return err
+	}
+	// A process that was killed may have left the manifest's last record unsynced. A power
+	// cut would then bring back the record before it, which may need what we are about to remove.
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") {
+			err = errors.Join(err, dir.syncFile(name))
+		}
+	}
+	if err := errors.Join(err, dir.sync()); err != nil {
+		return err
+	}
+	for _, name := range unusedFiles(names, tables) {
+		err = errors.Join(err, dir.fs.Remove(dir.join(name)))
+	}
+	return err
+}
+
+// unusedFiles returns the names of the tables and blob files that are not among those given, or referred to by them.
+func unusedFiles(names []string, tables []pebble.SSTableInfo) []string {
+	used := map[string]bool{}
+	for _, table := range tables {
+		used[tableName(table)] = true
+		for _, id := range table.GetBlobReferenceFiles() {
+			used[blobName(uint64(id))] = true
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool {
+		return used[name] || !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix)
+	})
+}
+
+const tableSuffix = ".sst"
+
+func tableName(table pebble.SSTableInfo) string {
+	return fmt.Sprintf("%06d%s", uint64(table.BackingSSTNum), tableSuffix)
+}
+
+// blobName takes a blob file's ID, which is its number too because it is never rewritten.
+func blobName(id uint64) string { return fmt.Sprintf("%06d%s", id, blobSuffix) }
