@@ -506,6 +506,8 @@ var table = []mutant{
 		in("node/disk.go", "n.audits.inDoubt() || ", "")},
 	{"V4", "a state that came by snapshot counts as an original", catcher{"node", "TestCopiesOfAWrongStateDoNotOutvoteTheRightOnes"},
 		in("node/audit.go", "Copied: n.audits.copied,", "")},
+	{"V4", "an altered entry is taken into the log", catcher{"node", "TestEntryThatIsAlteredOnItsWayIsSentAgain"},
+		in("consensus/message.go", "cmp.Or(verify(m.Entries...), ", "cmp.Or(")},
 	{"V4", "a restart forgets a doubt", catcher{"replica", "TestDoubtOutlivesARestart"},
 		in("node/auditor.go", "oldDoubt: marks.Doubt,", "")},
 	{"V4", "a restart forgets a dispute", catcher{"replica", "TestDisputeOutlivesARestart"},

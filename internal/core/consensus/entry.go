@@ -19,6 +19,8 @@ type Entry struct {
 	// Data is what was proposed, or nil in an entry of consensus's own. It may
 	// be kept, but must not be changed.
 	Data []byte
+	// Altered, unless nil, says that it must not be applied: this replica's log or memory is damaged.
+	Altered error
 
 	members membership
 }
@@ -32,9 +34,10 @@ func (e Entry) Voters() []Member {
 // The first byte of a normal entry says what the rest is. An entry with no
 // bytes at all opens a term.
 const (
-	tagData      = 1 // the caller's
-	tagLease     = 2 // a pb.PeerLease
-	tagAdmission = 3 // a pb.PeerAdmission
+	tagData        = 1 // the caller's
+	tagLease       = 2 // a pb.PeerLease
+	tagAdmission   = 3 // a pb.PeerAdmission
+	tagChecksummed = 4 // as tagData, and then a checksum
 )
 
 // after returns the Position that follows p once e is applied, and the
@@ -49,6 +52,8 @@ func (p Position) after(e *raftpb.Entry) (next Position, data []byte, err error)
 	case len(e.Data) == 0:
 	case e.Data[0] == tagData:
 		data = e.Data[1:]
+	case e.Data[0] == tagChecksummed:
+		data = checksummedData(e)
 	case e.Data[0] == tagLease:
 		next.lease, err = decodeLeaseTerms(e.Data[1:])
 	case e.Data[0] == tagAdmission:

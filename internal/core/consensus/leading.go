@@ -38,7 +38,11 @@ func (n *Node) becomeLeader(now clock.Instant) {
 // flight. Otherwise data will be in Committed, under the present term and in
 // the order proposed, unless the replica steps down first.
 func (n *Node) Propose(now clock.Instant, data []byte) bool {
-	return n.leader.serving(now) && len(n.leader.lease.proposed) < maxProposals && n.leader.propose(now, tagData, data)
+	return n.proposeData(now, tagData, data)
+}
+
+func (n *Node) proposeData(now clock.Instant, tag byte, data []byte) bool {
+	return n.leader.serving(now) && len(n.leader.lease.proposed) < maxProposals && n.leader.propose(now, tag, data)
 }
 
 // tickLeader does a master's periodic work.

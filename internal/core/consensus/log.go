@@ -137,7 +137,7 @@ func (l *raftLog) handOut(e *raftpb.Entry) {
 	at, data, err := l.position.after(e)
 	must(err) // entries are checked as they arrive
 	l.position = at
-	l.out.Committed = append(l.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data, members: at.members})
+	l.out.Committed = append(l.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data, Altered: verify(e), members: at.members})
 }
 
 // finishInstall moves the position to that of the snapshot, which is now on the disk.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -35,7 +36,7 @@ func checkAppend(m *raftpb.Message) error {
 	if m.GetIndex() == 0 || m.Entries[len(m.Entries)-1].GetTerm() > m.GetTerm() {
 		return errors.New("log entries are out of range")
 	}
-	return checkEntries(m.GetIndex(), m.GetLogTerm(), m.Entries)
+	return cmp.Or(verify(m.Entries...), checkEntries(m.GetIndex(), m.GetLogTerm(), m.Entries))
 }
 
 func toRaft(msg *pb.PeerMessage) *raftpb.Message {
@@ -63,10 +64,14 @@ func fromMaster(msg *pb.PeerMessage) bool {
 	return msg.Kind == pb.PeerMessage_APPEND || msg.Kind == pb.PeerMessage_HEARTBEAT
 }
 
-// fromRaft wraps a message of raft's, or returns nil if it is for nobody.
+// fromRaft wraps a message of raft's, or returns nil if it is for nobody or must not be sent.
 func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	to := n.raft.addressee(m)
 	if to.name == "" {
+		return nil
+	}
+	if err := verify(m.Entries...); err != nil {
+		n.out.Altered = err // the follower would refuse it, and so could never catch up
 		return nil
 	}
 	msg := n.self.message(pb.PeerMessage_Kind(slices.Index(raftTypes[:], m.GetType())), to, m.GetTerm())

@@ -63,6 +63,9 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // propose reports whether raft has appended an entry of data, behind its tag.
 func (r *raftNode) propose(tag byte, data []byte) bool {
 	r.scratch = append(append(r.scratch[:0], tag), data...) // raft copies it
+	if tag == tagChecksummed {
+		r.scratch = appendChecksum(r.scratch, r.self.term)
+	}
 	return r.Propose(r.scratch) == nil
 }
 

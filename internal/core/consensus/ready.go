@@ -39,6 +39,9 @@ type Ready struct {
 	// release can read. This replica can make no progress, and should halt.
 	Unreadable error
 
+	// Altered, unless nil, says that an entry in this replica's own log fails its checksum. It must stop, and be repaired.
+	Altered error
+
 	// Notices are changes of role and of rejoin state, worded for the operator's log.
 	Notices []string
 

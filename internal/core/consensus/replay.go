@@ -1,6 +1,10 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // Cell returns the id of the cell whose log this is, or zero if its founders had not yet met.
 func (p Position) Cell() uint64 { return p.founding.cell() }
@@ -10,5 +14,5 @@ func (p Position) Cell() uint64 { return p.founding.cell() }
 // it out once committed. Whether it was committed, the log alone cannot tell.
 func (p Position) Replay(e *raftpb.Entry) (Position, Entry, error) {
 	next, data, err := p.after(e)
-	return next, Entry{Index: next.Index, Term: next.Term, Data: data, members: next.members}, err
+	return next, Entry{Index: next.Index, Term: next.Term, Data: data, members: next.members}, cmp.Or(err, verify(e))
 }

@@ -196,7 +196,12 @@ func (n *Node) propose(now clock.Instant) {
 	if !n.isMaster(now) {
 		return
 	}
-	appendToLog := func(data []byte) bool { return n.consensus.Propose(now, data) }
+	appendToLog := func(data []byte) bool {
+		if n.state.VersionToPropose() >= checksumVersion {
+			return n.consensus.ProposeChecksummed(now, data)
+		}
+		return n.consensus.Propose(now, data)
+	}
 	if n.audits.inDoubt() {
 		n.master.ProposeAudit(now, appendToLog)
 		return
@@ -228,6 +233,9 @@ func (n *Node) handleReady(now clock.Instant) (more bool) {
 	for _, text := range rd.Notices {
 		n.out.Notice(text)
 	}
+	if rd.Altered != nil {
+		n.diverge(now, rd.Altered)
+	}
 	if rd.Unreadable != nil {
 		n.Halt(now, fmt.Errorf("%w: %w", version.ErrUnsupported, rd.Unreadable))
 	}
@@ -240,6 +248,10 @@ func (n *Node) handleReady(now clock.Instant) (more bool) {
 }
 
 func (n *Node) apply(now clock.Instant, e consensus.Entry) {
+	if e.Altered != nil {
+		n.diverge(now, e.Altered)
+		return
+	}
 	if n.master != nil && !n.masterOf(e.Term) {
 		n.dropMaster(now) // a successor's entry must not meet our bookkeeping
 	}

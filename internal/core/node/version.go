@@ -10,6 +10,9 @@ import (
 	"github.com/tallowmere/bastion/internal/version"
 )
 
+// checksumVersion is the first cell version whose entries have checksums: see consensus/checksum.go.
+const checksumVersion = 3
+
 var errNotRaised = errors.New("the cell's version has not been raised yet")
 
 func thisProgram(release string) *pb.Program {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,17 +145,16 @@ func TestReplicaHaltsAtAnUnknownKindOfEntry(t *testing.T) {
 	rs[1].wantHalted(version.ErrUnsupported)
 }
 
-// appendToEntries adds bytes to every batch on its way to a replica, and notes the index of the first.
+// appendToEntries adds bytes to every batch on its way to a replica, in place of its checksum, and notes the index of the first.
 func (c *cell) appendToEntries(to *replica, addition []byte) (first *uint64) {
-	const batchTag = 1 // see consensus/entry.go
 	first = new(uint64)
 	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
 		m = proto.CloneOf(m)
 		for i, e := range m.Entries {
-			if m.To != to.name || len(e.Data) == 0 || e.Data[0] != batchTag {
+			if m.To != to.name || len(e.Data) == 0 || e.Data[0] != checksummedTag {
 				continue
 			}
-			e.Data = append(e.Data, addition...)
+			e.Data = slices.Concat([]byte{plainTag}, e.Data[1:len(e.Data)-checksumLen], addition)
 			if *first == 0 {
 				*first = m.Index + 1 + uint64(i)
 			}

@@ -67,8 +67,9 @@ const (
 	firstIndex = 2 // the founding is in no log
 
 	// The first byte of an entry's data, as internal/core/consensus writes it.
-	batchTag     = 1
-	admissionTag = 3
+	batchTag       = 1
+	checksummedTag = 4 // a batch, and then a checksum of four bytes
+	admissionTag   = 3
 )
 
 func newLedger(w *world) *ledger {
@@ -114,6 +115,9 @@ func (l *ledger) applied(r *replica, e *raftpb.Entry) {
 func payload(e *raftpb.Entry, tag byte) ([]byte, bool) {
 	if e.GetType() != raftpb.EntryNormal {
 		return nil, false
+	}
+	if tag == batchTag && bytes.HasPrefix(e.Data, []byte{checksummedTag}) {
+		return e.Data[1 : len(e.Data)-4], true
 	}
 	return bytes.CutPrefix(e.Data, []byte{tag})
 }

@@ -1,0 +1,112 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// The layout of an entry: see consensus/entry.go and consensus/checksum.go.
+const plainTag, checksummedTag, checksumLen = 1, 4, 4
+
+// openAsAlice starts to open a session, and calls seen with each copy of its entry that is sent to one replica.
+// That copy is the receiver's own, unless seen has it lost; original is in the sender's log.
+func (c *cell) openAsAlice(master, to *replica, seen func(original, copied []byte) (deliver bool)) {
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		copied := proto.CloneOf(m)
+		for i, e := range m.Entries {
+			if m.To == to.name && bytes.Contains(e.Data, []byte("alice")) && !seen(e.Data, copied.Entries[i].Data) {
+				return nil
+			}
+		}
+		return copied
+	}
+	open := &pb.Request{Id: 1, Open: &pb.Open{Principal: &pb.Principal{Name: "alice"}}}
+	master.node.FromProxy(c.now, link, &pb.Uplink{Epoch: master.epoch(), Calls: []*pb.Call{{Request: open}}})
+}
+
+// alter leaves the entry well formed.
+func alter(entry []byte) { copy(entry, bytes.Replace(entry, []byte("alice"), []byte("alicf"), 1)) }
+
+func (r *replica) wantAltered() {
+	r.t.Helper()
+	if !errors.Is(r.damage, consensus.ErrAlteredEntry) {
+		r.t.Errorf("%s stopped with %v", r.name, r.damage)
+	}
+	r.damage = nil
+}
+
+func (r *replica) wantSessions(want int) {
+	r.t.Helper()
+	if got, differed := r.state.Sessions.Len(), r.node.Metrics(r.now).Disagreements; got != want || differed > 0 {
+		r.t.Errorf("%s has %d sessions, and %d audits have differed", r.name, got, differed)
+	}
+}
+
+func TestEntryThatIsAlteredOnItsWayIsSentAgain(t *testing.T) {
+	c, rs := settledCell(t, 3)
+	sent := 0
+	c.openAsAlice(rs[0], rs[1], func(_, copied []byte) bool {
+		if sent++; sent == 1 {
+			alter(copied)
+		}
+		return true
+	})
+	c.run(time.Second)
+	rs[1].wantSessions(1)
+}
+
+func TestEntryThatIsAlteredInTheLogIsNotApplied(t *testing.T) {
+	c, rs := settledCell(t, 3)
+	var logged []byte
+	c.openAsAlice(rs[0], rs[1], func(_, copied []byte) bool {
+		logged = copied
+		return true
+	})
+	for logged == nil {
+		c.run(time.Millisecond)
+	}
+	rs[1].inbox = append(rs[1].inbox, func() { alter(logged) }) // just after it has arrived
+	c.run(time.Second)
+	rs[1].wantAltered()
+	rs[1].wantSessions(0)
+}
+
+// The master has applied the entry, and it is altered before a follower that lags has it.
+func TestEntryThatIsAlteredInTheLogIsNotPassedOn(t *testing.T) {
+	c, rs := settledCell(t, 3)
+	var logged []byte
+	lagging := true
+	c.openAsAlice(rs[0], rs[1], func(original, _ []byte) bool {
+		logged = original
+		return !lagging
+	})
+	c.run(100 * time.Millisecond)
+	alter(logged)
+	lagging = false
+	c.run(5 * time.Second)
+	rs[0].wantAltered()
+	rs[1].wantSessions(1)
+}
+
+func TestEntriesHaveNoChecksumBeforeTheirVersion(t *testing.T) {
+	c := newCell(t)
+	for _, r := range c.replicas {
+		r.state.Apply(0, &pb.Batch{Version: 2})
+	}
+	_, rs := c.settle()
+	c.openAsAlice(rs[0], rs[1], func(original, _ []byte) bool {
+		if original[0] != plainTag {
+			t.Errorf("the entry's tag is %d, which an earlier release cannot read", original[0])
+		}
+		return true
+	})
+	c.run(time.Second)
+	rs[1].wantSessions(1)
+}
