@@ -15,7 +15,7 @@ import (
 //
 //	client   session/shed.go     does not send what a proxy would only shed
 //	proxy    relay/admission.go  sheds what is over its bounds, or has no hope of its deadline
-//	         Relay.HoldReads     passes on no reads while their answers cannot leave
+//	         Relay.HoldReads     passes on none of a principal's reads while its answers cannot leave
 //	link     batcher.hasRoom     gives proxies no more credit while entries wait for the log
 //	arrival  admit               refuses a change past the turn's budget (budget.go),
 //	                             its principal's rate (rate.go) or its share of the pools below,

@@ -24,10 +24,10 @@ type Outbox interface {
 
 // Relay is the state of one proxy. It is not safe for concurrent use.
 type Relay struct {
-	out         Outbox
-	id          uint64        // see SetID
-	now         clock.Instant // of the last Tick, or frame from a client
-	readsPaused bool          // see HoldReads
+	out        Outbox
+	id         uint64                      // see SetID
+	now        clock.Instant               // of the last Tick, or frame from a client
+	holdsReads func(principal string) bool // see HoldReads
 
 	clients   clientTable
 	admission admission
@@ -59,9 +59,9 @@ func (r *Relay) Master() string { return r.uplink.master }
 // Shared reports whether several principals have lately made calls, here or through other proxies.
 func (r *Relay) Shared() bool { return r.uplink.shared(r.now) }
 
-// HoldReads says whether answers come faster than they can be sent on. If so
-// the reads wait here, where clients take turns, and cost the master nothing.
-func (r *Relay) HoldReads(paused bool) { r.readsPaused = paused }
+// HoldReads says for which principals answers come faster than they can be sent on; nil is for none. Their
+// reads wait here, where clients take turns, and cost the master nothing. Flush asks the function.
+func (r *Relay) HoldReads(of func(principal string) bool) { r.holdsReads = of }
 
 // Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
 func (r *Relay) Tick(now clock.Instant) {

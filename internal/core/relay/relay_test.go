@@ -119,13 +119,13 @@ func TestAnUncachedReadDoesNotWaitForAFleetToFillItsCaches(t *testing.T) {
 func TestOnlyReadsWaitWhileAnswersAreBackedUp(t *testing.T) {
 	w := newRecorder(2)
 	w.announce("r1", 1)
-	w.HoldReads(true)
+	w.HoldReads(func(string) bool { return true })
 	w.ask(0, &pb.Request{Id: 1, Read: &pb.Read{Name: "/", Interest: 1}})
 	w.ask(1, &pb.Request{Id: 1, Change: &pb.Change{}})
 	if sent := w.callers(); !slices.Equal(sent, []uint64{1}) {
 		t.Errorf("sent the calls of clients %v, want only the change", sent)
 	}
-	w.HoldReads(false)
+	w.HoldReads(nil)
 	if sent := w.callers(); !slices.Equal(sent, []uint64{0}) {
 		t.Errorf("then sent the calls of clients %v, want the read", sent)
 	}

@@ -167,3 +167,24 @@ func TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyItsOwnReadsWaitWhileAPrincipalsAnswersAreBackedUp(t *testing.T) {
+	w := newRecorder(0)
+	w.Connect(0, &pb.Principal{Name: "bob"}, 100)
+	w.Connect(1, &pb.Principal{Name: "alice"}, 101)
+	w.announce("r1", 1)
+	w.HoldReads(func(principal string) bool { return principal == "bob" })
+	for id := range uint64(2) {
+		w.ask(0, &pb.Request{Id: id, Read: &pb.Read{Name: "/", Interest: id}})
+		w.ask(0, &pb.Request{Id: 10 + id, Read: &pb.Read{Name: "/"}})
+		w.ask(1, &pb.Request{Id: id, Read: &pb.Read{Name: "/", Interest: id}})
+		if sent := w.callers(); !slices.Equal(sent, []uint64{1}) {
+			t.Errorf("sent the reads of clients %v, want only alice's", sent)
+		}
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Bulk: true, Taken: 1})
+	}
+	w.HoldReads(nil)
+	if sent := w.callers(); !slices.Equal(sent, []uint64{0, 0, 0, 0}) {
+		t.Errorf("then sent the reads of clients %v, want all of bob's", sent)
+	}
+}

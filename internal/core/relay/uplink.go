@@ -223,6 +223,12 @@ func (u *uplink) canSendPriority(now clock.Instant) bool {
 	return u.priority.open(now, u.shared(now), turns.Principals()) && turns.Len() > 0
 }
 
+// pauseReads keeps back the reads of some principals, until the next call.
+func (u *uplink) pauseReads(of func(principal string) bool) {
+	u.turns[classUncachedRead].Pause(of)
+	u.turns[classCacheFill].Pause(of)
+}
+
 // canSendReads is canSendPriority for reads and Forgets.
 func (u *uplink) canSendReads(now clock.Instant) bool {
 	uncached, fills := &u.turns[classUncachedRead], &u.turns[classCacheFill]

@@ -98,7 +98,8 @@ func (r *Relay) Flush() {
 	for r.uplink.canSendPriority(r.now) {
 		r.sendCalls(r.uplink.takePriority(r.now))
 	}
-	for !r.readsPaused && r.uplink.canSendReads(r.now) {
+	r.uplink.pauseReads(r.holdsReads)
+	for r.uplink.canSendReads(r.now) {
 		r.sendCalls(r.uplink.takeReads(r.now, &r.contents, len(r.cell.proxies)))
 	}
 }

@@ -1,5 +1,7 @@
 package share
 
+import "slices"
+
 // quantum is what a principal may spend in one turn, in the units of Pop's
 // costs. Those are bytes, so it is a few small requests.
 const quantum = 1 << 10
@@ -9,8 +11,9 @@ const quantum = 1 << 10
 // robin). One principal's items are served in order. The zero Queue is empty.
 type Queue[T any] struct {
 	turns       []*flow[T]          // the first is being served
-	byPrincipal map[string]*flow[T] // the same flows
-	len         int
+	byPrincipal map[string]*flow[T] // those and the paused
+	paused      []*flow[T]
+	len         int // of the items in turns
 }
 
 // A flow is one principal's items. It is never empty.
@@ -18,12 +21,13 @@ type flow[T any] struct {
 	principal string
 	items     []T
 	spent     int // its turn is over when this reaches the quantum
+	paused    bool
 }
 
-// Len returns how many items are queued.
+// Len returns how many items are queued, but for those of principals that are paused.
 func (q *Queue[T]) Len() int { return q.len }
 
-// Principals returns how many have items queued.
+// Principals returns how many have items queued, and are not paused.
 func (q *Queue[T]) Principals() int { return len(q.turns) }
 
 // Push adds an item behind the principal's others.
@@ -38,7 +42,28 @@ func (q *Queue[T]) Push(principal string, item T) {
 		q.turns = append(q.turns, f)
 	}
 	f.items = append(f.items, item)
-	q.len++
+	if !f.paused {
+		q.len++
+	}
+}
+
+// Pause gives no turns to the principals that now have items and for which isPaused is true, until a later
+// call says otherwise. Nil pauses nobody. It takes time for each principal, and none for their items.
+func (q *Queue[T]) Pause(isPaused func(principal string) bool) {
+	if isPaused == nil && len(q.paused) == 0 {
+		return
+	}
+	all := slices.Concat(q.turns, q.paused)
+	q.turns, q.paused, q.len = nil, nil, 0
+	for _, f := range all {
+		f.paused = isPaused != nil && isPaused(f.principal)
+		if f.paused {
+			q.paused = append(q.paused, f)
+		} else {
+			q.turns = append(q.turns, f)
+			q.len += len(f.items)
+		}
+	}
 }
 
 // Pop removes the next item and passes it to serve, which returns its cost and

@@ -10,6 +10,7 @@ package wire
 //
 // A connection has one place in the queue, and at its turn all its frames go.
 // So however much a client asks for, it delays the others by only one share.
+// Principals take turns too, and one whose clients take their answers slowly holds back only its own reads.
 
 import (
 	"time"
@@ -31,17 +32,21 @@ const (
 	// A client whose round trip is never less than this is left to TCP. The window would starve it.
 	distantRTT = 10 * time.Millisecond
 
-	paceBacklog  = 8 << 20
+	paceBacklog = 8 << 20
+	// maxHeld is for the answers that were asked for before the backlog was reached, as a crowd of watchers' are.
+	maxHeld      = 1 << 30
 	heldOverhead = 256 // the memory of a held frame, apart from its body
 )
 
 // A Pacer sends large frames to many connections, no faster than they arrive.
 // The zero Pacer is empty. It is not safe for concurrent use.
 type Pacer struct {
-	turns     []*Conn // those for which frames are held
+	turns     []string           // the principals for which frames are held
+	waiting   map[string][]*Conn // their connections for which they are, oldest first
 	held      map[*Conn][]frame
-	heldBytes int // the memory that they take, in which a body counts once
-	bodies    map[any]*heldBody
+	heldBytes int            // the memory that they take, in which a body counts once for each principal
+	heldFor   map[string]int // the same, by principal; none is zero
+	bodies    map[bodyKey]*heldBody
 
 	flights       map[*Conn]flight
 	inFlightBytes int // bytes in all of them
@@ -51,6 +56,14 @@ type Pacer struct {
 // A heldBody is the contents of a file, or the entries of a listing, that held frames share. When one
 // file goes to a proxy's every client it takes little memory, and must not keep other reads from being sent.
 type heldBody struct{ size, frames int }
+
+type bodyKey struct {
+	principal string
+	body      any
+}
+
+// principal returns whose client is at the other end. It is set before the Conn is used.
+func (c *Conn) principal() string { return c.meter.owner.Group }
 
 // bodyOf returns what tells a message's body from all others.
 func bodyOf(m pb.Message) any {
@@ -66,19 +79,23 @@ func bodyOf(m pb.Message) any {
 }
 
 // count adds a held frame to heldBytes, or with a sign of -1 takes it away.
-func (p *Pacer) count(f frame, sign int) {
-	key := bodyOf(f.message)
+func (p *Pacer) count(principal string, f frame, sign int) {
+	key, bytes := bodyKey{principal, bodyOf(f.message)}, heldOverhead
 	body := p.bodies[key]
 	if body == nil {
 		body = &heldBody{size: f.size}
 		p.bodies[key] = body
-		p.heldBytes += body.size
+		bytes += body.size
 	}
 	body.frames += sign
-	p.heldBytes += sign * heldOverhead
 	if body.frames == 0 {
 		delete(p.bodies, key)
-		p.heldBytes -= body.size
+		bytes += body.size
+	}
+	p.heldBytes += sign * bytes
+	p.heldFor[principal] += sign * bytes
+	if p.heldFor[principal] == 0 {
+		delete(p.heldFor, principal)
 	}
 }
 
@@ -95,31 +112,72 @@ func (p *Pacer) Send(out *Outbox, c *Conn, m pb.Message) {
 		out.Send(c, m, false)
 		return
 	}
+	if p.heldBytes > maxHeld && p.isBehind(c.principal()) {
+		c.check(ErrBacklog)
+		return
+	}
 	if p.held == nil {
-		p.held, p.bodies, p.flights = map[*Conn][]frame{}, map[any]*heldBody{}, map[*Conn]flight{}
+		p.waiting, p.held, p.heldFor = map[string][]*Conn{}, map[*Conn][]frame{}, map[string]int{}
+		p.bodies, p.flights = map[bodyKey]*heldBody{}, map[*Conn]flight{}
 	}
 	if p.held[c] == nil {
-		p.turns = append(p.turns, c)
+		p.push(c)
 	}
 	p.held[c] = append(p.held[c], frame{m, size})
-	p.count(frame{m, size}, +1)
+	p.count(c.principal(), frame{m, size}, +1)
 }
 
-// Full reports whether the caller should stop asking for more to send. That is what bounds a Pacer.
+// Full reports whether more is held than should be.
 func (p *Pacer) Full() bool { return p.heldBytes > paceBacklog }
+
+// Behind returns nil unless the Pacer is full. Then it returns a function that reports
+// whether the caller should stop asking for more to send to a principal. That is what bounds a Pacer.
+func (p *Pacer) Behind() func(principal string) bool {
+	if !p.Full() {
+		return nil
+	}
+	return p.isBehind
+}
+
+// isBehind reports whether more than an equal part of the backlog is held for a principal.
+func (p *Pacer) isBehind(principal string) bool {
+	return p.heldFor[principal]*len(p.heldFor) > paceBacklog
+}
 
 // Release sends what the window has room for. Call it often.
 func (p *Pacer) Release(now clock.Instant, out *Outbox) {
 	for len(p.turns) > 0 && p.hasRoom(now) {
-		c := p.turns[0]
-		p.turns[0], p.turns = nil, p.turns[1:]
+		c := p.next()
 		for _, f := range p.held[c] {
-			p.count(f, -1)
+			p.count(c.principal(), f, -1)
 			out.Send(c, f.message, false)
 			p.charge(now, c, f.size)
 		}
 		delete(p.held, c)
 	}
+}
+
+// push gives a connection a place behind the others of its principal.
+func (p *Pacer) push(c *Conn) {
+	principal := c.principal()
+	if p.waiting[principal] == nil {
+		p.turns = append(p.turns, principal)
+	}
+	p.waiting[principal] = append(p.waiting[principal], c)
+}
+
+// next takes the first connection of the principal whose turn it is.
+func (p *Pacer) next() *Conn {
+	principal := p.turns[0]
+	conns := p.waiting[principal]
+	c := conns[0]
+	conns[0], p.turns = nil, p.turns[1:]
+	if len(conns) == 1 {
+		delete(p.waiting, principal)
+	} else {
+		p.waiting[principal], p.turns = conns[1:], append(p.turns, principal)
+	}
+	return c
 }
 
 func (p *Pacer) charge(now clock.Instant, c *Conn, size int) {

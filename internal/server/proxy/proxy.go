@@ -158,7 +158,7 @@ func (p *Proxy) step(f func()) {
 	p.mu.Lock()
 	f()
 	p.pacer.Release(clock.Now(), &p.out)
-	p.relay.HoldReads(p.pacer.Full())
+	p.relay.HoldReads(p.pacer.Behind())
 	p.relay.Flush()
 	p.poller.SetShared(p.relay.Shared())
 	out := p.out.Take()
