@@ -51,6 +51,9 @@ const (
 	// A pong echoes the round of a ping, and has no ids and no term.
 	PeerMessage_PING PeerMessage_Kind = 21
 	PeerMessage_PONG PeerMessage_Kind = 22
+	// A probe is a ping with padding, and has no run. Its reply echoes the round and the padding.
+	PeerMessage_PROBE       PeerMessage_Kind = 23
+	PeerMessage_PROBE_REPLY PeerMessage_Kind = 24
 )
 
 // Enum value maps for PeerMessage_Kind.
@@ -74,6 +77,8 @@ var (
 		20: "RESIGN",
 		21: "PING",
 		22: "PONG",
+		23: "PROBE",
+		24: "PROBE_REPLY",
 	}
 	PeerMessage_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -94,6 +99,8 @@ var (
 		"RESIGN":          20,
 		"PING":            21,
 		"PONG":            22,
+		"PROBE":           23,
+		"PROBE_REPLY":     24,
 	}
 )
 
@@ -239,6 +246,18 @@ type PeerMessage struct {
 	Idle bool `protobuf:"varint,46,opt,name=idle,proto3" json:"idle,omitempty"`
 	// On HEARTBEAT_REPLY: an audit has left the sender's state in doubt, so it could not serve as master.
 	InDoubt bool `protobuf:"varint,102,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// On PROBE and its reply: bytes that mean nothing.
+	Padding []byte `protobuf:"bytes,60,opt,name=padding,proto3" json:"padding,omitempty"`
+	// On HEARTBEAT: the master's commits are held up, so the receiver should probe the other followers.
+	Stalled bool `protobuf:"varint,61,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// On HEARTBEAT_REPLY: the voters, other than the master, that have just answered the sender's probes promptly.
+	Reaches []string `protobuf:"bytes,62,rep,name=reaches,proto3" json:"reaches,omitempty"`
+	// On HEARTBEAT_REPLY: the master answers the sender's probes late or never, and a majority without it answer them well.
+	ProbesFail bool `protobuf:"varint,63,opt,name=probes_fail,json=probesFail,proto3" json:"probes_fail,omitempty"`
+	// On HEARTBEAT_REPLY: a message from the master is on its way in, slowly.
+	Receiving bool `protobuf:"varint,64,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	// On HEARTBEAT_REPLY: the sender's store keeps up, so that its log has plenty of room.
+	HasRoom bool `protobuf:"varint,65,opt,name=has_room,json=hasRoom,proto3" json:"has_room,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -504,6 +523,48 @@ func (x *PeerMessage) GetIdle() bool {
 func (x *PeerMessage) GetInDoubt() bool {
 	if x != nil {
 		return x.InDoubt
+	}
+	return false
+}
+
+func (x *PeerMessage) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *PeerMessage) GetReaches() []string {
+	if x != nil {
+		return x.Reaches
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetProbesFail() bool {
+	if x != nil {
+		return x.ProbesFail
+	}
+	return false
+}
+
+func (x *PeerMessage) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
+}
+
+func (x *PeerMessage) GetHasRoom() bool {
+	if x != nil {
+		return x.HasRoom
 	}
 	return false
 }
@@ -1232,7 +1293,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa8\v\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xec\f\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1274,9 +1335,16 @@ const file_peer_proto_rawDesc = "" +
 	"\x04note\x18, \x01(\fR\x04note\x12\x12\n" +
 	"\x04sick\x18- \x01(\bR\x04sick\x12\x12\n" +
 	"\x04idle\x18. \x01(\bR\x04idle\x12\x19\n" +
-	"\bin_doubt\x18f \x01(\bR\ainDoubt\x12.\n" +
+	"\bin_doubt\x18f \x01(\bR\ainDoubt\x12\x18\n" +
+	"\apadding\x18< \x01(\fR\apadding\x12\x18\n" +
+	"\astalled\x18= \x01(\bR\astalled\x12\x18\n" +
+	"\areaches\x18> \x03(\tR\areaches\x12\x1f\n" +
+	"\vprobes_fail\x18? \x01(\bR\n" +
+	"probesFail\x12\x1c\n" +
+	"\treceiving\x18@ \x01(\bR\treceiving\x12\x19\n" +
+	"\bhas_room\x18A \x01(\bR\ahasRoom\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
-	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\x97\x02\n" +
+	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xb3\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1299,7 +1367,9 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x06RESIGN\x10\x14\x12\b\n" +
 	"\x04PING\x10\x15\x12\b\n" +
-	"\x04PONG\x10\x16\">\n" +
+	"\x04PONG\x10\x16\x12\t\n" +
+	"\x05PROBE\x10\x17\x12\x0f\n" +
+	"\vPROBE_REPLY\x10\x18\">\n" +
 	"\vRejoinState\x12\f\n" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +

@@ -228,6 +228,10 @@ func (c *cell) transmit(from *replica, msg *pb.PeerMessage) {
 	if c.intercept != nil && c.intercept(msg) {
 		return
 	}
+	if ConnectionsFor(msg.Kind)[0] == ProbeConnection {
+		c.transmitProbe(from, msg)
+		return
+	}
 	for _, to := range c.reachedBy(from, msg) {
 		if c.chance(c.loss) {
 			continue

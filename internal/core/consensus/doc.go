@@ -12,6 +12,7 @@
 //	raftNode         raft.go      the library, told that we are its only voter
 //	rejoin           rejoin.go    how a replica counts again after a restart (P7, P13), with witness.go
 //	peerHealth       ping.go      round trips to the others, and complaints of a slow master (fitness.go)
+//	prober           probe.go     whether messages of real size get through, to the master and to the others
 //	follower         follower.go  the last master, and the election timer (detector.go)
 //	founder          founder.go   the ids of the cell and the member, which cannot be used twice (P13)
 //	messageFilter    identity.go  what is meant for another cell or member, with refusal.go

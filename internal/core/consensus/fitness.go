@@ -27,6 +27,8 @@ const (
 	healthyFor = 2 * time.Second
 )
 
+const probeReason = "calls of real size were not getting through to it, or back: check its link's MTU and speed, and that its port is open"
+
 // A slowMasterDetector is a follower's opinion of its master's speed.
 type slowMasterDetector struct {
 	term uint64 // of the master
@@ -69,7 +71,9 @@ func (s *stress) add(elapsed time.Duration, wrong bool, most time.Duration) {
 // watchDisk keeps count of the time for which the master's disk holds it back.
 func (ld *leader) watchDisk(now clock.Instant, elapsed time.Duration) {
 	ld.slowLog.add(elapsed, ld.log.writes.lag(now, ld.log.commit) > ld.cfg.normalDelay(), ld.cfg.slowDiskTimeout())
-	ld.stuckStore.add(elapsed, ld.log.storeIsBehind(), ld.cfg.stuckStoreTimeout())
+	// Clients' writes stop before the log is full, so it may never be.
+	stopsWrites := ld.log.room() == 0 && ld.tracker.majoritySays(now, func(f *progress) bool { return f.hasRoom })
+	ld.stuckStore.add(elapsed, stopsWrites || ld.log.storeIsBehind(), ld.cfg.stuckStoreTimeout())
 }
 
 // Busy says that this process has used much of the CPU that it can, for a period that ends now. If it is
@@ -96,8 +100,11 @@ func (ld *leader) resignReason(now clock.Instant) string {
 		return "its store is stuck, and its log is full"
 	case ld.commitsStalled(ld.cfg.commitTimeout()):
 		return stallReason
-	case ld.tracker.complaints(now) >= ld.log.position.members.majority() && now >= ld.busyUntil:
+	case now < ld.busyUntil:
+	case ld.tracker.majoritySays(now, func(f *progress) bool { return f.complains }):
 		return "it answers much more slowly than the other replicas: its network is slow, or its process is short of CPU"
+	case ld.tracker.majoritySays(now, func(f *progress) bool { return f.probesFail }):
+		return probeReason
 	}
 	return ""
 }

@@ -28,8 +28,8 @@ type follower struct {
 	waitReason string          // why the last campaign failed
 	sickUntil  clock.Instant   // having resigned for a fault of its own, it asks until then to be passed over
 
-	// stalledUntil is set when it steps down because its entries were not committing. Those entries give
-	// it the longest log, so it would win any election that it began. Until then it lets the others go first.
+	// stalledUntil is set when it steps down because its entries or its probes were not getting through. That leaves
+	// it with the longest log, so it would win any election that it began. Until then it lets the others go first.
 	stalledUntil clock.Instant
 }
 
@@ -40,6 +40,8 @@ type masterContact struct {
 	term  uint64
 	round uint64 // the highest seen in term
 	heard clock.Instant
+
+	receivingUntil clock.Instant // until then, a message from it is taken to be on its way in
 
 	disconnected bool // its connections have closed since it was heard
 	resigned     bool // it has stepped down, and nothing more from it is heeded

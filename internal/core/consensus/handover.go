@@ -107,7 +107,7 @@ func (n *Node) finishHandover(now clock.Instant) {
 // if there is one, to campaign.
 func (n *Node) stepDown(now clock.Instant, successor *progress, d departure) {
 	n.out.notice("stepping down: %s", d.reason)
-	if d.reason == stallReason {
+	if d.reason == stallReason || d.reason == probeReason {
 		n.follower.stalledUntil = now.Add(sickFor) // before raft steps down, which sets the election timer
 	}
 	n.drain(now)
@@ -148,6 +148,9 @@ func (n *Node) handleResignation(now clock.Instant, msg *pb.PeerMessage) {
 	case n.election != nil:
 	case msg.Kind == pb.PeerMessage_TIMEOUT_NOW:
 		n.campaign(now, true)
+	case n.probes.isCutOff(now):
+		// It may share the master's bad link, and so have the longest log. It must still win if nobody else can.
+		n.follower.campaignInTurn(now, 2*n.cfg.ElectionTimeout+3*n.peers.exchangeTime())
 	default:
 		n.follower.campaignInTurn(now, n.follower.timer.detector.timeout(now)/2+n.peers.exchangeTime())
 	}

@@ -221,5 +221,8 @@ func (l *raftLog) askForFlush() {
 // room returns how many more bytes of entries the log can take: see Node.LogRoom.
 func (l *raftLog) room() int {
 	durable := min(max(l.durable, l.tail.base), l.tail.last())
-	return max(0, (l.limits.catchUpBytes()+l.limits.maxLogBytes())/2-l.tail.bytesAfter(durable))
+	return max(0, l.limits.unflushedBytes()-l.tail.bytesAfter(durable))
 }
+
+// hasAmpleRoom reports whether the store keeps up. One that does is flushed long before a third of the room is left.
+func (l *raftLog) hasAmpleRoom() bool { return l.room() > l.limits.unflushedBytes()/3 }

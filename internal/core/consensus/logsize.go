@@ -46,6 +46,9 @@ func (c logLimits) catchUpBytes() int { return c.fitDisk(8*c.logBytes, 2) }
 // maxLogBytes is the size at which it takes no more entries, until the store has caught up.
 func (c logLimits) maxLogBytes() int { return c.fitDisk(8*c.logBytes+maxBacklogBytes, 1) }
 
+// unflushedBytes is how much of it the store may lack before clients' writes wait.
+func (c logLimits) unflushedBytes() int { return (c.catchUpBytes() + c.maxLogBytes()) / 2 }
+
 func (c logLimits) fitDisk(bytes, divisor int) int {
 	if c.diskBytes == 0 {
 		return bytes
@@ -65,3 +68,6 @@ func (n *Node) SetStateSize(fileBytes, sessionBytes int) {
 // LogRoom returns how many more bytes of entries the log can take before clients' writes
 // should wait for the store. That leaves some room for the entries that must not wait.
 func (n *Node) LogRoom() int { return n.log.room() }
+
+// LogIsFilling reports whether the store is so far behind that LogRoom will soon be used up.
+func (n *Node) LogIsFilling() bool { return !n.log.hasAmpleRoom() }

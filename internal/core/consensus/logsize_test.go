@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -45,4 +46,35 @@ func TestLogKeepsAsMuchAsCanSpareASnapshot(t *testing.T) {
 			t.Errorf("with %s the log had %d to %d MiB, want %d and a little more; asked for a flush: %v", name, fewest, most, c.fewest, l.out.Flush)
 		}
 	}
+}
+
+// fillLog has the master take writes for as long as its log has room for them, as a real one does.
+func (c *cell) fillLog(master *replica) {
+	for _, r := range c.replicas {
+		r.node.LimitLog(minDiskBytes)
+	}
+	c.padding = 64 << 10
+	for master.node.LogRoom() > 0 {
+		c.write(master, 1)
+	}
+}
+
+func TestMasterWhoseStuckStoreStopsWritesHandsOver(t *testing.T) {
+	t.Parallel()
+	c, master, rest := quietCell(t, 5)
+	master.noFlush, rest[0].noFlush = true, true
+	c.fillLog(master)
+	if next := c.wantSuccessor(master, 3*time.Second, "its store is stuck"); next.noFlush {
+		c.fail("the successor's store is stuck too")
+	}
+}
+
+func TestStuckStoresThatAllStopWritesCauseNoElection(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	for _, r := range c.replicas {
+		r.noFlush = true
+	}
+	c.fillLog(master)
+	c.wantNoElection(10 * time.Second)
 }

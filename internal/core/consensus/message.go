@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -84,6 +85,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	switch {
 	case n.leader != nil && msg.Term == n.leader.term:
 		n.leader.tracker.address(msg)
+		msg.Stalled = msg.Kind == pb.PeerMessage_HEARTBEAT && n.leader.commits.isHeldUp(n.log.commit)
 	case msg.Kind == pb.PeerMessage_PRE_VOTE_REPLY:
 		msg.Commit, msg.CommitTerm = n.log.position.Index, n.log.position.Term
 		msg.Index, msg.LogTerm = n.log.electorate.changeIndex, n.log.electorate.changeTerm
@@ -91,11 +93,18 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 		msg.Round = n.follower.master.round
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
-		msg.Complaint, msg.Backlogged, msg.Sick = n.peers.complains(), n.log.backlogged(), n.ticks.last < n.follower.sickUntil
-		msg.InDoubt = n.self.inDoubt
-		msg.Idle = n.log.writes.hasNoneBefore(n.ticks.last.Add(-n.cfg.normalDelay()))
+		n.reportHealth(n.ticks.last, msg)
 	}
 	return msg
+}
+
+// reportHealth adds to the reply to a heartbeat what the master needs to judge itself, and to choose a successor.
+func (n *Node) reportHealth(now clock.Instant, msg *pb.PeerMessage) {
+	msg.Complaint, msg.ProbesFail, msg.Reaches = n.peers.complains(), n.probes.complains(now), n.probes.reaches(now)
+	msg.Backlogged, msg.HasRoom, msg.Sick = n.log.backlogged(), n.log.hasAmpleRoom(), now < n.follower.sickUntil
+	msg.Idle = n.log.writes.hasNoneBefore(now.Add(-n.cfg.normalDelay()))
+	msg.InDoubt = n.self.inDoubt
+	msg.Receiving = now < n.follower.master.receivingUntil
 }
 
 // A peer is the other end of a message. Its run is zero if any will do.

@@ -29,6 +29,7 @@ type Node struct {
 	raft     *raftNode
 	rejoin   *rejoin
 	peers    *peerHealth
+	probes   *prober
 	follower *follower
 	refusals *refusals
 	founder  *founder
@@ -44,6 +45,7 @@ type Node struct {
 func (n *Node) Tick(now clock.Instant) {
 	elapsed := n.ticks.tick(now)
 	n.peers.ping(now, n.follower.knownMaster(now))
+	n.probes.probe(now, n.follower.knownMaster(now))
 	switch {
 	case n.leader != nil:
 		n.tickLeader(now, elapsed)
@@ -86,18 +88,28 @@ func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
 	n.retryDeferredPreVote(now)
 }
 
+// Receiving says that some more bytes have come of a message that is slow to arrive from another replica.
+func (n *Node) Receiving(now clock.Instant, name string) {
+	if m := &n.follower.master; m.name == name {
+		m.receivingUntil = now.Add(n.cfg.probeTimeout())
+	}
+}
+
 // Step takes in a message from another replica, and keeps the bytes of its
 // entries. One that is malformed or meant for another is dropped. L1 needs now
 // to have been read after the message arrived.
 func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 	switch {
-	case msg.GetKind() == pb.PeerMessage_PING:
+	case IsPing(msg):
 		if pong := Pong(msg, n.self.identity.cell); pong != nil && msg.To == n.cfg.Name {
 			n.out.send(pong)
 		}
 		return
 	case msg.GetKind() == pb.PeerMessage_PONG:
 		n.peers.handlePong(now, msg)
+		return
+	case msg.GetKind() == pb.PeerMessage_PROBE_REPLY:
+		n.probes.handleReply(now, msg)
 		return
 	case !n.self.wellFormed(msg) || !n.filter.accepts(now, msg, n.leader):
 		return
@@ -125,7 +137,7 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		n.founder.handleIntroductionReply(now, msg)
 	case pb.PeerMessage_REFUSAL:
 		n.refusals.record(now, msg.From, msg.Reason, msg.HasMaster)
-	case pb.PeerMessage_UNSPECIFIED, pb.PeerMessage_PING, pb.PeerMessage_PONG:
+	case pb.PeerMessage_UNSPECIFIED, pb.PeerMessage_PING, pb.PeerMessage_PONG, pb.PeerMessage_PROBE, pb.PeerMessage_PROBE_REPLY:
 	}
 }
 
@@ -154,6 +166,9 @@ func (n *Node) handleAppend(now clock.Instant, msg *pb.PeerMessage) {
 		n.follower.master.round = max(n.follower.master.round, msg.Round)
 		if len(msg.Entries) > 0 {
 			n.follower.received = now
+		}
+		if msg.Stalled {
+			n.probes.askedUntil = now.Add(peerProbeEvery)
 		}
 	}
 	beat := msg.Kind == pb.PeerMessage_HEARTBEAT

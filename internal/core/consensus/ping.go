@@ -21,7 +21,12 @@ const (
 	absentAfter = 2 * time.Second
 )
 
-// Pong returns a cell's answer to a ping, or nil if that is from another cell.
+// IsPing reports whether a message is one that Pong answers.
+func IsPing(msg *pb.PeerMessage) bool {
+	return msg.GetKind() == pb.PeerMessage_PING || msg.GetKind() == pb.PeerMessage_PROBE
+}
+
+// Pong returns a cell's answer to a ping or a probe, or nil if that is from another cell.
 //
 // It needs no Node, so that the caller can answer as soon as a ping arrives. The round
 // trip then shows a slow network or a starved process, but not a long queue of work,
@@ -30,7 +35,11 @@ func Pong(ping *pb.PeerMessage, cell uint64) *pb.PeerMessage {
 	if ping.Cell != cell {
 		return nil
 	}
-	return &pb.PeerMessage{Kind: pb.PeerMessage_PONG, From: ping.To, To: ping.From, ToRun: ping.FromRun, Round: ping.Round}
+	pong := &pb.PeerMessage{Kind: pb.PeerMessage_PONG, From: ping.To, To: ping.From, ToRun: ping.FromRun, Round: ping.Round}
+	if ping.Kind == pb.PeerMessage_PROBE {
+		pong.Kind, pong.Padding = pb.PeerMessage_PROBE_REPLY, padding[:min(len(ping.Padding), len(padding))]
+	}
+	return pong
 }
 
 // A path is what pings have shown of the way to another replica and back.
@@ -66,14 +75,27 @@ func (p *path) answered(now, sentAt clock.Instant) {
 // paths holds a path for each other member, by name.
 type paths map[string]*path
 
+// answers reports whether a replica answers pings.
+func (ps paths) answers(now clock.Instant, name string) bool {
+	p := ps[name]
+	return p != nil && p.roundTrip != 0 && p.delay(now) < absentAfter
+}
+
+// usualTrip returns how long pings to a replica have lately taken, or zero if none has been answered.
+func (ps paths) usualTrip(name string) time.Duration {
+	if p := ps[name]; p != nil {
+		return max(p.average, p.roundTrip)
+	}
+	return 0
+}
+
 // toMajority returns how long it takes to hear from enough voters to make a majority with this
 // one, going by measure, and leaving one voter out. It reports false if too few answer pings.
 func (ps paths) toMajority(now clock.Instant, members membership, except string, measure func(*path) time.Duration) (time.Duration, bool) {
 	var times []time.Duration
 	for _, m := range members {
-		p := ps[m.Name]
-		if p != nil && !m.Learner && m.Name != except && p.roundTrip != 0 && p.delay(now) < absentAfter {
-			times = append(times, measure(p))
+		if !m.Learner && m.Name != except && ps.answers(now, m.Name) {
+			times = append(times, measure(ps[m.Name]))
 		}
 	}
 	needed := members.majority() - 1
@@ -168,7 +190,7 @@ func (h *peerHealth) exchangeTime() time.Duration {
 func (n *Node) RoundTrips(now clock.Instant) map[string]time.Duration {
 	trips := map[string]time.Duration{}
 	for name, p := range n.peers.paths {
-		if p.roundTrip != 0 && p.delay(now) < absentAfter {
+		if n.peers.paths.answers(now, name) {
 			trips[name] = p.average
 		}
 	}

@@ -23,7 +23,10 @@ type progress struct {
 	pinned  uint64        // the last snapshot asked for was at or past this index
 	retryAt clock.Instant // no snapshot is sent before this
 
-	complains, backlogged, wasSick, idle bool // as of its last reply to a heartbeat
+	// These are as of its last reply to a heartbeat: see pb.PeerMessage.
+	complains, backlogged, wasSick, idle bool
+	probesFail, receiving, hasRoom       bool
+	reaches                              []string
 
 	inDoubt bool // likewise: see Node.SetInDoubt
 }
@@ -46,26 +49,11 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
 		f.inDoubt = msg.InDoubt
+		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches
 	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)
 	}
-}
-
-// isBetterPlacedThan prefers a follower that has not lately resigned as sick, or two such
-// could pass the mastership back and forth. Then it prefers one that finds the master slow,
-// since that has a quicker way to a majority, and then the one with the longer log.
-func (f *progress) isBetterPlacedThan(other *progress) bool {
-	if f.inDoubt != other.inDoubt {
-		return other.inDoubt // whatever its place, it could not serve
-	}
-	if f.wasSick != other.wasSick {
-		return other.wasSick
-	}
-	if f.complains != other.complains {
-		return f.complains
-	}
-	return f.match > other.match
 }
 
 // A progressTracker holds the leader's knowledge of every member's run and log, and
@@ -246,15 +234,33 @@ func (t *progressTracker) spare(now clock.Instant, members membership) int {
 	return count - members.majority()
 }
 
-// complaints counts the proven voters that answer, and find the leader slow.
-func (t *progressTracker) complaints(now clock.Instant) int {
+// majoritySays reports whether something holds of a majority of the voters, all of them proven followers that answer.
+func (t *progressTracker) majoritySays(now clock.Instant, holds func(*progress) bool) bool {
 	count := 0
 	for _, f := range t.followers {
-		if f.complains && t.answers(now, f) && t.log.position.members.isVoter(f.name) && t.counts(f) {
+		if holds(f) && t.answers(now, f) && t.log.position.members.isVoter(f.name) && t.counts(f) {
 			count++
 		}
 	}
-	return count
+	return count >= t.log.position.members.majority()
+}
+
+// isBetterPlaced prefers a follower that has not lately resigned as sick, or two such could pass the
+// mastership back and forth. Then it prefers one whose probes reach a majority, one whose store keeps up, one that
+// finds the master slow, since that has a quicker way to a majority, and last the one with the longer log.
+func (t *progressTracker) isBetterPlaced(f, other *progress) bool {
+	if f.inDoubt != other.inDoubt {
+		return other.inDoubt // whatever its place, it could not serve
+	}
+	merits := func(f *progress) [4]bool {
+		return [...]bool{!f.wasSick, len(f.reaches)+1 >= t.log.position.members.majority(), f.hasRoom, f.complains}
+	}
+	for i, has := range merits(f) {
+		if has != merits(other)[i] {
+			return has
+		}
+	}
+	return f.match > other.match
 }
 
 // successor returns the best placed of the fit followers, among those called name if that is not empty.
@@ -262,7 +268,7 @@ func (t *progressTracker) successor(now clock.Instant, name string) *progress {
 	var best *progress
 	for _, f := range t.sorted() {
 		fit := t.log.position.members.isVoter(f.name) && t.keepsUp(now, f) && !f.backlogged
-		if fit && (name == "" || name == f.name) && (best == nil || f.isBetterPlacedThan(best)) {
+		if fit && (name == "" || name == f.name) && (best == nil || t.isBetterPlaced(f, best)) {
 			best = f
 		}
 	}

@@ -53,7 +53,7 @@ func (c *cell) chooseMinority() []*replica {
 	return all[:1+c.rand.IntN(len(c.replicas)/2)]
 }
 
-// A direction is one way of one of the two connections between two replicas.
+// A direction is one way of one of the connections between two replicas.
 type direction struct {
 	from, to string
 	conn     Connection

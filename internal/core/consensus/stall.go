@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -12,39 +13,76 @@ import (
 
 const stallReason = "its entries were not committing, though a majority answered its heartbeats"
 
+// heldUpAfter is how long an entry waits before the followers are asked whom they reach.
+const heldUpAfter = 250 * time.Millisecond
+
 // A commitWatch times the commit of one entry after another.
 type commitWatch struct {
 	index   uint64        // the entry being timed, if it is past the commit index
-	waited  time.Duration // in which the disks were not to blame
+	waited  time.Duration // in which the disks were not to blame, and no transfer was an excuse
+	total   time.Duration // likewise, but with the transfers
 	fetched uint64        // the sum of the last indexes of the voters that are far behind
 	ticked  clock.Instant // when waited was last brought up to date
 }
 
+func (w *commitWatch) isHeldUp(commit uint64) bool { return w.index > commit && w.total >= heldUpAfter }
+
 // watchCommits counts only the time in which another master might do better. That is not so
-// while every voter is still syncing the entry, as when every disk stalls. Nor is it while a
-// voter that the commit may need is catching up, since a change of master would set that back.
+// while every voter is still syncing the entry, as when every disk stalls. Nor is it while a voter is
+// being sent a snapshot, old entries or one slow message, since a change of master would set that back.
+// But no transfer is an excuse if a majority could do without both it and this master.
 //
 // Time for which the master is kept from running counts too. But one gap between ticks counts for no
 // more than the followers would bear with. If they bore with more, they were stopped as well.
 func (ld *leader) watchCommits(now clock.Instant) {
-	synced, fetched, streaming, idle := ld.tracker.synced, uint64(0), false, false
+	w := &ld.commits
+	synced, fetched, streaming, receiving, idle := ld.tracker.synced, uint64(0), false, false, false
 	for _, f := range ld.tracker.followers {
 		if !ld.log.position.members.isVoter(f.name) {
 			continue
 		}
+		answers := ld.tracker.answers(w.ticked, f) // later replies may be unread
 		synced, streaming = max(synced, f.match), streaming || ld.streams[f.name]
-		idle = idle || f.idle && ld.tracker.answers(ld.commits.ticked, f) // later replies may be unread
+		idle, receiving = idle || f.idle && answers, receiving || f.receiving && answers
 		if ld.tracker.isFarBehind(f) {
 			fetched += f.match
 		}
 	}
-	switch w := &ld.commits; {
-	case w.index <= ld.log.commit || fetched != w.fetched:
-		*w = commitWatch{index: ld.entryToTime(), fetched: fetched}
-	case !streaming && (synced >= w.index || idle):
-		w.waited += min(now.Sub(w.ticked), 2*ld.cfg.ElectionTimeout)
+	var elapsed time.Duration
+	if synced >= w.index || idle {
+		elapsed = min(now.Sub(w.ticked), 2*ld.cfg.ElectionTimeout)
 	}
-	ld.commits.ticked = now
+	advanced := receiving || fetched != w.fetched
+	switch {
+	case w.index <= ld.log.commit:
+		*w, elapsed = commitWatch{index: ld.entryToTime()}, 0
+	case !streaming && !advanced, ld.othersCouldCommit(w.ticked):
+		w.waited += elapsed
+	case advanced:
+		w.waited = 0
+	}
+	w.total, w.fetched, w.ticked = w.total+elapsed, fetched, now
+}
+
+// othersCouldCommit reports whether some follower reaches a majority that leaves out this master, and every voter that
+// we know to be catching up or held back by its disk. Of one that we cannot hear, we know nothing.
+func (ld *leader) othersCouldCommit(now clock.Instant) bool {
+	t := &ld.tracker
+	isReady := func(f *progress) bool {
+		return ld.log.position.members.isVoter(f.name) && t.keepsUp(now, f) && !f.backlogged && (f.idle || f.match >= ld.commits.index)
+	}
+	for _, f := range t.followers {
+		count := 1
+		for _, other := range t.followers {
+			if slices.Contains(f.reaches, other.name) && (isReady(other) || !t.answers(now, other)) {
+				count++
+			}
+		}
+		if count >= ld.log.position.members.majority() && isReady(f) {
+			return true
+		}
+	}
+	return false
 }
 
 // entryToTime returns the newest entry that has no more than a message's worth

@@ -13,8 +13,9 @@ const (
 	// So many Fetches for reads may be under way, of so many files each.
 	maxFetches = 16
 	fetchFiles = 16
-	// fetchTimeouts is how many election timeouts a master waits for one.
+	// fetchTimeouts is how many election timeouts a master waits for one, up to maxFetchWait, which leaves time for a handover (P10).
 	fetchTimeouts = 10
+	maxFetchWait  = 3 * time.Second
 
 	// At this pace the scrub goes round 2 GB in half a million files in twenty minutes.
 	scrubEvery = 100 * time.Millisecond

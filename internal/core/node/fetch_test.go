@@ -77,6 +77,18 @@ func TestMasterWhoseReadsHangHandsOver(t *testing.T) {
 	}
 }
 
+// That is the longest election timeout for which P10 holds.
+func TestMasterWhoseReadsHangHandsOverInTimeAtALongElectionTimeout(t *testing.T) {
+	c := newCellWith(t, 3, 500*time.Millisecond)
+	read := c.writeFile()
+	first := c.awaitMaster()
+	first.readsHang = true
+	read(first)
+	if c.run(4 * time.Second); first.epoch() != 0 {
+		t.Error("it is still master")
+	}
+}
+
 // Two sick replicas must not pass the mastership back and forth, while three sound ones stand by.
 func TestMastershipReachesAReplicaWhoseReadsWork(t *testing.T) {
 	c := newCellOf(t, 5)

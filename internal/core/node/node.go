@@ -107,7 +107,7 @@ func New(now clock.Instant, cfg Config, disk consensus.Disk, st *state.State, ou
 		cfg: cfg, out: out, consensus: c, state: st, halted: cfg.Disputed,
 		commits: commitHistory{replayed: disk.BaseIndex + uint64(len(disk.Entries))},
 		audits:  newAuditor(cfg.Consensus.Name, thisProgram(cfg.Release), cfg.Consensus.ElectionTimeout, cfg.Marks),
-		fetches: fetcher{timeout: fetchTimeouts * cfg.Consensus.ElectionTimeout},
+		fetches: fetcher{timeout: min(fetchTimeouts*cfg.Consensus.ElectionTimeout, maxFetchWait)},
 		lists:   addressLists{name: cfg.Consensus.Name, own: cfg.Seeds},
 		saves:   saver{savedIndex: disk.Position.Index, marks: cfg.Marks},
 	}, nil
@@ -129,6 +129,9 @@ func (n *Node) Disconnected(now clock.Instant, name string, run uint64) {
 		n.consensus.Disconnected(now, name, run)
 	}
 }
+
+// Receiving says that some more bytes have come of a message that is slow to arrive from another replica.
+func (n *Node) Receiving(now clock.Instant, name string) { n.consensus.Receiving(now, name) }
 
 // FromPeer takes a message from another replica.
 func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {

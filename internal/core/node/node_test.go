@@ -54,7 +54,9 @@ type replica struct {
 
 func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
 
-func newCellOf(t *testing.T, size int) *cell {
+func newCellOf(t *testing.T, size int) *cell { return newCellWith(t, size, 0) }
+
+func newCellWith(t *testing.T, size int, electionTimeout time.Duration) *cell {
 	c := &cell{t: t, now: 1}
 	var members []consensus.Member
 	for _, name := range []string{"a", "b", "c", "d", "e"}[:size] {
@@ -72,7 +74,7 @@ func newCellOf(t *testing.T, size int) *cell {
 				t.Error(err)
 			}
 		})
-		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i)}, Leases: leases}
+		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases}
 		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, r.state, r); err != nil {
 			t.Fatal(err)
 		}

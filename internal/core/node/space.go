@@ -61,6 +61,13 @@ func (n *Node) SetSpace(s Space) {
 	n.consensus.LimitLog(s.Log)
 }
 
+// NeedsRoom reports whether this replica's store should make room at any price: the cell
+// has none for writes as it is, or the store is so far behind that the log will soon have none.
+func (n *Node) NeedsRoom() bool {
+	cell := n.spaces.ofCell(n.consensus)
+	return cell.Limited && cell.Writable == 0 || n.consensus.LogIsFilling()
+}
+
 // report returns what to tell the others.
 func (s *spaceTracker) report(logRoom int) *pb.PeerSpace {
 	if s.own == nil {

@@ -19,9 +19,28 @@ import (
 const (
 	LinkIdleTimeout = 15 * pb.Heartbeat
 
-	redialPause   = 25 * time.Millisecond
-	redialTimeout = time.Second
+	// stuckTimeout is for how long what a caller has sent may go unacknowledged before it dials again. Heartbeats
+	// still come back by a link that drops only large packets. TCP retries after 0.2, 0.6, 1.4 and 3 s, and
+	// then ever more slowly, so it would be late to find that such a link has healed. A link that advances is kept.
+	stuckTimeout = 4 * time.Second
+
+	// connectTimeout is short for the same reason, and callTimeout allows for the three
+	// round trips of a call in TLS. Both suffice for round trips of 1.5 s.
+	connectTimeout = 2 * time.Second
+	callTimeout    = 5 * time.Second
+
+	redialPause = 25 * time.Millisecond
 )
+
+// ConnectFrom returns the TCP dialer of a server that listens at local. It soon gives up, so that the server can dial again.
+func ConnectFrom(local net.Addr) Dialer {
+	dial := DialerFrom(local)
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		return dial(ctx, addr)
+	}
+}
 
 // A Caller is how a server calls on replicas.
 type Caller struct {
@@ -33,7 +52,7 @@ type Caller struct {
 
 // Call connects to a replica in the given role, and checks who has answered.
 func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, redialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return c.call(ctx, to, &pb.Hello{Role: role})
 }
@@ -128,6 +147,9 @@ func (m *Mesh) use(ctx context.Context, l *meshPeer, conn *Conn) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
+	if conn.socket != nil {
+		conn.socket.failIfStuckFor(stuckTimeout)
+	}
 	set(conn)
 	defer set(nil)
 	m.Listen(l.to.Name, conn)

@@ -108,6 +108,13 @@ func (s *socket) acknowledgeNow() {
 	})
 }
 
+// failIfStuckFor has the kernel break the connection once what was sent has gone unacknowledged for so long.
+func (s *socket) failIfStuckFor(d time.Duration) {
+	s.inspect(func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds())) // it fails only if closed
+	})
+}
+
 func (s *socket) unread() (yes bool) {
 	s.inspect(func(fd int) {
 		n, err := unix.IoctlGetInt(fd, unix.SIOCINQ)

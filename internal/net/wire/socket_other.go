@@ -25,6 +25,8 @@ func (*socket) unread() bool       { return false }
 func (*socket) acknowledgeNow()    {}
 func (*socket) drain() error       { return nil }
 
+func (*socket) failIfStuckFor(time.Duration) {}
+
 func newLoop(func(), *atomic.Bool) (*loop, error) { return nil, nil }
 func (*loop) close()                              {}
 

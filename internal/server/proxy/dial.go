@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// connectTimeout is short, since TCP retries ever more slowly, and would be late to find that a partition has healed.
-	connectTimeout = time.Second
 	// linkTimeout allows for the six round trips of a tunnel in TLS, on a slow network.
 	linkTimeout = 4 * time.Second
 	redialPause = 25 * time.Millisecond
@@ -94,14 +92,4 @@ func (p *Proxy) readLink(id relay.LinkID, conn *wire.Conn) {
 		}
 		return err
 	})
-}
-
-// connectFrom returns the TCP dialer of a proxy that listens at addr.
-func connectFrom(addr net.Addr) wire.Dialer {
-	dial := wire.DialerFrom(addr)
-	return func(ctx context.Context, addr string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-		defer cancel()
-		return dial(ctx, addr)
-	}
 }

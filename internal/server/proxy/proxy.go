@@ -97,7 +97,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 		log = slog.Default()
 	}
 	p = &Proxy{
-		addr: addr, creds: creds, dialer: creds.ServerDialer(connectFrom(addr)), log: log, gate: wire.NewGate(),
+		addr: addr, creds: creds, dialer: creds.ServerDialer(wire.ConnectFrom(addr)), log: log, gate: wire.NewGate(),
 		clients: map[relay.ClientID]*wire.Conn{}, links: map[relay.LinkID]*link{},
 	}
 	if p.poller, err = wire.NewPoller(p.flush); err != nil {

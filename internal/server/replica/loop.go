@@ -96,6 +96,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.refreshAt = now.Add(pb.Heartbeat)
 	r.node.Durable(r.disk.store.Durable())
 	r.node.SetSpace(r.watch.report(r.cfg.standby || r.disk.dir.WaitingForSpace(), r.cfg.MemoryBytes, r.cfg.Logger))
+	r.unpinStore()
 	r.node.Busy(now, r.cpu.busyPeriod(now))
 	r.peers.connect(r.ctx, r.node.Replicas())
 	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {

@@ -13,9 +13,9 @@ import (
 // A peerNetwork holds the connections to and from the other replicas, and chooses one
 // for each message. Only the loop may send, or change the callers.
 type peerNetwork struct {
-	// There are two connections to each peer, so that no heartbeat, vote or ping waits behind entries.
-	entries, control *wire.Mesh
-	repeater         *repeater
+	// There are three connections to each peer: see consensus.Connection.
+	entries, control, probes *wire.Mesh
+	repeater                 *repeater
 
 	callers map[uint64][]*wire.Conn // peers' connections to us, by the run that speaks on each
 	out     wire.Outbox
@@ -24,25 +24,30 @@ type peerNetwork struct {
 // newPeerNetwork returns a network that dials from an address, and has listen read each connection that it makes.
 func newPeerNetwork(cfg *Config, from net.Addr, listen func(name string, conn *wire.Conn)) *peerNetwork {
 	newMesh := func() *wire.Mesh {
-		dial := cfg.Credentials.ServerDialer(wire.DialerFrom(from))
+		dial := cfg.Credentials.ServerDialer(wire.ConnectFrom(from))
 		return &wire.Mesh{
 			Caller: wire.Caller{Dial: dial, Cell: cfg.Cell, Replica: cfg.Name},
 			Role:   pb.Hello_PEER, Log: cfg.Logger, Listen: listen,
 		}
 	}
-	return &peerNetwork{entries: newMesh(), control: newMesh(), repeater: newRepeater(cfg.ElectionTimeout), callers: map[uint64][]*wire.Conn{}}
+	return &peerNetwork{
+		entries: newMesh(), control: newMesh(), probes: newMesh(),
+		repeater: newRepeater(cfg.ElectionTimeout), callers: map[uint64][]*wire.Conn{},
+	}
 }
 
 // connect keeps connections to these replicas, and to no others, until ctx ends.
 func (p *peerNetwork) connect(ctx context.Context, replicas []*pb.Address) {
 	p.entries.Connect(ctx, replicas)
 	p.control.Connect(ctx, replicas)
+	p.probes.Connect(ctx, replicas)
 }
 
 // wait returns when those connections have all closed.
 func (p *peerNetwork) wait() {
 	p.entries.Wait()
 	p.control.Wait()
+	p.probes.Wait()
 }
 
 func (p *peerNetwork) addCaller(run uint64, conn *wire.Conn) {
@@ -86,7 +91,11 @@ func (p *peerNetwork) sendBy(conn *wire.Conn, m *pb.PeerMessage, toMember bool) 
 }
 
 // connTo returns one of our own connections to a peer, or else the other, or nil if we have neither.
+// A probe takes no other connection than its own.
 func (p *peerNetwork) connTo(name string, which consensus.Connection) *wire.Conn {
+	if which == consensus.ProbeConnection {
+		return p.probes.Conn(name)
+	}
 	first, second := p.control, p.entries
 	if which == consensus.EntryConnection {
 		first, second = second, first

@@ -28,6 +28,7 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 			conn.Send(&pb.PeerMessage{}, true)
 		}
 	})
+	conn.OnProgress(func() { r.inputs.postUrgent(func(now clock.Instant) { r.node.Receiving(now, name) }) })
 	for {
 		m := &pb.PeerMessage{}
 		if conn.Receive(m) != nil {
@@ -37,7 +38,7 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 			run = m.FromRun
 			r.inputs.postUrgent(func(clock.Instant) { r.peers.addCaller(m.FromRun, conn) })
 		}
-		if m.Kind == pb.PeerMessage_PING {
+		if consensus.IsPing(m) {
 			r.pong(conn, m)
 		} else if !r.fromPeer(name, m) {
 			return
@@ -45,7 +46,7 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 	}
 }
 
-// pong answers a ping at once, without the loop.
+// pong answers a ping or a probe at once, without the loop.
 func (r *Replica) pong(conn *wire.Conn, ping *pb.PeerMessage) {
 	if pong := consensus.Pong(ping, r.cell.Load()); pong != nil {
 		var out wire.Outbox

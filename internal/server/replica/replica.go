@@ -38,6 +38,7 @@ type Replica struct {
 	writer    *diskWriter
 	watch     diskWatch
 	snapshots snapshotGate
+	streams   storeStreams
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc

@@ -56,6 +56,7 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 		return err
 	}
 	defer view.Close()
+	defer r.streams.add(nc)()
 
 	conn := wire.WithIdleTimeout(nc)
 	if err := wire.WriteMessage(conn, header); err != nil {

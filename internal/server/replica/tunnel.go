@@ -8,22 +8,17 @@ package replica
 // follower knows. A master grants none, so tunnels cannot form a loop.
 
 import (
-	"context"
 	"io"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	// maxTunnels bounds the descriptors, two for each, and the buffers that tunnels take.
-	maxTunnels        = 128
-	tunnelDialTimeout = time.Second
-)
+// maxTunnels bounds the descriptors, two for each, and the buffers that tunnels take.
+const maxTunnels = 128
 
 // serveTunnel joins a proxy's connection to the master, until either end fails or is silent for long.
 // It refuses by hanging up, and the proxy then tries another follower.
@@ -38,9 +33,7 @@ func (r *Replica) serveTunnel(near net.Conn, master string) {
 	if to == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, tunnelDialTimeout)
-	defer cancel()
-	far, err := wire.DialerFrom(r.listener.Addr())(ctx, to.Addr)
+	far, err := wire.ConnectFrom(r.listener.Addr())(r.ctx, to.Addr)
 	if err != nil {
 		return
 	}

@@ -24,6 +24,8 @@ const (
 	reclaimPause = time.Second
 	// maxPinned is how long Views may keep old files while the Store is over its share.
 	maxPinned = time.Minute
+	// briefPin is how long they may do so before Headroom reports it.
+	briefPin = 500 * time.Millisecond
 )
 
 // ErrViewTooOld ends a Scan whose View has for too long kept files that the disk has no room for.
@@ -35,6 +37,8 @@ type Headroom struct {
 	Bytes int64
 	// Full means that it is over, and that only deletions or a larger disk will help.
 	Full bool
+	// Pinned means that it is over, and that Views have been keeping it so for more than a moment.
+	Pinned bool
 }
 
 // A reclaimer is the part of a database that keeps it within its share of the disk.
@@ -117,7 +121,8 @@ func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
 	}
 	full := room < 0 && r.exhausted.Load() && r.pinnedSince.IsZero()
 	r.blockSaves.Store(room < 0 && !full)
-	return Headroom{Bytes: room, Full: full}, nil
+	pinned := !r.pinnedSince.IsZero() && now.Sub(r.pinnedSince) >= briefPin || full && db.users.Load() > 1
+	return Headroom{Bytes: room, Full: full, Pinned: pinned}, nil
 }
 
 // Reclaim removes old values if the Store has grown large for its disk, and otherwise returns at

@@ -23,6 +23,8 @@ type peering struct {
 	heartbeats []heartbeat         // those that it repeats
 
 	entriesLostTill time.Duration // until then, its appends go nowhere
+	// Until these times, the large messages from and to other replicas go nowhere.
+	largeInLostTill, largeOutLostTill time.Duration
 }
 
 // A dialler is a run that has a connection to a replica.

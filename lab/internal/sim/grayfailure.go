@@ -27,6 +27,7 @@ var grayFailureKinds = []grayFailure{
 	{"late packets", (*grayFaults).delayPackets, moves},
 	{"narrow link", (*grayFaults).narrowLink, moves},
 	{"lost entries", (*grayFaults).loseEntries, moves},
+	{"wrong MTU", (*grayFaults).loseLargePackets, moves},
 	{"starved process", (*grayFaults).starve, moves},
 	{"frozen process", (*grayFaults).freezeReplica, moves},
 	{"dead process", (*grayFaults).kill, moves},
@@ -86,6 +87,14 @@ func (g *grayFaults) narrowLink(r *replica, d time.Duration) {
 
 // loseEntries stops the connections that carry r's entries, and leaves those for its heartbeats alone.
 func (g *grayFaults) loseEntries(r *replica, d time.Duration) { r.entriesLostTill = g.now + d }
+
+// loseLargePackets drops the large messages that other replicas send to r, or that it sends them, or both.
+func (g *grayFaults) loseLargePackets(r *replica, d time.Duration) {
+	for _, till := range pick(g.rng, []*time.Duration{&r.largeInLostTill}, []*time.Duration{&r.largeOutLostTill},
+		[]*time.Duration{&r.largeInLostTill, &r.largeOutLostTill}) {
+		*till = g.now + d
+	}
+}
 
 // processes returns r's own and, since they are really one, that of the proxy that is embedded in it.
 func (r *replica) processes() []*process {

@@ -31,7 +31,7 @@ func (r *replica) checkCell() {
 
 // checkMessage takes each message that a replica sends to another.
 func (r *replica) checkMessage(m *pb.PeerMessage) {
-	if r.id == 0 && m.Kind != pb.PeerMessage_PONG { // which names no run of its sender's
+	if r.id == 0 && m.FromRun != 0 { // pongs and probes name no run of their sender's
 		r.id, r.runs[m.FromRun] = m.FromRun, r.world
 	}
 	r.followProof(m)

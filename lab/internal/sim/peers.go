@@ -14,6 +14,9 @@ import (
 // This file has what a real replica does beside its loop to make failover quick. It
 // repeats heartbeats, answers pings, notices closed connections, and sets an alarm.
 
+// smallPacket is the most that a link with a wrong MTU lets through.
+const smallPacket = 1400
+
 // A heartbeat is the last heartbeat that a run has sent to one follower.
 type heartbeat struct {
 	message *pb.PeerMessage
@@ -49,9 +52,12 @@ func (r *replica) transmit(m *pb.PeerMessage, to *replica, dialled bool) {
 	if m.Kind == pb.PeerMessage_APPEND && r.now < r.entriesLostTill {
 		return
 	}
+	if r.now < max(r.largeOutLostTill, to.largeInLostTill) && m.SizeVT() > smallPacket {
+		return
+	}
 	from := dialler{r, r.boot}
 	r.net.datagram(r.machine, to.machine, func() {
-		if m.Kind == pb.PeerMessage_PING && to.runsBesideLoop() && to.hears(r) {
+		if consensus.IsPing(m) && to.runsBesideLoop() && to.hears(r) {
 			to.noteCaller(from, m, dialled)
 			to.pong(m, r)
 			return

@@ -43,7 +43,7 @@ func (rc *recoveryCheck) isNoticeable(r *replica) bool {
 // stray. One that is meant for an earlier member of the receiver's name is not
 // read, nor is a ping, and a copy shows only by campaigning to a replica that hears the original.
 func (w *world) canJudge(to, from *replica, m *pb.PeerMessage) bool {
-	if m.Kind == pb.PeerMessage_PING || m.Kind == pb.PeerMessage_PONG {
+	if consensus.IsPing(m) || m.Kind == pb.PeerMessage_PONG || m.Kind == pb.PeerMessage_PROBE_REPLY {
 		return false
 	}
 	master := w.master()

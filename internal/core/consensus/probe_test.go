@@ -1,0 +1,233 @@
+package consensus
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// transmitProbe carries a probe or its reply. It takes no turn of the receiver's loop and none of the
+// cell's randomness, so a history in which probes show nothing is as it would be without them.
+func (c *cell) transmitProbe(from *replica, msg *pb.PeerMessage) {
+	if c.loss > 0 && rand.New(rand.NewPCG(msg.Round, uint64(c.now))).Float64() < c.loss {
+		return
+	}
+	for _, to := range c.reachedBy(from, msg) {
+		c.after(time.Millisecond+c.delays[msg.From], func() { to.takeProbe(msg) })
+	}
+}
+
+func (r *replica) takeProbe(msg *pb.PeerMessage) {
+	switch {
+	case r.node == nil:
+	case r.now < r.wakeAt:
+		r.after(r.wakeAt-r.now, func() { r.takeProbe(msg) })
+	case !IsPing(msg):
+		r.node.Step(r.clock(), msg)
+	case msg.Cell == r.node.Cell():
+		r.transmit(r, Pong(msg, msg.Cell))
+	}
+}
+
+func isLarge(m *pb.PeerMessage) bool { return m.SizeVT() > 1400 }
+
+// dropLarge loses the large messages from some replicas to others, as a link with a wrong MTU does.
+func (c *cell) dropLarge(from, to []*replica) {
+	before := c.intercept
+	c.intercept = func(m *pb.PeerMessage) bool {
+		dropped := isLarge(m) && slices.Contains(from, c.replica(m.From)) && slices.Contains(to, c.replica(m.To))
+		return dropped || before != nil && before(m)
+	}
+}
+
+// narrowLinks lets the large messages of some replicas out at a rate, on each link by itself. Small ones pass them, unless
+// they are entries. If shared is set, the rate is that of all of a replica's entries together, and probes pass too.
+func (c *cell) narrowLinks(from []*replica, bytesPerSecond int, shared bool) {
+	freeAt := map[[2]string]time.Duration{}
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if !slices.Contains(from, c.replica(m.From)) || m.Kind != pb.PeerMessage_APPEND && (shared || !isLarge(m)) {
+			return false
+		}
+		link, to := [2]string{m.From, m.To}, c.replica(m.To)
+		if shared {
+			link[1] = ""
+		}
+		begins := max(freeAt[link], c.now)
+		freeAt[link] = begins + time.Duration(m.SizeVT())*time.Second/time.Duration(bytesPerSecond)
+		for at := begins + 100*time.Millisecond; at < freeAt[link]; at += 100 * time.Millisecond {
+			c.after(at-c.now, func() { to.input(func() { to.node.Receiving(to.clock(), m.From) }) })
+		}
+		c.after(freeAt[link]-c.now, func() { c.deliver(m) })
+		return true
+	}
+}
+
+// quietCell is shippedCell without the long wait for the election timeout to shorten.
+func quietCell(t *testing.T, size int) (*cell, *replica, []*replica) {
+	c := newCell(t, 1, size)
+	master := c.startAsShipped()
+	c.run(time.Second)
+	return c, master, c.except(master)
+}
+
+// No write reaches such a master, so it has only small entries to commit.
+func TestMasterThatCallsCannotReachHandsOver(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(c *cell, master, rest []*replica){
+		"large packets do not come in": func(c *cell, master, rest []*replica) { c.dropLarge(rest, master) },
+		"large packets do not go out":  func(c *cell, master, rest []*replica) { c.dropLarge(master, rest) },
+		"its link favours small ones":  func(c *cell, master, _ []*replica) { c.narrowLinks(master, 60_000, false) },
+	} {
+		for _, size := range []int{3, 5} {
+			t.Run(name, func(t *testing.T) {
+				c, master, rest := quietCell(t, size)
+				spoil(c, []*replica{master}, rest)
+				if next := c.wantSuccessor(master, 2*time.Second, "calls of real size"); !next.node.leader.predecessor.released {
+					c.fail("the mastership moved by an election, which starts a grace period")
+				}
+				c.wantNoElection(10 * time.Second)
+			})
+		}
+	}
+}
+
+// The first has used up the followers' one complaint a minute of a master that is merely slow.
+func TestSecondMasterThatCallsCannotReachHandsOverToo(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	for range 2 {
+		c.dropLarge(c.except(master), []*replica{master})
+		master = c.wantSuccessor(master, 2*time.Second, "calls of real size")
+	}
+	c.wantNoElection(5 * time.Second)
+}
+
+func TestLargePacketsThatAreLostElsewhereDeposeNobody(t *testing.T) {
+	t.Parallel()
+	for name, bad := range map[string]func(*cell, []*replica) []*replica{
+		"at two followers": func(_ *cell, rest []*replica) []*replica { return rest[:2] },
+		"everywhere":       func(c *cell, _ []*replica) []*replica { return c.replicas },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, rest := quietCell(t, 5)
+			c.dropLarge(c.replicas, bad(c, rest))
+			c.dropLarge(bad(c, rest), c.replicas)
+			c.wantNoElection(10 * time.Second)
+		})
+	}
+}
+
+func TestBusyMasterStaysThoughItsProbesAreLate(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	c.narrowLinks([]*replica{master}, 20_000, false)
+	for range 50 {
+		master.node.Busy(master.clock(), 100*time.Millisecond)
+		c.wantNoElection(100 * time.Millisecond)
+	}
+}
+
+// The other one behind the link has the longest log, and finds nothing wrong with the master.
+func TestMastershipLeavesTwoReplicasBehindOneBadLink(t *testing.T) {
+	t.Parallel()
+	for other := range 4 {
+		c, master, rest := quietCell(t, 5)
+		site := []*replica{master, rest[other]}
+		c.dropLarge(site, c.except(site...))
+		c.padding = 2000
+		term := master.node.self.term
+		c.wantCommitsWithin(2*time.Second, 5*time.Second)
+		if next := c.latestMaster(); slices.Contains(site, next) || next.node.self.term != term+1 {
+			c.fail("%s is master, after %d terms", next.name, next.node.self.term-term)
+		}
+	}
+}
+
+func TestLargeEntryOnLinksThatAreAllNarrowDeposesNobody(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	c.narrowLinks(c.replicas, 60_000, false)
+	c.padding = 260_000
+	master.propose()
+	last := master.node.leader.last
+	c.wantNoElection(15 * time.Second)
+	if master.store.at.Index < last {
+		c.fail("the entry has not committed")
+	}
+}
+
+func TestSnapshotIsNoExcuseIfOthersCouldCommit(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(c *cell, master *replica, rest []*replica){
+		"the master's entries are lost": func(c *cell, master *replica, _ []*replica) { c.loseEntriesOf(master, pb.PeerMessage_APPEND) },
+		"it is cut off from two others": func(c *cell, master *replica, rest []*replica) { c.cut(master, rest[2:]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, master, rest := quietCell(t, 5)
+			c.streamTime = time.Minute
+			rest[0].restartWith(image{})
+			c.await("a snapshot is on its way", func() bool { return master.node.streams[rest[0].name] })
+			spoil(c, master, rest)
+			c.wantCommitsWithin(3*time.Second, 5*time.Second)
+		})
+	}
+}
+
+func (c *cell) cut(r *replica, from []*replica) {
+	for _, other := range from {
+		c.blocked[[2]string{r.name, other.name}] = true
+		c.blocked[[2]string{other.name, r.name}] = true
+	}
+}
+
+func TestVoterThatCatchesUpIsNoExcuseIfOthersCouldCommit(t *testing.T) {
+	t.Parallel()
+	c, master, rest := quietCell(t, 5)
+	rest[0].kill()
+	c.padding = maxMessageBytes
+	c.write(master, 3*maxInflightBytes/maxMessageBytes)
+	c.padding = 0
+	c.narrowLinks([]*replica{master}, 2<<20, true)
+	rest[0].start()
+	c.cut(master, rest[2:])
+	c.wantCommitsWithin(3*time.Second, 5*time.Second)
+}
+
+// The follower that answers would need the same snapshot to be sent again, since the others that it reaches cannot sync.
+func TestSnapshotIsAnExcuseIfTheOthersDisksAreStuck(t *testing.T) {
+	t.Parallel()
+	c, master, rest := quietCell(t, 5)
+	c.streamTime = 6 * time.Second
+	rest[0].restartWith(image{})
+	c.await("a snapshot is on its way", func() bool { return master.node.streams[rest[0].name] })
+	rest[1].syncTime, rest[2].syncTime = forever, forever
+	c.wantNoElection(c.streamTime + time.Second)
+	c.write(master, 1)
+}
+
+// Its queue gives each connection an equal share, so probes are prompt, and each entry commits soon after the one before.
+func TestKnownIssueMasterWhoseEntriesQueueOnANarrowLinkStays(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	c.narrowLinks([]*replica{master}, 4<<20, true)
+	c.padding = 200_000
+	knownbug.Expect(t, func() error {
+		for range 120 {
+			m := c.latestMaster()
+			if m != master {
+				return nil
+			}
+			if m.node.leader.lease.oldestWait(m.clock()) > 5*time.Second {
+				return errors.New("a write has waited for 5 s, and the master has stayed")
+			}
+			m.propose()
+			c.run(100 * time.Millisecond)
+		}
+		return nil
+	})
+}
