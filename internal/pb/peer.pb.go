@@ -54,6 +54,8 @@ const (
 	// A probe is a ping with padding, and has no run. Its reply echoes the round and the padding.
 	PeerMessage_PROBE       PeerMessage_Kind = 23
 	PeerMessage_PROBE_REPLY PeerMessage_Kind = 24
+	// A follower tells a candidate that the cell has a master, which it has heard since the candidate asked.
+	PeerMessage_REFERRAL PeerMessage_Kind = 25
 )
 
 // Enum value maps for PeerMessage_Kind.
@@ -79,6 +81,7 @@ var (
 		22: "PONG",
 		23: "PROBE",
 		24: "PROBE_REPLY",
+		25: "REFERRAL",
 	}
 	PeerMessage_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -101,6 +104,7 @@ var (
 		"PONG":            22,
 		"PROBE":           23,
 		"PROBE_REPLY":     24,
+		"REFERRAL":        25,
 	}
 )
 
@@ -258,6 +262,8 @@ type PeerMessage struct {
 	Receiving bool `protobuf:"varint,64,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// On HEARTBEAT_REPLY: the sender's store keeps up, so that its log has plenty of room.
 	HasRoom bool `protobuf:"varint,65,opt,name=has_room,json=hasRoom,proto3" json:"has_room,omitempty"`
+	// On REFERRAL: the sender's master.
+	Master string `protobuf:"bytes,66,opt,name=master,proto3" json:"master,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -567,6 +573,13 @@ func (x *PeerMessage) GetHasRoom() bool {
 		return x.HasRoom
 	}
 	return false
+}
+
+func (x *PeerMessage) GetMaster() string {
+	if x != nil {
+		return x.Master
+	}
+	return ""
 }
 
 func (x *PeerMessage) GetDigest() *PeerDigest {
@@ -1293,7 +1306,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xec\f\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x92\r\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1342,9 +1355,10 @@ const file_peer_proto_rawDesc = "" +
 	"\vprobes_fail\x18? \x01(\bR\n" +
 	"probesFail\x12\x1c\n" +
 	"\treceiving\x18@ \x01(\bR\treceiving\x12\x19\n" +
-	"\bhas_room\x18A \x01(\bR\ahasRoom\x12.\n" +
+	"\bhas_room\x18A \x01(\bR\ahasRoom\x12\x16\n" +
+	"\x06master\x18B \x01(\tR\x06master\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
-	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xb3\x02\n" +
+	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xc1\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1369,7 +1383,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x04PING\x10\x15\x12\b\n" +
 	"\x04PONG\x10\x16\x12\t\n" +
 	"\x05PROBE\x10\x17\x12\x0f\n" +
-	"\vPROBE_REPLY\x10\x18\">\n" +
+	"\vPROBE_REPLY\x10\x18\x12\f\n" +
+	"\bREFERRAL\x10\x19\">\n" +
 	"\vRejoinState\x12\f\n" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +

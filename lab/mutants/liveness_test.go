@@ -20,6 +20,9 @@ var weaknesses = []struct {
 	{"a master ignores complaints that it is slow", []overlay.Patch{
 		in("consensus/progress.go", "= msg.Complaint, ", "= false, "),
 	}},
+	{"a master ignores complaints that probes do not get through", []overlay.Patch{
+		in("consensus/progress.go", "= msg.ProbesFail, ", "= false, "),
+	}},
 	{"a master does not watch its log", []overlay.Patch{
 		in("consensus/leading.go", "\tn.leader.watchDisk(now, elapsed)\n", ""),
 	}},

@@ -120,3 +120,17 @@ func TestClientsLeaveProxiesThatAllReachOnlyOneMinority(t *testing.T) {
 			pong.CutOff && strings.Join(slices.Sorted(slices.Values(pong.Unreachable)), ",") == addrs(majority...)
 	})
 }
+
+// The master keeps its majority, and the client can reach only a proxy that can reach only the rest (P10).
+func TestProxyIsServedThroughFollowersThatAreCutOffFromTheMaster(t *testing.T) {
+	ctx, c := parallel(t), startCell(t, cuttable)
+	proxy := c.addProxy()
+	client := c.dialAt(proxy.addr, only(proxy))
+	got(client.Write(ctx, "/f", nil)).ok(t)
+
+	master := c.master()
+	near, far := c.except(master)[:2], c.except(master)[2:]
+	c.net.separate([]*process{master}, slices.Concat(near, []*process{proxy}))
+	c.net.separate(far, []*process{proxy})
+	got(client.Write(within(t, waitLimit), "/f", nil)).ok(t)
+}

@@ -13,7 +13,7 @@
 //	rejoin           rejoin.go    how a replica counts again after a restart (P7, P13), with witness.go
 //	peerHealth       ping.go      round trips to the others, and complaints of a slow master (fitness.go)
 //	prober           probe.go     whether messages of real size get through, to the master and to the others
-//	follower         follower.go  the last master, and the election timer (detector.go)
+//	follower         follower.go  the last master, and the election timer (detector.go), with referral.go
 //	founder          founder.go   the ids of the cell and the member, which cannot be used twice (P13)
 //	messageFilter    identity.go  what is meant for another cell or member, with refusal.go
 //	election         election.go  the votes of one campaign. The library counts none.

@@ -22,6 +22,7 @@ type follower struct {
 	master   masterContact // the master last heard from; this replica itself, if it led last
 	received clock.Instant // when an entry last came from another replica, or we started
 	timer    electionTimer
+	referral referral // the last, since a master was heard
 
 	votedFor   candidacy
 	deferred   *pb.PeerMessage // the last pre-vote that we ignored for having a live master, since we last heard that
@@ -76,7 +77,10 @@ func (f *follower) heardFromMaster(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	f.timer.detector.observe(now, now.Sub(f.master.heard))
 	f.master.heard, f.master.disconnected = now, false
-	f.timer.elections, f.waitReason, f.deferred = 0, "", nil
+	if fromMaster(msg) {
+		f.referCandidate()
+	}
+	f.timer.elections, f.waitReason, f.deferred, f.referral = 0, "", nil, referral{}
 	f.campaignInTurn(now, f.timer.detector.timeout(now))
 }
 

@@ -135,6 +135,8 @@ func (n *Node) Step(now clock.Instant, msg *pb.PeerMessage) {
 		n.founder.handleIntroduction(now, msg)
 	case pb.PeerMessage_INTRODUCE_REPLY:
 		n.founder.handleIntroductionReply(now, msg)
+	case pb.PeerMessage_REFERRAL:
+		n.follower.handleReferral(now, msg)
 	case pb.PeerMessage_REFUSAL:
 		n.refusals.record(now, msg.From, msg.Reason, msg.HasMaster)
 	case pb.PeerMessage_UNSPECIFIED, pb.PeerMessage_PING, pb.PeerMessage_PONG, pb.PeerMessage_PROBE, pb.PeerMessage_PROBE_REPLY:

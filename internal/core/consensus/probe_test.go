@@ -135,9 +135,12 @@ func TestBusyMasterStaysThoughItsProbesAreLate(t *testing.T) {
 // The other one behind the link has the longest log, and finds nothing wrong with the master.
 func TestMastershipLeavesTwoReplicasBehindOneBadLink(t *testing.T) {
 	t.Parallel()
-	for other := range 4 {
+	for i := range 8 {
 		c, master, rest := quietCell(t, 5)
-		site := []*replica{master, rest[other]}
+		site := []*replica{master, rest[i%4]}
+		if i >= 4 { // the chosen successor is not told, so each campaigns in its turn
+			c.intercept = func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_TIMEOUT_NOW }
+		}
 		c.dropLarge(site, c.except(site...))
 		c.padding = 2000
 		term := master.node.self.term

@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const smallLog = 4 << 10
@@ -139,4 +142,22 @@ func TestLogOfSmallEntriesIsBoundedByTheirNumber(t *testing.T) {
 	if kept := len(r.disk.log.Entries); kept > keptEntries || kept < keptEntries/2 {
 		c.fail("the log has %d entries", kept)
 	}
+}
+
+// More is written during each snapshot than the log may keep for a follower that is catching up.
+func TestKnownIssueFollowerNeverCatchesUpUnderAFlood(t *testing.T) {
+	t.Parallel()
+	c, master, rest := cellWithSmallLogs(t)
+	c.streamTime, c.padding = 500*time.Millisecond, smallLog
+	rest[0].kill()
+	c.write(master, 20)
+	rest[0].start()
+	knownbug.Expect(t, func() error {
+		for c.installs < 4 {
+			if c.write(master, 1); rest[0].store.at.Index >= master.node.log.tail.base {
+				return nil
+			}
+		}
+		return errors.New("the follower has installed four snapshots, and has not caught up")
+	})
 }

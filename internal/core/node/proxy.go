@@ -62,10 +62,18 @@ func (n *Node) FromStandaloneProxy(now clock.Instant, link master.LinkID, up *pb
 
 // TunnelTo returns the address of the replica named, if that is the master which this one follows.
 func (n *Node) TunnelTo(now clock.Instant, name string) *pb.Address {
-	if name == n.cfg.Consensus.Name || name != n.consensus.Status(now).Master {
+	if master, via := n.consensus.WayToMaster(now); name == n.cfg.Consensus.Name || name != master || via != "" {
 		return nil
 	}
 	return pb.FindAddress(n.Replicas(), name)
+}
+
+// TunnelVia returns the address of a replica that follows the master named, if this one is cut off from that master.
+func (n *Node) TunnelVia(now clock.Instant, name string) *pb.Address {
+	if master, via := n.consensus.WayToMaster(now); name == master && via != "" {
+		return pb.FindAddress(n.Replicas(), via)
+	}
+	return nil
 }
 
 // Lagged says how long a batch of KeepAlives waited for its turn.
@@ -83,7 +91,7 @@ func (n *Node) report(now clock.Instant) {
 	}
 	n.proxies.reportAt = now.Add(pb.Heartbeat)
 	status, replicas, proxyList := n.Status(now), n.Replicas(), n.proxies.proxyList(now)
-	followed := n.consensus.Status(now).Master
+	followed, _ := n.consensus.WayToMaster(now)
 	for _, p := range n.proxies.links {
 		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed}
 		n.out.ToProxy(p.link, &pb.Downlink{Report: report})

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,5 +34,30 @@ func TestATunnelLeadsOnlyFromAFollowerToItsMaster(t *testing.T) {
 				t.Errorf("with %s as master, a tunnel from %s to %q leads to %v", m.name, from.name, to, got)
 			}
 		}
+	}
+}
+
+func TestAFollowerThatIsCutOffTunnelsThroughAnother(t *testing.T) {
+	c := newCell(t)
+	m := c.awaitMaster()
+	c.run(time.Second)
+	followers := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return r == m })
+	cutOff, other := followers[0], followers[1]
+	c.network = func(msg *pb.PeerMessage) *pb.PeerMessage {
+		if msg.From != other.name && msg.To != other.name {
+			return nil
+		}
+		return msg
+	}
+	c.run(time.Second)
+	if via := cutOff.node.TunnelVia(c.now, m.name); via.GetName() != other.name || cutOff.node.TunnelTo(c.now, m.name) != nil {
+		t.Errorf("its tunnels go through %v", via)
+	}
+	if other.node.TunnelVia(c.now, m.name) != nil || cutOff.node.TunnelVia(c.now, other.name) != nil {
+		t.Error("a tunnel takes a needless step, or leads to a follower")
+	}
+	other.paused = true
+	if c.run(1100 * time.Millisecond); cutOff.node.TunnelVia(c.now, m.name) != nil {
+		t.Error("it still believes in a master that nobody has lately heard")
 	}
 }

@@ -24,10 +24,10 @@ const (
 	// then ever more slowly, so it would be late to find that such a link has healed. A link that advances is kept.
 	stuckTimeout = 4 * time.Second
 
-	// connectTimeout is short for the same reason, and callTimeout allows for the three
-	// round trips of a call in TLS. Both suffice for round trips of 1.5 s.
+	// connectTimeout is short for the same reason, but allows for a round trip of 1.5 s.
 	connectTimeout = 2 * time.Second
-	callTimeout    = 5 * time.Second
+	// CallTimeout allows for three of those, which is what a call in TLS takes.
+	CallTimeout = 5 * time.Second
 
 	redialPause = 25 * time.Millisecond
 )
@@ -52,7 +52,7 @@ type Caller struct {
 
 // Call connects to a replica in the given role, and checks who has answered.
 func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	return c.call(ctx, to, &pb.Hello{Role: role})
 }

@@ -38,7 +38,7 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	case pb.Hello_PROXY:
 		s.serveProxy(s.serverConn(nc, hello), hello.Principal.Role == pb.Principal_PROXY)
 	case pb.Hello_TUNNEL:
-		s.serveTunnel(nc, hello.TunnelTo)
+		s.serveTunnel(nc, hello)
 	case pb.Hello_PEER:
 		s.servePeer(s.serverConn(nc, hello), hello.Replica)
 	case pb.Hello_ADMIN:

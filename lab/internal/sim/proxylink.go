@@ -37,7 +37,7 @@ func (p proxyLinks) Dial(id relay.LinkID, to, via *pb.Address) {
 	}
 	p.call(l, via.Name, func(follower *replica, near, far *end) {
 		p.attach(l, near)
-		follower.serveTunnel(far, to.Name, func(master *replica) bool {
+		follower.serveTunnel(far, to.Name, true, func(master *replica) bool {
 			l.to = master
 			return p.up && master.member == l.member && master.welcomes(p.proxy)
 		})
@@ -140,10 +140,15 @@ func (p *proxy) tickLinks() {
 
 // serveTunnel carries a proxy's connection to this replica's master, if the
 // handshake between those two succeeds. It forwards frames in turn, as a process that may be paused.
-func (r *replica) serveTunnel(in *end, name string, handshake func(master *replica) bool) {
+// If it is cut off from the master, and the caller is the proxy itself, it goes through another follower.
+func (r *replica) serveTunnel(in *end, name string, fromProxy bool, handshake func(master *replica) bool) {
 	in.receive, in.broken = func(clock.Instant, []byte) {}, func(clock.Instant) {}
 	r.post(func(now clock.Instant) {
 		master := r.location.addresses[name]
+		if via := r.node.TunnelVia(now, name); via != nil && fromProxy && r.location.addresses[via.Name] != nil {
+			r.extendTunnel(in, r.location.addresses[via.Name], name, handshake)
+			return
+		}
 		if r.node.TunnelTo(now, name) == nil || master == nil {
 			in.hangUp()
 			return
@@ -158,6 +163,19 @@ func (r *replica) serveTunnel(in *end, name string, handshake func(master *repli
 			out.forwardTo(in)
 			master.accept(far)
 		})
+	})
+}
+
+func (r *replica) extendTunnel(in *end, via *replica, name string, handshake func(master *replica) bool) {
+	r.dial(&via.process, func(out, far *end) {
+		if out == nil || in.closed {
+			out.abandon()
+			in.hangUp()
+			return
+		}
+		in.forwardTo(out)
+		out.forwardTo(in)
+		via.serveTunnel(far, name, false, handshake)
 	})
 }
 
