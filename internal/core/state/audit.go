@@ -10,8 +10,13 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// An audit hashes about this much of the tree, and as much again of sessions:
-// well under a millisecond's work.
+// allSessionsVersion is the first cell version in which no client can keep an audit from a session. An audit
+// then hashes every session that it names, since the master has bounded their work and will not name them
+// again until its next tour. It also covers the names of the interests that its sample leaves out.
+const allSessionsVersion = 3
+
+// An audit hashes about this much of the tree: well under a millisecond's work.
+// Before allSessionsVersion, it stops at as much again of sessions.
 const (
 	auditBytes    = 1 << 20
 	auditOverhead = 2 << 10 // for each record, so that small ones count too
@@ -45,7 +50,7 @@ func (s *State) Audit(a *pb.Audit) uint64 {
 
 	h.budget = auditBytes
 	for _, token := range a.Sessions {
-		if sess := s.Session(token); sess != nil && h.budget > 0 {
+		if sess := s.Session(token); sess != nil && (h.budget > 0 || s.meta.version >= allSessionsVersion) {
 			h.session(sess)
 		}
 	}
@@ -160,6 +165,9 @@ func (h *auditor) session(sess *Session) {
 	}
 	if sess.bar.through != 0 {
 		h.numbers(sess.bar.through, uint64(sess.bar.fromLane))
+	}
+	if h.state.meta.version >= allSessionsVersion {
+		h.numbers(sess.namesHash)
 	}
 	var sum uint64 // the same in any order
 	one := auditor{sum: xxhash.New()}

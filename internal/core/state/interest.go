@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -142,6 +144,7 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 	in.at, t.sessions = int32(len(t.sessions)), append(t.sessions, int32(sess.Slot))
 	it.accounts.chargeInterest(sess, name, +1)
 	sess.insertInterest(i, in)
+	sess.namesHash += xxhash.Sum64String(name)
 	it.count++
 	it.bytes += eventBytes(name)
 	return true
@@ -187,6 +190,7 @@ func (it *InterestTable) drop(sess *Session, i int) {
 	moved.interests[j].at, t.sessions[in.at] = in.at, t.sessions[last]
 	t.sessions = shrink(t.sessions[:last])
 	sess.deleteInterest(i)
+	sess.namesHash -= xxhash.Sum64String(t.name)
 	it.count--
 	it.bytes -= eventBytes(t.name)
 	it.accounts.chargeInterest(sess, t.name, -1)

@@ -40,6 +40,7 @@ type Session struct {
 	role           pb.Principal_Role
 	interests      []interest      // in order of topic, unless there are positions
 	positions      map[int32]int32 // in interests, by topic; nil unless they have been too many to keep in order
+	namesHash      uint64          // the sum of the hashes of its interests' names, for audits
 	account        *account
 	accountIndex   int32  // account.sessions[inAccount] is this session
 	charged        Weight // what the account has been charged for it; see chargeSession
