@@ -77,6 +77,7 @@ func TestRunbookStopsAtAnError(t *testing.T) {
 		"the build fails":                   {"FAIL=make", "job Upgrade", "systemctl restart"},
 		"the backup before raising fails":   {"FAIL=^backup", "job Finish an upgrade", "raise-version"},
 		"a server misses the new authority": {"DOWN=r3", "job Replace the authority", "certs issue"},
+		"a new member is not added":         {"FAIL='^member add'", "job Replace a replica", "certs revoke"},
 		"the backup to restore is bad":      {"FAIL=^verify", "job Restore", "systemctl stop"},
 		"a restore is typed twice":          {"on r1 'mkdir /var/lib/bastion/prod.1'", "echo >prod.backup; job Restore", "systemctl stop"},
 		"an earlier salvage left its files": {"(salvage_all salvaged)", salvage, restores},
