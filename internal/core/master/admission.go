@@ -121,7 +121,7 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 	if retry != nil {
 		return nil, retry
 	}
-	refusal = cmp.Or(refusal, a.space.refusal(sess, c.Change))
+	refusal = cmp.Or(refusal, a.space.refusal(sess, c.Change), a.state.CheckV1Cap(sess, c, a.space.Cap))
 	if refusal != nil {
 		replaceWithRefusal(c, refusal)
 		touches, ch.size = nil, commandWeight(c)

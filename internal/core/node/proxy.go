@@ -25,6 +25,9 @@ func (n *Node) LinkDown(link master.LinkID) {
 	}
 }
 
+// HasLink reports whether a link is in use. One that its proxy has replaced is not, and is sent nothing more.
+func (n *Node) HasLink(link master.LinkID) bool { return n.proxies.find(link) != nil }
+
 // FromProxy takes a batch from a proxy.
 func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 	if !up.IsAboutLink() {

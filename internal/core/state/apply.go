@@ -79,7 +79,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 		return
 	}
 	d, err := s.draft(sess, c)
-	if refusal := d.checkCap(); refusal != nil {
+	if refusal := d.checkCap(s.cap); refusal != nil {
 		d, err = nil, refusal
 	}
 	touches := d.touched()

@@ -150,9 +150,19 @@ func (d demand) fits(class nodeClass) bool {
 	return d.changed.ephemeral <= 0 || min(taken, d.own.ephemeral+d.added) <= reserve-taken
 }
 
+// CheckV1Cap returns the error with which a master should refuse a change for want of room, in a cell whose
+// entries cannot carry the cap. From version 2 the state judges that itself, and it returns nil.
+func (s *State) CheckV1Cap(sess *Session, c *pb.Command, limit Footprint) *pb.Error {
+	if s.meta.version >= CapVersion {
+		return nil
+	}
+	d, _ := s.draft(sess, c) // a change that fails takes no room
+	return d.checkCap(limit)
+}
+
 // checkCap refuses a draft, which may be nil, that the cell has no room for.
-func (d *draft) checkCap() *pb.Error {
-	if d == nil || d.state.cap == (Footprint{}) {
+func (d *draft) checkCap(limit Footprint) *pb.Error {
+	if d == nil || limit == (Footprint{}) {
 		return nil
 	}
 	var changed footprints
@@ -160,15 +170,15 @@ func (d *draft) checkCap() *pb.Error {
 		changed.count(e.path, e.next, +1)
 		changed.count(e.path, e.old, -1)
 	}
-	if err := d.checkGrowth(&changed); err != nil {
+	if err := d.checkGrowth(limit, &changed); err != nil {
 		return err
 	}
 	after := d.state.Accounts.footprints.total()
 	after.add(changed.total(), +1)
-	if d.state.meta.version < ownGrowthVersion || d.state.cap.excess(after) == (Footprint{}) {
+	if d.state.meta.version < ownGrowthVersion || limit.excess(after) == (Footprint{}) {
 		return nil
 	}
-	return d.checkBorrowing(d.state.cap.excess(after))
+	return d.checkBorrowing(limit, limit.excess(after))
 }
 
 // excess takes f for a cap, and returns how far a footprint is over it.
@@ -185,7 +195,7 @@ func (f *Footprint) excess(of Footprint) (over Footprint) {
 // checkBorrowing is for a draft that leaves the cell so far over its cap. All that it adds must be its own principal's,
 // and nothing of another's that it frees makes up for that. So that overwrites that are no larger
 // still go on, it leaves those files with the principal that has them.
-func (d *draft) checkBorrowing(over Footprint) *pb.Error {
+func (d *draft) checkBorrowing(limit, over Footprint) *pb.Error {
 	d.keepsWriters = true
 	var own, others footprints
 	count := func(path string, n *node, sign int) {
@@ -205,16 +215,16 @@ func (d *draft) checkBorrowing(over Footprint) *pb.Error {
 	switch added := others.growth(); { // only a longer ACL adds to another's node
 	case d.session.Admin():
 	case over.Disk > 0 && added.Disk > 0:
-		return overDiskCap(d.state.cap)
+		return overDiskCap(limit)
 	case over.Memory > 0 && added.Memory > 0:
-		return overMemoryCap(d.state.cap)
+		return overMemoryCap(limit)
 	}
-	return d.checkGrowth(&own)
+	return d.checkGrowth(limit, &own)
 }
 
 // checkGrowth refuses a draft that changes the footprints by so much, if there is no room for that.
-func (d *draft) checkGrowth(changed *footprints) *pb.Error {
-	limit, cell, own := d.state.cap, &d.state.Accounts.footprints, &d.session.account.footprints
+func (d *draft) checkGrowth(limit Footprint, changed *footprints) *pb.Error {
+	cell, own := &d.state.Accounts.footprints, &d.session.account.footprints
 	added := changed.growth()
 	disk := demand{limit.Disk, added.Disk, changed.disk(), cell.disk(), own.disk()}
 	memory := demand{limit.Memory, added.Memory, changed.memory(), cell.memory(), own.memory()}

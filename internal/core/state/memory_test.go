@@ -209,6 +209,26 @@ func TestWeightsCoverWhatIsStored(t *testing.T) {
 	}
 }
 
+// A footprint is fixed by the cell's version. It leaves out the record of a file's lock, which is a third key with the path in it.
+func TestFootprintsCoverWhatIsStored(t *testing.T) {
+	for _, size := range []int{0, inlineBytes, inlineBytes + 1, 10_000} {
+		f := newFiller(New().VersionToPropose())
+		token := f.open()
+		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: strings.Repeat("r", 255), Write: strings.Repeat("w", 255)}}))
+		for i := range 100 {
+			f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: longestPath(i), Contents: make([]byte, size), Parents: true}))
+			f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: longestPath(i)}})})
+		}
+		locks, all := f.storedForSessions(), 0
+		for key, value := range f.disk {
+			all += len(key) + len(value)
+		}
+		if footprint := f.Size().Footprint.Disk; all-locks > footprint || locks > footprint/2 || all > footprint*4/3 {
+			t.Errorf("files of %d bytes are stored in %d and their locks in %d, and their footprint is %d", size, all-locks, locks, footprint)
+		}
+	}
+}
+
 // The worst that a client can do is to end the sessions that a compaction has logged, and to put others in its way.
 func TestInterestLogKeepsToItsWeightAndIsTheSameOnEveryReplica(t *testing.T) {
 	steady, restarted := newFiller(2), newFiller(2)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"net"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master"
@@ -74,12 +75,25 @@ func (r *Replica) serveProxy(conn *wire.Conn, standalone bool) {
 	}
 }
 
+// closeReplacedLinks ends the links that their proxies have given up, once those have had time to close them.
+// Nothing is sent on such a link, so if the far machine has vanished nothing else would ever end it.
+func (r *Replica) closeReplacedLinks() {
+	for link, conn := range r.links {
+		if !r.node.HasLink(link) {
+			time.AfterFunc(wire.LinkIdleTimeout, conn.Hangup)
+		}
+	}
+}
+
 func (r *Replica) postUplink(link master.LinkID, up *pb.Uplink, standalone bool) bool {
 	take := func(now clock.Instant) {
 		if standalone {
 			r.node.FromStandaloneProxy(now, link, up)
 		} else {
 			r.node.FromProxy(now, link, up)
+		}
+		if up.Claim != nil {
+			r.closeReplacedLinks()
 		}
 	}
 	switch {

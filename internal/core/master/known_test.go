@@ -1,0 +1,102 @@
+package master_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// greedy opens a session for a principal, and takes locks until it is refused. It returns the principal's weight then.
+func (c *tenants) greedy(principal string) int {
+	c.open(principal, &pb.Principal{Name: principal})
+	c.settle()
+	if c.client(principal).session.Refusal() == nil {
+		c.expectRefusal(c.untilRefused(principal, func(int) *pb.Request {
+			return &pb.Request{Change: &pb.Change{Acquire: &pb.Acquire{Path: "/common", Shared: true}}}
+		}), pb.Code_LIMIT, "share")
+	}
+	return c.state.Memory(principal).Principal.Memory
+}
+
+func newCommonCell(t *testing.T) *tenants {
+	c := newSmallCell(t, 0)
+	c.script("root write /common v\nroot acl /common read=* write=*")
+	return c
+}
+
+func TestALaterPrincipalGetsAsMuchSessionMemoryAsAnEarlier(t *testing.T) {
+	c := newCommonCell(t)
+	first, _, third := c.greedy("first"), c.greedy("second"), c.greedy("third")
+	knownbug.Expect(t, func() error {
+		if third < first/2 {
+			return fmt.Errorf("the first principal has %d bytes, and the third can have %d", first, third)
+		}
+		return nil
+	})
+}
+
+func TestManyPrincipalsCannotExhaustSessionMemory(t *testing.T) {
+	c := newCommonCell(t)
+	knownbug.Expect(t, func() error {
+		for i := range 200 {
+			if c.greedy(fmt.Sprint("hostile", i)) == 0 {
+				return fmt.Errorf("after %d principals, the next can open no session", i)
+			}
+		}
+		return nil
+	})
+}
+
+func TestTheMastersPoolsSuitASmallMachine(t *testing.T) {
+	const memory, sessions = 64 << 20, 300
+	c := newTenants(t, sessions+1)
+	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: memory / 8}})
+	c.script("m0 read /mallory/x\nm0 mute")
+	contents, held := make([]byte, pb.MaxFile), 0
+	for i := range sessions {
+		if c.call(fmt.Sprint("m", i+1), txnIn(0, writeOp("/mallory/x", contents))) == nil {
+			held += len(contents)
+		}
+	}
+	knownbug.Expect(t, func() error {
+		if held > memory {
+			return fmt.Errorf("a master with %d bytes of memory holds %d of one principal's changes", memory, held)
+		}
+		return nil
+	})
+}
+
+func TestAChangeWithNoRoomForItsLaneEndsAtVersionTwo(t *testing.T) {
+	c := newTenantsAt(t, 2, 1)
+	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: 2 << 20}})
+	c.untilRefused("m0", sharedClaim)
+	reply := c.call("m0", txnIn(500, writeOp("/mallory/f", nil)))
+	knownbug.Expect(t, func() error {
+		if reply.GetError().GetCode() == pb.Code_OVERLOADED {
+			return fmt.Errorf("it is told to ask again, though no room will come: %w", reply.Error)
+		}
+		return nil
+	})
+}
+
+func TestALargeSessionEndsInStepsAtVersionOne(t *testing.T) {
+	const claims = 2000
+	c := newTenantsAt(t, 1, 1)
+	for i := range claims {
+		c.call("m0", sharedClaim(i))
+	}
+	before := c.commands
+	if reply := c.call("m0", &pb.Request{Change: &pb.Change{Close: true}}); reply.GetError() != nil {
+		t.Fatal(reply.Error)
+	}
+	knownbug.Expect(t, func() error {
+		if c.commands == before+1 && c.state.Memory("mallory") == (state.Memory{Cell: c.state.Memory("").Cell}) {
+			return fmt.Errorf("one command released all %d claims", claims)
+		}
+		return nil
+	})
+}
