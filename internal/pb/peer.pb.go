@@ -147,6 +147,8 @@ const (
 	PeerMessage_LOST PeerMessage_RejoinState = 2
 	// An operator has said that its disk is current.
 	PeerMessage_VOUCHED PeerMessage_RejoinState = 3
+	// It is unproven, and could not erase the proof in a witness that its disk has left behind.
+	PeerMessage_STRANDED PeerMessage_RejoinState = 4
 )
 
 // Enum value maps for PeerMessage_RejoinState.
@@ -156,12 +158,14 @@ var (
 		1: "PROVEN",
 		2: "LOST",
 		3: "VOUCHED",
+		4: "STRANDED",
 	}
 	PeerMessage_RejoinState_value = map[string]int32{
 		"UNPROVEN": 0,
 		"PROVEN":   1,
 		"LOST":     2,
 		"VOUCHED":  3,
+		"STRANDED": 4,
 	}
 )
 
@@ -1306,7 +1310,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x92\r\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa0\r\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1384,13 +1388,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x04PONG\x10\x16\x12\t\n" +
 	"\x05PROBE\x10\x17\x12\x0f\n" +
 	"\vPROBE_REPLY\x10\x18\x12\f\n" +
-	"\bREFERRAL\x10\x19\">\n" +
+	"\bREFERRAL\x10\x19\"L\n" +
 	"\vRejoinState\x12\f\n" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +
 	"\x06PROVEN\x10\x01\x12\b\n" +
 	"\x04LOST\x10\x02\x12\v\n" +
-	"\aVOUCHED\x10\x03J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xcb\x01\n" +
+	"\aVOUCHED\x10\x03\x12\f\n" +
+	"\bSTRANDED\x10\x04J\x04\b\x0f\x10\x10J\x04\bd\x10e\"\xcb\x01\n" +
 	"\n" +
 	"PeerDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

@@ -59,6 +59,10 @@ func (m *model) voteOf(mem *member, r *run, b bid) answer {
 		return lost
 	case r.term >= b.term || r.log > b.log:
 		return silent
+	case r.stranded && m.weakened == strandedIsExcused:
+		return lost
+	case r.stranded:
+		return silent
 	}
 	return m.weigh(mem, r, b)
 }

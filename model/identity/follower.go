@@ -96,7 +96,7 @@ func (m *model) newProof(s *state, mem *member, r *run) entry {
 
 func (m *model) prove(s *state, mem *member, r *run) {
 	if e := m.newProof(s, mem, r); e != noProof {
-		r.proof, r.lost = e, false
+		r.proof, r.lost, r.stranded = e, false, false
 	}
 }
 

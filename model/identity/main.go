@@ -55,6 +55,7 @@ func parseFlags() *options {
 	flag.BoolVar(&o.lateReplies, "late", false, "let one reply to a master at a time be delayed")
 	flag.BoolVar(&o.witnesses, "witness", false, "let a restarted process inherit a proof from a witness")
 	flag.BoolVar(&o.leftBehind, "left", false, "with -witness: let a disk go on without its witness, and an old copy come back to it")
+	flag.BoolVar(&o.strands, "stranded", false, "with -left: let that happen on its own machine too, where it makes no disk bad")
 	flag.IntVar(&o.limit, "limit", -1, "the most bad disks that the cell will ever allow for; past memberships then count for nothing in the assumption")
 	flag.BoolVar(&o.anyFormerDisks, "former", false, "with -limit: former members' disks may be anything")
 	flag.Func("break", "a rule to weaken: see weakening.go", func(name string) error { return lookUp(weakenings, name, &o.weakened) })

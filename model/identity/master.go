@@ -144,9 +144,9 @@ func (x *expansion) proposeChanges(p proposal) {
 func (m *model) hearEchoes(s *state, term uint8) {
 	for i := range m.size {
 		mem := &s.members[i]
-		if r := mem.admitted(mem.lastAdmission(s.terms[term].log)); r != nil && r.term == term {
+		if r := mem.admitted(mem.lastAdmission(s.terms[term].log)); r != nil && r.term == term && !m.ignores(r) {
 			p := mem.progressAt(term)
-			p.echoed, p.lost = true, p.lost || r.lost
+			p.echoed, p.lost = true, p.lost || r.lost || r.stranded && m.weakened == strandedIsExcused
 		}
 	}
 }

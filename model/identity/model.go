@@ -26,6 +26,7 @@ type bounds struct {
 	emptyDisks                 int
 	stepwise, lateReplies      bool
 	witnesses, leftBehind      bool
+	strands                    bool
 	limit                      int // see limit.go
 	anyFormerDisks             bool
 }

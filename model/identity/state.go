@@ -54,6 +54,7 @@ type run struct {
 	term       uint8
 	log        entry
 	lost       bool
+	stranded   bool // it left a witness behind on its own machine, and has not been proven since
 }
 
 const noProof entry = maxEntries

@@ -14,8 +14,9 @@ type rejoinState = pb.PeerMessage_RejoinState
 const (
 	unproven = pb.PeerMessage_UNPROVEN
 	proven   = pb.PeerMessage_PROVEN
-	lost     = pb.PeerMessage_LOST    // unproven, and known to be bad
-	vouched  = pb.PeerMessage_VOUCHED // taken as proven on an operator's word, until it really is
+	lost     = pb.PeerMessage_LOST     // unproven, and known to be bad
+	vouched  = pb.PeerMessage_VOUCHED  // taken as proven on an operator's word, until it really is
+	stranded = pb.PeerMessage_STRANDED // unproven, and an earlier run's proof may still stand: see witness.go
 )
 
 // An admission is an entry of the log that names the run which speaks for a member.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,9 +73,10 @@ func (e *election) addVote(msg *pb.PeerMessage) bool {
 	return e.sufficient(e.votes)
 }
 
-// sufficient reports whether votes, by name, elect us.
+// sufficient reports whether votes, by name, elect us. A stranded replica is never elected:
+// it asks for pre-votes only so that, if it is a copy, it is told so.
 func (e *election) sufficient(votes map[string]*pb.PeerMessage) bool {
-	return votes[e.self.name] != nil && e.log.electorate.quorum(e.weighVotes(votes))
+	return votes[e.self.name] != nil && e.self.state != stranded && e.log.electorate.quorum(e.weighVotes(votes))
 }
 
 // weighVotes returns a function that says what each member adds to an election with these votes.
@@ -157,7 +159,7 @@ func (e *election) explainIn(members membership) string {
 		case m.Learner:
 		case e.rejections[m.Name] != nil:
 			usable++
-			if e.rejections[m.Name].RejoinState == unproven { // our log is too short to weigh its proof
+			if state := e.rejections[m.Name].RejoinState; state == unproven || state == stranded { // our log is too short to weigh its proof
 				unsure = append(unsure, m.Name)
 			}
 		case vote == nil:
@@ -186,6 +188,8 @@ func (e *election) explainIn(members membership) string {
 	case usable-len(unsure) >= majority:
 	case usable >= majority && !e.log.electorate.limit.allowsDoubt(members):
 		return e.log.electorate.limit.describeWait(members, unsure)
+	case usable >= majority && len(e.strandedAmong(unsure)) > 0:
+		return strandedDetail(e.strandedAmong(unsure), unsure)
 	case len(silent) > 0 && usable >= majority:
 		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
 			"start the missing replicas or, if you know that no disk of the rest is an old one, %s", names, vouchAdvice(unsure...))
@@ -193,4 +197,11 @@ func (e *election) explainIn(members membership) string {
 		return fmt.Sprintf("waiting for %s: too few replicas can vote", names)
 	}
 	return ""
+}
+
+// strandedAmong returns those of some voters who have answered that they are stranded.
+func (e *election) strandedAmong(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return cmp.Or(e.votes[name], e.rejections[name]).GetRejoinState() != stranded
+	})
 }

@@ -102,7 +102,7 @@ func (e electorate) weighVote(m Member, voter runInfo) support {
 	switch {
 	case voter.provenBy(e.admissions[m.ID]), voter.state == vouched && !e.admitsAnotherSince(m, voter.proof):
 		return sure
-	case e.isSuspect(voter.listed):
+	case voter.state == stranded, e.isSuspect(voter.listed):
 		return absent
 	case voter.state == lost:
 		return excused

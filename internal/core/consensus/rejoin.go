@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
@@ -77,11 +78,15 @@ func (r *rejoin) prove(c runInfo, why string) {
 // A disk that lists too few members inherits nothing. Its directory may have been
 // moved to another machine, and the cell have grown there, unknown to the witness.
 func (r *rejoin) inherit(disk Disk) {
+	// A lost disk counts as a bad one already. And to come back to a witness takes a bad disk, which some cells do not allow for.
+	if disk.LeftWitness && r.self.state != lost && r.log.electorate.limit > 0 {
+		r.self.state = stranded
+	}
 	if disk.Witness == nil {
 		return
 	}
 	last, ok := disk.Witness.start(disk)
-	if !ok || r.self.state == lost || r.suspectsOwnMembership() {
+	if !ok || r.self.state == lost || r.self.state == stranded || r.suspectsOwnMembership() {
 		disk.Witness.Void()
 		return
 	}
@@ -119,6 +124,12 @@ func (r *rejoin) noteEntry(index, term uint64) {
 	if entry := (admission{index: index, term: term}); entry.isAfter(r.highestSeen) {
 		r.highestSeen = entry
 	}
+}
+
+// strandedDetail says why stranded replicas do not count, and how to end the wait.
+func strandedDetail(names []string, vouchFor []string) string {
+	return fmt.Sprintf("%s started away from a witness that may still hold a proof, and cannot count until a master admits them; "+
+		"if there is none, and you know that those witnesses are gone and that no disk is an old one, %s", strings.Join(names, ", "), vouchAdvice(vouchFor...))
 }
 
 func (r *rejoin) suspectsOwnMembership() bool { return r.log.electorate.isSuspect(r.self.listed) }

@@ -31,6 +31,8 @@ type Disk struct {
 
 	// Witness, unless nil, may show that the disk is as the last run left it.
 	Witness *Witness
+	// LeftWitness means that the disk had another witness since its machine started, whose proof could not be erased.
+	LeftWitness bool
 }
 
 // lost reports whether d shows that the replica has forgotten something.

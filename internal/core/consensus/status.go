@@ -123,6 +123,8 @@ func (f *follower) describe(now clock.Instant, r *rejoin) string {
 		return "joining: not yet a voter"
 	case f.self.state == lost:
 		return "the disk has lost data: waiting for the others to elect a master and repair it"
+	case f.self.state == stranded:
+		return strandedDetail([]string{f.cfg.Name}, []string{f.cfg.Name})
 	case master == "" && r.suspectsOwnMembership():
 		return r.suspicionDetail()
 	case master == "" && f.waitReason == "":

@@ -21,6 +21,12 @@ import (
 //
 // The proof still cites an admission. If the directory has meanwhile run elsewhere
 // and been admitted there, the new run is superseded like the original of any copy.
+//
+// A disk may also go on without its witness on the same machine, which makes no copy.
+// But that witness would trust the disk again if it were rolled back, whatever had been
+// promised meanwhile. So the caller erases its proof first. If it cannot, the run is
+// stranded: its votes and acknowledgements count for nothing, even when every voter is
+// asked, until the others have committed its admission, which supersedes that proof.
 
 // Memory is where a Witness keeps its record: WitnessWords words, which are zero
 // after the machine starts. Only one process may have it at a time. If that process
@@ -165,6 +171,19 @@ func (w *Witness) Synced() {
 	w.memory.Store(at+2, w.proof.proof.term)
 	w.memory.Store(currentProofAt, uint64(at))
 	w.proof = nil
+}
+
+// IsProving reports whether the next call to Synced will put a proof in the record.
+func (w *Witness) IsProving() bool { return w.proof != nil }
+
+// MoveTo keeps the record in other memory from now on, and leaves no proof in the old.
+func (w *Witness) MoveTo(memory Memory) {
+	memory.Store(currentProofAt, 0)
+	for word := WitnessWords - 1; word >= currentProofAt; word-- { // the proof last, once all that it rests on is there
+		memory.Store(word, w.memory.Load(word))
+	}
+	w.Void()
+	w.memory = memory
 }
 
 // HasProof reports whether the record holds a proof.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -52,7 +54,8 @@ type Config struct {
 
 	Logger *slog.Logger
 
-	standby bool // see standby.go
+	standby bool   // see standby.go
+	fs      vfs.FS // unless nil, the disk that a test has put in place of the real one
 }
 
 // complete fills in the defaults, and says what is wrong with the rest.

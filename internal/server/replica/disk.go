@@ -1,23 +1,30 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
-	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
 // writeLog commits in groups: one sync serves every Write that arrived during
 // the last. After a failure nobody can say what is on disk, so the replica stops.
 func (r *Replica) writeLog() {
+	witnessCheck := time.NewTicker(witnessCheckEvery)
+	defer witnessCheck.Stop()
 	for {
 		var group []consensus.Write
 		select {
 		case w := <-r.writer.writes:
 			group = append(group, w)
+		case <-witnessCheck.C:
+			if err := r.disk.witness.keepInPlace(); err != nil {
+				r.stop(fmt.Errorf("cannot record a new witness in %s: %w", r.cfg.Dir, err))
+				return
+			}
+			continue
 		case <-r.ctx.Done():
 			return
 		}
@@ -26,9 +33,7 @@ func (r *Replica) writeLog() {
 		}
 		began := clock.Now()
 		if err := r.writer.writeGroup(group); err != nil {
-			if !errors.Is(err, storage.ErrStoppedWaiting) {
-				r.disk.witness.Void()
-			}
+			r.disk.witness.voidAfter(err)
 			r.stop(fmt.Errorf("cannot write the log in %s: %w", r.cfg.Dir, err))
 			return
 		}

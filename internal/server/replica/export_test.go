@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -54,3 +56,9 @@ func StartStandby(cfg Config) (*Replica, error) {
 
 // MaxTunnels is how many tunnels a follower carries.
 const MaxTunnels = maxTunnels
+
+// OnDisk returns cfg for a replica that reaches its data directory through fs.
+func OnDisk(cfg Config, fs vfs.FS) Config {
+	cfg.fs = fs
+	return cfg
+}

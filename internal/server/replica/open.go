@@ -22,12 +22,11 @@ type disk struct {
 	logger         *slog.Logger
 	marks          node.Marks // as they are on disk; once the replica runs, only the diskWriter uses them
 
-	witness     *consensus.Witness   // once the replica runs, only writeLog uses it
-	witnessFile *storage.WitnessFile // nil if there can be none
+	witness *witness // nil until the replica starts
 }
 
 func lockDisk(cfg Config) (*disk, error) {
-	opts := storage.Options{Logger: cfg.Logger}
+	opts := storage.Options{Logger: cfg.Logger, FS: cfg.fs}
 	if cfg.standby {
 		opts = storage.InMemory()
 	}
@@ -44,6 +43,18 @@ func lockDisk(cfg Config) (*disk, error) {
 		return nil, errors.Join(err, dir.Close())
 	}
 	return &disk{dir: dir, contentsLimits: cfg.contentsLimits(), logger: cfg.Logger}, nil
+}
+
+// recoverWitnessed is recover, with the witness. Opening the data writes and syncs, so a failure costs the proof.
+func (d *disk) recoverWitnessed(cfg Config) (found consensus.Disk, st *state.State, err error) {
+	if err = d.openWitness(cfg); err == nil {
+		found, st, err = d.recover()
+	}
+	if err != nil {
+		d.witness.voidAfter(err)
+	}
+	found.Witness, found.LeftWitness = d.witness.Witness, d.witness.leftOther
+	return found, st, err
 }
 
 // recover loads the disk. If it is damaged, recover sets it aside and starts

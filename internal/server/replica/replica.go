@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -71,7 +72,9 @@ func start(cfg Config) (r *Replica, err error) {
 	}
 	cfg.ElectionTimeout = consensusConfig.ElectionTimeout
 	r = &Replica{cfg: cfg, refusals: trust.NewRefusalLog(cfg.Logger), done: make(chan struct{}), links: map[master.LinkID]*wire.Conn{}}
-	if r.disk, err = lockDisk(cfg); err != nil {
+	if r.disk, err = lockDisk(cfg); errors.Is(err, syscall.EIO) { // the kernel may go on showing what it could not write
+		return nil, errors.Join(err, eraseWitness(cfg))
+	} else if err != nil {
 		return nil, err
 	}
 	if err := r.open(consensusConfig); err != nil {
@@ -102,9 +105,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 	if r.listener, err = wire.Listen(r.cfg.ListenAddr()); err != nil {
 		return err
 	}
-	r.disk.openWitness(r.cfg)
-	found, st, err := r.disk.recover()
-	found.Witness = r.disk.witness
+	found, st, err := r.disk.recoverWitnessed(r.cfg)
 	var dispute error
 	if err == nil {
 		dispute, err = r.disk.recordedDispute()

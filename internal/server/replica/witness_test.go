@@ -1,14 +1,22 @@
 package replica_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -78,4 +86,118 @@ func TestStandbyLeavesTheWitnessAlone(t *testing.T) {
 		t.Errorf("after a time as a standby the replica is %s", state)
 	}
 	must(t, cell.Restart(1))
+}
+
+// startUnused is startWitnessed for a test that leaves the cell without a master, and so could close no client.
+func startUnused(t *testing.T) *testcell.Cell {
+	cell, err := testcell.Start(3, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	if !cell.Replicas[0].HasWitness() {
+		t.Skip("there is no tmpfs")
+	}
+	awaitWhole(t, cell)
+	return cell
+}
+
+func otherWitnessDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("/dev/shm", "bastion-test-")
+	must(t, err)
+	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
+	return dir
+}
+
+// The disk goes on under another witness, and is then rolled back to just what the first one remembers.
+func TestWitnessThatIsLeftBehindIsErased(t *testing.T) {
+	cell := startUnused(t)
+	first, old := cell.Configs[0], filepath.Join(t.TempDir(), "old")
+	abortAll(t, cell)
+	must(t, os.CopyFS(old, os.DirFS(first.Dir)))
+	cell.Configs[0].WitnessDir = otherWitnessDir(t)
+	must(t, cell.Restart(0))
+	must(t, cell.Replicas[0].Abort())
+
+	must(t, os.RemoveAll(first.Dir))
+	must(t, os.CopyFS(first.Dir, os.DirFS(old)))
+	cell.Configs[0] = first
+	if state := firstState(t, cell, 0); state != "unproven" {
+		t.Errorf("back beside its first witness, the rolled-back replica is %s", state)
+	}
+}
+
+func TestReplicaThatCannotEraseItsOldWitnessIsStrandedUntilAdmitted(t *testing.T) {
+	cell := startUnused(t)
+	abortAll(t, cell)
+	held, err := storage.OpenWitness(storage.DefaultWitnessDir(), cell.Configs[0].Dir, consensus.WitnessWords)
+	must(t, err)
+	defer func() { must(t, held.Close()) }()
+	cell.Configs[0].WitnessDir = otherWitnessDir(t)
+	for range 2 { // a restart does not forget it
+		must(t, cell.Restart(0))
+		if why := cell.Replicas[0].Ready().Error(); !strings.Contains(why, "started away from a witness") {
+			t.Fatalf("the replica says %q", why)
+		}
+		must(t, cell.Replicas[0].Abort())
+	}
+	for i := range cell.Replicas {
+		must(t, cell.Restart(i))
+	}
+	awaitWhole(t, cell)
+	abortAll(t, cell)
+	if state := firstState(t, cell, 0); state != "behind" {
+		t.Errorf("once it has been admitted, it restarts as %s", state)
+	}
+}
+
+// After a failed sync the kernel may show bytes that are not on the disk.
+func TestFailedSyncAtTheStartCostsTheProof(t *testing.T) {
+	cell := startUnused(t)
+	abortAll(t, cell)
+	for i, failing := range []string{filepath.Join(cell.Configs[0].Dir, "raft-log"), cell.Configs[1].Dir} {
+		disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasPrefix(op.Path, failing) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		if _, err := replica.Start(replica.OnDisk(cell.Configs[i], disk)); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("a start whose syncs fail gave %v", err)
+		}
+		if state := firstState(t, cell, i); state != "unproven" {
+			t.Errorf("after a failed sync in %s the replica is %s", failing, state)
+		}
+		must(t, cell.Replicas[i].Abort())
+	}
+}
+
+func awaitWitness(t *testing.T, r *replica.Replica, path string, want bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testcell.Timeout); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := os.Stat(path); (err == nil) == want && r.HasWitness() == want {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the replica has a witness: %v; the file: %v", r.HasWitness(), err)
+		}
+	}
+}
+
+func TestDeletedWitnessIsReportedAndMadeAgain(t *testing.T) {
+	cell := startUnused(t)
+	folder := filepath.Join(otherWitnessDir(t), "witnesses")
+	must(t, cell.Replicas[0].Close())
+	cell.Configs[0].WitnessDir = folder
+	must(t, cell.Restart(0))
+	awaitWhole(t, cell)
+	path, err := storage.WitnessPath(folder, cell.Configs[0].Dir)
+	must(t, err)
+
+	must(t, os.Chmod(folder, 0o777)) // which is no place for a new one
+	must(t, os.Remove(path))
+	awaitWitness(t, cell.Replicas[0], path, false)
+	must(t, os.Remove(folder))
+	awaitWitness(t, cell.Replicas[0], path, true)
+	abortAll(t, cell)
+	if state := firstState(t, cell, 0); state != "behind" {
+		t.Errorf("beside the new witness the replica restarts as %s", state)
+	}
 }

@@ -41,8 +41,7 @@ func (dw *diskWriter) writeGroup(group []consensus.Write) error {
 	if err := dw.disk.log.Sync(); err != nil {
 		return err
 	}
-	dw.disk.witness.Synced()
-	return nil
+	return dw.disk.witness.synced()
 }
 
 func (dw *diskWriter) write(w consensus.Write) (err error) {

@@ -27,6 +27,14 @@ type WitnessFile struct {
 	file    *os.File
 	mapping []byte
 	words   []atomic.Uint64 // the part of mapping that follows the label
+	mark    witnessMark
+}
+
+// InPlace reports whether the file is still where the next process will look for it.
+func (w *WitnessFile) InPlace() bool {
+	opened, openedErr := w.file.Stat()
+	named, namedErr := os.Stat(string(w.mark.Path))
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
 // Load returns one word.

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -57,7 +56,7 @@ func OpenWitness(folder, dataPath string, words int) (*WitnessFile, error) {
 		return nil, err
 	}
 	w := &WitnessFile{file: file}
-	err = inOrder(w.lock, func() error { return w.attach(dataPath, words) })
+	err = inOrder(w.lock, w.identify, func() error { return w.attach(dataPath, words) })
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
@@ -123,6 +122,76 @@ func (w *WitnessFile) lock() error {
 	return errors.New("another process has it, and so has run from the same path")
 }
 
+func bootID() (string, error) {
+	id, err := os.ReadFile(bootIDPath)
+	return strings.TrimSpace(string(id)), err
+}
+
+// identify fills in the mark that names the file.
+func (w *WitnessFile) identify() error {
+	var stat unix.Stat_t
+	statErr := unix.Fstat(int(w.file.Fd()), &stat)
+	boot, bootErr := bootID()
+	path, absErr := filepath.Abs(w.file.Name())
+	tree, treeErr := treeOf(path)
+	w.mark = witnessMark{BootID: boot, Path: []byte(path), Inode: stat.Ino, Tree: tree}
+	return errors.Join(statErr, bootErr, absErr, treeErr)
+}
+
+// treeOf returns the tree in which an absolute path is, or would be if it existed.
+func treeOf(path string) (tree fileTree, err error) {
+	for found := false; ; path = filepath.Dir(path) {
+		var stat unix.Stat_t
+		switch err := unix.Stat(path, &stat); {
+		case errors.Is(err, os.ErrNotExist) && !found:
+		case err != nil:
+			return tree, err
+		case found && uint64(stat.Dev) != tree.Device: //nolint:unconvert // it is narrower on some machines
+			return tree, nil
+		default:
+			tree, found = fileTree{Device: uint64(stat.Dev), Root: stat.Ino}, true //nolint:unconvert // likewise
+		}
+		if path == "/" {
+			return tree, nil
+		}
+	}
+}
+
+// erase removes the marked file, or makes sure that it is gone.
+func (m witnessMark) erase() error {
+	if boot, err := bootID(); err != nil || boot != m.BootID {
+		return err // the file went with the kernel
+	}
+	path := string(m.Path)
+	if !filepath.IsAbs(path) || !strings.HasSuffix(path, witnessSuffix) {
+		return errors.New("that is no witness file")
+	}
+	switch tree, err := treeOf(path); {
+	case err != nil:
+		return err
+	case tree != m.Tree:
+		return errors.New("it is in a tmpfs that this process cannot see")
+	}
+	return EraseWitness(path)
+}
+
+// EraseWitness empties and removes the witness file at path, if there is one. It fails if a process has it.
+func EraseWitness(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	err = inOrder(
+		func() error { return checkPrivateMemory(file) },
+		(&WitnessFile{file: file}).lock,
+		func() error { return file.Truncate(0) }, // for a process that has opened it, and awaits the lock
+		func() error { return os.RemoveAll(path) },
+	)
+	return errors.Join(err, file.Close())
+}
+
 // attach maps the file, and empties it unless its label is the right one.
 func (w *WitnessFile) attach(dataPath string, words int) error {
 	label, err := w.label(dataPath, words)
@@ -148,13 +217,11 @@ func (w *WitnessFile) attach(dataPath string, words int) error {
 
 // label returns the bytes with which the file should begin.
 func (w *WitnessFile) label(dataPath string, words int) ([]byte, error) {
-	absolute, absErr := filepath.Abs(dataPath)
-	bootID, bootErr := os.ReadFile(bootIDPath)
-	info, statErr := w.file.Stat()
-	if err := errors.Join(absErr, bootErr, statErr); err != nil {
+	absolute, err := filepath.Abs(dataPath)
+	if err != nil {
 		return nil, err
 	}
-	text, err := json.Marshal(witnessLabel{witnessFormat, words, strings.TrimSpace(string(bootID)), info.Sys().(*syscall.Stat_t).Ino, []byte(absolute)})
+	text, err := json.Marshal(witnessLabel{witnessFormat, words, w.mark.BootID, w.mark.Inode, []byte(absolute)})
 	if err != nil {
 		return nil, err
 	}

@@ -11,3 +11,9 @@ func OpenWitness(_, _ string, _ int) (*WitnessFile, error) {
 
 // Close does nothing, as no WitnessFile can be opened.
 func (*WitnessFile) Close() error { return nil }
+
+// EraseWitness does nothing, as there are no witness files.
+func EraseWitness(string) error { return nil }
+
+// erase does nothing: a mark was made under another kernel.
+func (witnessMark) erase() error { return nil }

@@ -1,0 +1,68 @@
+package storage
+
+// A data directory says which witness file it has. A start that has another, or none, must erase
+// the proof in that file before it counts in its cell: package consensus says why (see its witness.go).
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+const markName = "WITNESS"
+
+// A witnessMark names a witness file.
+type witnessMark struct {
+	BootID string   `json:"boot_id"`
+	Path   []byte   `json:"path"` // absolute, and not always UTF-8
+	Inode  uint64   `json:"inode"`
+	Tree   fileTree `json:"tree"`
+}
+
+// A fileTree is a mounted file system, or the part of one that a bind mount shows. The same path may
+// lead into another in another container. Only within one does a missing file show that it was deleted.
+type fileTree struct {
+	Device uint64 `json:"device"`
+	Root   uint64 `json:"root"` // the inode of its top folder
+}
+
+func (m witnessMark) names(w *WitnessFile) bool {
+	return w != nil && m.BootID == w.mark.BootID && m.Tree.Device == w.mark.Tree.Device && m.Inode == w.mark.Inode
+}
+
+// readMark reports false if the directory has no mark.
+func (d *Dir) readMark() (mark witnessMark, marked bool, err error) {
+	if _, err := d.root.fs.Stat(d.root.join(markName)); errors.Is(err, os.ErrNotExist) {
+		return mark, false, nil
+	}
+	err = d.root.readLabel(markName, &mark)
+	return mark, true, err
+}
+
+// EraseOtherWitness sees that no witness file of this directory is left on this machine
+// but own, which may be nil. An error means that one may be, with its proof.
+func (d *Dir) EraseOtherWitness(own *WitnessFile) error {
+	mark, marked, err := d.readMark()
+	if err != nil || !marked || mark.names(own) {
+		return err
+	}
+	if err := mark.erase(); err != nil {
+		return fmt.Errorf("%s: %w", mark.Path, err)
+	}
+	return nil
+}
+
+// MarkWitness durably records that w, which may be nil, is the directory's only witness. Call
+// it before a proof goes into w. It may be called while the Log and Store are in use.
+func (d *Dir) MarkWitness(w *WitnessFile) error {
+	switch mark, marked, err := d.readMark(); {
+	case w == nil && !marked, err == nil && mark.names(w):
+		return nil
+	case w == nil:
+		return d.removeDurably(markName)
+	}
+	if err := d.root.writeTempLabel(markName, w.mark); err != nil {
+		return err
+	}
+	return d.root.commitLabel(markName)
+}
