@@ -268,6 +268,8 @@ type PeerMessage struct {
 	HasRoom bool `protobuf:"varint,65,opt,name=has_room,json=hasRoom,proto3" json:"has_room,omitempty"`
 	// On REFERRAL: the sender's master.
 	Master string `protobuf:"bytes,66,opt,name=master,proto3" json:"master,omitempty"`
+	// On HEARTBEAT_REPLY: the sender's flushed store has every change of membership up to this index. Zero from releases that do not say.
+	MembersFlushed uint64 `protobuf:"varint,80,opt,name=members_flushed,json=membersFlushed,proto3" json:"members_flushed,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -584,6 +586,13 @@ func (x *PeerMessage) GetMaster() string {
 		return x.Master
 	}
 	return ""
+}
+
+func (x *PeerMessage) GetMembersFlushed() uint64 {
+	if x != nil {
+		return x.MembersFlushed
+	}
+	return 0
 }
 
 func (x *PeerMessage) GetDigest() *PeerDigest {
@@ -1310,7 +1319,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xa0\r\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc9\r\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1360,7 +1369,8 @@ const file_peer_proto_rawDesc = "" +
 	"probesFail\x12\x1c\n" +
 	"\treceiving\x18@ \x01(\bR\treceiving\x12\x19\n" +
 	"\bhas_room\x18A \x01(\bR\ahasRoom\x12\x16\n" +
-	"\x06master\x18B \x01(\tR\x06master\x12.\n" +
+	"\x06master\x18B \x01(\tR\x06master\x12'\n" +
+	"\x0fmembers_flushed\x18P \x01(\x04R\x0emembersFlushed\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xc1\x02\n" +
 	"\x04Kind\x12\x0f\n" +

@@ -87,6 +87,13 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
+	if m.MembersFlushed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembersFlushed))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Master) > 0 {
 		i -= len(m.Master)
 		copy(dAtA[i:], m.Master)
@@ -1215,6 +1222,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	l = len(m.Master)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MembersFlushed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersFlushed))
 	}
 	if m.Digest != nil {
 		l = m.Digest.SizeVT()
@@ -2350,6 +2360,25 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Master = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembersFlushed", wireType)
+			}
+			m.MembersFlushed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembersFlushed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 101:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)

@@ -72,6 +72,7 @@ func (ld *leader) meetRun(f *progress, msg *pb.PeerMessage) {
 	}
 	ld.tracker.round++
 	f.runInfo, f.metInRound, f.echo, f.match, f.retryAt = runInfoOf(msg), ld.tracker.round, 0, 0, 0
+	f.membersFlushed = 0
 }
 
 // isRedundant reports whether a message is an empty append to a follower that was

@@ -22,6 +22,7 @@ type raftLog struct {
 	electorate electorate      // follows from position and tail; see updateElectorate
 	unapplied  []*raftpb.Entry // committed entries that raft wants handed out
 	durable    uint64          // how far the store is flushed; at most position.Index
+	membersAt  uint64          // the last change of membership that this run has handed out
 	flushAsked uint64          // position.Index when we last asked for a flush
 	installing *Position       // the snapshot that is on its way to the disk
 	writes     writeQueue
@@ -137,6 +138,9 @@ func (l *raftLog) handOut(e *raftpb.Entry) {
 	at, data, err := l.position.after(e)
 	must(err) // entries are checked as they arrive
 	l.position = at
+	if changesMembers(e) {
+		l.membersAt = at.Index
+	}
 	l.out.Committed = append(l.out.Committed, Entry{Index: at.Index, Term: at.Term, Data: data, Altered: verify(e), members: at.members})
 }
 
@@ -145,6 +149,14 @@ func (l *raftLog) finishInstall() {
 	l.position, l.durable = *l.installing, l.installing.Index
 	l.installing = nil
 	l.updateElectorate()
+}
+
+// membersFlushed returns an index, above zero, up to which every change of membership is in the flushed store.
+func (l *raftLog) membersFlushed() uint64 {
+	if l.durable < l.membersAt {
+		return max(l.durable, 1)
+	}
+	return max(l.position.Index, 1)
 }
 
 // backlogged reports whether the disk or the store is so far behind that we

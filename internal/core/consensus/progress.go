@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,14 +12,15 @@ import (
 
 // A progress is what the leader knows of another member.
 type progress struct {
-	name          string
-	id            uint64
-	runInfo              // that of its latest run; zero until it is first heard in this term
-	metInRound    uint64 // the round that began when we met that run
-	echo          uint64 // the latest round that it has answered
-	heard         clock.Instant
-	sentEntriesAt clock.Instant
-	match         uint64 // the last entry that this run has acknowledged
+	name           string
+	id             uint64
+	runInfo               // that of its latest run; zero until it is first heard in this term
+	metInRound     uint64 // the round that began when we met that run
+	echo           uint64 // the latest round that it has answered
+	heard          clock.Instant
+	sentEntriesAt  clock.Instant
+	match          uint64 // the last entry that this run has acknowledged
+	membersFlushed uint64 // see raftLog.membersFlushed
 
 	pinned  uint64        // the last snapshot asked for was at or past this index
 	retryAt clock.Instant // no snapshot is sent before this
@@ -50,6 +52,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
 		f.inDoubt = msg.InDoubt
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches
+		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter) // a release that does not say cannot be waited for
 	}
 	if msg.Kind == pb.PeerMessage_APPEND_REPLY && !msg.Reject {
 		f.match = max(f.match, msg.Index)

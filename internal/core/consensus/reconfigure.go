@@ -67,6 +67,24 @@ func (n *Node) MoveMembers(now clock.Instant, addrs map[string]string) error {
 	return n.proposeMembers(now, members)
 }
 
+// MembersAreDurable reports whether this master's last change of membership is in the flushed stores of a majority
+// of the voters. Only the stores record that it was committed, so until then a cell that restarts may wait for the old voters.
+func (n *Node) MembersAreDurable() bool {
+	if n.leader == nil {
+		return false
+	}
+	members, flushed := n.log.position.members, 0
+	if n.log.membersFlushed() >= n.leader.changed {
+		flushed++
+	}
+	for _, f := range n.leader.tracker.followers {
+		if members.isVoter(f.name) && f.membersFlushed >= n.leader.changed {
+			flushed++
+		}
+	}
+	return flushed >= members.majority()
+}
+
 func (n *Node) proposeMembers(now clock.Instant, members membership) error {
 	if err := n.leader.proposeMembers(now, members); err != nil {
 		return err

@@ -160,6 +160,26 @@ func TestNewVoterLearnsOfItsVoteFromACandidate(t *testing.T) {
 	}
 }
 
+func TestRemovalIsDurableOnlyOnceAMajorityHaveFlushedIt(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	gone, flushes := rest[0], rest[1:]
+	gone.crash()
+	for _, r := range flushes {
+		r.noFlush = true
+	}
+	c.remove(master, gone)
+	c.check(master.node.HandOver(master.clock(), flushes[0].name, nil))
+	next := c.settle()
+	for _, r := range flushes[:2] {
+		c.never("fewer than three of the four had flushed it", next.node.MembersAreDurable)
+		r.noFlush = false
+	}
+	c.await("it is durable", next.node.MembersAreDurable)
+	c.crash(c.replicas...)
+	c.start(c.except(gone)...)
+	c.settle()
+}
+
 func TestRestartRecallsThatAnEarlierChangeCommitted(t *testing.T) {
 	c, master, rest := servingCell(t, 5)
 	r := rest[0]

@@ -76,16 +76,24 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 		return n.HandOver(now, *r.HandOver)
 	case r.Add != nil:
 		if slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Add.Name && m.Addr == r.Add.Addr && !m.Learner }) {
-			return nil
+			return n.awaitDurableMembers()
 		}
 		return cmp.Or(n.AddMember(now, r.Add.Name, r.Add.Addr), errPending)
 	case r.Remove == n.cfg.Consensus.Name:
 		return cmp.Or(n.HandOver(now, ""), errPending)
 	case r.Remove != "":
 		if !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Remove }) {
-			return nil
+			return n.awaitDurableMembers()
 		}
 		return cmp.Or(n.RemoveMember(now, r.Remove), errPending)
 	}
 	return errors.New("this replica does not know that request; upgrade it")
+}
+
+// awaitDurableMembers returns errPending while a restart of the cell could still need the members that it had before.
+func (n *Node) awaitDurableMembers() error {
+	if !n.consensus.MembersAreDurable() {
+		return errPending
+	}
+	return nil
 }

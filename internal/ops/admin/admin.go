@@ -78,10 +78,11 @@ func (c Cell) RemoveMember(ctx context.Context, name string) error {
 	known := false
 	return c.retry(ctx, func(status bastion.Status) error {
 		known = known || statusOf(status, name).Name != ""
-		if !known && status.Master != "" {
+		// The master is asked in any case: an earlier command may have begun the removal, which is not yet durable.
+		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Remove: name})
+		if err == nil && !known {
 			return pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no member %q; 'bastion status' lists its members", status.Cell, name)
 		}
-		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Remove: name})
 		return err
 	})
 }
