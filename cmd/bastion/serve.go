@@ -86,8 +86,8 @@ func (g *globals) init() *cobra.Command {
 		Short: "Format the data directory of a new cell's replica",
 		Long: `Format the data directory of a new cell's replica.
 
-Run it once on each replica when the cell is founded, and never again: keep it out of
-start-up scripts. A replica that has lost its disk needs only 'bastion serve', and
+Run it once on each replica when the cell is founded, and again only if it was cut short:
+keep it out of start-up scripts. A replica that has lost its disk needs only 'bastion serve', and
 catches up from the others before it votes.
 
 A cell can replace its members, but cannot grow unless --grow-to or --require-proof is given

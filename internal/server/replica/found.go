@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -17,7 +18,7 @@ const foundChunk = 128
 
 // Found prepares the data directory of one of a new cell's first replicas.
 // It is a step of its own so that a replica that has lost its disk, and is
-// started as before, can never begin a second cell.
+// started as before, can never begin a second cell. If it is cut short, it can be repeated.
 func Found(cfg Config) error {
 	// The cell will start at the newest version. Older releases are shut out from the first, since they keep no limit on its size.
 	return FoundWith(cfg, version.Cell.Newest, func(func(state.Record) error) error { return nil })
@@ -41,8 +42,10 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 		return err
 	}
 	defer func() { err = errors.Join(err, d.close()) }()
-	if !d.dir.Empty() {
-		return fmt.Errorf("%s already holds this replica's data; to found a new cell, use a new directory", cfg.Dir)
+	if err := d.dir.BeginFounding(); errors.Is(err, storage.ErrNotEmpty) {
+		return fmt.Errorf("%s %w; to found a new cell, use a new directory", cfg.Dir, err)
+	} else if err != nil {
+		return err
 	}
 	if _, _, err := d.load(); err != nil {
 		return err
@@ -53,10 +56,22 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	if err := d.dir.RaiseVersion(cellVersion); err != nil {
 		return err
 	}
-	// The position comes with the last chunk: without one the disk counts as empty.
+	if err := d.saveFirstState(records, func(contents uint64) (consensus.Position, error) {
+		return cfg.Plan.Found(members, cfg.Name, rand.Uint64(), contents)
+	}); err != nil {
+		return err
+	}
+	if err := d.unload(); err != nil { // which makes the store durable
+		return err
+	}
+	return d.dir.EndFounding()
+}
+
+// saveFirstState saves the records, and with the last of them the position that found returns for their hash.
+func (d *disk) saveFirstState(records func(add func(state.Record) error) error, found func(contents uint64) (consensus.Position, error)) error {
 	var chunk []state.Record
 	var contents uint64 // the same in any order
-	err = records(func(r state.Record) (err error) {
+	err := records(func(r state.Record) (err error) {
 		contents += xxhash.Sum64(r.Key) * (xxhash.Sum64(r.Value) | 1)
 		if chunk = append(chunk, r); len(chunk) == foundChunk {
 			err, chunk = d.store.Save(nil, 0, chunk), chunk[:0]
@@ -66,9 +81,18 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	if err != nil {
 		return err
 	}
-	at, err := cfg.Plan.Found(members, cfg.Name, rand.Uint64(), contents)
+	at, err := found(contents)
 	if err != nil {
 		return err
 	}
 	return d.store.Save(at.Marshal(), at.Index, chunk)
+}
+
+// checkFounded returns an error if the directory holds what is left of a Found that was cut short.
+func (d *disk) checkFounded(path string) error {
+	unfinished, err := d.dir.FoundingIsUnfinished()
+	if unfinished {
+		return fmt.Errorf("'bastion init' or 'bastion restore' did not finish in %s: run it again, or empty the directory to join a cell that exists", path)
+	}
+	return err
 }

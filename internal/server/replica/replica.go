@@ -102,6 +102,9 @@ func start(cfg Config) (r *Replica, err error) {
 
 // open takes the port first, so that a mistake there leaves the disk untouched.
 func (r *Replica) open(consensusConfig consensus.Config) (err error) {
+	if err := r.disk.checkFounded(r.cfg.Dir); err != nil {
+		return err
+	}
 	if r.listener, err = wire.Listen(r.cfg.ListenAddr()); err != nil {
 		return err
 	}
