@@ -5,6 +5,9 @@ package node
 // nothing: it may be out of date, or belong to a copy of a member that runs elsewhere (P13). So the
 // master logs a member's new address once the lists of a majority of the voters have it, and the member's own does.
 //
+// Until then every replica goes by each address that has such support, so that one which has kept
+// its own address can be elected by those that have not.
+//
 // A replica goes by its own list only while the log has its address wrong (see Replicas). So a
 // move is logged whole or not at all: those that it moves must find every other member in the log.
 
@@ -31,6 +34,7 @@ type addressLists struct {
 
 	byMember map[string]addressList
 	dueAt    clock.Instant
+	unlogged map[string]string // what supported returned at the last exchange
 }
 
 type addressList struct {
@@ -54,8 +58,8 @@ func (l *addressLists) says(now clock.Instant, who consensus.Member, of string) 
 	return ""
 }
 
-// agreed returns the members' new addresses, by name, or none if the move is not yet whole.
-func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map[string]string {
+// supported returns the members' new addresses, by name: those that a majority of the voters list, as does the member itself.
+func (l *addressLists) supported(now clock.Instant, members []consensus.Member) map[string]string {
 	moved := map[string]string{}
 	for _, m := range members {
 		addr, margin := l.says(now, m, m.Name), 0
@@ -72,6 +76,12 @@ func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map
 			moved[m.Name] = addr
 		}
 	}
+	return moved
+}
+
+// agreed returns the supported addresses, or none if the move is not yet whole.
+func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map[string]string {
+	moved := l.supported(now, members)
 	for _, mover := range members {
 		for _, m := range members {
 			listed := l.says(now, mover, m.Name)
@@ -105,5 +115,6 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 			out.ToPeer(msg)
 		}
 	}
+	l.unlogged = l.supported(now, members)
 	return l.agreed(now, members)
 }

@@ -12,6 +12,9 @@ import (
 
 // AddMember starts to add a replica. It is a voter once it has caught up.
 func (n *Node) AddMember(now clock.Instant, name, addr string) error {
+	if len(n.lists.unlogged) > 0 {
+		return errMoving
+	}
 	return n.consensus.AddMember(now, name, addr)
 }
 
@@ -26,6 +29,10 @@ func (n *Node) Vouch(now clock.Instant) error { return n.consensus.Vouch(now) }
 // errPending says that a change of members has begun, and is not yet complete.
 var errPending = errors.New("the change has begun: it is complete when the replicas have caught up")
 
+// errMoving keeps a new member from learning addresses that are out of date, which it would then never get past.
+var errMoving = errors.New("the cell has been moved, and its new addresses are not yet in the log: " +
+	"start every replica with the same --members and this release, or remove those that will not return")
+
 var errUncommitted = errors.New("the eviction is on its way to the log")
 
 // Administer answers an operator's request, other than for a backup, that came at askedAt.
@@ -39,7 +46,7 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
 	switch err := n.administer(now, r); {
 	case err == nil:
-	case errors.Is(err, errPending), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
+	case errors.Is(err, errPending), errors.Is(err, errMoving), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
 		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
 		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
 	default:

@@ -56,7 +56,8 @@ func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
 
 func newCellOf(t *testing.T, size int) *cell { return newCellWith(t, size, 0) }
 
-func newCellWith(t *testing.T, size int, electionTimeout time.Duration) *cell {
+// newCellWith starts every replica with the same --members, if any are given.
+func newCellWith(t *testing.T, size int, electionTimeout time.Duration, seeds ...*pb.Address) *cell {
 	c := &cell{t: t, now: 1}
 	var members []consensus.Member
 	for _, name := range []string{"a", "b", "c", "d", "e"}[:size] {
@@ -74,7 +75,7 @@ func newCellWith(t *testing.T, size int, electionTimeout time.Duration) *cell {
 				t.Error(err)
 			}
 		})
-		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases}
+		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds}
 		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding}, r.state, r); err != nil {
 			t.Fatal(err)
 		}

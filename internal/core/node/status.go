@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -59,7 +61,7 @@ func (n *Node) IsMember(name string, id uint64) bool {
 
 // Replicas returns the cell's members, as far as this one knows.
 //
-// Their addresses are the log's. But if this replica has been started at an
+// Their addresses are the log's, unless most voters' lists say that one has moved. But if this replica has been started at an
 // address other than its own there, the whole cell has been moved, and the
 // addresses that it was started with are the newer, until they reach the log (addresses.go).
 func (n *Node) Replicas() []*pb.Address {
@@ -69,10 +71,11 @@ func (n *Node) Replicas() []*pb.Address {
 	}
 	replicas := make([]*pb.Address, len(members))
 	for i, m := range members {
-		replicas[i] = &pb.Address{Name: m.Name, Addr: m.Addr}
+		replicas[i] = &pb.Address{Name: m.Name, Addr: cmp.Or(n.lists.unlogged[m.Name], m.Addr)}
 	}
 	given := func(name string) string { return pb.FindAddress(n.cfg.Seeds, name).GetAddr() }
-	if self := pb.FindAddress(replicas, n.cfg.Consensus.Name); self.GetAddr() != "" && self.Addr != given(self.Name) {
+	hasMoved := func(m consensus.Member) bool { return m.Name == n.cfg.Consensus.Name && m.Addr != given(m.Name) }
+	if slices.ContainsFunc(members, hasMoved) {
 		for _, r := range replicas {
 			r.Addr = cmp.Or(given(r.Name), r.Addr)
 		}
