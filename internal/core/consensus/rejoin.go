@@ -107,6 +107,9 @@ func (n *Node) Vouch(now clock.Instant) error {
 	case n.log.position.Index == 0 || n.self.identity.member == 0:
 		return errors.New("this replica's data is gone, so there is nothing to vouch for: vouch for the others if they are " +
 			"a majority, or else save the best disk with 'bastion backup --data' and restore that")
+	case n.self.state == lost:
+		return errors.New("this replica knows that its disk has lost data, so it cannot be current: vouch for the others if they are " +
+			"a majority, or else save the best disk with 'bastion backup --data' and restore that")
 	}
 	n.rejoin.vouch()
 	return nil

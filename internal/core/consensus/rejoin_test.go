@@ -360,11 +360,20 @@ func TestDamageIsRememberedUntilMended(t *testing.T) {
 		r.awaitDetail("the disk has lost data")
 		r.crash()
 	}
-	r.start()
-	c.check(r.node.Vouch(r.clock()))
-	c.settle()
-	r.crash()
-	r.start()
+}
+
+// The replica has been sent the cell's state, but not yet all that it may once have acknowledged.
+func TestReplicaThatKnowsItHasLostDataCannotBeVouchedFor(t *testing.T) {
+	c, _, rest := servingCell(t, 3)
+	r := rest[0]
+	c.intercept = func(m *pb.PeerMessage) bool { return m.To == r.name && r.store.at.Index > 0 }
+	r.restartWith(image{})
+	c.await("it has a snapshot", func() bool { return r.store.at.Index > 0 })
+	c.run(timeout)
+	if err := r.node.Vouch(r.clock()); err == nil || !strings.Contains(err.Error(), "has lost data") {
+		c.fail("got %v", err)
+	}
+	c.intercept = nil
 	c.settle()
 }
 
