@@ -47,6 +47,9 @@ func (mf *messageFilter) accepts(now clock.Instant, msg *pb.PeerMessage, ld *lea
 			mf.refusals.refuse(now, msg, removed(mf.cfg.Name))
 		}
 		return false
+	case me.member == 0 && fromMaster(msg) && msg.ToRun != mf.self.run:
+		mf.announceRun(msg)
+		return false
 	case me.member == 0 && fromMaster(msg):
 		mf.self.identity = identity{cell: msg.Cell, member: msg.ToId}
 		mf.log.write(Write{Meta: mf.log.meta(), Sync: true})
@@ -58,6 +61,14 @@ func (mf *messageFilter) accepts(now clock.Instant, msg *pb.PeerMessage, ld *lea
 		}
 	}
 	return true
+}
+
+// announceRun tells a master of this run, which has no identity yet. It takes one only from a message
+// that names the run: any other may be a late one, for a member that has since been removed.
+func (mf *messageFilter) announceRun(call *pb.PeerMessage) {
+	reply := mf.self.reply(pb.PeerMessage_HEARTBEAT_REPLY, call, call.Term)
+	reply.Round, reply.MembersFlushed = call.Round, mf.log.membersFlushed()
+	mf.out.send(reply)
 }
 
 // objection says why a candidate is not the member that it claims to be, if we

@@ -1,12 +1,14 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // awaitRefusal waits until a stray replica knows why it is refused, and the master shows it.
@@ -72,6 +74,45 @@ func TestRemovedReplicaDoesNotAnswerForItsSuccessor(t *testing.T) {
 	c.never("five names elected a master without the write", leads(c.replicas...))
 	successor.start()
 	c.settle()
+}
+
+func TestEmptyDiskTakesNoIDFromALateMessage(t *testing.T) {
+	c, master, rest := servingCell(t, 5)
+	r := rest[0]
+	late := c.hold(func(m *pb.PeerMessage) bool { return m.To == r.name && m.Kind == pb.PeerMessage_HEARTBEAT })
+	c.run(timeout / 4)
+	c.intercept = nil
+	r.crash()
+	c.remove(master, r)
+	r.restartWith(image{})
+	c.deliver(*late...)
+	c.run(timeout)
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.await("it is a voter", func() bool { return master.store.at.members.isVoter(r.name) })
+}
+
+// The master is paused while the others remove a member. It wakes beside the empty disk that is to have that member's name.
+func TestEmptyDiskTakesNoIDFromADeposedMaster(t *testing.T) {
+	c, deposed, rest := servingCell(t, 5)
+	r := rest[0]
+	r.crash()
+	deposed.tickAt += time.Hour
+	c.split(deposed)
+	c.await("a successor serves", func() bool { return c.master() != nil && c.master() != deposed })
+	master := c.master()
+	c.remove(master, r)
+	c.split(deposed, r)
+	r.restartWith(image{})
+	deposed.tickAt -= time.Hour
+	c.run(timeout)
+	c.heal()
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	knownbug.Expect(t, func() error {
+		if !c.within(10*timeout, func() bool { return master.store.at.members.isVoter(r.name) }) {
+			return fmt.Errorf("it never joins: %s", r.status().Detail)
+		}
+		return nil
+	})
 }
 
 func TestAddingARemovedReplicaSaysWhatToDo(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func (c *cell) join(master *replica) *replica {
@@ -203,6 +204,28 @@ func TestStatusWhenADiskIsLostDuringARemoval(t *testing.T) {
 	if !c.within(5*timeout, advised) {
 		c.fail("%s does not advise a salvage, though %s cannot be elected either", staying.name, leaving.name)
 	}
+}
+
+// Two of the three members are sound, and the removal was never committed.
+func TestCellSurvivesADiskThatIsLostDuringARemoval(t *testing.T) {
+	c, _, _ := cellThatLostADiskDuringARemoval(t, func(*cell, *replica) {})
+	knownbug.Expect(t, c.checkServes)
+}
+
+// Two of the three members that the cell is to have are sound, but for the moment it has four.
+func TestCellSurvivesTheLossOfANewcomerThatReplacesADeadMember(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	rest[0].crash()
+	c.join(master).restartWith(image{})
+	c.run(10 * timeout)
+	knownbug.Expect(t, c.checkServes)
+}
+
+func (c *cell) checkServes() error {
+	if !c.within(20*timeout, c.hasMaster) {
+		return errors.New("the cell has no master")
+	}
+	return nil
 }
 
 // The longer log is from a later term, and lacks the removal. Its replica is only slow to campaign.

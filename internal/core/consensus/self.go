@@ -26,7 +26,7 @@ type localReplica struct {
 // addressee, and one that is meant for another cell or member is refused.
 //
 // A replica with an empty disk has no identity. It takes the one by which a
-// master first calls on it, and keeps that for as long as it keeps its disk.
+// master first calls on its run, and keeps that for as long as it keeps its disk.
 type identity struct{ cell, member uint64 }
 
 // meta returns what the log keeps beside the entries. It remembers a loss, which
