@@ -2,9 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -211,8 +213,25 @@ func (w *WitnessFile) attach(dataPath string, words int) error {
 		clear(w.mapping) // first, so that the right label is never found over the wrong words
 		copy(w.mapping, label)
 	}
+	if err := w.noteDataTree(dataPath, int64(size)); err != nil {
+		return errors.Join(err, unix.Munmap(w.mapping))
+	}
 	w.words = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&w.mapping[witnessLabelSize])), words)
 	return nil
+}
+
+// noteDataTree records, after the words, in which tree the data directory is. It is no part
+// of the label, so that earlier releases still take the file for their own.
+func (w *WitnessFile) noteDataTree(dataPath string, offset int64) error {
+	absolute, err := filepath.Abs(dataPath)
+	if err != nil {
+		return err
+	}
+	tree, err := treeOf(absolute)
+	if err != nil {
+		return err
+	}
+	return binary.Write(io.NewOffsetWriter(w.file, offset), binary.LittleEndian, tree)
 }
 
 // label returns the bytes with which the file should begin.
@@ -260,6 +279,14 @@ func isOrphaned(file *os.File) bool {
 		info, err := file.Stat()
 		return err == nil && time.Since(info.ModTime()) > time.Minute
 	}
-	_, err := os.Stat(string(label.Data))
-	return errors.Is(err, os.ErrNotExist)
+	if _, err := os.Stat(string(label.Data)); !errors.Is(err, os.ErrNotExist) {
+		return false
+	}
+	// A directory that we cannot see may be another container's, or on a disk that is not mounted.
+	var noted fileTree
+	if binary.Read(io.NewSectionReader(file, int64(witnessLabelSize+8*label.Words), int64(binary.Size(noted))), binary.LittleEndian, &noted) != nil {
+		return true // an earlier release made it
+	}
+	tree, err := treeOf(string(label.Data))
+	return err == nil && tree == noted
 }

@@ -137,3 +137,23 @@ func TestWitnessFilesGoWithTheirDataDirectories(t *testing.T) {
 	}
 	s.must(running.Close())
 }
+
+// The path leads to the directory only for the process that made the file, as it would in another container.
+func TestWitnessFileOfADirectoryThatCannotBeSeenIsKept(t *testing.T) {
+	s := newWitnessSite(t)
+	seenAs, volume := filepath.Join(filepath.Dir(s.folder), "data"), t.TempDir()
+	here, hereErr := treeOf(seenAs)
+	there, thereErr := treeOf(volume)
+	s.must(errors.Join(hereErr, thereErr))
+	if here == there {
+		t.Skip("temporary directories are in the same tmpfs")
+	}
+	s.must(os.Symlink(volume, seenAs))
+	s.must(s.open(seenAs).Close())
+	s.must(os.Remove(seenAs))
+	s.must(s.open(s.data).Close())
+	path, _ := WitnessPath(s.folder, seenAs)
+	if _, err := os.Stat(path); err != nil {
+		t.Error(err)
+	}
+}
