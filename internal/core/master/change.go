@@ -109,14 +109,15 @@ func (m *Master) invalidate(ch *change, touches []string) {
 
 // proceed takes what an acknowledgement, the end of a session or the passing of time has made ready.
 func (m *Master) proceed(r *ready) {
+	for _, slow := range r.slow {
+		m.diag.noteSlow(m.now, slow)
+		m.dropInterestsWithoutRight(slow)
+	}
 	for _, ch := range r.changes {
 		m.enqueue(ch)
 	}
 	for _, wait := range r.longWaits {
 		m.batcher.addWait(wait)
-	}
-	for _, slow := range r.slow {
-		m.diag.noteSlow(m.now, slow)
 	}
 }
 

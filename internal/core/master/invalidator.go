@@ -34,6 +34,7 @@ type invalidator struct {
 	blocked int                      // changes that wait for an open invalidation
 
 	reviews []review // in order of time
+	absent  absentWatchers
 
 	scans   cacherScans
 	fanouts fanoutQueue
@@ -88,6 +89,7 @@ func newInvalidator(epoch uint64, st *state.State, sessions *sessionTable, links
 	return &invalidator{
 		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts,
 		pending: map[string]*pendingWrite{},
+		absent:  absentWatchers{byName: map[string][]read{}},
 		scans:   cacherScans{step: scanStep},
 		fanouts: fanoutQueue{maxCachers: maxCachersTold},
 		naming:  namingBudget{pool: share.NewPool(namedPoolBytes)},
@@ -181,6 +183,7 @@ func (iv *invalidator) tick(now clock.Instant) *ready {
 	}
 	iv.active = slices.DeleteFunc(iv.active, func(inv *invalidation) bool { return !inv.open() })
 	iv.review(now)
+	iv.wakeOverdueAbsent(now)
 	iv.fanouts.tick()
 	return &iv.ready
 }
@@ -201,6 +204,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 		delete(iv.pending, name)
 	}
 	iv.wake(now, w)
+	iv.wakeAbsent(now, name)
 }
 
 func (iv *invalidator) keepHistory(now clock.Instant, w *pendingWrite) {

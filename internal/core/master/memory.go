@@ -23,10 +23,6 @@ const (
 	// leastOnDisk keeps locks and elections going while something else has taken nearly all of the disks.
 	leastOnDisk = 8 << 20
 
-	// maxUnreadable bounds a principal's interests in names that it has no right to. It
-	// may have a few, since to wait for a name to be created needs no right (A1).
-	maxUnreadable = 1 << 20
-
 	// shortPath is the longest that an error may quote without much adding to its lane's weight.
 	shortPath = 128
 	// A principal that has used its share still writes, and so still has errors remembered. Once the text
@@ -44,8 +40,6 @@ const (
 	toGrow  need = 15
 	toFree  need = 16
 )
-
-var errUnreadable = pb.Errorf(pb.Code_LIMIT, "a principal may cache or watch %d MiB at most of names in directories that it may not read", maxUnreadable>>20)
 
 // A sessionPool is the size of the pool in memory or on disk, and the errors that name it.
 type sessionPool struct {
@@ -132,14 +126,7 @@ func (p *sessionMemory) refuseInterest(st *state.State, sess *state.Session, nam
 	if !st.Accounts.CanAddInterest(sess) {
 		return st.Accounts.InterestLimit(sess)
 	}
-	used := st.MemoryOf(sess)
-	if err := p.refuse(sess.Principal(), used, toCache); err != nil {
-		return err
-	}
-	if used.Unreadable >= maxUnreadable && st.Interests.Unreadable(sess, name) {
-		return errUnreadable
-	}
-	return nil
+	return p.refuse(sess.Principal(), st.MemoryOf(sess), toCache)
 }
 
 // refuseSession returns why a principal may not open a session, or nil. Such a refusal

@@ -102,11 +102,13 @@ func TestReleaseInANewLaneGoesOnFarBeyondTheShare(t *testing.T) {
 
 func TestAPrincipalWithNoRightsHoldsLittleMemory(t *testing.T) {
 	c := newTenants(t, 0)
-	c.expectRefusal(c.untilRefused("n", watchesIn("/alice")), pb.Code_LIMIT, "1 MiB at most")
-	before := c.logged
+	before, held := c.logged, c.state.Memory("nobody").Principal
+	for i := range 2000 {
+		c.call("n", watchesIn("/alice")(i))
+	}
 	c.call("n", &pb.Request{Read: &pb.Read{Name: "/alice", Interest: 1, First: true}})
-	if held := c.state.Memory("nobody").Principal.Memory; held > 1100<<10 || c.logged > before {
-		t.Errorf("it holds %d bytes, and its next read put %d in the log", held, c.logged-before)
+	if now := c.state.Memory("nobody").Principal; now != held || c.logged > before {
+		t.Errorf("its weight went from %v to %v, and its reads put %d bytes in the log", held, now, c.logged-before)
 	}
 	c.script("root mkdir /public\nroot acl /public read=*")
 	c.expect("n watch /public/f", "n: event /public/f: not found")

@@ -62,8 +62,8 @@ type answerKey struct {
 }
 
 // isFirst reports whether a read, which may be nil, says that its interest is new.
-// Then its name is not looked up until that is committed, when the read is decided
-// like any other. So if it lies, or is to be refused, it has only waited for the log.
+// Then only its right is checked until that is committed, when the read is decided
+// like any other. So if it lies, it has only waited for the log.
 func isFirst(r *pb.Read) bool { return r.GetFirst() && r.Interest != 0 }
 
 // park charges for a read that is to wait until it is resumed, and reports whether there was room.
@@ -75,9 +75,10 @@ func (rd *reader) park(pool *share.Pool, sess *state.Session, r *read) (ok bool)
 	return ok
 }
 
-// parkFirst parks a read of which isFirst is true, and reports whether there was room.
+// parkFirst parks a read of which isFirst is true, and reports whether it had the right and the room.
 func (rd *reader) parkFirst(now clock.Instant, sess *state.Session, r read) bool {
-	return rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(now, sess, r) == nil
+	return rd.state.Access.MayReadNear(sess, r.Name) &&
+		rd.admission.memory.refuseInterest(rd.state, sess, r.Name) == nil && rd.awaitInterest(now, sess, r) == nil
 }
 
 // awaitInterest parks a read until its interest is committed, or returns why there is no room.
@@ -114,6 +115,10 @@ func (rd *reader) read(now clock.Instant, r read) {
 	// A watch that learns nothing new must get leave to cache, or it would
 	// not be told of the next change (F4). Any other read can do without.
 	noNews := r.Wait && found.Version() == r.Known
+	if pending == nil && !rd.state.Access.MayReadNear(sess, r.Name) {
+		rd.readWithoutInterest(now, sess, r, found, noNews)
+		return
+	}
 	noRoom := rd.admission.memory.refuseInterest(rd.state, sess, r.Name)
 	switch {
 	case pending != nil:

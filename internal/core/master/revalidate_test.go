@@ -21,12 +21,13 @@ func TestEntryIsGoodOnlyWithItsInterest(t *testing.T) {
 	}
 }
 
-// A first read commits its interest before it is refused.
+// An interest outlives the right to read its name.
 func TestAnInterestInAForbiddenFileTellsNothing(t *testing.T) {
 	c := newCell(t)
-	c.script("open root\nroot write /f one\nas mallory m\nm read /f\nm list /")
+	c.script("open root\nroot acl / read=*\nroot write /f one\nas mallory m\nm read /f\nm list /\nroot acl /f\nroot acl /")
 	m := c.client("m").session
 	sess := c.state.Session(pb.Token(m.Secret(), c.client("m").who))
+	told := m.Stats().Invalidations
 	var guesses []*pb.Revalidate_Entry
 	for _, name := range []string{"/f", "//"} {
 		if !c.state.Lookup(name).HasInterest(sess, 1) {
@@ -41,7 +42,7 @@ func TestAnInterestInAForbiddenFileTellsNothing(t *testing.T) {
 	if c.settle(); !slices.Equal(good, []bool{false, false}) {
 		t.Errorf("of its right guesses the master said %v", good)
 	}
-	if c.script("root write /f two\nroot delete /f"); m.Stats().Invalidations > 0 {
+	if c.script("root write /f two\nroot delete /f"); m.Stats().Invalidations > told {
 		t.Error("it was told of a change")
 	}
 }

@@ -36,8 +36,8 @@ type account struct {
 	footprints footprints // of the same nodes
 
 	// See Memory.
-	weight           Weight
-	unreadable, text int
+	weight Weight
+	text   int
 }
 
 // fileUsage counts the nodes that a principal was the last to write.
@@ -126,6 +126,6 @@ func (at *AccountTable) clearSessionCharges() {
 	at.sessionWeight = Weight{}
 	clear(at.delayedClaims)
 	for _, a := range at.byName {
-		a.interests, a.weight, a.unreadable = 0, Weight{}, 0
+		a.interests, a.weight = 0, Weight{}
 	}
 }

@@ -163,8 +163,8 @@ func (t *tree) sharedACL(path string, saved *pb.ACL) *pb.ACL {
 	return saved
 }
 
-// mayReadNear reports whether a session may read a name or, if that is absent, the nearest node above it.
-func (ac *AccessControl) mayReadNear(sess *Session, of string) bool {
+// MayReadNear reports whether a session may read a name or, if that is absent, the nearest node above it.
+func (ac *AccessControl) MayReadNear(sess *Session, of string) bool {
 	if sess.Admin() {
 		return true
 	}

@@ -33,13 +33,10 @@ type InterestTable struct {
 	accounts *AccountTable
 	sessions *SessionTable
 
-	topics topicSet
-	count  int // of all sessions' interests
-	bytes  int // that those would take in the log, with one event each
-	log    interestLog
-	// loaded is set by the first entry. Before that the tree cannot
-	// be relied on, because interests are restored before nodes.
-	loaded     bool
+	topics     topicSet
+	count      int // of all sessions' interests
+	bytes      int // that those would take in the log, with one event each
+	log        interestLog
 	prefetcher Prefetcher
 }
 
@@ -90,7 +87,6 @@ func sortSlots(slots []int32, limit int) []int32 {
 
 // apply makes an entry's losses, and then its gains.
 func (it *InterestTable) apply(lost, gained []*pb.Interest) {
-	it.loaded = true
 	it.applyEach(lost, it.lose)
 	it.applyEach(gained, it.gain)
 }
@@ -133,7 +129,6 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 	}
 	if in.topic == noTopic {
 		in.topic = it.topics.add(name, it.tree.nodes[name])
-		it.topic(in).unreadable = it.loaded && !it.access.mayReadNear(sess, name)
 		it.accounts.chargeTopic(sess, it.topic(in), +1)
 		i, _ = sess.findTopic(in.topic)
 	}

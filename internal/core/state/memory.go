@@ -47,9 +47,6 @@ const LanesPerClaim = claimBytes / laneBytes
 type Memory struct {
 	Cell      Weight // of all sessions, and of the claims that have outlived theirs
 	Principal Weight // the same of one principal
-	// Unreadable is the part of the principal's memory which is for names that it could
-	// not read, nor the nearest node above them if absent, when it showed its interest.
-	Unreadable int
 	// Text is the part, on disk and in memory alike, which is the text in its lanes.
 	Text int
 }
@@ -68,7 +65,7 @@ func (s *State) MemoryOf(sess *Session) Memory {
 func (at *AccountTable) memoryOf(principal string, a *account) Memory {
 	m := Memory{Cell: at.sessionWeight}
 	if a != nil {
-		m.Principal, m.Unreadable, m.Text = a.weight, a.unreadable, a.text
+		m.Principal, m.Text = a.weight, a.text
 	}
 	m.Principal.add(claimWeight, at.delayedClaims[principal])
 	return m
@@ -131,9 +128,6 @@ func (at *AccountTable) chargeInterest(sess *Session, of string, sign int) {
 func (at *AccountTable) chargeTopic(payer *Session, of *topic, sign int) {
 	bytes := topicBytes + len(of.name)
 	at.charge(payer.account, Weight{Memory: bytes}, sign)
-	if of.unreadable {
-		payer.account.unreadable += sign * bytes
-	}
 }
 
 // SessionWeight returns the weight of a new session.
@@ -157,11 +151,6 @@ func ChangeGrowth(command *pb.Command, newLanes int) int {
 		growth += claimWeight.Disk
 	}
 	return growth
-}
-
-// Unreadable reports whether an interest in a name would add to Memory.Unreadable.
-func (it *InterestTable) Unreadable(sess *Session, of string) bool {
-	return !sess.Admin() && it.topics.find(of) == noTopic && !it.access.mayReadNear(sess, of)
 }
 
 // isSparse reports whether a list or a map that has room for so many should give some back. Only

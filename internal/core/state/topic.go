@@ -22,8 +22,6 @@ type topic struct {
 	name     string
 	node     *node   // the tree's, if the name is the path of one
 	sessions []int32 // their slots, in no order; never empty
-
-	unreadable bool // see Memory; never set for a topic that was restored
 }
 
 // An interest is one session's permission to cache one name.

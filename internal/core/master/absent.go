@@ -1,0 +1,84 @@
+package master
+
+// Anybody may learn that a name is absent (A1). But a cacher can make a writer wait, so a session
+// gains an interest in an absent name only if it may read the nearest node above. Any other is
+// answered without leave to cache, and its watch waits here for the name to change.
+//
+// Rights can be lost while an interest remains, and nothing then invalidates the absent names
+// below a directory. So a change still waits for such a cacher, which then loses its interest.
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
+)
+
+// absentWait is how long such a watch waits before it must ask again, since its client may have gone.
+const absentWait = 5 * time.Second
+
+// absentWatchers has the watchers of absent names who may not cache that.
+type absentWatchers struct {
+	byName map[string][]read
+	due    []absentDue // in order of time
+}
+
+type absentDue struct {
+	name string
+	at   clock.Instant
+}
+
+func (a *absentWatchers) add(now clock.Instant, r read) {
+	if a.byName[r.Name] == nil {
+		a.due = append(a.due, absentDue{r.Name, now.Add(absentWait)})
+	}
+	a.byName[r.Name] = append(a.byName[r.Name], r)
+}
+
+// wakeAbsent has a name's watchers looked at again.
+func (iv *invalidator) wakeAbsent(now clock.Instant, name string) {
+	if watchers := iv.absent.byName[name]; watchers != nil {
+		delete(iv.absent.byName, name)
+		iv.fanouts.addWatchers(now, now, watchers)
+	}
+}
+
+// wakeOverdueAbsent does so for those that have waited long enough.
+func (iv *invalidator) wakeOverdueAbsent(now clock.Instant) {
+	for a := &iv.absent; len(a.due) > 0 && a.due[0].at <= now; {
+		iv.wakeAbsent(now, a.due[0].name)
+		a.due[0], a.due = absentDue{}, a.due[1:]
+	}
+}
+
+// readWithoutInterest answers a read of an absent name that the session may not cache, or parks it once if it is a watch with no news.
+func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r read, found state.Lookup, noNews bool) {
+	switch {
+	case !noNews || r.held:
+		rd.answer(now, sess, r, found, false)
+	case rd.park(rd.admission.pools.reads, sess, &r):
+		r.held = true
+		rd.invalidator.absent.add(now, r)
+	default:
+		r.caller.fail(errReadsFull)
+	}
+}
+
+// dropInterestsWithoutRight takes an invalidation that has just ended, before its changes go to the log. No copy
+// of the name is left, and none is made until those are applied (C3), so any interest in it may go with them.
+func (m *Master) dropInterestsWithoutRight(slow slowInvalidation) {
+	if slow.changes == 0 || state.IsRevocation(slow.name) || m.state.Lookup(slow.name).Version() != 0 {
+		return
+	}
+	left := defaultScanStep
+	for sess := range m.state.Interests.Sessions(slow.name) {
+		if !m.state.Access.MayReadNear(sess, slow.name) {
+			m.batcher.removeInterest(sess, slow.name, math.MaxUint64)
+		}
+		left--
+		if left == 0 {
+			return
+		}
+	}
+}
