@@ -243,3 +243,22 @@ func TestCellAtVersionTwoLogsNoRestOfAWait(t *testing.T) {
 		t.Errorf("%d waits were declared", declared)
 	}
 }
+
+// The clients ping their proxy while the master stalls. If it took that for a sign that it was busy, they would be slow to leave it.
+func TestClientsLeaveAProxyThatHangsJustAfterTheMasterStalled(t *testing.T) {
+	c := newCell(t)
+	for i := range 100 {
+		c.script(fmt.Sprint("open c", i, "\nadvance 20ms"))
+	}
+	c.script("advance 3s\nstall\nadvance 1s\nresume\nadvance 10ms")
+	for _, cl := range c.clients {
+		c.script(fmt.Sprintf("%s cut\n%[1]s write /%[1]s x", cl.name))
+	}
+	last := c.lastConn
+	c.advance(3 * time.Second)
+	for _, cl := range c.clients {
+		if cl.conn <= last {
+			t.Fatalf("%s is still at its proxy after 3 s", cl.name)
+		}
+	}
+}

@@ -21,6 +21,8 @@ const (
 
 	// A relay that takes no step for this long was frozen. It then takes as long again to read what has piled up.
 	frozenAfter = 200 * time.Millisecond
+	// A master that answers no KeepAlive for this long is the reason for any pings, which begin a little later.
+	slowMasterAfter = 200 * time.Millisecond
 )
 
 // A busyDetector counts the clients that ping, and says whether they are so many that the proxy is busy.
@@ -29,7 +31,16 @@ type busyDetector struct {
 	clients   int // that have pinged in this period
 	busyUntil clock.Instant
 	countFrom clock.Instant // earlier pings may have piled up while the process was frozen
+	askedAt   clock.Instant // when KeepAlives first went to the master since it last answered any; zero if none have
 }
+
+func (b *busyDetector) noteKeepAlivesSent(now clock.Instant) {
+	if b.askedAt == 0 {
+		b.askedAt = now
+	}
+}
+
+func (b *busyDetector) noteKeepAlivesAnswered() { b.askedAt = 0 }
 
 // noteStep takes the times of the relay's last step and of this one.
 func (b *busyDetector) noteStep(last, now clock.Instant) {
@@ -39,13 +50,14 @@ func (b *busyDetector) noteStep(last, now clock.Instant) {
 }
 
 // notePing counts a ping from one of so many clients. lastPeriod is that client's: the end of the last
-// period in which it was counted. Pings that the lack of a master explains are ignored, and so are those
+// period in which it was counted. Pings that a missing or slow master explains are ignored, and so are those
 // after a freeze. A process that has frozen may soon hang, and its clients must not then wait longer.
 func (b *busyDetector) notePing(now clock.Instant, lastPeriod *clock.Instant, clients int, hasMaster bool) {
 	if now >= b.periodEnd {
 		b.periodEnd, b.clients = now.Add(pingPeriod), 0
 	}
-	if !hasMaster || now < b.countFrom || *lastPeriod == b.periodEnd {
+	slowMaster := b.askedAt != 0 && now.Sub(b.askedAt) >= slowMasterAfter
+	if !hasMaster || slowMaster || now < b.countFrom || *lastPeriod == b.periodEnd {
 		return
 	}
 	*lastPeriod = b.periodEnd

@@ -69,5 +69,5 @@ func (r *Relay) resend(master string, epoch uint64) {
 		c := r.clients.byID[id]
 		r.uplink.requeue(r.now, c, r.clients.isCurrent(c))
 	}
-	r.toMaster(r.uplink.takeKeepAlives(r.id))
+	r.sendKeepAlives()
 }

@@ -39,6 +39,9 @@ func (r *Relay) deliverLeases(d *pb.Downlink) {
 			r.toSession(token, frame)
 		}
 	}
+	if len(d.Renewed.GetSessions())+len(d.Renewals)+len(d.Ended) > 0 {
+		r.busy.noteKeepAlivesAnswered()
+	}
 	busy := r.busy.isBusy(r.now)
 	for i, token := range d.Renewed.GetSessions()[:min(len(d.Renewed.GetSessions()), len(d.Renewed.GetStamps()))] {
 		r.toSession(token, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: d.Renewed.Stamps[i], Leases: d.Leases}, Busy: busy})

@@ -66,7 +66,7 @@ func (r *Relay) HoldReads(of func(principal string) bool) { r.holdsReads = of }
 // Tick sends the KeepAlives that have gathered. Call it every few milliseconds.
 func (r *Relay) Tick(now clock.Instant) {
 	r.advance(now)
-	r.toMaster(r.uplink.takeKeepAlives(r.id))
+	r.sendKeepAlives()
 	r.toMaster(r.uplink.takeLocations())
 	r.uplink.releaseLargeChanges(now)
 	r.answerStatus()

@@ -104,6 +104,14 @@ func (r *Relay) Flush() {
 	}
 }
 
+func (r *Relay) sendKeepAlives() {
+	batch := r.uplink.takeKeepAlives(r.id)
+	if batch != nil {
+		r.busy.noteKeepAlivesSent(r.now)
+	}
+	r.toMaster(batch)
+}
+
 // sendCalls sends a batch, which may be nil, and refuses the calls that were shed from it.
 func (r *Relay) sendCalls(batch *pb.Uplink, shed []callRef) {
 	for _, ref := range shed {
