@@ -31,4 +31,4 @@ A renewal with no cache lease was not tried: existing clients ignore one, and a 
 ## Cost
 
 A session that is sent a summary revalidates its whole cache, as it did after the lapse. That now begins at 64 KiB of names, or sooner if its
-principal's renewals name over about 6 MiB a second. No format changes.
+principal's renewals name several MiB a second. No format changes.

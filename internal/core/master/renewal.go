@@ -33,6 +33,8 @@ const (
 	freeNamedBytes = 256
 	namedPoolBytes = 1 << 20
 	namedPeriod    = 100 * time.Millisecond
+	// scanBytes is charged first for each pendingAck, so that the pool also bounds the time spent in looking through them.
+	scanBytes = 16
 )
 
 // A namingBudget bounds the bytes of all the invalidations that renewals name.
@@ -66,7 +68,7 @@ func (iv *invalidator) unacknowledged(now clock.Instant, sess *state.Session, le
 	for len(lease.pendingAcks) > 0 && !lease.pendingAcks[0].awaited(now) {
 		lease.dropPendingAcks(1)
 	}
-	if len(lease.pendingAcks) > maxCarried {
+	if n := len(lease.pendingAcks); n > maxCarried || !iv.naming.admit(now, sess.Principal(), n*scanBytes) {
 		return iv.summary()
 	}
 	lease.pendingAcks = slices.DeleteFunc(lease.pendingAcks, func(a pendingAck) bool { return !a.awaited(now) })
