@@ -210,9 +210,22 @@ func (t *callTable) receive(r *pb.Reply) (expired bool) {
 		t.refused = append(t.refused, c)
 		t.retryAt = min(t.retryAt, t.lease.now.Add(jitter(t.rand, c.backoff)))
 	default:
+		if c.backoff > 0 && c.request.Change != nil {
+			t.retryNextChange()
+		}
 		t.finish(c, r, r.Error.Err())
 	}
 	return false
+}
+
+// retryNextChange sends the oldest refused change again at once, now that another has got through.
+// A cell that takes one change at a time would otherwise take only one in each backoff.
+func (t *callTable) retryNextChange() {
+	i := slices.IndexFunc(t.refused, func(c *Call) bool { return c.phase == inFlight && c.request.Change != nil })
+	if i >= 0 {
+		t.unsent = append(t.unsent, t.refused[i])
+		t.refused = slices.Delete(t.refused, i, i+1)
+	}
 }
 
 // finish gives a call its result, in whatever phase it is, unless it has had one.

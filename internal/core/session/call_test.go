@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -51,5 +52,32 @@ func TestAcknowledgementsFitInTheFramesThatAProxyAccepts(t *testing.T) {
 	})
 	if acks != many {
 		t.Errorf("%d of %d invalidations were acknowledged", acks, many)
+	}
+}
+
+// A principal that has used its share of session memory may be allowed one change at a time.
+func TestRefusedChangesFollowOneAnotherWithoutABackoff(t *testing.T) {
+	const changes = 5
+	c := open(1 << 20)
+	for range changes {
+		c.Change(c.now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(*pb.Reply, error) {})
+	}
+	refuse := func(requests []*pb.Request) {
+		for _, r := range requests {
+			c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: r.Id, Error: pb.Errorf(pb.Code_OVERLOADED, "later")}}})
+		}
+	}
+	requests, _ := c.sent()
+	refuse(requests)
+	c.now = c.now.Add(100 * time.Millisecond)
+	c.Tick(c.now)
+	requests, _ = c.sent()
+	refuse(requests[1:])
+	for done := 1; done < changes; done++ {
+		c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: requests[0].Id}}})
+		requests, _ = c.sent()
+		if len(requests) != 1 {
+			t.Fatalf("after %d changes had got through, %d were sent", done, len(requests))
+		}
 	}
 }

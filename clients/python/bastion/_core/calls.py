@@ -204,7 +204,16 @@ class CallTable:
             self.retry_at = min(self.retry_at, self._leases.now + jitter(self._rand, call.backoff))
         else:
             self.finish(call, to_error(error, of_change=call.request.change is not None))
+        if call.phase is not Phase.IN_FLIGHT and call.backoff and call.request.change is not None:
+            self._retry_next_change()
         return False
+
+    def _retry_next_change(self) -> None:
+        """Send the oldest refused change at once. A cell that takes one at a time would otherwise take one in each backoff."""
+        for i, call in enumerate(self._refused):
+            if call.phase is Phase.IN_FLIGHT and call.request.change is not None:
+                self._unsent.append(self._refused.pop(i))
+                return
 
     def finish(self, call: Call, result: Result) -> None:
         """Give a call its result, in whatever phase it is, unless it has had one."""
