@@ -201,3 +201,15 @@ func TestDeletedWitnessIsReportedAndMadeAgain(t *testing.T) {
 		t.Errorf("beside the new witness the replica restarts as %s", state)
 	}
 }
+
+// The new file has the path of the one that the directory names, and must not be mistaken for that.
+func TestCellWhoseWitnessesWereDeletedRestartsUnattended(t *testing.T) {
+	cell := startUnused(t)
+	abortAll(t, cell)
+	for i, cfg := range cell.Configs {
+		path, err := storage.WitnessPath(storage.DefaultWitnessDir(), cfg.Dir)
+		must(t, errors.Join(err, os.Remove(path)))
+		must(t, cell.Restart(i))
+	}
+	awaitWhole(t, cell)
+}

@@ -46,6 +46,9 @@ func (d *Dir) EraseOtherWitness(own *WitnessFile) error {
 	if err != nil || !marked || mark.names(own) {
 		return err
 	}
+	if own != nil && own.mark.Tree == mark.Tree && own.isAt(mark.Path) {
+		return nil // it was deleted, and own has taken its place
+	}
 	if err := mark.erase(); err != nil {
 		return fmt.Errorf("%s: %w", mark.Path, err)
 	}

@@ -31,9 +31,11 @@ type WitnessFile struct {
 }
 
 // InPlace reports whether the file is still where the next process will look for it.
-func (w *WitnessFile) InPlace() bool {
+func (w *WitnessFile) InPlace() bool { return w.isAt(w.mark.Path) }
+
+func (w *WitnessFile) isAt(path []byte) bool {
 	opened, openedErr := w.file.Stat()
-	named, namedErr := os.Stat(string(w.mark.Path))
+	named, namedErr := os.Stat(string(path))
 	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
