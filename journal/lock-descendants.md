@@ -1,5 +1,7 @@
 # `bastion lock` guards a tree of processes, not a process group
 
+A job now also [gets a cgroup](bugs/job-escapes-from-signals.md) where one can be had.
+
 **Problem.** [The first design](lock-guardian.md) stopped one process group, and listed leaving the group as not covered. An
 independent review showed that ordinary scripts leave it all the time. A step under timeout(1) does, and so does the job of a nested
 `bastion lock`, which ran for 8 s beside the outer lock's next holder. `bastion lock /l -- setsid job` exited 0 at once. A

@@ -181,7 +181,7 @@ func TestParentThatFollowsItsChildsStopIsContinued(t *testing.T) {
 	holder.wantExit(7)
 }
 
-// The holder adopts the orphans of a child that it had before its exec, and cannot tell them from the job's.
+// The holder adopts the orphans of a child that it had before its exec.
 func TestAdoptedBystanderIsContinuedAfterJeopardy(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--grace=45s")
@@ -202,4 +202,63 @@ func TestTimeoutsSIGINTDoesNotInterruptTheScript(t *testing.T) {
 	testcell.Tool(t, "timeout")
 	c := startConsole(t, `bastion lock /l -- timeout -s INT 1 sleep 60; echo status $?`)
 	c.screen.await(t, "status 124")
+}
+
+// A tracer lets its process go on when it pleases, unless a SIGSTOP is waiting.
+func TestTracedJobIsSentAStop(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder, _, pid := c.startWorker(worker)
+	trace(t, pid, 0)
+	holder.signal(syscall.SIGSTOP)
+	c.bastion("lock", "/l", "--", "true").wantExit(0)
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "SigPnd:")
+	var pending uint64
+	fmt.Sscanf(rest, "%x", &pending)
+	if pending&(1<<(syscall.SIGSTOP-1)) == 0 && livenessOf(pid) != dead {
+		t.Error("the lock has moved, and only the tracer keeps the job from running")
+	}
+}
+
+// buildServer has many idle threads, and keeps starting short-lived processes.
+const buildServer = `
+import subprocess, threading, time
+threading.stack_size(256 << 10)
+for _ in range(2000): threading.Thread(target=threading.Event().wait, daemon=True).start()
+end, running = time.monotonic() + 8, []
+while time.monotonic() < end:
+    running = [p for p in running if p.poll() is None] + [subprocess.Popen(["sleep", ".2"])]
+    time.sleep(.01)
+`
+
+func TestJobWithThousandsOfThreadsKeepsItsLock(t *testing.T) {
+	t.Parallel()
+	testcell.Tool(t, "python3")
+	startCell(t).bastion("lock", "/l", "--", "python3", "-c", buildServer).wantExit(0)
+}
+
+func TestJobThatCannotBeReadIsNotTakenForStopped(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder, guardian, pid := c.startWorker(worker)
+	witness := c.startWitness([]int{pid, pid})
+	if err := unix.Prlimit(guardian, unix.RLIMIT_NOFILE, &unix.Rlimit{}, nil); err != nil {
+		t.Fatal(err)
+	}
+	holder.signal(syscall.SIGSTOP)
+	if states := witness.wantExit(0); strings.Trim(states, "TZX\n") != "" {
+		t.Errorf("the next holder saw the worker in states %q", states)
+	}
+}
+
+func TestProcessThatTakesTheGuardiansNameIsStopped(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder, _, pid := c.startWorker(`read name </proc/$PPID/comm; printf %s $name >/proc/$$/comm && echo $$; read line`)
+	witness := c.startWitness([]int{pid, pid})
+	holder.signal(syscall.SIGSTOP)
+	if states := witness.wantExit(0); states != "T\nT\n" {
+		t.Errorf("the next holder saw the worker in states %q, want it stopped", states)
+	}
 }

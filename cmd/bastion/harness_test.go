@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,6 +29,9 @@ const timeout = 45 * time.Second
 // TestMain puts this binary on PATH as bastion, so the tests run real processes.
 func TestMain(m *testing.M) {
 	os.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1")
+	if os.Getenv("BASTION_CGROUP") == "" {
+		os.Setenv("BASTION_CGROUP", "off") // so that the tests of signals mean the same everywhere; see withCgroup
+	}
 	testscript.Main(m, map[string]func(){"bastion": main})
 }
 
@@ -138,10 +142,11 @@ func kill(t *testing.T, pid int, sig syscall.Signal) {
 // A cell is a running bastion dev, with short leases.
 type cell struct {
 	devcell.Manifest
-	t    *testing.T
-	dev  *process
-	dir  string
-	port int
+	t        *testing.T
+	dev      *process
+	dir      string
+	port     int
+	launcher []string // what runs its clients, such as env(1)
 }
 
 // startCell starts a cell of one replica, unless flags say otherwise.
@@ -172,7 +177,7 @@ func (c *cell) start(flags ...string) {
 // bastion starts a client of the cell.
 func (c *cell) bastion(args ...string) *process {
 	c.t.Helper()
-	return start(c.t, append([]string{"bastion", "--cell", c.Cell}, args...)...)
+	return start(c.t, slices.Concat(c.launcher, []string{"bastion", "--cell", c.Cell}, args)...)
 }
 
 // query runs a client and decodes its JSON.

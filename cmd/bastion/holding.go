@@ -49,6 +49,7 @@ func (conn *connector) runHolding(path string, job guardedCommand, acquire func(
 		Guardian:    []string{self, guardianName},
 		Signals:     signals,
 		AllowSetuid: job.allowSetuid,
+		NoCgroup:    os.Getenv("BASTION_CGROUP") == "off",
 		Notify:      func(message string) { fmt.Fprintln(os.Stderr, "bastion:", message) },
 	})
 	if len(result.Survivors) > 0 {
@@ -117,6 +118,7 @@ func guardianCommand() *cobra.Command {
 		Use:                guardianName,
 		Hidden:             true,
 		DisableFlagParsing: true,
+		PersistentPreRun:   func(*cobra.Command, []string) {}, // it has no settings, and the environment is the job's
 		RunE:               func(_ *cobra.Command, args []string) error { return guard.Guardian(args) },
 	}
 }

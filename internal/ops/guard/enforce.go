@@ -37,20 +37,19 @@ func (g *guardian) enforce() time.Duration {
 	began := now()
 	if began >= g.lease.StopAt {
 		g.keepStopped()
-		g.tripwires.update(g.job)
 		return max(recheck, now()-began)
 	}
 	g.watchdog.arm(g.lease.End)
 	g.keepRunning()
-	g.tripwires.update(g.job)
 	return min(g.lease.StopAt-now(), recheck)
 }
 
 func (g *guardian) keepRunning() {
 	switch {
 	case g.paused:
-		g.job.resume()
-		g.paused, g.pause, g.resumedAt = false, pauseRecord{}, now()
+		continued := g.job.resume()
+		thawed := g.job.thaw()
+		g.paused, g.pause, g.resumedAt = !continued || !thawed, pauseRecord{}, now()
 	case now() < g.resumedAt+resumeWindow && !isStopped(os.Getppid()): // or an enclosing guardian is stopping the job
 		g.job.resumeParents()
 	}

@@ -8,8 +8,8 @@
 //	(Run)  <──── reports ─── (Guardian)
 //
 // The guardian is a subreaper: the kernel makes it the parent of every orphan
-// below it. No process can therefore leave the job, and the job has ended
-// exactly when the guardian has no children (see tree).
+// below it, so that it can find and signal them all (see tree). Where we may make
+// a cgroup the job is also put in one, which is frozen and killed as a whole.
 //
 // The holder never says "run" or "stop". After each renewal it says when the
 // lease ends, on a clock that all processes of the machine share. A directive that
@@ -24,26 +24,35 @@
 //   - If the job has not been stopped when the lease ends, because the guardian
 //     is frozen or too slow, the kernel kills the guardian (see watchdog).
 //   - When the guardian dies, the kernel kills the job's process groups, so that
-//     the holder need not be alive or awake (see tripwires).
+//     the holder need not be alive or awake (see tripwires). A shell kills its cgroup (see startSentry).
 //
 // All that is for Linux. On other systems the job is only the command's process
 // group, and the holder or the guardian must be running to stop it.
 package guard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion"
 )
 
 // ErrLost means that the job was killed, or should have been, because nothing protected it any more.
 var ErrLost = errors.New("lock lost")
+
+// A cgroup is the directory of one.
+type cgroup string
+
+const noCgroup cgroup = ""
 
 // A StartError means that the command could not be started.
 type StartError struct {
@@ -57,15 +66,17 @@ func (e *StartError) Error() string { return e.Reason }
 type Command struct {
 	Argv []string
 	Env  []string
-	// Guardian is the command line of a program that calls [Guardian] with
-	// the arguments that Run appends.
+	// Guardian is a command line with which this same program calls [Guardian],
+	// with the arguments that Run appends.
 	Guardian []string
 	// Signals, from [CatchSignals], are passed on to the job.
 	Signals <-chan os.Signal
 	// AllowSetuid lets the job gain privileges from set-uid programs, with which
 	// it may become a user whose processes we are not permitted to stop.
 	AllowSetuid bool
-	// Notify is given messages for the user, such as that the lock is in jeopardy.
+	// NoCgroup leaves the job in our own cgroup, and so to signals alone.
+	NoCgroup bool
+	// Notify is given messages for the user, such as that the lock is in jeopardy. It may block.
 	Notify func(message string)
 }
 
@@ -81,33 +92,56 @@ type Result struct {
 	missedSIGINT bool // ^C was typed while the job, and not our own process group, had the terminal
 }
 
-// Run runs the command under c's lease, and returns when the whole job has
+// Run runs the command under the client's lease, and returns when the whole job has
 // ended, so that the caller may release the lock. A process may call it once.
-func Run(c *bastion.Client, cmd Command) (Result, error) {
+func Run(client *bastion.Client, cmd Command) (Result, error) {
+	c := noCgroup
+	if !cmd.NoCgroup {
+		c = newCgroup()
+	}
+	var sentry *os.File
+	if c != noCgroup {
+		pipe, dismiss := c.startSentry() // before adoptOrphans, so that it is no part of the job
+		defer dismiss()
+		defer c.remove()
+		sentry = pipe
+	}
 	below, err := adoptOrphans()
 	if err != nil {
 		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", err)}
 	}
-	link, guardian, err := startGuardian(cmd)
+	link, guardian, err := startGuardian(cmd, sentry)
 	if err != nil {
 		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("starting the guardian process: %v", err)}
 	}
 	defer link.close()
-	h := &holder{client: c, cmd: cmd, link: link, guardian: guardian, job: below, state: bastion.Safe, tty: openTerminal()}
+	below.setGuardian(guardian.Pid)
+	h := &holder{client: client, cmd: cmd, link: link, guardian: guardian, job: below, cgroup: c, state: bastion.Safe, tty: openTerminal()}
 	defer h.tty.close()
+	h.notices = startNotices(cmd.Notify)
+	defer h.notices.flush()
 	go keepContinued(guardian)
 	return h.supervise()
 }
 
-func startGuardian(cmd Command) (*link, *os.Process, error) {
+// startGuardian hands over the sentry's pipe, unless that is nil, and closes our copy.
+func startGuardian(cmd Command, sentry *os.File) (*link, *os.Process, error) {
 	ours, theirs, err := newLink()
 	if err != nil {
 		return nil, nil, err
 	}
 	defer syscall.Close(theirs)
+	descriptors := strconv.Itoa(theirs)
+	if sentry != nil {
+		defer sentry.Close()
+		if _, err := unix.FcntlInt(sentry.Fd(), unix.F_SETFD, 0); err != nil {
+			ours.close()
+			return nil, nil, err
+		}
+		descriptors += fmt.Sprint(",", sentry.Fd())
+	}
 
-	g := exec.Command(cmd.Guardian[0], cmd.Guardian[1:]...)
-	g.Args = append(append(g.Args, strconv.Itoa(theirs)), cmd.Argv...)
+	g := selfCommand(slices.Concat(cmd.Guardian, []string{descriptors}, cmd.Argv))
 	g.Env, g.Stdin, g.Stdout, g.Stderr = cmd.Env, os.Stdin, os.Stdout, os.Stderr
 	// Whatever freezes or kills our whole process group must miss the guardian.
 	g.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -116,6 +150,11 @@ func startGuardian(cmd Command) (*link, *os.Process, error) {
 		return nil, nil, err
 	}
 	return ours, g.Process, nil
+}
+
+// selfCommand runs this very program again. The file that argv names may have been upgraded while we waited for the lock.
+func selfCommand(argv []string) *exec.Cmd {
+	return &exec.Cmd{Path: cmp.Or(ownProgram, argv[0]), Args: argv}
 }
 
 // keepContinued continues the guardian whenever somebody stops it, so that the

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -30,7 +30,7 @@ func Guardian(args []string) error {
 	if len(args) < 2 {
 		return errors.New("the guardian is started by bastion lock, not by hand")
 	}
-	fd, err := strconv.Atoi(args[0])
+	fd, err := inheritDescriptors(args[0])
 	if err != nil {
 		return fmt.Errorf("the guardian is started by bastion lock, not by hand: %w", err)
 	}
@@ -45,7 +45,21 @@ func Guardian(args []string) error {
 		return nil
 	}
 	g.watch()
+	g.cgroup.remove()
 	return nil
+}
+
+// inheritDescriptors takes a list such as "3,5", and returns the first, which is
+// the link. Any others are only to be held until we die, and kept from the job.
+func inheritDescriptors(list string) (link int, err error) {
+	for _, word := range slices.Backward(strings.Split(list, ",")) {
+		link, err = strconv.Atoi(word)
+		if err != nil {
+			return 0, err
+		}
+		syscall.CloseOnExec(link)
+	}
+	return link, nil
 }
 
 type guardian struct {
@@ -53,6 +67,7 @@ type guardian struct {
 	launcher  *link
 	job       *tree
 	group     group // the command's
+	cgroup    cgroup
 	watchdog  watchdog
 	tripwires tripwires
 
@@ -85,7 +100,7 @@ func (g *guardian) start(self, argv []string) error {
 		return err
 	}
 	defer syscall.Close(theirs)
-	cmd := exec.Command(self[0], slices.Concat(self[1:], []string{launchArg, strconv.Itoa(theirs)}, argv)...)
+	cmd := selfCommand(slices.Concat(self, []string{launchArg, strconv.Itoa(theirs)}, argv))
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
@@ -94,19 +109,19 @@ func (g *guardian) start(self, argv []string) error {
 	g.launcher, g.launched, g.group = ours, receive[*outcome](ours), group(cmd.Process.Pid)
 	g.job.setGroup(g.group)
 	markAsGuardian()
-	return g.tripwires.add(g.group)
+	return g.tripwires.add(g.group, os.Getuid())
 }
 
 // watch follows directives and the clock until the job has ended or the holder has died.
 func (g *guardian) watch() {
 	directives := receive[directive](g.holder)
-	command, jobEnded := reap(g.group)
+	command, childless := reap(g.group)
 	continued := make(chan os.Signal, 1)
 	signal.Notify(continued, syscall.SIGCONT)
 	var stopNoticed <-chan time.Time
 	g.handle(<-directives) // the first is a lease, without which we would stop the launcher
 	g.report(report{Started: g.group})
-	for {
+	for childless != nil || g.job.lingers() {
 		select {
 		case <-time.After(g.enforce()):
 		case o, ok := <-directives:
@@ -126,11 +141,11 @@ func (g *guardian) watch() {
 			stopNoticed = g.commandChanged(status)
 		case <-stopNoticed:
 			g.reportSIGSTOP()
-		case <-jobEnded:
-			g.finish()
-			return
+		case <-childless:
+			childless = nil
 		}
 	}
+	g.finish()
 }
 
 func (g *guardian) handle(o directive) {
@@ -138,6 +153,9 @@ func (g *guardian) handle(o directive) {
 	case o.Lease != nil:
 		g.lease = *o.Lease
 	case o.Launch:
+		g.cgroup = o.Cgroup
+		g.job.setCgroup(o.Cgroup)
+		go g.tripwires.follow(g.job)
 		_ = g.launcher.send(o) // its death shows when it is reaped
 	case o.Signal == syscall.SIGCONT:
 		g.paused = true // enforce continues the job, if it may run
@@ -242,8 +260,8 @@ func (g *guardian) finish() {
 }
 
 // reap collects our children, adopted ones included. It delivers each stop of
-// the command and its end, and after that closes jobEnded once the job is gone.
-func reap(leader group) (command <-chan syscall.WaitStatus, jobEnded <-chan struct{}) {
+// the command and its end, and after that closes childless once there are none.
+func reap(leader group) (command <-chan syscall.WaitStatus, childless <-chan struct{}) {
 	changes, ended := make(chan syscall.WaitStatus), make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -252,7 +270,6 @@ func reap(leader group) (command <-chan syscall.WaitStatus, jobEnded <-chan stru
 			pid, err := syscall.Wait4(-1, &status, syscall.WUNTRACED, nil)
 			switch {
 			case errors.Is(err, syscall.ECHILD) && awaited == 0:
-				awaitUnadopted(leader)
 				return
 			case err != nil && !errors.Is(err, syscall.EINTR):
 				panic(fmt.Sprintf("guard: lost track of the command: %v", err))

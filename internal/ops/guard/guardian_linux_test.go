@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 
 // startStuckLaunch returns a guardian whose launcher has been told to go ahead, and has not.
 func startStuckLaunch(t *testing.T) (*link, <-chan report) {
-	link, guardian, err := startGuardian(Command{Guardian: []string{os.Args[0], guardianArg}, Argv: []string{"sleep", "45"}})
+	link, guardian, err := startGuardian(Command{Guardian: []string{os.Args[0], guardianArg}, Argv: []string{"sleep", "45"}}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +68,7 @@ func TestSIGTERMEndsALaunchThatHangs(t *testing.T) {
 
 func TestProcessNameCannotPassForOtherFields(t *testing.T) {
 	got := parseStat("7 (a) T 1 (b) S 1 20 30 0 -1 4194304 0 0 0 0 0 0 0 0 20 0 3 0 999 0 0 0 0 0 0 0 0 262144 0 0 0\n")
-	want := stat{name: "a) T 1 (b", state: 'S', group: 20, session: 30, threads: 3, started: 999, pending: 1 << 18}
+	want := stat{name: "a) T 1 (b", state: 'S', parent: 1, group: 20, session: 30, threads: 3, started: 999, pending: 1 << 18}
 	if got != want || got.mayRun() {
 		t.Errorf("got %+v, want %+v, which has a SIGSTOP pending", got, want)
 	}

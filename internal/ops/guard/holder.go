@@ -19,8 +19,10 @@ type holder struct {
 	cmd      Command
 	link     *link
 	guardian *os.Process
-	job      *tree // includes the guardian
+	job      *tree  // includes the guardian
+	cgroup   cgroup // for the job
 	state    bastion.State
+	notices  notices
 
 	tty      terminal
 	group    group              // the command's; zero before it has started and after it has ended
@@ -37,13 +39,14 @@ func (h *holder) supervise() (Result, error) {
 	reports := receive[report](h.link)
 	changed := h.sendLease()
 	for {
+		h.job.noteOutsiders()
 		select {
 		case <-changed:
 			changed = h.sendLease()
 		case sig := <-h.cmd.Signals:
 			h.forward(sig.(syscall.Signal))
 		case <-h.leftoverNotice:
-			h.cmd.Notify("the command has ended, but processes that it started are still running; the lock is held until they end")
+			h.notices.post("the command has ended, but processes that it started are still running; the lock is held until they end")
 		case r, ok := <-reports:
 			switch {
 			case !ok:
@@ -63,7 +66,7 @@ func (h *holder) handle(r report) {
 	case r.Stopped != 0:
 		h.followStop(r.Stopped)
 	case r.Unstoppable != nil:
-		h.cmd.Notify(fmt.Sprintf("cannot stop %s of another user: the job is running while the lock is in doubt", describe(r.Unstoppable)))
+		h.notices.post(fmt.Sprintf("cannot stop %s of another user: the job is running while the lock is in doubt", describe(r.Unstoppable)))
 	case r.CommandEnded:
 		h.commandEnded()
 		h.leftoverNotice = time.After(leftoverNoticeDelay)
@@ -74,6 +77,11 @@ func (h *holder) handle(r report) {
 func (h *holder) launch(g group) {
 	h.group = g
 	h.job.setGroup(g)
+	joined := h.cgroup
+	if joined.add(int(g)) != nil {
+		joined = noCgroup
+	}
+	h.job.setCgroup(joined)
 	if h.tty != noTerminal {
 		h.listener = listenForInterrupt(g)
 	}
@@ -81,9 +89,9 @@ func (h *holder) launch(g group) {
 		h.tty.lend(g)
 	}
 	if !h.cmd.AllowSetuid && losesSetuid(h.cmd.Argv[0]) {
-		h.cmd.Notify(h.cmd.Argv[0] + " runs without its set-uid privilege, with which it might not be stoppable; see --allow-setuid")
+		h.notices.post(h.cmd.Argv[0] + " runs without its set-uid privilege, with which it might not be stoppable; see --allow-setuid")
 	}
-	h.send(directive{Launch: true, AllowSetuid: h.cmd.AllowSetuid})
+	h.send(directive{Launch: true, AllowSetuid: h.cmd.AllowSetuid, Cgroup: joined})
 }
 
 // commandEnded may be called more than once.
@@ -94,6 +102,7 @@ func (h *holder) commandEnded() {
 	}
 	h.reclaimTerminal()
 	h.group, h.borrowed = 0, 0
+	h.job.setGroup(0) // we do not look often enough to see its number go to another group
 }
 
 // sendLease tells the guardian how things stand, and returns a channel that
@@ -111,8 +120,7 @@ func (h *holder) sendLease() <-chan struct{} {
 		h.borrowed = 0
 		h.send(directive{Lease: &lease{StopAt: asked + left - margin(left), End: asked + left}})
 		if previous != state {
-			h.job.resume() // what we stopped outside the guardian's tree, such as an orphan of an inherited child
-			h.cmd.Notify("the lock is safe again; the command continues")
+			h.notices.post("the lock is safe again; the command continues")
 		}
 	case bastion.Jeopardy:
 		h.send(directive{Lease: &lease{}})
@@ -130,9 +138,9 @@ func (h *holder) enterJeopardy() {
 	refused := h.job.stop().refused  // the guardian should have, but may be in a state that not even SIGKILL ends
 	h.borrowed = h.reclaimTerminal() // or ^C would go to processes that cannot act on it
 	if len(refused) > 0 {
-		h.cmd.Notify("the lock is in jeopardy")
+		h.notices.post("the lock is in jeopardy")
 	} else {
-		h.cmd.Notify("the lock is in jeopardy; the command is stopped until the cell answers")
+		h.notices.post("the lock is in jeopardy; the command is stopped until the cell answers")
 	}
 }
 
@@ -163,6 +171,7 @@ func (h *holder) send(o directive) {
 // abort ends the job without relying on the guardian, which may be frozen. Its
 // death closes the link, and that leads to killJob unless the job had already ended.
 func (h *holder) abort() {
+	h.job.noteOutsiders()
 	_ = h.guardian.Kill() // first, or it would report the job's death as the command's own
 	h.job.kill()
 }

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"runtime"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -52,26 +54,38 @@ func (w watchdog) disarm() { w.arm(0) }
 // group when the other is closed (O_ASYNC), with SIGKILL in place of SIGIO. Our
 // death closes them one after the other, and the order does not matter.
 type tripwires struct {
-	pipes      map[group][2]int
-	nextUpdate time.Duration
+	mu      sync.Mutex
+	pipes   map[target][2]int
+	removed bool // the job has ended
 }
 
-// update follows the job's groups as they come and go. It takes at most a fiftieth of the time, however large the job.
-func (t *tripwires) update(job *tree) {
-	began := now()
-	if began < t.nextUpdate {
-		return
-	}
-	groups := job.groups()
-	t.keepOnly(groups)
-	for g := range groups {
-		_ = t.add(g) // the group has gone, or is left to the holder
-	}
-	t.nextUpdate = began + max(2*recheck, min(50*(now()-began), 5*time.Second))
+// A target is one user's processes in one group. The kernel sends a pipe's signal only to those of the user
+// who aimed it, unless that is the machine's root. It is not enough to be the root of a container.
+type target struct {
+	group group
+	user  int
 }
 
-func (t *tripwires) add(g group) error {
-	if _, ok := t.pipes[g]; ok {
+// follow keeps up with the job's groups as they come and go. It takes about a fiftieth of the time, and has a
+// goroutine of its own because one look at a large job may take longer than the guardian can spare.
+func (t *tripwires) follow(job *tree) {
+	for {
+		began := now()
+		groups := job.groups()
+		t.keepOnly(groups)
+		for g, users := range groups {
+			for _, user := range users {
+				_ = t.add(g, user) // the group has gone, or is left to the holder
+			}
+		}
+		time.Sleep(max(2*recheck, min(50*(now()-began), 5*time.Second)))
+	}
+}
+
+func (t *tripwires) add(g group, user int) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, ok := t.pipes[target{g, user}]; ok || t.removed {
 		return nil
 	}
 	// Half of the descriptors are kept for reading /proc.
@@ -84,27 +98,48 @@ func (t *tripwires) add(g group) error {
 	if err != nil {
 		return err
 	}
-	for _, end := range pipe {
-		err = errors.Join(err, fcntl(end, unix.F_SETSIG, int(unix.SIGKILL)), fcntl(end, unix.F_SETOWN, -int(g)), fcntl(end, unix.F_SETFL, unix.O_ASYNC))
-	}
+	asUser(user, func() {
+		for _, end := range pipe {
+			err = errors.Join(err, fcntl(end, unix.F_SETSIG, int(unix.SIGKILL)), fcntl(end, unix.F_SETOWN, -int(g)), fcntl(end, unix.F_SETFL, unix.O_ASYNC))
+		}
+	})
 	if err != nil {
 		removeTripwire(pipe)
 		return err
 	}
 	if t.pipes == nil {
-		t.pipes = map[group][2]int{}
+		t.pipes = map[target][2]int{}
 	}
-	t.pipes[g] = pipe
+	t.pipes[target{g, user}] = pipe
 	return nil
 }
 
-// keepOnly removes the tripwires of all other groups. If groups is not nil, it
-// spares one that still has members, which a walk of the tree can miss.
-func (t *tripwires) keepOnly(groups map[group]bool) {
-	for g, pipe := range t.pipes {
-		if groups == nil || (!groups[g] && g.empty()) {
+// asUser runs f with another real user, if we are permitted to take one, and otherwise as we are.
+// Only this thread changes, and its privileges do not, since they follow the effective user.
+func asUser(user int, f func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	setRealUser := func(id int) bool {
+		const unchanged = ^uintptr(0)
+		_, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, uintptr(id), unchanged, unchanged)
+		return errno == 0
+	}
+	if own := os.Getuid(); user != own && own == os.Geteuid() && setRealUser(user) {
+		defer setRealUser(own) // which cannot be refused, being our effective user
+	}
+	f()
+}
+
+// keepOnly removes the tripwires of all other groups, but spares one that still has members,
+// which a walk of the tree can miss. If groups is nil it removes them all, for good.
+func (t *tripwires) keepOnly(groups map[group][]int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.removed = t.removed || groups == nil
+	for aim, pipe := range t.pipes {
+		if t.removed || (groups[aim.group] == nil && aim.group.empty()) {
 			removeTripwire(pipe)
-			delete(t.pipes, g)
+			delete(t.pipes, aim)
 		}
 	}
 }

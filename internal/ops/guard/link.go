@@ -16,6 +16,7 @@ type directive struct {
 	Signal      syscall.Signal // pass this on
 	Launch      bool           // the launcher may become the command
 	AllowSetuid bool           // goes with Launch
+	Cgroup      cgroup         // goes with Launch; the launcher is in it
 }
 
 // A lease says how long the job may run, in readings of now. The zero lease has always run out.
@@ -89,7 +90,9 @@ func receive[T any](l *link) <-chan T {
 	messages := make(chan T)
 	go func() {
 		defer close(messages)
-		for dec := json.NewDecoder(l.file); ; {
+		dec := json.NewDecoder(l.file)
+		dec.DisallowUnknownFields() // the other side is of another release, and we might misunderstand it
+		for {
 			var m T
 			if dec.Decode(&m) != nil {
 				return

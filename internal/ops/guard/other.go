@@ -5,7 +5,9 @@ package guard
 // Outside Linux the job is only the command's process group, and the kernel does nothing for us.
 
 import (
+	"cmp"
 	"errors"
+	"os"
 	"syscall"
 	"time"
 
@@ -17,12 +19,17 @@ const sharedClock = unix.CLOCK_MONOTONIC
 
 type tree struct{ group group }
 
-func adoptOrphans() (*tree, error)     { return &tree{}, nil }
-func (t *tree) setGroup(g group)       { t.group = g }
-func (t *tree) groups() map[group]bool { return map[group]bool{t.group: true} }
-func (t *tree) resume()                { t.group.signal(syscall.SIGCONT) }
-func (t *tree) kill() []int            { return t.refusals(syscall.SIGKILL) }
-func (t *tree) resumeParents()         {}
+// ownProgram is empty because the running program has no name apart from its file's.
+const ownProgram = ""
+
+func adoptOrphans() (*tree, error)      { return &tree{}, nil }
+func (t *tree) setCgroup(cgroup)        {}
+func (t *tree) setGuardian(int)         {}
+func (t *tree) noteOutsiders()          {}
+func (t *tree) thaw() bool              { return true }
+func (t *tree) groups() map[group][]int { return map[group][]int{t.group: {}} }
+func (t *tree) kill() []int             { return t.refusals(syscall.SIGKILL) }
+func (t *tree) resumeParents()          {}
 
 func (t *tree) stop() stopResult {
 	return stopResult{stopped: true, refused: t.refusals(syscall.SIGSTOP)}
@@ -43,12 +50,21 @@ func (t *tree) refusals(sig syscall.Signal) []int {
 	return nil
 }
 
-// awaitUnadopted waits for the group's orphans, which are not our children.
-func awaitUnadopted(g group) {
-	for !g.empty() {
-		time.Sleep(recheck)
-	}
+// setGroup keeps the group after the command has ended, since it is all that we know of the job.
+func (t *tree) setGroup(g group) { t.group = cmp.Or(g, t.group) }
+
+func (t *tree) resume() bool {
+	t.group.signal(syscall.SIGCONT)
+	return true
 }
+
+// lingers reports whether the group has orphans, which are not our children.
+func (t *tree) lingers() bool { return !t.group.empty() }
+
+func newCgroup() cgroup                        { return noCgroup }
+func (cgroup) add(int) error                   { return errors.ErrUnsupported }
+func (cgroup) remove()                         {}
+func (cgroup) startSentry() (*os.File, func()) { return nil, func() {} }
 
 type watchdog struct{}
 
@@ -58,9 +74,9 @@ func (watchdog) disarm()             {}
 
 type tripwires struct{}
 
-func (tripwires) add(group) error         { return nil }
-func (tripwires) update(*tree)            {}
-func (tripwires) keepOnly(map[group]bool) {}
+func (tripwires) add(group, int) error     { return nil }
+func (tripwires) follow(*tree)             {}
+func (tripwires) keepOnly(map[group][]int) {}
 
 func markAsGuardian()         {}
 func isStopped(int) bool      { return false }

@@ -3,6 +3,7 @@ package guard
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strconv"
@@ -12,29 +13,47 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// flagExiting is the kernel's PF_EXITING.
+const flagExiting = 4
+
 // A process is what /proc said of one at some moment. If /proc said nothing,
 // because the process has gone or is hidden from us, it has only a pid.
 type process struct {
 	pid int
 	stat
 	refused bool // we are not permitted to signal it, or one of its ancestors
+	unread  bool // a read of /proc failed for a reason that may pass, so we may have missed a thread or a child
 }
 
 // A stat has the fields that we use from the stat file of a process or thread; see proc_pid_stat(5).
 type stat struct {
 	name    string
 	state   byte // zero if the file could not be read
+	parent  int
 	group   group
 	session int
 	threads int
+	exiting bool
 	started uint64
 	pending uint64 // the signals that wait for this thread, with signal 1 in the lowest bit
 }
 
-func readStat(dir string) stat {
-	text, _ := os.ReadFile(dir + "/stat")
-	return parseStat(string(text))
+// read returns a file of the process, or the empty string.
+func (p *process) read(path string) string {
+	text, err := os.ReadFile(path)
+	p.noteFailure(err)
+	return string(text)
 }
+
+// noteFailure disregards the errors that mean that a process or thread has gone, or is hidden.
+func (p *process) noteFailure(err error) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ESRCH) && !errors.Is(err, fs.ErrPermission) {
+		p.unread = true
+	}
+}
+
+func (p *process) file(name string) string { return p.read(fmt.Sprintf("/proc/%d/%s", p.pid, name)) }
+func (p *process) thread(tid int) stat     { return parseStat(p.read(p.threadDir(tid) + "/stat")) }
 
 func parseStat(text string) stat {
 	// The name is in parentheses, and may contain any character.
@@ -48,8 +67,8 @@ func parseStat(text string) stat {
 		return n
 	}
 	return stat{
-		name: text[from+1 : to], state: fields[0][0], group: group(field(5)), session: int(field(6)),
-		threads: int(field(20)), started: field(22), pending: field(31),
+		name: text[from+1 : to], state: fields[0][0], parent: int(field(4)), group: group(field(5)), session: int(field(6)),
+		exiting: field(9)&flagExiting != 0, threads: int(field(20)), started: field(22), pending: field(31),
 	}
 }
 
@@ -58,12 +77,15 @@ func (s stat) dead() bool    { return s.state == 'Z' || s.state == 'X' }
 
 // mayRun reports whether a thread may execute another instruction of its program.
 // One with a SIGSTOP pending will not, however long it waits for a disk or a processor.
+// One in a tracing stop will, as soon as its tracer lets it.
 func (s stat) mayRun() bool {
-	return !s.stopped() && !s.dead() && s.pending&(1<<(syscall.SIGSTOP-1)) == 0
+	return s.state != 'T' && !s.dead() && s.pending&(1<<(syscall.SIGSTOP-1)) == 0
 }
 
 func readProcess(pid int) *process {
-	return &process{pid: pid, stat: readStat("/proc/" + strconv.Itoa(pid))}
+	p := &process{pid: pid}
+	p.stat = parseStat(p.file("stat"))
+	return p
 }
 
 func isStopped(pid int) bool { return readProcess(pid).stopped() }
@@ -74,20 +96,25 @@ func (p *process) threadIDs() []int {
 	if p.threads == 1 {
 		return []int{p.pid}
 	}
-	dir, err := os.Open(fmt.Sprintf("/proc/%d/task", p.pid))
+	tids, err := numberedEntries(fmt.Sprintf("/proc/%d/task", p.pid))
+	p.noteFailure(err)
+	return tids
+}
+
+func numberedEntries(path string) ([]int, error) {
+	dir, err := os.Open(path)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer dir.Close()
-	names, _ := dir.Readdirnames(0)
-	return numbers(names)
+	names, err := dir.Readdirnames(0)
+	return numbers(names), err
 }
 
 // children asks every thread, since the kernel lists a child under the one that forked it.
 func (p *process) children() (pids []int) {
 	for _, tid := range p.threadIDs() {
-		text, _ := os.ReadFile(p.threadDir(tid) + "/children")
-		pids = append(pids, numbers(strings.Fields(string(text)))...)
+		pids = append(pids, numbers(strings.Fields(p.read(p.threadDir(tid)+"/children")))...)
 	}
 	return pids
 }
@@ -107,7 +134,7 @@ func (p *process) alive() bool {
 		return exists(p.pid) && !isOurZombie(p.pid)
 	}
 	return !p.dead() || slices.ContainsFunc(p.threadIDs(), func(tid int) bool {
-		thread := readStat(p.threadDir(tid))
+		thread := p.thread(tid)
 		return thread.state != 0 && !thread.dead()
 	})
 }
@@ -122,7 +149,52 @@ func isOurZombie(pid int) bool {
 // hidden reports whether p exists although /proc says nothing of it, and so nothing of its children.
 // With the mount option hidepid that is true of a process that forbids tracing, such as ssh-agent.
 func (p *process) hidden() bool {
-	return p.state == 0 && readProcess(p.pid).state == 0 && p.alive()
+	return p.state == 0 && !p.unread && readProcess(p.pid).state == 0 && p.alive()
+}
+
+// isGuardian reports whether p is the guardian of a nested lock. Any process can take the
+// name, so it must also run our program, or one that has replaced ours in an upgrade.
+func (p *process) isGuardian() bool {
+	if p.name != guardianName {
+		return false
+	}
+	theirs := fmt.Sprintf("/proc/%d/exe", p.pid)
+	return sameFile(theirs, ownProgram) || (programPath(theirs) != "" && programPath(theirs) == programPath(ownProgram))
+}
+
+func sameFile(a, b string) bool {
+	first, errFirst := os.Stat(a)
+	second, errSecond := os.Stat(b)
+	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
+}
+
+func programPath(exe string) string {
+	path, _ := os.Readlink(exe)
+	return strings.TrimSuffix(path, " (deleted)")
+}
+
+// owner returns the process's effective user, or ours if it has gone.
+func (p *process) owner() int {
+	var info unix.Stat_t
+	if unix.Stat(fmt.Sprintf("/proc/%d", p.pid), &info) != nil {
+		return os.Getuid()
+	}
+	return int(info.Uid)
+}
+
+// inInnerNamespace reports whether p is in a PID namespace below ours, and so has several numbers.
+func (p *process) inInnerNamespace() bool {
+	_, rest, _ := strings.Cut(p.file("status"), "\nNSpid:")
+	line, _, _ := strings.Cut(rest, "\n")
+	return len(strings.Fields(line)) > 1
+}
+
+// descendsFromUs also reports true if an ancestor has just gone, and so we cannot tell.
+func (p *process) descendsFromUs() bool {
+	for p.parent > 0 && p.parent != os.Getpid() {
+		p = readProcess(p.parent)
+	}
+	return p.parent == os.Getpid() || (p.state == 0 && !exists(p.pid))
 }
 
 // mayControl reports whether p could be a shell of which child is a job.
@@ -132,14 +204,16 @@ func (p *process) mayControl(child *process) bool {
 
 // stop sends SIGSTOP to each thread that may run, and reports whether there was one. A signal to the
 // process would go to one thread, and the others would run on for as long as that one is stuck in the kernel.
-func (p *process) stop() (acted bool, err error) {
-	if p.state == 0 {
-		return false, syscall.Kill(p.pid, syscall.SIGSTOP)
+//
+// The first time we send only that one signal, so that a process with thousands of threads does not delay its children's stop.
+func (p *process) stop(first bool) (acted bool, err error) {
+	if p.state == 0 || (first && p.threads > 1 && p.mayRun()) {
+		return p.state != 0, syscall.Kill(p.pid, syscall.SIGSTOP)
 	}
 	for _, tid := range p.threadIDs() {
 		thread := p.stat
 		if tid != p.pid {
-			thread = readStat(p.threadDir(tid))
+			thread = p.thread(tid)
 		}
 		if thread.mayRun() {
 			acted = true

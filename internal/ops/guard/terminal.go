@@ -67,7 +67,7 @@ func (h *holder) reclaimTerminal() group {
 	if g == 0 || g == ownGroup() {
 		return 0
 	}
-	if (g == h.group || g.empty() || h.job.groups()[g]) && h.tty.reclaim(g) {
+	if (g == h.group || g.empty() || h.job.groups()[g] != nil) && h.tty.reclaim(g) {
 		return g
 	}
 	return 0

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,11 +19,17 @@ import (
 // Other processes are named after their files, so the slash keeps one from being taken for a guardian.
 const guardianName = "bastion/guard"
 
+// ownProgram is the file that this process runs, even if an upgrade has since replaced it.
+const ownProgram = "/proc/self/exe"
+
 const (
 	// stopPasses bounds one attempt to stop a job that somebody keeps continuing.
 	stopPasses = 100
-	// childListReads bounds how often one walk reads the children of a process that keeps getting new ones.
-	childListReads = 100
+	// thoroughReads bounds how often a walk that stops or kills reads the children of a process that keeps getting new ones.
+	thoroughReads = 100
+	// quickReads is that bound for all other walks. A list costs a read for each thread, and they must not take long.
+	// The second read finds a child that the first skipped because an older one was reaped meanwhile.
+	quickReads = 2
 	// shellTimeout is how long one attempt waits for shells to stop before their jobs.
 	shellTimeout = 50 * time.Millisecond
 )
@@ -32,10 +39,15 @@ const (
 // The kernel keeps them below us, but has no call that signals them all. So we
 // walk the tree, and signal each. A walk can miss a process that is forked or
 // orphaned meanwhile, and so it is repeated until nothing has changed (see converge).
+//
+// Where the job has a cgroup that does the work, and the walk finds only the processes that have left it.
 type tree struct {
-	// inherited are the children that this process had before its exec, such as
-	// the tee in `bastion lock ... > >(tee log)`, with their start times. They are not ours to signal.
-	inherited map[int]uint64
+	// outsiders are children that are not ours to signal, with their start times. They are those that this
+	// process had before its exec, such as the tee in `bastion lock ... > >(tee log)`, and their orphans.
+	outsiders map[int]uint64
+	guardian  int // zero in the guardian's own tree
+	cgroup    cgroup
+	group     atomic.Int64 // the command's, until it is seen to be empty
 }
 
 // adoptOrphans makes this process a subreaper, and returns the tree of the processes that it starts from now on.
@@ -47,9 +59,9 @@ func adoptOrphans() (*tree, error) {
 	if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%[1]d/children", self)); err != nil {
 		return nil, fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
 	}
-	t := &tree{inherited: map[int]uint64{}}
+	t := &tree{outsiders: map[int]uint64{}}
 	for _, pid := range readProcess(self).children() {
-		t.inherited[pid] = readProcess(pid).started
+		t.outsiders[pid] = readProcess(pid).started
 	}
 	return t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 }
@@ -57,31 +69,105 @@ func adoptOrphans() (*tree, error) {
 // markAsGuardian may fail without harm to this lock. An enclosing guardian then treats us as any other process.
 func markAsGuardian() { _ = os.WriteFile("/proc/self/comm", []byte(guardianName), 0) }
 
-// setGroup and awaitUnadopted are for systems where the job is only a process group.
-func (*tree) setGroup(group) {}
-func awaitUnadopted(group)   {}
+func (t *tree) setGroup(g group)   { t.group.Store(int64(g)) }
+func (t *tree) setCgroup(c cgroup) { t.cgroup = c }
 
-// walk visits the processes, parents before their children. It skips what is below one for which visit returns false.
-func (t *tree) walk(visit func(p, parent *process) bool) {
-	for queue := []*process{readProcess(os.Getpid())}; len(queue) > 0; queue = queue[1:] {
-		for pid := range newestChildren(queue[0]) {
+func (t *tree) setGuardian(pid int) { t.guardian = pid }
+
+// isOutsider reports whether a child of ours is no part of the job, and remembers if so. While the guardian lives it adopts
+// all of the job's orphans, so any that the holder adopts are somebody else's. After its death they cannot be told apart.
+func (t *tree) isOutsider(p *process) bool {
+	if started, ok := t.outsiders[p.pid]; ok && started == p.started {
+		return true
+	}
+	if t.guardian == 0 || p.pid == t.guardian {
+		return false
+	}
+	if g := readProcess(t.guardian); g.parent != os.Getpid() || g.exiting || g.dead() {
+		return false
+	}
+	t.outsiders[p.pid] = p.started
+	return true
+}
+
+// noteOutsiders finds them while that is still possible.
+func (t *tree) noteOutsiders() {
+	for _, pid := range readProcess(os.Getpid()).children() {
+		t.isOutsider(readProcess(pid))
+	}
+}
+
+// walk visits the processes, parents before their children. It skips what is below one for
+// which visit returns false. It reports false if it may have missed some because a read failed.
+func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bool) {
+	self := readProcess(os.Getpid())
+	seen, queue, unread := map[int]bool{}, []*process{self}, false
+	for ; len(queue) > 0; queue = queue[1:] {
+		for pid := range newestChildren(queue[0], reads) {
 			p := readProcess(pid)
-			if started, ok := t.inherited[pid]; ok && started == p.started {
+			seen[pid] = true
+			if queue[0] == self && t.isOutsider(p) {
 				continue
 			}
 			if visit(p, queue[0]) {
 				queue = append(queue, p)
 			}
 		}
+		unread = unread || queue[0].unread
 	}
+	for _, p := range t.strays(seen) {
+		visit(p, self)
+		unread = unread || p.unread
+	}
+	return !unread
 }
+
+// strays returns the job's processes that are not below us. An orphan that has entered an existing
+// PID namespace, as under nsenter, is adopted by the first process there and not by a subreaper.
+// Without a cgroup we find only those that are still in the command's process group.
+func (t *tree) strays(seen map[int]bool) (strays []*process) {
+	candidates := t.cgroup.members()
+	if t.cgroup == noCgroup {
+		candidates = t.groupMembers()
+	}
+	for _, pid := range candidates {
+		if seen[pid] {
+			continue
+		}
+		if p := readProcess(pid); p.inInnerNamespace() && p.alive() && !p.descendsFromUs() {
+			strays = append(strays, p)
+		}
+	}
+	return strays
+}
+
+// groupMembers looks at every process of the machine, since the kernel has no list of a group's.
+func (t *tree) groupMembers() []int {
+	g := group(t.group.Load())
+	if g == 0 || g.empty() {
+		t.group.CompareAndSwap(int64(g), 0) // its number may be given to another
+		return nil
+	}
+	session, _ := unix.Getsid(0)
+	all, _ := numberedEntries("/proc")
+	return slices.DeleteFunc(all, func(pid int) bool {
+		if theirs, _ := syscall.Getpgid(pid); group(theirs) != g {
+			return true
+		}
+		theirs, _ := unix.Getsid(pid)
+		return theirs != session
+	})
+}
+
+// lingers reports whether any of the job is left, once we have no children.
+func (t *tree) lingers() bool { return t.cgroup.populated() || len(t.strays(nil)) > 0 }
 
 // newestChildren yields each child once, the newest first, and then those that have come meanwhile.
 // A process that forks and exits at once, as its child will too, can be caught only while the list is fresh.
-func newestChildren(parent *process) iter.Seq[int] {
+func newestChildren(parent *process, reads int) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		seen := map[int]bool{}
-		for range childListReads {
+		for range reads {
 			before := len(seen)
 			for _, pid := range slices.Backward(parent.children()) {
 				if !seen[pid] && !yield(pid) {
@@ -104,7 +190,7 @@ func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, er
 	for pass := range passes {
 		found, busy := map[int]bool{}, false
 		refused = nil
-		t.walk(func(p, parent *process) bool {
+		complete := t.walk(thoroughReads, func(p, parent *process) bool {
 			acted, err := act(p, parent)
 			switch {
 			case errors.Is(err, syscall.EPERM):
@@ -118,6 +204,7 @@ func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, er
 			p.refused = parent.refused || errors.Is(err, syscall.EPERM)
 			return true
 		})
+		busy = busy || !complete
 		if !busy && previous != nil && maps.Equal(found, previous) {
 			return true, refused
 		}
@@ -130,21 +217,30 @@ func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, er
 	return false, refused
 }
 
-// stop stops the job.
+// stop freezes the job's cgroup, and sends SIGSTOP to all of the job that is not in it.
 //
 // The guardian of a nested lock is left running, or its watchdog would kill it.
 // It does nothing while its holder is stopped, except to stop its own job.
 func (t *tree) stop() (result stopResult) {
-	deadline := now() + shellTimeout
+	frozen := t.cgroup.freeze(true) == nil
+	deadline, signalled := now()+shellTimeout, map[int]bool{}
 	result.stopped, result.refused = t.converge(stopPasses, func(p, parent *process) (bool, error) {
-		if p.name == guardianName {
+		inCgroup := frozen && t.cgroup.holds(p)
+		if p.pid == t.guardian || p.isGuardian() {
+			if inCgroup {
+				t.cgroup.release(p.pid)
+			}
+			return false, nil
+		}
+		if inCgroup {
 			return false, nil
 		}
 		// A shell that sees its foreground job stop takes the terminal away from it.
 		for parent.mayControl(p) && now() < deadline && !isStopped(parent.pid) {
 			time.Sleep(100 * time.Microsecond)
 		}
-		acted, err := p.stop()
+		acted, err := p.stop(!signalled[p.pid])
+		signalled[p.pid] = true
 		if err == nil && !parent.refused {
 			result.wasRunning = result.wasRunning || acted
 			if p.hidden() {
@@ -156,22 +252,26 @@ func (t *tree) stop() (result stopResult) {
 	return result
 }
 
-// resume continues the job, children first so that no parent sees one stopped.
-// The guardian of a nested lock continues its own job, if its own lease allows.
-func (t *tree) resume() {
+// resume continues the job, children first so that no parent sees one stopped, and reports whether it
+// found them all. The guardian of a nested lock continues its own job, if its own lease allows.
+func (t *tree) resume() (complete bool) {
 	var pids []int
-	t.walk(func(p, _ *process) bool {
+	complete = t.walk(quickReads, func(p, _ *process) bool {
 		pids = append(pids, p.pid)
 		return p.name != guardianName
 	})
 	for _, pid := range slices.Backward(pids) {
 		_ = syscall.Kill(pid, syscall.SIGCONT) // it has died, or we could not stop it either
 	}
+	return complete
 }
+
+// thaw is for the guardian alone, whose watchdog covers it if it is frozen just before.
+func (t *tree) thaw() bool { return t.cgroup == noCgroup || t.cgroup.freeze(false) == nil }
 
 // resumeParents continues each stopped process that has a child. It leaves the job of a nested lock to that lock's guardian.
 func (t *tree) resumeParents() {
-	t.walk(func(p, parent *process) bool {
+	t.walk(quickReads, func(p, parent *process) bool {
 		if parent.stopped() {
 			_ = syscall.Kill(parent.pid, syscall.SIGCONT)
 		}
@@ -182,12 +282,15 @@ func (t *tree) resumeParents() {
 // kill returns when the job is dead, apart from the processes that we are not permitted to kill.
 func (t *tree) kill() (survivors []int) {
 	for done := false; !done; {
+		t.cgroup.kill()
+		wasEmpty := !t.cgroup.populated() // or a survivor may be one that is dying
 		done, survivors = t.converge(stopPasses, func(p, _ *process) (bool, error) {
 			if !p.alive() {
 				return false, nil
 			}
 			return true, syscall.Kill(p.pid, syscall.SIGKILL)
 		})
+		done = done && wasEmpty
 	}
 	return survivors
 }
@@ -195,7 +298,7 @@ func (t *tree) kill() (survivors []int) {
 // signal sends sig once to each process outside the given group. The job of a nested lock gets it from its own holder.
 func (t *tree) signal(sig syscall.Signal, except group) {
 	var pids []int
-	t.walk(func(p, _ *process) bool {
+	t.walk(quickReads, func(p, _ *process) bool {
 		if p.group != except {
 			pids = append(pids, p.pid)
 		}
@@ -206,15 +309,19 @@ func (t *tree) signal(sig syscall.Signal, except group) {
 	}
 }
 
-// groups returns the job's own process groups, which leaves out any that was made outside it and that it merely joined.
-func (t *tree) groups() map[group]bool {
-	groups, members := map[group]bool{}, map[int]bool{}
-	t.walk(func(p, _ *process) bool {
-		groups[p.group], members[p.pid] = true, true
+// groups returns the job's own process groups, with the users whose processes are in each.
+// It leaves out any group that was made outside the job, and that it merely joined.
+func (t *tree) groups() map[group][]int {
+	groups, members := map[group][]int{}, map[int]bool{}
+	t.walk(quickReads, func(p, _ *process) bool {
+		if owner := p.owner(); !slices.Contains(groups[p.group], owner) {
+			groups[p.group] = append(groups[p.group], owner)
+		}
+		members[p.pid] = true
 		return true
 	})
 	parents, _ := syscall.Getpgid(os.Getppid())
-	maps.DeleteFunc(groups, func(g group, _ bool) bool {
+	maps.DeleteFunc(groups, func(g group, _ []int) bool {
 		return g <= 0 || g == ownGroup() || int(g) == parents || (!members[int(g)] && exists(int(g)))
 	})
 	return groups

@@ -1,0 +1,32 @@
+# A job got away from the signals that should have stopped it
+
+## How it showed
+
+These wrote beside the lock's next holder: a chain of processes that fork and exit, on a busy machine; a job that somebody continued; an orphan under `nsenter`; and, once
+holder and guardian were both frozen or killed, a new process group, the first process of a PID namespace, and another user's process in an unprivileged container.
+
+## Cause
+
+Signals reach one known process at a time, and SIGCONT undoes them. An orphan in another's PID namespace is not adopted by the guardian. The kernel does not deliver
+a pipe's SIGKILL to the first process of a PID namespace, or to another user unless the pipe was aimed by the machine's root.
+
+## Fix
+
+The job gets a cgroup wherever one can be made, which reverses [an earlier choice](../lock-descendants.md). The guardian freezes it before it does anything else, and the
+lock is held until it is empty. A shell in a session of its own kills and removes it when the guardian dies. A nested guardian is moved out of the frozen cgroup, so that it can
+freeze its own job before its watchdog fires. The walk with signals still follows, for processes that have left the cgroup.
+
+Without a cgroup, the tripwires are aimed as each user that the job has, and the command's process group is searched for orphans in other PID namespaces.
+
+The rest stays open where there is no cgroup; see the README. A session of its own would give the guardian more of a busy machine, but would break ^Z. Tracing the job
+would have the kernel kill it, but would shut out debuggers. A helper that kills process groups by number could hit a stranger that has been given the number since.
+
+## Test
+
+In `cmd/bastion`, `TestJobCannotEscapeFromACgroup` and the others in its file, among them `TestOrphanInAnothersPIDNamespaceIsPartOfTheJob` and
+`TestKernelKillsAnotherUsersJobInAContainer`. `TestJobCannotEscapeWithoutACgroup` is expected to fail. The older tests there run with `BASTION_CGROUP=off`, and so still test the signals.
+
+## Cost
+
+One more process for each lock, and a move between cgroups as it starts. A frozen job shows as sleeping. A program that reads its limits only from its own cgroup no longer
+finds them. Without a cgroup, each walk also lists the machine's processes.
