@@ -2,6 +2,7 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// listAttempts is how often List starts again on a directory that changes
-// between its pages.
+// listAttempts is how often List starts again when the master
+// no longer has the version of its first page.
 const listAttempts = 8
 
 // An Entry is one child of a directory.
@@ -59,31 +60,42 @@ func entry(e *pb.DirEntry) Entry { return Entry{e.Name, e.Dir, e.Ephemeral} }
 // List returns a directory's children, from the cache if they are there.
 //
 // Past some 10,000 children a listing comes in pages, of which only the first
-// is cached. If such a directory never holds still for long enough to be read
-// whole, List fails with ErrConflict; Entries does not.
+// is cached. The master keeps that version for the later pages, until some
+// thousands of nodes have come or gone in the cell. If that happens again and
+// again before the directory has been read whole, List fails with ErrConflict.
 func (c *Client) List(ctx context.Context, dir string) (Listing, error) {
-	for range listAttempts {
-		page, err := c.firstPage(ctx, dir)
+	for attempt := 1; ; attempt++ {
+		l, err := c.listOnce(ctx, dir)
+		if attempt == listAttempts || !errors.Is(err, ErrConflict) {
+			return l, err
+		}
+	}
+}
+
+func (c *Client) listOnce(ctx context.Context, dir string) (Listing, error) {
+	page, err := c.firstPage(ctx, dir)
+	if err != nil {
+		return Listing{}, err
+	}
+	l := Listing{page.Version, slices.Clip(page.Entries)}
+	for page.More {
+		page, err = c.nextPage(ctx, dir, page)
 		if err != nil {
 			return Listing{}, err
 		}
-		l := Listing{page.Version, slices.Clip(page.Entries)}
-		for page.More && page.Version == l.Version {
-			if page, err = c.nextPage(ctx, dir, page); err != nil {
-				return Listing{}, err
-			}
-			l.entries = append(l.entries, page.Entries...)
-		}
-		if page.Version == l.Version {
-			return l, nil
-		}
+		l.entries = append(l.entries, page.Entries...)
 	}
-	return Listing{}, pb.Errorf(pb.Code_CONFLICT, "%s changes too fast to be listed whole; use Entries", dir)
+	return l, nil
 }
 
-// Entries yields a directory's children in order of name, page by page and
-// without the cache. A child that is there throughout is yielded once; one
-// that comes or goes meanwhile may or may not be. An error comes last.
+func errListingLost(dir string) error {
+	return pb.Errorf(pb.Code_CONFLICT, "%s changed while it was being listed, and the master no longer has it as it was; list it again", dir)
+}
+
+// Entries yields a directory's children at one moment, in order of name, page
+// by page and without the cache. An error comes last. It is ErrConflict if the
+// directory has changed and the master no longer has that moment (see List), so
+// do slow work on the children after the loop.
 func (c *Client) Entries(ctx context.Context, dir string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		var page *session.Answer
@@ -116,11 +128,15 @@ func (c *Client) firstPage(ctx context.Context, dir string) (*session.Answer, er
 	return c.fill(ctx, name.Listing(dir), false)
 }
 
-// nextPage fetches the page after prev, or the first if that is nil.
+// nextPage fetches the page after prev, or the first if that is nil. It fails with ErrConflict if their versions differ.
 func (c *Client) nextPage(ctx context.Context, dir string, prev *session.Answer) (*session.Answer, error) {
 	r := &pb.Read{Name: name.Listing(dir)}
 	if prev != nil {
-		r.After = prev.Entries[len(prev.Entries)-1].Name
+		r.After, r.AtVersion = prev.Entries[len(prev.Entries)-1].Name, prev.Version
 	}
-	return c.fetch(ctx, r)
+	page, err := c.fetch(ctx, r)
+	if err == nil && prev != nil && page.Version != prev.Version {
+		return nil, errListingLost(dir)
+	}
+	return page, err
 }

@@ -37,3 +37,18 @@ func TestFS(t *testing.T) {
 	cell.Expire(c)
 	expect.That(site.Open("empty")).Fails(t, bastion.ErrExpired)
 }
+
+func TestGlobFailsIfItCannotKnow(t *testing.T) {
+	cell := bastiontest.Start(t)
+	ctx, c := cell.Context(), cell.Dial()
+	expect.That(c.Commit(ctx, bastion.OpWrite("/site/en/index.html", nil, bastion.Parents()), bastion.OpWrite("/site/file", nil))).OK(t)
+	site := cellfs.New(ctx, c, "/site")
+	sub := expect.That(fs.Sub(site, "en")).OK(t)
+	for pattern, matches := range map[string]int{"*/*.html": 1, "en/index.html": 1, "absent/*": 0, "absent": 0, "file/*": 0} {
+		expect.Equal(t, len(expect.That(fs.Glob(site, pattern)).OK(t)), matches)
+	}
+	expect.Is(t, c.Close(), nil)
+	expect.That(fs.Glob(site, "*/*.html")).Fails(t, bastion.ErrClosed)
+	expect.That(fs.Glob(site, "en/index.html")).Fails(t, bastion.ErrClosed)
+	expect.That(fs.Glob(sub, "*.html")).Fails(t, bastion.ErrClosed)
+}

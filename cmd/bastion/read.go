@@ -114,23 +114,19 @@ func (g *globals) ls() *cobra.Command {
 		Example: `  bastion ls -l /services`,
 		Args:    pathArgs(0, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			dir := web.NewDirectory(append(args, "/")[0])
-			out := bufio.NewWriter(os.Stdout)
-			err := g.conn.eachEntry(dir.Path, func(e bastion.Entry) {
-				switch {
-				case g.out.json:
-					dir.Add(e)
-				case long:
-					fmt.Fprintf(out, "%-9s  %s\n", kindOf(e.Dir, e.Ephemeral), e.Name)
-				default:
-					fmt.Fprintln(out, e.Name)
-				}
-			})
+			dir, err := g.conn.list(append(args, "/")[0])
 			if err != nil {
 				return err
 			}
 			if g.out.json {
 				return g.out.print(dir, "")
+			}
+			out := bufio.NewWriter(os.Stdout)
+			for _, e := range dir.Entries {
+				if long {
+					fmt.Fprintf(out, "%-9s  ", kindOf(e.Dir, e.Ephemeral))
+				}
+				fmt.Fprintln(out, e.Name)
 			}
 			return out.Flush()
 		},
@@ -139,24 +135,25 @@ func (g *globals) ls() *cobra.Command {
 	return cmd
 }
 
-// eachEntry gives the timeout to each page, so neither a huge directory nor a slow reader uses it up.
-func (conn *connector) eachEntry(dir string, visit func(bastion.Entry)) error {
+// list returns a whole directory, so that nothing is printed of one that cannot be read to its end.
+// It gives the timeout to each page, so that a huge directory does not use it up.
+func (conn *connector) list(path string) (*web.Directory, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	c, err := conn.dial(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer closeSession(c)
 	timeout := time.AfterFunc(conn.timeout, cancel)
 	defer timeout.Stop()
-	for e, err := range c.Entries(ctx, dir) {
+	dir := web.NewDirectory(path)
+	for e, err := range c.Entries(ctx, path) {
 		if err != nil {
-			return err
+			return nil, err
 		}
-		timeout.Stop()
-		visit(e)
+		dir.Add(e)
 		timeout.Reset(conn.timeout)
 	}
-	return nil
+	return dir, nil
 }

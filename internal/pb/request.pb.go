@@ -825,7 +825,10 @@ type Read struct {
 	// No earlier read had this interest. It is a hint, and only saves the master work.
 	First bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	// For a listing: the answer may be given as edits of the known version.
-	AcceptsEdits  bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"`
+	AcceptsEdits bool `protobuf:"varint,8,opt,name=accepts_edits,json=acceptsEdits,proto3" json:"accepts_edits,omitempty"`
+	// For a listing's later page, with no interest: the version of its first page. The answer has that
+	// version if the master still can give it, and otherwise the present one.
+	AtVersion     uint64 `protobuf:"varint,9,opt,name=at_version,json=atVersion,proto3" json:"at_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +917,13 @@ func (x *Read) GetAcceptsEdits() bool {
 		return x.AcceptsEdits
 	}
 	return false
+}
+
+func (x *Read) GetAtVersion() uint64 {
+	if x != nil {
+		return x.AtVersion
+	}
+	return 0
 }
 
 type Answer struct {
@@ -2803,7 +2813,7 @@ const file_request_proto_rawDesc = "" +
 	"\x06Leases\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x03R\asession\x12\x14\n" +
 	"\x05cache\x18\x02 \x01(\x03R\x05cache\x12\x14\n" +
-	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\xce\x01\n" +
+	"\x05grace\x18\x03 \x01(\x03R\x05grace\"\xed\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tstat_only\x18\x02 \x01(\bR\bstatOnly\x12\x14\n" +
@@ -2812,7 +2822,9 @@ const file_request_proto_rawDesc = "" +
 	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\tR\x05after\x12\x14\n" +
 	"\x05first\x18\a \x01(\bR\x05first\x12#\n" +
-	"\raccepts_edits\x18\b \x01(\bR\facceptsEdits\"\xac\x02\n" +
+	"\raccepts_edits\x18\b \x01(\bR\facceptsEdits\x12\x1d\n" +
+	"\n" +
+	"at_version\x18\t \x01(\x04R\tatVersion\"\xac\x02\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tcacheable\x18\x02 \x01(\bR\tcacheable\x12\x1c\n" +

@@ -603,6 +603,11 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AtVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.AcceptsEdits {
 		i--
 		if m.AcceptsEdits {
@@ -2596,6 +2601,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.AcceptsEdits {
 		n += 2
+	}
+	if m.AtVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AtVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4921,6 +4929,25 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsEdits = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtVersion", wireType)
+			}
+			m.AtVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AtVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

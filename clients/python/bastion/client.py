@@ -21,6 +21,7 @@ from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequen
 from .watch import Watcher
 
 LIST_ATTEMPTS = 8  # how often list starts again on a directory that changes between its pages
+LISTING_LOST = "{} changed while it was being listed, and the master no longer has it as it was; list it again"
 STOP_TIMEOUT = 10.0  # seconds for which close waits for the driver's last step
 
 
@@ -108,32 +109,36 @@ class Client:
     def list(self, path: str, *, timeout: float | None = None) -> Listing:
         """Return a directory's children, from the cache if they are there.
 
-        Past some 10,000 children a listing comes in pages, of which only the first is cached. If such a
-        directory never holds still for long enough to be read whole, this raises Conflict; entries does not.
+        Past some 10,000 children a listing comes in pages, of which only the first is cached. The master keeps
+        that version for the later pages, until some thousands of nodes have come or gone in the cell. If that
+        happens again and again before the directory has been read whole, this raises Conflict.
         """
         deadline = _clock.deadline(timeout)
         for _ in range(LIST_ATTEMPTS):
             first = page = self._lookup(path, listing_name(path), False, _clock.remaining(deadline))
             children = first.message.entries
             while page.message.more and page.version == first.version:
-                page = self._fetch(path, messages.Read(listing_name(path), after=children[-1].name), deadline)
+                page = self._fetch(path, messages.Read(listing_name(path), after=children[-1].name, at_version=first.version), deadline)
                 children = children + page.message.entries
             if page.version == first.version:
                 return Listing(first.version, tuple(Entry(c.name, c.dir, c.ephemeral) for c in children))
-        raise errors.Conflict(f"{path} changes too fast to be listed whole; use entries")
+        raise errors.Conflict(LISTING_LOST.format(path))
 
     def entries(self, path: str, *, timeout: float | None = None) -> Iterator[Entry]:
-        """Yield a directory's children in order of name, page by page and without the cache. The timeout is for each page.
+        """Yield a directory's children at one moment, in order of name, page by page and without the cache.
 
-        A child that is there throughout is yielded once. One that comes or goes meanwhile may or may not be.
+        The timeout is for each page. It raises Conflict if the directory has changed and the master no longer
+        has that moment (see list), so do slow work on the children after the loop.
         """
-        after, more = "", True
+        after, version, more = "", 0, True
         while more:
-            page = self._fetch(path, messages.Read(listing_name(path), after=after), _clock.deadline(timeout)).message
+            page = self._fetch(path, messages.Read(listing_name(path), after=after, at_version=version), _clock.deadline(timeout)).message
+            if version and page.version != version:
+                raise errors.Conflict(LISTING_LOST.format(path))
             for child in page.entries:
                 yield Entry(child.name, child.dir, child.ephemeral)
                 after = child.name
-            more = page.more
+            version, more = page.version, page.more
 
     def _lookup(self, path: str, name: str, stat_only: bool, timeout: float | None) -> Answer:
         # Only a wrong path, such as "/a/" or "", has the name of another. Hits skip the rest of the check.

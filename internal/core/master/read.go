@@ -21,21 +21,26 @@ type reader struct {
 	admission   *admission
 	batcher     *batcher
 
-	parked   int                      // reads, wherever they are
-	listings map[answerKey]*pb.Answer // made in this turn; they are expensive to make
-	fetches  fetchQueue
-	prefetch state.Prefetcher
+	parked    int                      // reads, wherever they are
+	listings  map[answerKey]*pb.Answer // made in this turn; they are expensive to make
+	snapshots listingSnapshots
+	fetches   fetchQueue
+	prefetch  state.Prefetcher
 }
 
 func newReader(st *state.State, iv *invalidator, a *admission, b *batcher) *reader {
 	return &reader{
 		state: st, invalidator: iv, admission: a, batcher: b,
-		listings: map[answerKey]*pb.Answer{},
-		fetches:  fetchQueue{waiting: map[string][]read{}},
+		listings:  map[answerKey]*pb.Answer{},
+		snapshots: newListingSnapshots(st),
+		fetches:   fetchQueue{waiting: map[string][]read{}},
 	}
 }
 
-func (rd *reader) endTurn() { clear(rd.listings) }
+func (rd *reader) endTurn() {
+	clear(rd.listings)
+	rd.snapshots.dropOld()
+}
 
 // A read is a Read that may have to wait: for its interest to be committed,
 // for contents, or, as a watch, for a change.
@@ -180,7 +185,12 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 	if r.caller.gone() {
 		return
 	}
-	version := found.Version()
+	version, readFrom := found.Version(), rd.state.Read
+	if snapshot := rd.snapshots.find(r.Read, found); snapshot != nil {
+		version, readFrom = r.AtVersion, snapshot.Read
+	} else {
+		rd.snapshots.keep(r.Name, found)
+	}
 	if r.Interest != 0 {
 		rd.invalidator.noteAnswer(now, r.Name, cacheable)
 	}
@@ -206,7 +216,7 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r read, found s
 			r.caller.fail(errOverloaded)
 			return
 		}
-		a = rd.state.Read(r.Read)
+		a = readFrom(r.Read)
 		rd.admission.cpu.charge(now, sess.Principal(), listedCost*len(a.Entries))
 		a.Cacheable = key.cacheable
 		if len(a.Entries) > 0 {

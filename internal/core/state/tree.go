@@ -81,6 +81,8 @@ type tree struct {
 	nodes map[string]*node     // by path
 	index *btree.BTreeG[child] // every node but the root, siblings side by side
 	bytes int                  // in all files
+
+	indexChanges uint64 // counted from when this process loaded the tree
 }
 
 func newTree(root *node) tree {
@@ -106,6 +108,7 @@ func (t *tree) replace(path string, old, n *node) {
 	if old.sameInstance(n) {
 		return
 	}
+	t.indexChanges++
 	parent, base := name.Split(path)
 	if old != nil {
 		t.index.Delete(child{parent: parent, base: base})

@@ -64,6 +64,7 @@ type MeteredBody struct {
 	mu       sync.Mutex
 	maxParts int
 	bytes    int // read and not yet consumed
+	held     int // by the handler
 	charged  int
 	ended    bool // the handler has returned, though a goroutine of its own may still read
 }
@@ -82,6 +83,10 @@ func (b *MeteredBody) Read(p []byte) (int, error) {
 
 // Expect says how many parts one message of the body may have.
 func (b *MeteredBody) Expect(maxParts int) { b.change(func() { b.maxParts = maxParts }) }
+
+// Hold charges for so many more bytes that the handler keeps until it returns, or for fewer if bytes is negative.
+// If they are too many the connection is closed, and the request's context ends.
+func (b *MeteredBody) Hold(bytes int) { b.change(func() { b.held += bytes }) }
 
 // Consumed says that nothing is left of the messages read so far. A handler of a long stream calls it after each.
 // One frame of HTTP/2 can hold thousands of messages, so it waits until the caller may send another.
@@ -103,7 +108,7 @@ func (b *MeteredBody) change(f func()) {
 	f()
 	due := 0
 	if !b.ended {
-		due = bodyCopies*b.bytes + pb.PartBytes*min(b.bytes/2, b.maxParts)
+		due = b.held + bodyCopies*b.bytes + pb.PartBytes*min(b.bytes/2, b.maxParts)
 	}
 	b.conn.memory.Add(due - b.charged)
 	b.charged = due

@@ -51,6 +51,9 @@ func ServeMetered(srv *http.Server, l net.Listener, gate *wire.Gate) error {
 	srv.HTTP2.MaxReceiveBufferPerConnection = receiveWindow
 	srv.HTTP2.MaxReceiveBufferPerStream = receiveWindow
 	srv.ConnContext = func(ctx context.Context, nc net.Conn) context.Context {
+		// Package http does not notice that a connection was evicted while it has a pipelined request in hand.
+		ctx, cancel := context.WithCancel(ctx)
+		context.AfterFunc(nc.(*meteredConn).raw.Context(), cancel)
 		return context.WithValue(ctx, connKey{}, nc)
 	}
 	srv.Handler = meteredHandler{srv.Handler}

@@ -37,6 +37,9 @@ type scheduledCodec struct {
 // smallMessage is the size up to which the work on a message is covered by what its request is charged.
 const smallMessage = 4 << 10
 
+// entryBytes is about the memory that an entry of a listing takes, beside its name.
+const entryBytes = 80
+
 // compute does the work on a message of so many bytes.
 func (c scheduledCodec) compute(bytes int, work func() error) error {
 	if bytes <= smallMessage {
@@ -46,7 +49,13 @@ func (c scheduledCodec) compute(bytes int, work func() error) error {
 }
 
 func (c scheduledCodec) Marshal(m any) (data []byte, err error) {
-	err = c.compute(proto.Size(m.(proto.Message)), func() error {
+	size, body := proto.Size(m.(proto.Message)), caller.BodyOf(c.call)
+	if listing, ok := m.(*api.Listing); ok {
+		size += len(listing.Entries) * entryBytes
+	}
+	body.Hold(size) // while it waits for its turn
+	defer body.Hold(-size)
+	err = c.compute(size, func() error {
 		data, err = c.Codec.Marshal(m)
 		return err
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/front/caller"
+	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -27,11 +28,23 @@ const (
 type files struct {
 	sessions *caller.SessionPool
 	timeout  time.Duration
+	listings *fair.DutyCycle // by principal
 }
 
 type method func(context.Context, *bastion.Client, http.ResponseWriter, request) error
 
-var methods = map[string]method{http.MethodGet: get, http.MethodHead: get, http.MethodPut: put, http.MethodDelete: remove}
+// method returns nil for one that files do not have.
+func (f *files) method(name string) method {
+	switch name {
+	case http.MethodGet, http.MethodHead:
+		return f.get
+	case http.MethodPut:
+		return put
+	case http.MethodDelete:
+		return remove
+	}
+	return nil
+}
 
 func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// Whoever may write a file must not be able to run it as a page of this
@@ -39,8 +52,8 @@ func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
 	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
-	serve, ok := methods[r.Method]
-	if !ok {
+	serve := f.method(r.Method)
+	if serve == nil {
 		w.Header().Set("Allow", "GET, HEAD, PUT, DELETE")
 		writeError(w, http.StatusMethodNotAllowed, errors.New("use GET, PUT or DELETE"))
 		return
@@ -60,15 +73,16 @@ func (f *files) run(serve method, w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
+	req.principal = principal.Name
 	ctx, cancel := context.WithTimeout(r.Context(), f.timeout)
 	defer cancel()
 	return f.sessions.Use(ctx, principal, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
 }
 
 // get tests a sequencer after the read. A grant that stands then stood during the read too.
-func get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
+func (f *files) get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
 	w.Header().Set("Cache-Control", "private, no-cache") // a cache on the way would break P4, or an ACL
-	found, err := represent(ctx, c, req.path)
+	found, err := f.represent(ctx, c, req)
 	if err == nil && req.sequencer != nil {
 		err = c.Check(ctx, *req.sequencer)
 	}
@@ -85,8 +99,19 @@ func get(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req requ
 	}
 	w.Header().Set("Content-Type", found.contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(found.body)))
-	_, _ = io.WriteString(w, found.body) // fails only if the caller has gone
+	writeInPieces(w, found.body)
 	return nil
+}
+
+// writeInPieces spares a long listing from being copied whole.
+func writeInPieces(w io.Writer, body string) {
+	for body != "" {
+		n, err := io.WriteString(w, body[:min(len(body), bastion.MaxFileSize)])
+		if err != nil {
+			return // the caller has gone
+		}
+		body = body[n:]
+	}
 }
 
 func put(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {

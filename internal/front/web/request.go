@@ -17,6 +17,7 @@ var errEncoded = errors.New("a file is stored exactly as it is sent; leave out C
 // A request is an HTTP request for a file, read in full and found well formed.
 type request struct {
 	preconditions
+	principal string
 	path      string
 	body      []byte
 	sequencer *bastion.Sequencer // nil if none was given

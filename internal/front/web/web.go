@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/bastion/internal/front/console"
 	"github.com/tallowmere/bastion/internal/front/gateway"
 	"github.com/tallowmere/bastion/internal/front/metrics"
+	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 )
@@ -95,7 +96,7 @@ func newHandler(cfg Config, sessions *caller.SessionPool) http.Handler {
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	files := &files{sessions: sessions, timeout: cfg.Timeout}
+	files := &files{sessions: sessions, timeout: cfg.Timeout, listings: fair.NewDutyCycle(0)}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The mux would redirect a malformed path to a tidy one, and so to another file.
 		if strings.HasPrefix(r.URL.Path, filesPrefix+"/") {

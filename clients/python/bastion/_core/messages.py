@@ -84,6 +84,7 @@ class Read:
     after: str = scalar(6, "string")
     first: bool = scalar(7, "bool")
     accepts_edits: bool = scalar(8, "bool")
+    at_version: int = scalar(9, "uint")
 
 
 @dataclass(slots=True)

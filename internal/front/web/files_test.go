@@ -1,0 +1,150 @@
+package web
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/testcell"
+)
+
+// A site is the HTTP address of a cell of one replica. A test can act between the server's requests to the cell.
+type site struct {
+	*replica.Replica
+	t      *testing.T
+	ctx    context.Context
+	url    string
+	gate   *wire.Gate
+	direct *bastion.Client
+	before atomic.Pointer[func(*pb.Request)] // is called before each of those requests is sent
+}
+
+func (s *site) Gate() *wire.Gate { return s.gate }
+
+func startSite(t *testing.T, clientMemory int) *site {
+	t.Parallel()
+	cell := expect.That(testcell.Start(1, replica.Config{})).OK(t)
+	t.Cleanup(func() { cell.Close() })
+	expect.That(cell.AwaitHealthy()).OK(t)
+	ctx, cancel := context.WithTimeout(context.Background(), testcell.Timeout)
+	ln := expect.That(wire.Listen("127.0.0.1:0")).OK(t)
+	s := &site{Replica: cell.Replicas[0], t: t, ctx: ctx, url: "http://" + ln.Addr().String() + filesPrefix, gate: wire.NewGate()}
+	s.gate.Clients.Memory = fair.NewEvictingPool(fair.Fixed(clientMemory))
+	s.direct = expect.That(bastion.Dial(ctx, cell.Addrs())).OK(t)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		Serve(ctx, ln, Config{Cell: s.Addr(), Dial: s.dial, Server: s, Timeout: testcell.Timeout, Logger: slog.New(slog.DiscardHandler)})
+	})
+	t.Cleanup(func() {
+		s.direct.Close()
+		cancel()
+		serving.Wait()
+	})
+	return s
+}
+
+func (s *site) dial(ctx context.Context, addr string) (net.Conn, error) {
+	nc, err := s.Dialer()(ctx, addr)
+	return watchedConn{nc, s}, err
+}
+
+// A watchedConn shows its site the requests that are written to it.
+type watchedConn struct {
+	net.Conn
+	site *site
+}
+
+func (c watchedConn) Write(frames []byte) (int, error) {
+	for rest, before := frames, c.site.before.Load(); before != nil && len(rest) > 0; {
+		end := 4 + int(binary.BigEndian.Uint32(rest))
+		frame := &pb.ClientFrame{}
+		_ = frame.UnmarshalVT(rest[4:end]) // a hello has no requests
+		for _, request := range frame.Requests {
+			(*before)(request)
+		}
+		rest = rest[end:]
+	}
+	return c.Conn.Write(frames)
+}
+
+// once has another client commit ops just before the first request of the server's that matches.
+func (s *site) once(matches func(*pb.Request) bool, ops ...bastion.Op) {
+	var done atomic.Bool
+	s.before.Store(new(func(r *pb.Request) {
+		if matches(r) && !done.Swap(true) {
+			if _, err := s.direct.Commit(s.ctx, ops...); err != nil {
+				s.t.Error(err)
+			}
+		}
+	}))
+}
+
+func (s *site) do(method, path string) (status int, body []byte, err error) {
+	r := expect.That(http.NewRequestWithContext(s.ctx, method, s.url+path, nil)).OK(s.t)
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
+	if err != nil {
+		return 0, nil, err
+	}
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, body, errors.Join(err, response.Body.Close())
+}
+
+// fill gives /d so many children with the longest names, of which a thousand make a page.
+func (s *site) fill(children int) {
+	var ops []bastion.Op
+	for i := range children {
+		ops = append(ops, bastion.OpWrite(fmt.Sprintf("/d/m%0254d", i), nil, bastion.Parents()))
+	}
+	for some := range slices.Chunk(ops, pb.MaxOps) {
+		expect.That(s.direct.Commit(s.ctx, some...)).OK(s.t)
+	}
+}
+
+func isLaterPage(r *pb.Request) bool { return r.Read.GetAfter() != "" }
+
+func TestAListingIsOneMomentsView(t *testing.T) {
+	s := startSite(t, 1<<30)
+	s.fill(1100)
+	move := []bastion.Op{bastion.OpDelete("/d/a-token"), bastion.OpWrite("/d/z-token", nil)}
+	moveAndForget := append(slices.Clip(move), bastion.OpSetACL("/d", bastion.ACL{Read: "others"})) // so that the master gives no earlier version
+	for _, ops := range [][]bastion.Op{move, moveAndForget} {
+		expect.That(s.direct.Commit(s.ctx, bastion.OpWrite("/d/a-token", nil), bastion.OpWrite("/d/z-token", nil), bastion.OpDelete("/d/z-token"))).OK(t)
+		s.once(isLaterPage, ops...)
+		_, body, err := s.do(http.MethodGet, "/d")
+		var dir Directory
+		expect.Is(t, errors.Join(err, json.Unmarshal(body, &dir)), nil)
+		expect.Equal(t, strings.Count(string(body), "-token"), 1)
+		expect.Equal(t, len(dir.Entries), 1101)
+	}
+}
+
+func TestAListingIsChargedAsItIsGathered(t *testing.T) {
+	s := startSite(t, 1<<20)
+	s.fill(8000)
+	var pages atomic.Int32
+	s.before.Store(new(func(r *pb.Request) {
+		if isLaterPage(r) {
+			pages.Add(1)
+		}
+	}))
+	if _, _, err := s.do(http.MethodGet, "/d"); err == nil || pages.Load() > 4 {
+		t.Errorf("with room for 1 MiB, it read %d further pages of 256 KiB, and the caller had the error %v", pages.Load(), err)
+	}
+}
