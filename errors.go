@@ -32,7 +32,8 @@ var (
 
 // No answer. An error that a context caused wraps the context's error too.
 var (
-	// ErrUnavailable means that the context ended, and the call had no effect.
+	// ErrUnavailable means that the context ended. The call had no effect, unless
+	// the error is ErrUnknownOutcome too, as that of an Acquire can be.
 	ErrUnavailable = kind(pb.Code_UNAVAILABLE, "no answer from the cell")
 	// ErrOverloaded means that the cell is too far behind to make a change by the
 	// context's deadline, and has not made it. Without a deadline a change waits its turn.

@@ -3,6 +3,7 @@ package bastion
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -44,7 +45,11 @@ type Lock struct {
 
 // Acquire takes the lock of the node at path, waiting its turn behind all who
 // asked before. Each call is a claimant of its own, even within one session.
-// If ctx ends first, the claim is withdrawn and no grant is left behind.
+//
+// If ctx ends first, it fails with ErrUnavailable and withdraws the claim. If
+// the claim had been sent, the error is ErrUnknownOutcome too: the lock may be
+// granted before the cell hears of the withdrawal, and if the session expires
+// first, others wait for its lock-delay.
 func (c *Client) Acquire(ctx context.Context, path string, opts ...LockOption) (*Lock, error) {
 	return c.acquire(ctx, &pb.Acquire{Path: path, Wait: true}, opts)
 }
@@ -60,8 +65,11 @@ func (c *Client) acquire(ctx context.Context, a *pb.Acquire, opts []LockOption) 
 		opt(&o)
 	}
 	a.Shared, a.LockDelay = o.shared, int64(o.delay)
-	for {
+	for created := false; ; created = true {
 		l, err := c.claim(ctx, a)
+		if created && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknownOutcome) {
+			return nil, fmt.Errorf("%w; %w", err, kind(pb.Code_UNKNOWN_OUTCOME, "the file may have been created"))
+		}
 		if !o.create || !errors.Is(err, ErrNotFound) {
 			return l, err
 		}
@@ -93,9 +101,21 @@ func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
 	case <-ctx.Done():
 		err = unavailable(ctx)
 	}
-	l.startRelease()
-	return nil, err
+	return nil, l.withdraw(err)
 }
+
+// withdraw gives up a claim for the given reason, and adds to that if the cell may yet grant it (P8).
+func (l *Lock) withdraw(reason error) error {
+	l.startRelease()
+	var sent bool
+	l.driver.step(func(clock.Instant) { sent = l.claim.Sent() })
+	if sent {
+		return fmt.Errorf("%w; %w", reason, errClaimInDoubt)
+	}
+	return reason
+}
+
+var errClaimInDoubt = kind(pb.Code_UNKNOWN_OUTCOME, "the claim is being withdrawn, but may be granted before the cell hears of that")
 
 // Sequencer returns the proof of this grant, for others to check.
 func (l *Lock) Sequencer() Sequencer { return l.sequencer }

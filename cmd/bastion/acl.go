@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func (g *globals) acl() *cobra.Command {
@@ -104,16 +106,32 @@ func (conn *connector) checkLists(c *bastion.Client, edit aclEdit) error {
 		if list == nil || *list == "" || *list == "*" {
 			continue
 		}
-		switch _, err := c.Fetch(ctx, bastion.ListDir+"/"+*list); {
+		switch err := checkIsFile(ctx, c, bastion.ListDir+"/"+*list); {
 		case errors.Is(err, bastion.ErrNotFound), errors.Is(err, bastion.ErrIsDir):
 			return fmt.Errorf("%w, so the name %q would admit nobody; write the list first, or give --allow-missing", err, *list)
-		case errors.Is(err, bastion.ErrPermission): // only a node that exists can be forbidden
 		case errors.Is(err, bastion.ErrInvalid): // SetACL explains what a name must be
 		case err != nil:
 			return err
 		}
 	}
 	return nil
+}
+
+// checkIsFile needs no right to the node.
+func checkIsFile(ctx context.Context, c *bastion.Client, at string) error {
+	if err := pb.CheckPath(at); err != nil {
+		return err
+	}
+	reply, err := wire.Forward(ctx, c, &pb.Request{Read: &pb.Read{Name: at, StatOnly: true}})
+	switch node := cmp.Or(reply.GetAnswer().GetStat(), reply.GetUnreadable()); {
+	case node.GetDir():
+		return pb.Errorf(pb.Code_IS_DIR, "%s is a directory", at)
+	case errors.Is(err, bastion.ErrPermission): // only a node that exists can be forbidden
+		return nil
+	case err == nil && node == nil:
+		return pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", at)
+	}
+	return err
 }
 
 // editTree does a directory before it lists it, so that what is created

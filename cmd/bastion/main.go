@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -75,6 +76,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	addGroup(root, "Operations", g.handover(), g.member(), g.vouch(), g.raiseVersion(), g.evict(), g.backup(), g.verify(), g.restore())
 	g.addCompletion(root)
 	eachCommand(root, requireSubcommand)
+	requireHelpTopic(root)
 	return root
 }
 
@@ -84,6 +86,18 @@ func requireSubcommand(cmd *cobra.Command) {
 	if cmd.HasParent() && cmd.HasSubCommands() && !cmd.Runnable() {
 		cmd.Args = argCount(0, 0)
 		cmd.RunE = func(cmd *cobra.Command, _ []string) error { return usageError(cmd, "give a subcommand") }
+	}
+}
+
+// requireHelpTopic makes help for a command that does not exist an error. Cobra would report success.
+func requireHelpTopic(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"}) // it has just been added
+	help.Args = func(_ *cobra.Command, args []string) error {
+		if _, rest, err := root.Find(args); err != nil || len(rest) > 0 {
+			return usageError(root, fmt.Sprintf("there is no command %q", strings.Join(args, " ")))
+		}
+		return nil
 	}
 }
 

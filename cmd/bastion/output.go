@@ -22,14 +22,20 @@ type printer struct {
 // print writes a result: v as one line of JSON for scripts, or text for people.
 func (out *printer) print(v any, text string) error { return out.printTo(os.Stdout, v, text) }
 
-func (out *printer) printTo(w io.Writer, v any, text string) error {
-	if out.json {
+// printTo does not let a failure pass for bad usage, since the command may have made a change.
+func (out *printer) printTo(w io.Writer, v any, text string) (err error) {
+	switch {
+	case out.json:
 		enc := json.NewEncoder(w)
 		enc.SetEscapeHTML(false)
-		return enc.Encode(v)
+		err = enc.Encode(v)
+	case text != "":
+		_, err = io.WriteString(w, text)
 	}
-	_, err := io.WriteString(w, text)
-	return err
+	if err != nil {
+		return exitError{exitUnreachable, fmt.Errorf("the result cannot be printed, but any change that it tells of was made: %w", err)}
+	}
+	return nil
 }
 
 // table aligns rows whose cells are separated by tabs.

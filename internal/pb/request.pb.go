@@ -382,19 +382,21 @@ func (x *Request) GetForgets() []*Forget {
 
 // A Reply answers the request of the same id.
 type Reply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Opened        *Opened                `protobuf:"bytes,3,opt,name=opened,proto3" json:"opened,omitempty"`
-	Answer        *Answer                `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
-	Revision      uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // at which a Txn took effect
-	Grant         *Sequencer             `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`        // for Acquire and Await; absent while the claim is queued
-	Lock          *LockInfo              `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
-	Status        *CellStatus            `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
-	Diagnostics   *Diagnostics           `protobuf:"bytes,9,opt,name=diagnostics,json=findings,proto3" json:"diagnostics,omitempty"`
-	Usage         []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
-	Revalidated   *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the Change whose result this is
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Error       *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Opened      *Opened                `protobuf:"bytes,3,opt,name=opened,proto3" json:"opened,omitempty"`
+	Answer      *Answer                `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
+	Revision    uint64                 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // at which a Txn took effect
+	Grant       *Sequencer             `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`        // for Acquire and Await; absent while the claim is queued
+	Lock        *LockInfo              `protobuf:"bytes,7,opt,name=lock,proto3" json:"lock,omitempty"`
+	Status      *CellStatus            `protobuf:"bytes,8,opt,name=status,proto3" json:"status,omitempty"`
+	Diagnostics *Diagnostics           `protobuf:"bytes,9,opt,name=diagnostics,json=findings,proto3" json:"diagnostics,omitempty"`
+	Usage       []*Usage               `protobuf:"bytes,10,rep,name=usage,proto3" json:"usage,omitempty"`
+	Revalidated *Revalidated           `protobuf:"bytes,11,opt,name=revalidated,proto3" json:"revalidated,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,40,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the Change whose result this is
+	// With the error PERMISSION for a read. It has only the node's dir and, if the caller may write the node, its instance.
+	Unreadable    *Stat `protobuf:"bytes,45,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *Reply) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Reply) GetUnreadable() *Stat {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 type Error struct {
@@ -2774,7 +2783,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"revalidate\x18\f \x01(\v2\x16.bastion.v1.RevalidateR\n" +
 	"revalidate\x12,\n" +
-	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\"\xf9\x03\n" +
+	"\aforgets\x18\r \x03(\v2\x12.bastion.v1.ForgetR\aforgets\"\xab\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +
@@ -2788,7 +2797,10 @@ const file_request_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x03(\v2\x11.bastion.v1.UsageR\x05usage\x129\n" +
 	"\vrevalidated\x18\v \x01(\v2\x17.bastion.v1.RevalidatedR\vrevalidated\x12 \n" +
-	"\vfingerprint\x18( \x01(\x06R\vfingerprint\"[\n" +
+	"\vfingerprint\x18( \x01(\x06R\vfingerprint\x120\n" +
+	"\n" +
+	"unreadable\x18- \x01(\v2\x10.bastion.v1.StatR\n" +
+	"unreadable\"[\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.bastion.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -3091,34 +3103,35 @@ var file_request_proto_depIdxs = []int32{
 	37, // 16: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
 	29, // 17: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
 	14, // 18: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
-	0,  // 19: bastion.v1.Error.code:type_name -> bastion.v1.Code
-	1,  // 20: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
-	6,  // 21: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
-	9,  // 22: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
-	16, // 23: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
-	18, // 24: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
-	12, // 25: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
-	18, // 26: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
-	34, // 27: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
-	17, // 28: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
-	20, // 29: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
-	22, // 30: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
-	27, // 31: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	21, // 32: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
-	2,  // 33: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
-	24, // 34: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
-	17, // 35: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	35, // 36: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	35, // 37: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
-	27, // 38: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
-	32, // 39: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	31, // 40: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	33, // 41: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	16, // 19: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
+	0,  // 20: bastion.v1.Error.code:type_name -> bastion.v1.Code
+	1,  // 21: bastion.v1.Principal.role:type_name -> bastion.v1.Principal.Role
+	6,  // 22: bastion.v1.Open.principal:type_name -> bastion.v1.Principal
+	9,  // 23: bastion.v1.Opened.leases:type_name -> bastion.v1.Leases
+	16, // 24: bastion.v1.Answer.stat:type_name -> bastion.v1.Stat
+	18, // 25: bastion.v1.Answer.entries:type_name -> bastion.v1.DirEntry
+	12, // 26: bastion.v1.Answer.edits:type_name -> bastion.v1.ListingEdit
+	18, // 27: bastion.v1.ListingEdit.insert:type_name -> bastion.v1.DirEntry
+	34, // 28: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	17, // 29: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
+	20, // 30: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
+	22, // 31: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
+	27, // 32: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
+	21, // 33: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
+	2,  // 34: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
+	24, // 35: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
+	17, // 36: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
+	35, // 37: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	35, // 38: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	27, // 39: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
+	32, // 40: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	31, // 41: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	33, // 42: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

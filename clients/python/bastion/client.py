@@ -254,7 +254,8 @@ class Client:
         """Take the lock of a node, waiting behind all who asked before. Use the result in a with statement.
 
         Each call is a claimant of its own, even within one session. If the timeout passes or the wait is
-        interrupted, the claim is withdrawn, and no grant is left behind.
+        interrupted, the claim is withdrawn. The cell may grant it before it hears of that, so the error for a
+        timeout is both Unavailable and UnknownOutcome.
 
         shared      Take it beside any other shared holders, instead of alone.
         create      First make an empty file, and its parents, if there is no node.
@@ -267,8 +268,10 @@ class Client:
         try:
             lock._start()
             lock.wait(timeout)
-        except BaseException:
+        except BaseException as e:
             lock._start_release()
+            if isinstance(e, errors.Unavailable):
+                raise errors.ClaimInDoubt(f"{e}; the claim is being withdrawn, but may be granted before the cell hears of that") from None
             raise
         return lock
 

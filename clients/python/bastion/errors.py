@@ -67,7 +67,7 @@ class TooLarge(Error):
 
 
 class Unavailable(Error):
-    """The timeout passed, and the call had no effect."""
+    """The timeout passed. The call had no effect, unless the error is an UnknownOutcome too."""
 
 
 class Overloaded(Error):
@@ -78,6 +78,12 @@ class UnknownOutcome(Error):
     """A change was sent, and the timeout passed or the session ended before its answer came.
 
     It may have taken effect, or may yet, but not twice.
+    """
+
+
+class ClaimInDoubt(Unavailable, UnknownOutcome):
+    """The timeout passed during the wait for a lock. If the session expires before the cell hears that the
+    claim is withdrawn, it may have been granted, and others then wait for its lock-delay.
     """
 
 

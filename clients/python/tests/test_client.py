@@ -100,7 +100,9 @@ class ClientTest(unittest.TestCase):
         with self.a.lock(self.file, create=True) as first:
             self.cell.command("check", str(first.sequencer))
             self.assertRaises(bastion.Busy, self.b.lock, self.file, wait=False)
-            self.assertRaises(bastion.Unavailable, self.b.lock, self.file, timeout=0.05)
+            with self.assertRaises(bastion.Unavailable) as timed_out:
+                self.b.lock(self.file, timeout=0.05)
+            self.assertIsInstance(timed_out.exception, bastion.UnknownOutcome)
             eventually(lambda: not self.b.lock_info(self.file).waiters)
             second = self.b.claim(self.file, shared=True)
             eventually(lambda: [waiter.session for waiter in self.a.lock_info(self.file).waiters] == [self.b.session_id])

@@ -109,7 +109,7 @@ func (rd *reader) read(now clock.Instant, r read) {
 	found := rd.state.Lookup(r.Name)
 	pending, err := rd.permitRead(sess, r.Name, found)
 	if err != nil {
-		r.caller.fail(err)
+		r.caller.reply(&pb.Reply{Error: err, Unreadable: rd.state.Access.DescribeUnreadable(sess, found)})
 		return
 	}
 	cacheable := mayCache(sess, r.Interest, found, pending)

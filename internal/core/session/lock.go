@@ -38,6 +38,9 @@ func (s *Session) Acquire(now clock.Instant, a *pb.Acquire, done func(*pb.Sequen
 	return c
 }
 
+// Sent reports whether the cell may have heard of the claim.
+func (c *Claim) Sent() bool { return c.acquire.sends > 0 }
+
 // Holding returns nil while the owner of a granted claim may act as holder (L3).
 func (s *Session) Holding(now clock.Instant, c *Claim) error {
 	if c.released {

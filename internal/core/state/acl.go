@@ -65,6 +65,16 @@ func (ac *AccessControl) PermitRead(sess *Session, of Lookup) (list string, err 
 	return "", ac.permit(sess, toRead, of.path, n)
 }
 
+// DescribeUnreadable tells a session that may not read a node what it needs in order
+// to name the node as a list, or to guard a write of it.
+func (ac *AccessControl) DescribeUnreadable(sess *Session, of Lookup) *pb.Stat {
+	stat := &pb.Stat{Dir: of.node.dir}
+	if ac.allows(sess, of.node.acl.GetWrite()) {
+		stat.Instance = of.node.instance
+	}
+	return stat
+}
+
 // permitLock is permit for the lock of a path. A lock can outlive its node,
 // and is then guarded by the nearest node above.
 func (ac *AccessControl) permitLock(sess *Session, r permission, path string) *pb.Error {

@@ -112,6 +112,22 @@ func (f *fixture) ask(text string) string {
 	return strings.Join(append([]string{dns.RcodeToString[reply.Rcode]}, data...), ", ")
 }
 
+func TestADirectoryIsNotMistakenForAService(t *testing.T) {
+	f := start(t)
+	f.join("/services/svc", "parent.example:1")
+	f.join("/services/svc/_a/_b", "child.example:2")
+	f.join("/services/svc/_tcp/_b", "child.example:3")
+	for q, want := range map[string]string{
+		"SRV _b._a.svc.cell.test":           "NOERROR, 0 1 2 child.example.",
+		"SRV _web._tcp._b._a.svc.cell.test": "NOERROR, 0 1 2 child.example.",
+		"SRV _b._tcp.svc.cell.test":         "NOERROR, 0 1 3 child.example.",
+		"SRV _web._tcp.svc.cell.test":       "NOERROR, 0 1 1 parent.example.",
+		"SRV _absent._a.svc.cell.test":      "NXDOMAIN, SOA",
+	} {
+		expect.Equal(t, f.ask(q), want)
+	}
+}
+
 func TestAnswers(t *testing.T) {
 	f := start(t)
 	expect.Equal(t, f.ask("A index.eu.cell.test"), "NXDOMAIN, SOA") // even the root is absent

@@ -25,9 +25,21 @@ import (
 
 var errNoSuchName = errors.New("no such name")
 
-// serviceLabels is how many labels that begin with an underscore, as in
-// _grpc._tcp, may lead a name. Any will do, since an address has one port.
+// serviceLabels is how many labels, as in _grpc._tcp, may lead a name.
 const serviceLabels = 2
+
+// countServiceLabels returns how many of a name's labels are a service's, or only its protocol's. Any
+// service will do, since an address has one port. Other labels name directories, whatever they begin with.
+func countServiceLabels(labels []string) int {
+	isProtocol := func(i int) bool { return i < len(labels) && (labels[i] == "_tcp" || labels[i] == "_udp") }
+	switch {
+	case isProtocol(1) && strings.HasPrefix(labels[0], "_"):
+		return serviceLabels
+	case isProtocol(0):
+		return 1
+	}
+	return 0
+}
 
 // A node is what is at a name.
 type node struct {
@@ -38,12 +50,15 @@ type node struct {
 
 // find looks up the labels, in lower case, that come before the zone's.
 func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (node, error) {
-	service := 0
-	for service < min(len(labels), serviceLabels) && strings.HasPrefix(labels[service], "_") {
-		service++
-	}
-	labels = labels[service:]
 	dir, rest, err := descend(ctx, c, s.cfg.Root, labels)
+	service := 0
+	if err == nil && len(rest) > 0 { // or else it is a directory's own name, however it looks
+		service = countServiceLabels(labels)
+	}
+	if service > 0 {
+		labels = labels[service:]
+		dir, rest, err = descend(ctx, c, s.cfg.Root, labels)
+	}
 	if err != nil {
 		return node{}, err
 	}

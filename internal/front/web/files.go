@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -84,7 +85,7 @@ func (f *files) get(ctx context.Context, c *bastion.Client, w http.ResponseWrite
 	w.Header().Set("Cache-Control", "private, no-cache") // a cache on the way would break P4, or an ACL
 	found, err := f.represent(ctx, c, req)
 	if err == nil && req.sequencer != nil {
-		err = c.Check(ctx, *req.sequencer)
+		_, err = wire.Forward(ctx, c, &pb.Request{Check: req.sequencer})
 	}
 	if err != nil {
 		return err
@@ -115,54 +116,60 @@ func writeInPieces(w io.Writer, body string) {
 }
 
 func put(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
-	return change(ctx, c, req, func(existed bool, opts []bastion.WriteOption) error {
-		generation, err := c.Write(ctx, req.path, req.body, append(opts, bastion.Parents())...)
-		if err != nil {
-			return err
-		}
-		w.Header().Set("ETag", fileTag(generation))
-		if existed {
-			w.WriteHeader(http.StatusNoContent)
-		} else {
-			w.WriteHeader(http.StatusCreated)
-		}
-		return nil
-	})
+	generation, existed, err := change(ctx, c, req, &pb.Op{Kind: pb.Op_WRITE, Contents: req.body, Parents: true})
+	if err != nil {
+		return err
+	}
+	w.Header().Set("ETag", fileTag(generation))
+	if existed {
+		w.WriteHeader(http.StatusNoContent)
+	} else {
+		w.WriteHeader(http.StatusCreated)
+	}
+	return nil
 }
 
 func remove(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req request) error {
-	return change(ctx, c, req, func(_ bool, opts []bastion.WriteOption) error {
-		if _, err := c.Delete(ctx, req.path, opts...); err != nil {
-			return err
-		}
-		w.WriteHeader(http.StatusNoContent)
-		return nil
-	})
+	if _, _, err := change(ctx, c, req, &pb.Op{Kind: pb.Op_DELETE}); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
-// change tests the preconditions on the node as it is, and has apply act on
-// that very generation. If another change slips between, it tests them again.
-// An absence is guarded even without preconditions, so that only the request
-// that creates a file is told that it did.
-func change(ctx context.Context, c *bastion.Client, req request, apply func(existed bool, opts []bastion.WriteOption) error) error {
+// change looks at the request's node, and applies an operation to it as it was found. If another change slips between, it looks again.
+func change(ctx context.Context, c *bastion.Client, req request, op *pb.Op) (revision uint64, existed bool, err error) {
 	for {
-		node, err := stat(ctx, c, req.path)
-		existed := !errors.Is(err, bastion.ErrNotFound)
-		unreadable := errors.Is(err, bastion.ErrPermission)
-		tag := tagForChange(req.path, node)
-		switch {
-		case !req.conditional() && (err == nil || unreadable):
-			return apply(existed, req.guards())
-		case err != nil && existed:
-			return err
-		case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
-			return refusal(ctx, c, req.path, node)
+		guarded, existed, err := guardsFor(ctx, c, req)
+		if err != nil {
+			return 0, false, err
 		}
-		err = apply(existed, append(req.guards(), bastion.IfGeneration(node.GetGeneration())))
-		if !errors.Is(err, bastion.ErrConflict) {
-			return err
+		guarded.Kind, guarded.Contents, guarded.Parents = op.Kind, op.Contents, op.Parents
+		reply, err := wire.Forward(ctx, c, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{guarded}}}})
+		if !errors.Is(err, bastion.ErrConflict) && !errors.Is(err, bastion.ErrGone) {
+			return reply.GetRevision(), existed, err
 		}
 	}
+}
+
+// guardsFor tests the preconditions on the node as it is, and returns an operation that is guarded by that very generation.
+// Without preconditions it guards only the node's presence or absence, so that a request is told truly whether it created a file.
+func guardsFor(ctx context.Context, c *bastion.Client, req request) (op *pb.Op, existed bool, err error) {
+	op = &pb.Op{Path: req.path, IfHeld: req.sequencer}
+	node, err := stat(ctx, c, req.path)
+	existed = !errors.Is(err, bastion.ErrNotFound)
+	tag := tagForChange(req.path, node)
+	switch {
+	case !req.conditional() && (err == nil || errors.Is(err, bastion.ErrPermission)):
+		op.IfInstance = node.GetInstance()
+	case err != nil && existed:
+		return nil, false, err
+	case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
+		return nil, false, refusal(ctx, c, req.path, node)
+	default:
+		op.IfGeneration = new(node.GetGeneration())
+	}
+	return op, existed, nil
 }
 
 // refusal says why a change whose preconditions failed is not made. A directory that has

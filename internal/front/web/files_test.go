@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -146,5 +147,25 @@ func TestAListingIsChargedAsItIsGathered(t *testing.T) {
 	}))
 	if _, _, err := s.do(http.MethodGet, "/d"); err == nil || pages.Load() > 4 {
 		t.Errorf("with room for 1 MiB, it read %d further pages of 256 KiB, and the caller had the error %v", pages.Load(), err)
+	}
+}
+
+func isChange(r *pb.Request) bool { return r.Change.GetTxn() != nil }
+
+func TestAPutThatCreatesAFileSaysSo(t *testing.T) {
+	for _, who := range []string{"an administrator", "one who may not read"} {
+		t.Run(who, func(t *testing.T) {
+			s := startSite(t, 1<<30)
+			expect.That(s.direct.Commit(s.ctx, bastion.OpSetACL("/", bastion.ACL{Write: pb.Everyone}), bastion.OpWrite("/f", nil))).OK(t)
+			c := expect.That(bastion.Dial(s.ctx, s.Addr(), bastion.WithDialer(s.dial), bastion.WithPlacement(bastion.Pinned),
+				bastion.WithPrincipal("alice", who == "an administrator"))).OK(t)
+			defer c.Close()
+			s.once(isChange, bastion.OpDelete("/f"))
+			for _, want := range []int{http.StatusCreated, http.StatusNoContent} {
+				w := httptest.NewRecorder()
+				expect.Is(t, put(s.ctx, c, w, request{path: "/f"}), nil)
+				expect.Equal(t, w.Code, want)
+			}
+		})
 	}
 }

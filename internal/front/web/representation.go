@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -120,10 +121,10 @@ func tagForChange(path string, node *pb.Stat) string {
 	return fileTag(node.Generation)
 }
 
-// stat is Client.Stat without the cache.
+// stat is Client.Stat without the cache. With ErrPermission it returns what the cell tells of a node that the caller may not read.
 func stat(ctx context.Context, c *bastion.Client, path string) (*pb.Stat, error) {
 	reply, err := wire.Forward(ctx, c, &pb.Request{Read: &pb.Read{Name: path, StatOnly: true}})
-	node := reply.GetAnswer().GetStat()
+	node := cmp.Or(reply.GetAnswer().GetStat(), reply.GetUnreadable())
 	if err == nil && node == nil {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", path)
 	}

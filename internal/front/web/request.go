@@ -20,14 +20,7 @@ type request struct {
 	principal string
 	path      string
 	body      []byte
-	sequencer *bastion.Sequencer // nil if none was given
-}
-
-func (r request) guards() []bastion.WriteOption {
-	if r.sequencer == nil {
-		return nil
-	}
-	return []bastion.WriteOption{bastion.IfHeld(*r.sequencer)}
+	sequencer *pb.Sequencer // nil if none was given
 }
 
 func readRequest(r *http.Request) (req request, err error) {
@@ -77,7 +70,7 @@ func checkChange(r *http.Request, p preconditions) error {
 	return nil
 }
 
-func sequencerOf(r *http.Request) (*bastion.Sequencer, error) {
+func sequencerOf(r *http.Request) (*pb.Sequencer, error) {
 	texts := r.Header.Values(sequencerHeader)
 	switch {
 	case len(texts) == 0:
@@ -85,8 +78,7 @@ func sequencerOf(r *http.Request) (*bastion.Sequencer, error) {
 	case len(texts) > 1:
 		return nil, fmt.Errorf("%w: give only one %s", bastion.ErrInvalid, sequencerHeader)
 	}
-	seq, err := bastion.ParseSequencer(texts[0])
-	return &seq, err
+	return pb.ParseSequencer(texts[0])
 }
 
 // members returns the comma-separated values of a header, or nil if it is not there.
