@@ -93,6 +93,7 @@ func requireSubcommand(cmd *cobra.Command) {
 func requireHelpTopic(root *cobra.Command) {
 	root.InitDefaultHelpCmd()
 	help, _, _ := root.Find([]string{"help"}) // it has just been added
+	help.Example = "  bastion help acl set"
 	help.Args = func(_ *cobra.Command, args []string) error {
 		if _, rest, err := root.Find(args); err != nil || len(rest) > 0 {
 			return usageError(root, fmt.Sprintf("there is no command %q", strings.Join(args, " ")))

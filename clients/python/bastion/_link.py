@@ -45,6 +45,8 @@ class Link:
 
     def read(self) -> list[messages.ServerFrame]:
         try:
+            if self._connection and self._transport.credentials:
+                self._transport.credentials.review(self._connection.sock)
             return self._connection.read() if self._connection else []
         except (OSError, codec.Malformed) as e:
             self.hang_up(str(e))

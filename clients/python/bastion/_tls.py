@@ -4,6 +4,7 @@ import os
 import re
 import socket
 import ssl
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -11,13 +12,15 @@ from typing import Any, NamedTuple
 from . import errors
 
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")
+REVIEW_INTERVAL = 1.0  # seconds
 
 
 class Credentials:
-    """A directory of credentials. If its files are replaced, each new connection uses the new ones."""
+    """A directory of credentials. If its files are replaced, each new connection uses the new ones, and old ones are given up."""
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         self._directory = Path(directory).absolute()
+        self._read_at = time.monotonic()
         try:
             self._bundle = _Bundle(self._directory, self._read())
         except (OSError, ValueError) as e:
@@ -29,13 +32,28 @@ class Credentials:
 
     def secure(self, sock: socket.socket) -> ssl.SSLSocket:
         """Do a handshake, and return the connection if the other end is a server of our cell."""
+        self._reload()
+        return self._bundle.secure(sock)
+
+    def review(self, sock: socket.socket) -> None:
+        """Raise ConnectionError if a connection's server may have been revoked since the handshake, or has expired."""
+        assert isinstance(sock, ssl.SSLSocket)
+        if time.monotonic() - self._read_at >= REVIEW_INTERVAL:
+            self._reload()
+            certificate = sock.getpeercert()
+            if certificate and time.time() > ssl.cert_time_to_seconds(str(certificate["notAfter"])):
+                raise ConnectionError("its certificate has expired")
+        if not self._bundle.made(sock):
+            raise ConnectionError("the credentials have changed, so the server must be verified again")
+
+    def _reload(self) -> None:
+        self._read_at = time.monotonic()
         try:
             files = self._read()
             if files != self._bundle.files:
                 self._bundle = self._bundle.renewed(self._directory, files)
         except (OSError, ValueError):
             pass  # keep to the last good reading while the directory is half replaced, or wrong
-        return self._bundle.secure(sock)
 
 
 class _Bundle:
@@ -72,6 +90,9 @@ class _Bundle:
             secured.close()
             raise errors.PermissionDenied(f"it is not a server of cell {self._identity.cell} that we can trust: {e}") from e
         return secured
+
+    def made(self, sock: ssl.SSLSocket) -> bool:
+        return sock.context is self._context
 
     def _admit(self, chain: list[bytes]) -> None:
         peer = _identity(chain[0])

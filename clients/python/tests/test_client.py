@@ -201,6 +201,14 @@ class TLSTest(unittest.TestCase):
         self.cell.command("certs", "init", f"--dir={other.dir}/certs", "--cell-name=dev", "--members=r1=127.0.0.1:1")
         self.assertRaisesRegex(bastion.PermissionDenied, "trust", self.cell.connect, certs=other.dir / "certs/admin")
 
+    def test_a_client_leaves_a_server_that_has_been_revoked(self):
+        own = shutil.copytree(self.issue("watchful"), self.cell.dir / "watchful")
+        server = ssl.PEM_cert_to_DER_cert((self.certs / "r1/tls.crt").read_text())
+        with self.cell.connect(certs=own) as client:
+            (own / "revoked").write_text(f"{bastion._tls._serial(server):x}\n")
+            eventually(lambda: client._driver.link._connection is None)
+            (own / "revoked").write_text("")  # so that it can close its session
+
     def test_a_server_is_refused_if_it_is_revoked_or_of_another_cell_or_a_client(self):
         def der(name):
             return ssl.PEM_cert_to_DER_cert((self.certs / name / "tls.crt").read_text())

@@ -17,6 +17,10 @@ const (
 	StrangerBytes = 16 << 10
 )
 
+// stalledAfter is longer than an honest stranger needs. After that it gives way to newer connections
+// from its own address, since behind a load balancer that is everybody's.
+const stalledAfter = 2 * time.Second
+
 // ErrTooMuch is what Read returns once a connection has brought all that it may.
 var ErrTooMuch = errors.New("the caller has sent more bytes than it may")
 
@@ -44,7 +48,7 @@ func (l listener) Accept() (net.Conn, error) {
 		c.ctx, c.cancel = context.WithCancel(context.Background())
 		from := Address(nc.RemoteAddr().String())
 		from.Group += " to " + l.name
-		if c.move(l.strangers, from, time.AfterFunc(StrangerTime, c.drop)) {
+		if c.move(l.strangers, from, time.AfterFunc(stalledAfter, c.stall)) {
 			return c, nil
 		}
 		c.drop()
@@ -108,6 +112,16 @@ func (c *Conn) move(pool *EvictingPool, owner Owner, expiry *time.Timer) bool {
 		expiry.Stop()
 	}
 	return moved
+}
+
+// stall demotes a connection that is still a stranger's, and gives it the rest of its time.
+func (c *Conn) stall() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.expiry != nil && c.ctx.Err() == nil {
+		c.slot.Demote()
+		c.expiry = time.AfterFunc(StrangerTime-stalledAfter, c.drop)
+	}
 }
 
 // Allow sets how many more bytes may be read.

@@ -2,6 +2,7 @@ package fair
 
 import (
 	"container/heap"
+	"math"
 	"sync"
 )
 
@@ -87,6 +88,19 @@ func (c *Allocation) Add(size int) {
 	p.mu.Unlock()
 	for _, victim := range victims {
 		victim.evict()
+	}
+}
+
+// Demote makes the allocation the first of its owner's of its size to be evicted, ahead of the newest.
+func (c *Allocation) Demote() {
+	if c == nil {
+		return
+	}
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	if c.parent != nil {
+		c.grewAt = math.MaxUint64
+		heap.Fix(&c.parent.children, c.index)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -17,8 +18,11 @@ const reloadInterval = time.Second
 // Where a method says so, nil stands for a cell that runs in the clear.
 type Credentials struct {
 	dir  string
-	self Identity // which no reload changes
-	open openConns
+	self Identity  // which no reload changes
+	open openConns // that Watch reviews
+
+	dialled   openConns   // by ClientDialer
+	reviewDue atomic.Bool // a timer is set to review those
 
 	mu      sync.Mutex
 	bundle  *bundle

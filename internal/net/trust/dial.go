@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -17,6 +18,7 @@ type Dialer = func(ctx context.Context, addr string) (net.Conn, error)
 
 // ClientDialer puts one client's connections in TLS, unless c is nil. With
 // the client role, each resumes the last, whichever of the cell's servers it reaches.
+// A connection is closed once its server may have been revoked, or have expired.
 func (c *Credentials) ClientDialer(dial Dialer) Dialer {
 	if c == nil {
 		return dial
@@ -25,9 +27,12 @@ func (c *Credentials) ClientDialer(dial Dialer) Dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		b, _ := c.current()
 		cfg := b.config()
-		cfg.ClientSessionCache = tickets.under(b)
+		cfg.ClientSessionCache = tickets.under(b, time.Now())
 		cfg.CurvePreferences = []tls.CurveID{tls.X25519} // ML-KEM would add nearly half to a crowd's cost
-		conn, _, err := b.dial(ctx, dial, addr, cfg)
+		conn, peer, err := b.dial(ctx, dial, addr, cfg)
+		if err == nil {
+			c.addClientConn(conn.(*tls.Conn), peer, b)
+		}
 		return conn, err
 	}
 }

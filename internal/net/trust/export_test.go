@@ -10,3 +10,10 @@ func (c *Credentials) ReviewAt(now time.Time) {
 	b, _ := c.current()
 	c.open.closeInvalid(b, now, NewRefusalLog(slog.New(slog.DiscardHandler)))
 }
+
+// StopReloading makes the credentials a thief's copy, which hears of no revocation.
+func (c *Credentials) StopReloading() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readAt = time.Now().Add(time.Hour)
+}

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -89,4 +90,17 @@ func TestRefusalsAreCountedButNotAllLogged(t *testing.T) {
 			t.Error(&log)
 		}
 	})
+}
+
+// A thief has a ticket key only for days that end ticketDays+resumedDays before its certificate does.
+func TestATicketIsNotRenewedForEver(t *testing.T) {
+	var tickets ticketCache
+	b, began := &bundle{}, time.Now()
+	for days := range ticketDays + 1 {
+		cache := tickets.under(b, began.Add(time.Duration(days)*day))
+		if _, kept := cache.Get(""); kept != (days > 0 && days < ticketDays) {
+			t.Errorf("%d days after a full handshake, and one after a resumption, it has a ticket: %v", days, kept)
+		}
+		cache.Put("", &tls.ClientSessionState{})
+	}
 }

@@ -25,6 +25,7 @@ import (
 
 var (
 	errForgedTicket   = errors.New("only a client may resume a TLS session, so this ticket is forged; a server's ticket.key may have been stolen")
+	errTrustChanged   = errors.New("it was resumed before the authorities or the revoked certificates changed")
 	errSecretReplaced = errors.New("it was resumed under a ticket secret that has been replaced")
 )
 
@@ -49,29 +50,34 @@ func enableTickets(cfg *tls.Config, keys [][32]byte) {
 
 // A resumption records what a resumed connection depends on.
 type resumption struct {
-	secret secretID
+	secret secretID // at a server
+	under  *bundle  // at a client: the credentials that trusted whoever gave the ticket
 	ends   time.Time
 }
 
 // newResumption draws the connection's end at random from its last day, so that
 // clients that arrived together do not all connect again together.
 func newResumption(b *bundle) *resumption {
-	return &resumption{b.secretID, time.Now().Add(resumedDays*day - rand.N(day))}
+	return &resumption{secret: b.secretID, ends: time.Now().Add(resumedDays*day - rand.N(day))}
 }
 
 // A ticketCache holds one client's ticket. New credentials void it: it stands for
 // the old certificate, and for a server that they may no longer trust.
+//
+// Each resumption gives a new ticket, so a thief who has once answered could go on renewing it after its own
+// certificate has expired. So the client also starts afresh every ticketDays, with a full handshake.
 type ticketCache struct {
 	mu     sync.Mutex
 	owner  *bundle
+	since  time.Time // when it was last emptied
 	ticket tls.ClientSessionCache
 }
 
-func (w *ticketCache) under(b *bundle) tls.ClientSessionCache {
+func (w *ticketCache) under(b *bundle, now time.Time) tls.ClientSessionCache {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.owner != b {
-		w.owner, w.ticket = b, anyAddress{tls.NewLRUClientSessionCache(1)}
+	if w.owner != b || now.Sub(w.since) >= ticketDays*day {
+		w.owner, w.since, w.ticket = b, now.Round(0), anyAddress{tls.NewLRUClientSessionCache(1)} // by the wall clock, as certificates go
 	}
 	return w.ticket
 }

@@ -34,6 +34,13 @@ func (o *openConns) add(conn *tls.Conn, peer chain, resumed *resumption) {
 	o.conns = append(o.conns, openConn{weak.Make(conn), peer, resumed})
 }
 
+// any reports whether any connection may still be open.
+func (o *openConns) any() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.ContainsFunc(o.conns, func(c openConn) bool { return c.conn.Value() != nil })
+}
+
 // closeInvalid closes the connections that b would no longer admit, and the resumed
 // ones that have reached their end.
 func (o *openConns) closeInvalid(b *bundle, now time.Time, refusals *RefusalLog) {
@@ -48,7 +55,7 @@ func (o *openConns) closeInvalid(b *bundle, now time.Time, refusals *RefusalLog)
 		if err == nil {
 			return false
 		}
-		if c.close() {
+		if c.close() && c.peer != nil {
 			id, _ := IdentityOf(c.peer[0]) // it was admitted
 			refusals.Log("who", id.String(), "error", fmt.Errorf("connection closed: %w", err))
 		}
@@ -57,6 +64,12 @@ func (o *openConns) closeInvalid(b *bundle, now time.Time, refusals *RefusalLog)
 }
 
 func (c openConn) checkValid(b *bundle, now time.Time) error {
+	if c.peer == nil { // a client has resumed it
+		if old := c.resumed.under; old.files[RevokedFile] != b.files[RevokedFile] || old.files[AuthorityFile] != b.files[AuthorityFile] {
+			return errTrustChanged
+		}
+		return nil
+	}
 	if c.resumed != nil && c.resumed.secret != b.secretID {
 		return errSecretReplaced
 	}
