@@ -2,7 +2,6 @@ package bastion
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 
@@ -64,56 +63,51 @@ func entry(e *pb.DirEntry) Entry { return Entry{e.Name, e.Dir, e.Ephemeral} }
 // thousands of nodes have come or gone in the cell. If that happens again and
 // again before the directory has been read whole, List fails with ErrConflict.
 func (c *Client) List(ctx context.Context, dir string) (Listing, error) {
-	for attempt := 1; ; attempt++ {
-		l, err := c.listOnce(ctx, dir)
-		if attempt == listAttempts || !errors.Is(err, ErrConflict) {
-			return l, err
+	return c.list(ctx, dir, func() (*session.Answer, error) { return c.firstPage(ctx, dir) })
+}
+
+// Entries yields what List returns, but without the cache, or else List's
+// error. It reads all the pages before it yields the first child, so that they
+// are one moment's view however long the loop takes.
+func (c *Client) Entries(ctx context.Context, dir string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		l, err := c.list(ctx, dir, func() (*session.Answer, error) {
+			if err := pb.CheckPath(dir); err != nil {
+				return nil, err
+			}
+			return c.fetch(ctx, &pb.Read{Name: name.Listing(dir)})
+		})
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for e := range l.All() {
+			if !yield(e, nil) {
+				return
+			}
 		}
 	}
 }
 
-func (c *Client) listOnce(ctx context.Context, dir string) (Listing, error) {
-	page, err := c.firstPage(ctx, dir)
-	if err != nil {
-		return Listing{}, err
-	}
-	l := Listing{page.Version, slices.Clip(page.Entries)}
-	for page.More {
-		page, err = c.nextPage(ctx, dir, page)
+func (c *Client) list(ctx context.Context, dir string, firstPage func() (*session.Answer, error)) (Listing, error) {
+	for range listAttempts {
+		page, err := firstPage()
 		if err != nil {
 			return Listing{}, err
 		}
-		l.entries = append(l.entries, page.Entries...)
-	}
-	return l, nil
-}
-
-func errListingLost(dir string) error {
-	return pb.Errorf(pb.Code_CONFLICT, "%s changed while it was being listed, and the master no longer has it as it was; list it again", dir)
-}
-
-// Entries yields a directory's children at one moment, in order of name, page
-// by page and without the cache. An error comes last. It is ErrConflict if the
-// directory has changed and the master no longer has that moment (see List), so
-// do slow work on the children after the loop.
-func (c *Client) Entries(ctx context.Context, dir string) iter.Seq2[Entry, error] {
-	return func(yield func(Entry, error) bool) {
-		var page *session.Answer
-		for err := pb.CheckPath(dir).Err(); page == nil || page.More; {
-			if err == nil {
-				page, err = c.nextPage(ctx, dir, page)
-			}
+		l := Listing{page.Version, slices.Clip(page.Entries)}
+		for page.More && page.Version == l.Version {
+			page, err = c.fetch(ctx, pb.NextPage(name.Listing(dir), page.Answer))
 			if err != nil {
-				yield(Entry{}, err)
-				return
+				return Listing{}, err
 			}
-			for _, e := range page.Entries {
-				if !yield(entry(e), nil) {
-					return
-				}
-			}
+			l.entries = append(l.entries, page.Entries...)
+		}
+		if page.Version == l.Version {
+			return l, nil
 		}
 	}
+	return Listing{}, pb.ListingLost(dir)
 }
 
 func (c *Client) firstPage(ctx context.Context, dir string) (*session.Answer, error) {
@@ -126,17 +120,4 @@ func (c *Client) firstPage(ctx context.Context, dir string) (*session.Answer, er
 		return nil, err
 	}
 	return c.fill(ctx, name.Listing(dir), false)
-}
-
-// nextPage fetches the page after prev, or the first if that is nil. It fails with ErrConflict if their versions differ.
-func (c *Client) nextPage(ctx context.Context, dir string, prev *session.Answer) (*session.Answer, error) {
-	r := &pb.Read{Name: name.Listing(dir)}
-	if prev != nil {
-		r.After, r.AtVersion = prev.Entries[len(prev.Entries)-1].Name, prev.Version
-	}
-	page, err := c.fetch(ctx, r)
-	if err == nil && prev != nil && page.Version != prev.Version {
-		return nil, errListingLost(dir)
-	}
-	return page, err
 }

@@ -38,16 +38,3 @@ func TestEntriesAreOneMomentsView(t *testing.T) {
 	}
 	equal(t, slices.Equal(got, want), true)
 }
-
-func TestEntriesFailOnceTheirMomentIsLost(t *testing.T) {
-	ctx, c, dir := dial(t)
-	fillPages(t, ctx, c, dir)
-	var last error
-	for e, err := range c.Entries(ctx, dir) {
-		if e.Name == "a-token" {
-			changed(t, nil)(c.SetACL(ctx, dir, bastion.ACL{Read: "others"})) // after which the master gives no earlier version
-		}
-		last = err
-	}
-	is(t, last, bastion.ErrConflict)
-}

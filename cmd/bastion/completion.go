@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/front/web"
 )
 
 // Somebody is waiting at a prompt.
@@ -66,7 +67,7 @@ type completions struct {
 func pathsLike(ctx context.Context, c *bastion.Client, typed string) (found completions, err error) {
 	dir, prefix := path.Split(typed)
 	dir = path.Join("/", dir)
-	for e, err := range c.Entries(ctx, dir) {
+	for e, err := range web.Children(ctx, c, dir) {
 		if err != nil || len(found.paths) == maxCompletions {
 			return found, err
 		}

@@ -148,7 +148,7 @@ func (conn *connector) list(path string) (*web.Directory, error) {
 	timeout := time.AfterFunc(conn.timeout, cancel)
 	defer timeout.Stop()
 	dir := web.NewDirectory(path)
-	for e, err := range c.Entries(ctx, path) {
+	for e, err := range web.Children(ctx, c, path) {
 		if err != nil {
 			return nil, err
 		}

@@ -56,3 +56,13 @@ func EditListing(from []*DirEntry, edits []*ListingEdit) ([]*DirEntry, bool) {
 	}
 	return entries, true
 }
+
+// NextPage returns the read of a listing's page that follows prev, at the same version.
+func NextPage(name string, prev *Answer) *Read {
+	return &Read{Name: name, After: prev.Entries[len(prev.Entries)-1].Name, AtVersion: prev.Version}
+}
+
+// ListingLost is the error for a directory whose pages came at different versions.
+func ListingLost(dir string) *Error {
+	return Errorf(Code_CONFLICT, "%s changed while it was being listed, and the master no longer has it as it was; list it again", dir)
+}

@@ -4,7 +4,7 @@ import functools
 import os
 import random
 import socket
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from . import _clock, _tls, errors, op
@@ -21,7 +21,6 @@ from .values import ACL, Claimant, Entry, File, Lease, Listing, LockInfo, Sequen
 from .watch import Watcher
 
 LIST_ATTEMPTS = 8  # how often list starts again on a directory that changes between its pages
-LISTING_LOST = "{} changed while it was being listed, and the master no longer has it as it was; list it again"
 STOP_TIMEOUT = 10.0  # seconds for which close waits for the driver's last step
 
 
@@ -114,31 +113,26 @@ class Client:
         happens again and again before the directory has been read whole, this raises Conflict.
         """
         deadline = _clock.deadline(timeout)
+        return self._list(path, lambda: self._lookup(path, listing_name(path), False, _clock.remaining(deadline)), lambda: deadline)
+
+    def entries(self, path: str, *, timeout: float | None = None) -> Iterator[Entry]:
+        """Yield the children that list returns, but without the cache. The timeout is for each page.
+
+        It reads all the pages before it yields the first child, so that they are one moment's view however long the loop takes.
+        """
+        deadline = functools.partial(_clock.deadline, timeout)
+        yield from self._list(path, lambda: self._fetch(path, messages.Read(listing_name(path)), deadline()), deadline).entries
+
+    def _list(self, path: str, first_page: Callable[[], Answer], deadline: Callable[[], int]) -> Listing:
         for _ in range(LIST_ATTEMPTS):
-            first = page = self._lookup(path, listing_name(path), False, _clock.remaining(deadline))
+            first = page = first_page()
             children = first.message.entries
             while page.message.more and page.version == first.version:
-                page = self._fetch(path, messages.Read(listing_name(path), after=children[-1].name, at_version=first.version), deadline)
+                page = self._fetch(path, messages.Read(listing_name(path), after=children[-1].name, at_version=first.version), deadline())
                 children = children + page.message.entries
             if page.version == first.version:
                 return Listing(first.version, tuple(Entry(c.name, c.dir, c.ephemeral) for c in children))
-        raise errors.Conflict(LISTING_LOST.format(path))
-
-    def entries(self, path: str, *, timeout: float | None = None) -> Iterator[Entry]:
-        """Yield a directory's children at one moment, in order of name, page by page and without the cache.
-
-        The timeout is for each page. It raises Conflict if the directory has changed and the master no longer
-        has that moment (see list), so do slow work on the children after the loop.
-        """
-        after, version, more = "", 0, True
-        while more:
-            page = self._fetch(path, messages.Read(listing_name(path), after=after, at_version=version), _clock.deadline(timeout)).message
-            if version and page.version != version:
-                raise errors.Conflict(LISTING_LOST.format(path))
-            for child in page.entries:
-                yield Entry(child.name, child.dir, child.ephemeral)
-                after = child.name
-            version, more = page.version, page.more
+        raise errors.Conflict(f"{path} changed while it was being listed, and the master no longer has it as it was; list it again")
 
     def _lookup(self, path: str, name: str, stat_only: bool, timeout: float | None) -> Answer:
         # Only a wrong path, such as "/a/" or "", has the name of another. Hits skip the rest of the check.

@@ -13,6 +13,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/diag"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -100,16 +102,14 @@ func (c Console) node(ctx context.Context, viewer *diag.Client, r *http.Request)
 }
 
 func (n *node) list(ctx context.Context, client *bastion.Client, dir, after string) error {
-	for e, err := range client.Entries(ctx, dir) {
-		if err != nil {
-			return err
-		}
-		if n.More = len(n.Entries) == maxEntries; n.More {
-			break
-		}
-		if e.Name > after {
-			n.Entries = append(n.Entries, entry{Name: e.Name, Dir: e.Dir, Ephemeral: e.Ephemeral})
-		}
+	reply, err := wire.Forward(ctx, client, &pb.Request{Read: &pb.Read{Name: name.Listing(dir), After: after}})
+	if err != nil {
+		return err
+	}
+	children := reply.GetAnswer().GetEntries() // a page of the cell's has more than one of ours
+	n.More = len(children) > maxEntries
+	for _, e := range children[:min(len(children), maxEntries)] {
+		n.Entries = append(n.Entries, entry{Name: e.Name, Dir: e.Dir, Ephemeral: e.Ephemeral})
 	}
 	var asking sync.WaitGroup
 	for i, e := range n.Entries {

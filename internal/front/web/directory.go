@@ -1,6 +1,14 @@
 package web
 
-import "github.com/tallowmere/bastion"
+import (
+	"context"
+	"iter"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // A Directory is a listing in the JSON form that the HTTP port and the command line
 // share. Scripts rely on its keys: add to them, but do not rename them.
@@ -22,4 +30,42 @@ type Entry struct {
 	Name      string `json:"name"`
 	Dir       bool   `json:"dir"`
 	Ephemeral bool   `json:"ephemeral"`
+}
+
+// Children is Client.Entries for a caller that must act on each page as it comes. It cannot
+// start again, so it ends with ErrConflict if a page has another version than the first.
+func Children(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[bastion.Entry, error] {
+	return func(yield func(bastion.Entry, error) bool) {
+		for read := (&pb.Read{Name: name.Listing(dir)}); ; {
+			page, err := readPage(ctx, c, dir, read)
+			if err != nil {
+				yield(bastion.Entry{}, err)
+				return
+			}
+			for _, e := range page.Entries {
+				if !yield(bastion.Entry{Name: e.Name, Dir: e.Dir, Ephemeral: e.Ephemeral}, nil) {
+					return
+				}
+			}
+			if !page.More {
+				return
+			}
+			read = pb.NextPage(read.Name, page)
+		}
+	}
+}
+
+func readPage(ctx context.Context, c *bastion.Client, dir string, read *pb.Read) (*pb.Answer, error) {
+	reply, err := wire.Forward(ctx, c, &pb.Request{Read: read})
+	switch page := reply.GetAnswer(); {
+	case err != nil:
+		return nil, err
+	case page.GetVersion() == 0:
+		return nil, pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", dir)
+	case page.NotDir:
+		return nil, pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", dir)
+	case read.AtVersion != 0 && page.Version != read.AtVersion:
+		return nil, pb.ListingLost(dir)
+	}
+	return reply.Answer, nil
 }

@@ -176,7 +176,7 @@ func guardsFor(ctx context.Context, c *bastion.Client, req request) (op *pb.Op, 
 // children can be neither written nor deleted, so no ETag would do (RFC 9110, section 13.2.1).
 func refusal(ctx context.Context, c *bastion.Client, path string, node *pb.Stat) error {
 	if node.GetDir() {
-		for _, err := range c.Entries(ctx, path) {
+		for _, err := range Children(ctx, c, path) {
 			if err == nil {
 				return pb.Errorf(pb.Code_NOT_EMPTY, "%s is a directory that is not empty", path)
 			}

@@ -49,7 +49,7 @@ func (f *files) list(ctx context.Context, c *bastion.Client, req request) (repre
 		return representation{}, err
 	}
 	listing, request, held := newListingEncoder(req.path), caller.BodyOf(ctx), 0
-	for e, err := range c.Entries(ctx, req.path) {
+	for e, err := range Children(ctx, c, req.path) {
 		if err == nil && listing.json.Len() > maxListingBytes {
 			err = pb.Errorf(pb.Code_TOO_LARGE, "the listing of %s is over %d MiB; read it in pages, with the call List", req.path, maxListingBytes>>20)
 		}
