@@ -17,14 +17,17 @@ Two simpler designs were ruled out by argument. Probes on the connection for ent
 Probes of one size would depose every master on a network that is narrow all over, since only the master's links carry a load. So a follower
 complains only if the others carry fourteen times as much in a third of the time.
 
+Small probes alone caught the narrow link in one run of two, since they can pass the entries as pings do. So while entries queue for over half a second, the master
+gets large probes too, and must take no more than eight times as long over them as the others. The longest wait on that link is now 1.9 s.
+
 A busy master ignores these complaints, like the others. After a complaint of lateness the next master is left alone for a minute, but not if its probes go unanswered.
 
 ## Test
 
-`TestMasterThatCallsCannotReachHandsOver`, `TestSecondMasterThatCallsCannotReachHandsOverToo`, and the simulator's gray failure "wrong MTU".
-Against needless changes of master: `TestLargePacketsThatAreLostElsewhereDeposeNobody` and `TestBusyMasterStaysThoughItsProbesAreLate`.
+`TestMasterThatCallsCannotReachHandsOver`, `TestSecondMasterThatCallsCannotReachHandsOverToo`, `TestMasterWhoseEntriesQueueOnANarrowLinkHandsOver`, and the simulator's gray failure "wrong MTU".
+Against needless changes of master: `TestLargePacketsThatAreLostElsewhereDeposeNobody`, `TestFloodOnLinksThatAreAllAsNarrowDeposesNobody` and `TestBusyMasterStaysThoughItsProbesAreLate`.
 
 ## Cost
 
-A third connection between each two replicas, and 18 KB/s each way between the master and each follower. While the master is in doubt, up to 256 KiB/s each way between followers.
+A third connection between each two replicas, and 18 KB/s each way between the master and each follower. While the master is in doubt, up to 256 KiB/s each way on each link.
 The peer protocol has two more kinds of message and some more fields, which an older release ignores. So this works only once the master and a majority of followers are upgraded.

@@ -98,9 +98,6 @@ func (c Config) slowLimit() time.Duration { return max(c.ElectionTimeout, Defaul
 // slowMargin is how much slower than the rest a replica may always be.
 func (c Config) slowMargin() time.Duration { return c.slowLimit() * 3 / 200 }
 
-// probeMargin is how much longer than a ping a probe may always take.
-func (c Config) probeMargin() time.Duration { return c.slowLimit() / 4 }
-
 // probeTimeout is when a probe is taken to be lost, and not merely late.
 func (c Config) probeTimeout() time.Duration { return max(2*c.ElectionTimeout, time.Second) }
 

@@ -85,7 +85,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	switch {
 	case n.leader != nil && msg.Term == n.leader.term:
 		n.leader.tracker.address(msg)
-		msg.Stalled = msg.Kind == pb.PeerMessage_HEARTBEAT && n.leader.commits.isHeldUp(n.log.commit)
+		msg.Stalled = msg.Kind == pb.PeerMessage_HEARTBEAT && n.leader.isHeldUp(n.ticks.last)
 	case msg.Kind == pb.PeerMessage_PRE_VOTE_REPLY:
 		msg.Commit, msg.CommitTerm = n.log.position.Index, n.log.position.Term
 		msg.Index, msg.LogTerm = n.log.electorate.changeIndex, n.log.electorate.changeTerm

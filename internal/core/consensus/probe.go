@@ -15,12 +15,19 @@ import (
 // If that goes badly, or the master says that its commits are held up, it also sends much larger probes
 // to the other followers. Those show whether another master would do better, so a network
 // that is narrow all over keeps its master, and so does one in which only a follower is at fault.
+//
+// While commits are held up, and the others' links are wide, the master gets large probes too. On a narrow link that shares itself
+// out among connections, a small probe passes the entries, but a large one shows how wide the link is.
 
 const (
-	masterProbeBytes = 9000 // more than a jumbo frame holds
-	peerProbeBytes   = 128 << 10
-	// peerProbeTrips is how many round trips TCP may need for a probe of that size, on the widest link.
-	peerProbeTrips = 8
+	smallProbeBytes = 9000 // more than a jumbo frame holds
+	largeProbeBytes = 128 << 10
+	// largeProbeTrips is how many round trips TCP may need for a probe of that size, on the widest link.
+	largeProbeTrips = 8
+
+	// narrowFactor is how many times longer than the others a master may take over a large probe. On a link
+	// as wide as theirs it takes several times as long, since the probe has only a share beside the entries.
+	narrowFactor = 8
 
 	masterProbeEvery = 500 * time.Millisecond
 	peerProbeEvery   = time.Second
@@ -29,7 +36,7 @@ const (
 )
 
 // padding is shared by all probes, and never written.
-var padding [peerProbeBytes]byte
+var padding [largeProbeBytes]byte
 
 // A probedPath is a path that probes measure.
 type probedPath struct {
@@ -47,10 +54,11 @@ type prober struct {
 
 	master     string // whom toMaster leads to, in the term of lateMaster
 	toMaster   probedPath
+	large      bool // toMaster has carried a large probe since a small one was last answered
 	lateMaster slowMasterDetector
 	checkAt    clock.Instant
 
-	askedUntil clock.Instant          // the master wants the others probed until then
+	askedUntil clock.Instant          // the master's commits are taken to be held up until then
 	toOthers   map[string]*probedPath // empty while there is no cause to probe them
 }
 
@@ -62,25 +70,37 @@ func (p *prober) probe(now clock.Instant, master string) {
 	}
 	p.checkAt = now.Add(pingEvery)
 	if p.lateMaster.term != p.self.term {
-		p.master, p.toMaster = master, probedPath{}
+		p.master, p.toMaster, p.large = master, probedPath{}, false
 	}
-	p.lateMaster.weigh(now, *p.cfg, p.self.term, p.toMaster.delay(now)-p.cfg.probeMargin(), p.peers.paths.usualTrip(master))
+	p.lateMaster.weigh(now, *p.cfg, p.self.term, p.toMaster.delay(now)-p.margin(), p.peers.paths.usualTrip(master))
 
 	doubts := p.lateMaster.suspicion >= p.cfg.slowLimit()/4 || now < p.askedUntil
 	others := map[string]*probedPath{}
 	for _, m := range members {
 		switch {
 		case m.Name == p.cfg.Name || m.Learner || p.self.leading:
+		case m.Name == master && now < p.askedUntil && len(p.reaches(now))+1 >= members.majority():
+			p.large = p.large || now >= p.toMaster.nextAt
+			p.sendIfDue(now, m, &p.toMaster, largeProbeBytes, masterProbeEvery)
 		case m.Name == master:
-			p.sendIfDue(now, m, &p.toMaster, masterProbeBytes, masterProbeEvery)
+			p.sendIfDue(now, m, &p.toMaster, smallProbeBytes, masterProbeEvery)
 		case doubts && p.peers.paths.answers(now, m.Name):
 			if others[m.Name] = p.toOthers[m.Name]; others[m.Name] == nil {
 				others[m.Name] = &probedPath{}
 			}
-			p.sendIfDue(now, m, others[m.Name], peerProbeBytes, peerProbeEvery)
+			p.sendIfDue(now, m, others[m.Name], largeProbeBytes, peerProbeEvery)
 		}
 	}
 	p.toOthers = others
+}
+
+// margin returns how much longer than a ping a probe of the master may always take. That
+// is less for a large one, apart from its round trips, since commits are known to be held up.
+func (p *prober) margin() time.Duration {
+	if p.large {
+		return p.cfg.slowLimit()/10 + (largeProbeTrips-slowFactor)*p.peers.paths.usualTrip(p.master)
+	}
+	return p.cfg.slowLimit() / 4
 }
 
 func (p *prober) sendIfDue(now clock.Instant, to Member, way *probedPath, bytes int, every time.Duration) {
@@ -104,6 +124,9 @@ func (p *prober) handleReply(now clock.Instant, msg *pb.PeerMessage) {
 	if way != nil {
 		way.answered(now, clock.Instant(msg.Round))
 	}
+	if msg.From == p.master && len(msg.Padding) == smallProbeBytes && len(p.toMaster.unanswered) == 0 {
+		p.large = false
+	}
 }
 
 // answeringWithin returns the other followers whose probes take no longer than limit, beyond what their distance explains.
@@ -111,7 +134,7 @@ func (p *prober) answeringWithin(now clock.Instant, limit time.Duration) []strin
 	var names []string
 	for _, m := range p.log.position.members {
 		way := p.toOthers[m.Name]
-		if way != nil && way.roundTrip != 0 && way.delay(now) <= limit+peerProbeTrips*p.peers.paths.usualTrip(m.Name) {
+		if way != nil && way.roundTrip != 0 && way.delay(now) <= limit+largeProbeTrips*p.peers.paths.usualTrip(m.Name) {
 			names = append(names, m.Name)
 		}
 	}
@@ -137,6 +160,10 @@ func (p *prober) complains(now clock.Instant) bool {
 		return false
 	}
 	unanswered := len(p.toMaster.unanswered) > 0 && now.Sub(p.toMaster.unanswered[0]) >= p.cfg.probeTimeout()
-	better := p.answeringWithin(now, p.toMaster.delay(now)/slowFactor)
+	limit := p.toMaster.delay(now) / slowFactor
+	if p.large {
+		limit = min(p.toMaster.delay(now)/narrowFactor, p.cfg.slowLimit())
+	}
+	better := p.answeringWithin(now, limit)
 	return (d.complains || unanswered) && len(better)+1 >= p.log.position.members.majority()
 }

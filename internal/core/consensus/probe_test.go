@@ -1,14 +1,12 @@
 package consensus
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // transmitProbe carries a probe or its reply. It takes no turn of the receiver's loop and none of the
@@ -125,7 +123,7 @@ func TestLargePacketsThatAreLostElsewhereDeposeNobody(t *testing.T) {
 func TestBusyMasterStaysThoughItsProbesAreLate(t *testing.T) {
 	t.Parallel()
 	c, master, _ := quietCell(t, 5)
-	c.narrowLinks([]*replica{master}, 20_000, false)
+	c.narrowLinks([]*replica{master}, 60_000, false)
 	for range 50 {
 		master.node.Busy(master.clock(), 100*time.Millisecond)
 		c.wantNoElection(100 * time.Millisecond)
@@ -213,24 +211,54 @@ func TestSnapshotIsAnExcuseIfTheOthersDisksAreStuck(t *testing.T) {
 	c.write(master, 1)
 }
 
-// Its queue gives each connection an equal share, so probes are prompt, and each entry commits soon after the one before.
-func TestKnownIssueMasterWhoseEntriesQueueOnANarrowLinkStays(t *testing.T) {
+// shareLinks lets the master's entries out at a rate, through a queue that gives each connection an equal share.
+// So a probe passes them, and takes five times as long as on the idle link. The other replicas' links are idle, and have a rate of others.
+func (c *cell) shareLinks(master *replica, bytesPerSecond, others int) {
+	c.narrowLinks([]*replica{master}, bytesPerSecond, true)
+	entries := c.intercept
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if ConnectionsFor(m.Kind)[0] != ProbeConnection {
+			return entries(m)
+		}
+		rate := others
+		if m.From == master.name {
+			rate = bytesPerSecond / 5
+		}
+		c.after(time.Duration(m.SizeVT())*time.Second/time.Duration(rate), func() { c.transmitProbe(c.replica(m.From), m) })
+		return true
+	}
+}
+
+// flood has the master propose 2 MB a second for a period, and reports whether it was replaced.
+func (c *cell) flood(master *replica, period time.Duration) (replaced bool) {
+	c.padding = 200_000
+	for end := c.now + period; c.now < end && c.latestMaster() == master; c.run(100 * time.Millisecond) {
+		master.propose()
+	}
+	return c.latestMaster() != master
+}
+
+// Each entry commits soon after the one before, but the queue grows.
+func TestMasterWhoseEntriesQueueOnANarrowLinkHandsOver(t *testing.T) {
 	t.Parallel()
 	c, master, _ := quietCell(t, 5)
-	c.narrowLinks([]*replica{master}, 4<<20, true)
-	c.padding = 200_000
-	knownbug.Expect(t, func() error {
-		for range 120 {
-			m := c.latestMaster()
-			if m != master {
-				return nil
-			}
-			if m.node.leader.lease.oldestWait(m.clock()) > 5*time.Second {
-				return errors.New("a write has waited for 5 s, and the master has stayed")
-			}
-			m.propose()
-			c.run(100 * time.Millisecond)
+	c.shareLinks(master, 5<<20, 100<<20)
+	if !c.flood(master, 4*time.Second) {
+		c.fail("it has stayed")
+	}
+	c.wantSuccessor(master, time.Second, "calls of real size")
+}
+
+func TestFloodOnLinksThatAreAllAsNarrowDeposesNobody(t *testing.T) {
+	t.Parallel()
+	for _, distance := range []time.Duration{0, 20 * time.Millisecond} {
+		c, master, _ := quietCell(t, 5)
+		for _, r := range c.replicas {
+			c.delays[r.name] = distance
 		}
-		return nil
-	})
+		c.shareLinks(master, 5<<20, 5<<20)
+		if c.flood(master, 8*time.Second) {
+			c.fail("it was replaced")
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // TestRandomSicknesses gives each of a minority of replicas several faults at once, and holds the cell to P10.
@@ -197,6 +199,12 @@ func TestMasterWithSeveralFaultsIsReplacedInTime(t *testing.T) {
 			faults.delayBetween(master, rest, EntryConnection, forever)
 			faults.delayBetween(master, rest[:2], ControlConnection, 500*time.Millisecond)
 		},
+		"it is starved, its disk is slow, and its entries are lost": func(c *cell, faults pathFaults, master *replica, rest []*replica) {
+			c.slowEveryLink()
+			c.starve(master, 215*time.Millisecond)
+			master.syncTime = 1200 * time.Millisecond
+			faults.delayBetween(master, rest, EntryConnection, forever)
+		},
 		"its successor cannot send entries either": func(c *cell, faults pathFaults, master *replica, rest []*replica) {
 			faults.delayBetween(master, rest, EntryConnection, forever)
 			faults.delayBetween(rest[0], c.except(rest[0]), EntryConnection, forever)
@@ -212,6 +220,38 @@ func TestMasterWithSeveralFaultsIsReplacedInTime(t *testing.T) {
 			c.wantCommitsWithin(4*time.Second, 20*time.Second)
 		})
 	}
+}
+
+// sickenInTurn loses the entries of the master, and of each that succeeds it, up to a count.
+func (c *cell) sickenInTurn(count int) {
+	sick := map[string]bool{}
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if m.Kind == pb.PeerMessage_APPEND && len(sick) < count {
+			sick[m.From] = true
+		}
+		return m.Kind == pb.PeerMessage_APPEND && sick[m.From]
+	}
+}
+
+func TestMastershipPassesThreeOfSevenThatCannotSendEntriesInTime(t *testing.T) {
+	t.Parallel()
+	c, _, _ := quietCell(t, 7)
+	c.sickenInTurn(3)
+	c.wantCommitsWithin(5*time.Second, 10*time.Second)
+}
+
+// Probes get through, since only the connections for entries are at fault. So each sick one has to be tried.
+func TestKnownIssueThreeOfSevenThatCannotSendEntriesOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 7)
+	c.slowEveryLink()
+	c.sickenInTurn(3)
+	knownbug.Expect(t, func() error {
+		if !c.within(5*time.Second, func() bool { return c.hasMaster() && c.master() != master }) {
+			return errors.New("no other master has served within 5 s")
+		}
+		return nil
+	})
 }
 
 func TestOneLongStopOfEveryReplicaIsNoStall(t *testing.T) {

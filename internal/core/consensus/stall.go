@@ -23,9 +23,14 @@ type commitWatch struct {
 	total   time.Duration // likewise, but with the transfers
 	fetched uint64        // the sum of the last indexes of the voters that are far behind
 	ticked  clock.Instant // when waited was last brought up to date
+
+	replaceable bool // see othersCouldCommit
 }
 
-func (w *commitWatch) isHeldUp(commit uint64) bool { return w.index > commit && w.total >= heldUpAfter }
+// isHeldUp reports whether an entry is slow to commit, or has been in a queue of others for twice as long.
+func (ld *leader) isHeldUp(now clock.Instant) bool {
+	return ld.commits.index > ld.log.commit && ld.commits.total >= heldUpAfter || ld.lease.oldestWait(now) >= 2*heldUpAfter
+}
 
 // watchCommits counts only the time in which another master might do better. That is not so
 // while every voter is still syncing the entry, as when every disk stalls. Nor is it while a voter is
@@ -52,11 +57,12 @@ func (ld *leader) watchCommits(now clock.Instant) {
 	if synced >= w.index || idle {
 		elapsed = min(now.Sub(w.ticked), 2*ld.cfg.ElectionTimeout)
 	}
+	w.replaceable = ld.othersCouldCommit(w.ticked)
 	advanced := receiving || fetched != w.fetched
 	switch {
 	case w.index <= ld.log.commit:
 		*w, elapsed = commitWatch{index: ld.entryToTime()}, 0
-	case !streaming && !advanced, ld.othersCouldCommit(w.ticked):
+	case !streaming && !advanced, w.replaceable:
 		w.waited += elapsed
 	case advanced:
 		w.waited = 0
@@ -69,7 +75,10 @@ func (ld *leader) watchCommits(now clock.Instant) {
 func (ld *leader) othersCouldCommit(now clock.Instant) bool {
 	t := &ld.tracker
 	isReady := func(f *progress) bool {
-		return ld.log.position.members.isVoter(f.name) && t.keepsUp(now, f) && !f.backlogged && (f.idle || f.match >= ld.commits.index)
+		proven := t.weighRun(Member{Name: f.name, ID: f.id}) == sure
+		behind := ld.streams[f.name] || f.match != 0 && t.isFarBehind(f) // a new master has yet to learn how far its followers are
+		return ld.log.position.members.isVoter(f.name) && proven && t.answers(now, f) && !behind &&
+			!f.backlogged && (f.idle || f.match >= ld.commits.index)
 	}
 	for _, f := range t.followers {
 		count := 1
@@ -96,20 +105,23 @@ func (ld *leader) entryToTime() uint64 {
 }
 
 // commitsStalled reports whether an entry has waited for longer than timeout. A
-// master whose own disk is slow allows for that too, as the others' may be no quicker.
+// master whose own disk is slow allows for that too, if the others' may be no quicker.
 func (ld *leader) commitsStalled(timeout time.Duration) bool {
 	w := ld.commits
-	return w.index > ld.log.commit && w.waited > timeout+ld.log.writes.took
+	if !w.replaceable {
+		timeout += ld.log.writes.took
+	}
+	return w.index > ld.log.commit && w.waited > timeout
 }
 
 // stepDownTimeout is how long an entry may wait before the leader steps down with no handover. It would have
 // resigned by then, if it could. One that has yet to serve has less time if its predecessor served until it
 // resigned as sick, since clients may have waited for half of P10's limit already. The next one has
-// the usual time again, so a cell in which every first commit is slow still gets a master.
+// the usual time again unless others could commit, so a cell in which every first commit is slow still gets a master.
 func (ld *leader) stepDownTimeout() time.Duration {
 	const roundTrips = 3 // that the first commit of a term can take
 	usual := ld.cfg.commitTimeout() + ld.cfg.ElectionTimeout
-	if ld.predecessor.sick && ld.predecessor.served && ld.lease.from == clock.Never {
+	if ld.predecessor.sick && ld.lease.from == clock.Never && (ld.predecessor.served || ld.commits.replaceable) {
 		return min(ld.cfg.commitTimeout()/2+roundTrips*ld.peers.roundTrip, usual)
 	}
 	return usual
