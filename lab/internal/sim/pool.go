@@ -6,6 +6,7 @@ package sim
 import (
 	"strings"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -28,5 +29,19 @@ func (l *ledger) isBarred(by request, err *pb.Error) bool {
 func (l *ledger) noteBarred(by request, told result) {
 	if _, done := l.results[by]; !done && told.code == pb.Code_LIMIT && by.id <= l.barredThrough[by.session] {
 		l.results[by] = told
+	}
+}
+
+// closeLargestSession does as a client is told that cannot open a session. Live sessions keep their lanes, so waiting would not help.
+func (w *world) closeLargestSession() {
+	var largest *client
+	most := 0
+	for _, c := range w.clients {
+		if sess := w.ledger.state.Session(c.token()); c.up && sess != nil && sess.Lanes() > most {
+			largest, most = c, sess.Lanes()
+		}
+	}
+	if largest != nil {
+		largest.act(func(now clock.Instant) { largest.session.Close(now, func() {}) })
 	}
 }
