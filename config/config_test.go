@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"iter"
 	"strconv"
 	"testing"
 	"time"
@@ -57,4 +58,23 @@ func TestLastGoodValueComesOnlyWithAnError(t *testing.T) {
 	expect.Is(t, reader.Close(), nil)
 	expect.Equal(t, seen().Fails(t, bastion.ErrClosed), 3)
 	seen().Fails(t, expect.ErrEnded)
+}
+
+func TestWatchThatBeginsInAnOutageSaysSoAndOutlastsIt(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(3*time.Second, time.Minute))
+	ctx, c := cell.Context(), cell.Dial()
+	expect.That(c.Write(ctx, "/limit", []byte("7"))).OK(t)
+	cell.Stop()
+	next, stop := iter.Pull2(config.New(c, "/limit", config.JSON[int]).Watch(ctx))
+	defer stop()
+	_, err, _ := next()
+	expect.Is(t, err, bastion.ErrJeopardy)
+
+	cell.Restart()
+	for value, err, more := next(); value != 7 || err != nil; value, err, more = next() {
+		if !more {
+			t.Fatal("the watch has ended")
+		}
+	}
 }

@@ -44,8 +44,9 @@ func Current(ctx context.Context, c *bastion.Client, dir string) (Leader, error)
 // Observe yields what Current returns, now and whenever that changes, until ctx
 // or the session ends. It may skip a short term, but never the latest.
 //
-// ErrNoLeader and bastion.ErrJeopardy are states like any other, and pass. An
-// observer that is cut off from the cell hears of no change, and within a
+// ErrNoLeader and bastion.ErrJeopardy are states like any other, and pass. So
+// may bastion.ErrPermission and bastion.ErrLimit.
+// An observer that is cut off from the cell hears of no change, and within a
 // session lease is told that it is in jeopardy.
 func Observe(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[Leader, error] {
 	return recipe.View[Leader]{

@@ -6,7 +6,11 @@
 // While the session is in jeopardy a channel keeps the addresses that it has, so
 // that an outage of the cell is none of the service. They may be out of date, as
 // any address is by the time that a call arrives: a leader must still fence.
-// When the session ends the channel's calls fail; make both anew.
+// Without the right to read, the channel's calls fail until that returns.
+// When the session ends they fail for good; make both anew.
+//
+// Under TLS a server's certificate must be good for the address that it published,
+// unless the channel names a server itself, by tls.Config.ServerName or grpc.WithAuthority.
 package resolver
 
 import (
@@ -14,6 +18,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/resolver"
@@ -23,9 +29,19 @@ import (
 	"github.com/tallowmere/bastion/group"
 )
 
+const (
+	// noAuthority is the authority of a channel whose owner has named no server.
+	noAuthority = "bastion.invalid"
+	// fallbackAfter is how long a channel that wakes waits for the cell before it uses the addresses that it last had.
+	fallbackAfter = time.Second
+)
+
 // With is the option for grpc.NewClient that makes it understand both schemes.
 func With(c *bastion.Client) grpc.DialOption {
-	return grpc.WithResolvers(builder{"bastion-group", c, group.Watch}, builder{"bastion-leader", c, watchLeader})
+	return grpc.WithResolvers(
+		&builder{scheme: "bastion-group", client: c, watch: group.Watch, lastKnown: map[string][]string{}},
+		&builder{scheme: "bastion-leader", client: c, watch: watchLeader, lastKnown: map[string][]string{}},
+	)
 }
 
 func watchLeader(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
@@ -43,41 +59,85 @@ type builder struct {
 	scheme string
 	client *bastion.Client
 	watch  func(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error]
+
+	mu sync.Mutex
+	// lastKnown has each path's addresses. gRPC closes the resolver of an idle channel, and builds another at its next call.
+	lastKnown map[string][]string
 }
 
-func (b builder) Scheme() string { return b.scheme }
+func (b *builder) Scheme() string { return b.scheme }
 
-func (b builder) Build(target resolver.Target, channel resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
+// OverrideAuthority is asked only if the channel's owner has named no server. By default gRPC would take the path for a host's name.
+func (*builder) OverrideAuthority(resolver.Target) string { return noAuthority }
+
+func (b *builder) Build(target resolver.Target, channel resolver.ClientConn, opts resolver.BuildOptions) (resolver.Resolver, error) {
 	if target.URL.Host != "" || target.URL.Path == "" {
 		return nil, fmt.Errorf("write the target %s as %s:///PATH, with three slashes", target, b.scheme)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &watch{cancel, make(chan struct{})}
+	f := &feeder{builder: b, path: target.URL.Path, channel: channel, namesServers: opts.Authority == noAuthority}
 	go func() {
 		defer close(w.done)
-		feed(ctx, channel, b.watch(ctx, b.client, target.URL.Path))
+		f.run(ctx)
 	}()
 	return w, nil
 }
 
-// feed ignores the errors of UpdateState, which ask only that we resolve again.
-func feed(ctx context.Context, channel resolver.ClientConn, changes iter.Seq2[[]string, error]) {
-	var last error
-	for addresses, err := range changes {
-		if last = err; err != nil {
-			channel.ReportError(err)
+// A feeder gives one channel its addresses, until that closes or goes idle.
+type feeder struct {
+	*builder
+	path         string
+	channel      resolver.ClientConn
+	namesServers bool // each server is to be verified by its own address
+	updated      bool // guarded by mu
+}
+
+func (f *feeder) run(ctx context.Context) {
+	timer := time.AfterFunc(fallbackAfter, f.fallBack)
+	defer timer.Stop()
+	for addresses, err := range f.watch(ctx, f.client, f.path) {
+		switch {
+		case err == nil:
+			f.set(addresses)
 			continue
+		case errors.Is(err, bastion.ErrJeopardy):
+			f.fallBack()
+		default: // this may last for ever, with nothing to keep the addresses current
+			f.set(nil)
 		}
-		var state resolver.State
-		for _, addr := range addresses {
-			state.Addresses = append(state.Addresses, resolver.Address{Addr: addr})
+		f.channel.ReportError(err)
+	}
+}
+
+func (f *feeder) set(addresses []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.lastKnown[f.path] = addresses
+	f.update(addresses)
+}
+
+// fallBack gives a channel that has had no addresses those from before it went idle.
+func (f *feeder) fallBack() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if addresses := f.lastKnown[f.path]; !f.updated && len(addresses) > 0 {
+		f.update(addresses)
+	}
+}
+
+// update ignores the errors of UpdateState, which ask only that we resolve again.
+func (f *feeder) update(addresses []string) {
+	f.updated = true
+	var state resolver.State
+	for _, addr := range addresses {
+		a := resolver.Address{Addr: addr}
+		if f.namesServers {
+			a.ServerName = addr
 		}
-		_ = channel.UpdateState(state)
+		state.Addresses = append(state.Addresses, a)
 	}
-	if ctx.Err() == nil { // nothing will keep the addresses current any more
-		_ = channel.UpdateState(resolver.State{})
-		channel.ReportError(last)
-	}
+	_ = f.channel.UpdateState(state)
 }
 
 type watch struct {

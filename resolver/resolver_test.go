@@ -2,12 +2,17 @@ package resolver_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"net"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -23,8 +28,8 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(bastiontest.WithCell(m)) }
 
-func serve(t *testing.T) (address string) {
-	server := grpc.NewServer()
+func serve(t *testing.T, opts ...grpc.ServerOption) (address string) {
+	server := grpc.NewServer(opts...)
 	healthpb.RegisterHealthServer(server, health.NewServer())
 	ln := expect.That(net.Listen("tcp", "127.0.0.1:0")).OK(t)
 	go server.Serve(ln)
@@ -38,10 +43,12 @@ type channel struct {
 	conn *grpc.ClientConn
 }
 
-func open(t *testing.T, c *bastion.Client, target string) channel {
-	conn, err := grpc.NewClient(target, resolver.With(c),
+func open(t *testing.T, c *bastion.Client, target string, opts ...grpc.DialOption) channel {
+	conn, err := grpc.NewClient(target, append([]grpc.DialOption{
+		resolver.With(c),
 		grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"round_robin": {}}]}`),
-		grpc.WithTransportCredentials(insecure.NewCredentials()))
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+	}, opts...)...)
 	expect.Is(t, err, nil)
 	t.Cleanup(func() { conn.Close() })
 	return channel{t, conn}
@@ -100,4 +107,56 @@ func TestCallsFollowALeader(t *testing.T) {
 		cell.Expire(leader)
 		calls.reaches(ctx, "")
 	}
+}
+
+func TestAServerIsVerifiedByItsAddressUnlessTheChannelNamesOne(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, c := cell.Context(), cell.Dial()
+	lender := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1 and example.com
+	lender.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(lender.Certificate())
+	address := serve(t, grpc.Creds(credentials.NewServerTLSFromCert(&lender.TLS.Certificates[0])))
+	expect.That(group.Join(ctx, c, "/services/index", address)).OK(t)
+
+	for serverName, want := range map[string]string{"": address, "example.com": address, "another.example": ""} {
+		creds := credentials.NewTLS(&tls.Config{RootCAs: roots, ServerName: serverName})
+		open(t, c, "bastion-group:///services/index", grpc.WithTransportCredentials(creds)).reaches(ctx, want)
+	}
+}
+
+func TestAChannelRecoversWhenItsRightToReadReturns(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	ctx, admin, address := cell.Context(), cell.Dial(), serve(t)
+	expect.That(group.Join(ctx, admin, "/index", address)).OK(t)
+	expect.That(admin.Write(ctx, "/acl/readers", []byte("app\n"), bastion.Parents())).OK(t)
+	expect.That(admin.SetACL(ctx, "/index", bastion.ACL{Read: "readers"})).OK(t)
+	calls := open(t, cell.Dial(bastion.WithPrincipal("app", false)), "bastion-group:///index")
+	calls.reaches(ctx, address)
+
+	expect.That(admin.Write(ctx, "/acl/readers", []byte("another\n"))).OK(t)
+	calls.reaches(ctx, "")
+	expect.That(admin.Write(ctx, "/acl/readers", []byte("app\n"))).OK(t)
+	calls.reaches(ctx, address)
+}
+
+func TestAChannelThatWentIdleKeepsItsAddressesInAnOutage(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(3*time.Second, time.Minute))
+	ctx, c, a, b := cell.Context(), cell.Dial(), serve(t), serve(t)
+	member := expect.That(group.Join(ctx, c, "/index", a)).OK(t)
+	calls := open(t, c, "bastion-group:///index", grpc.WithIdleTimeout(500*time.Millisecond))
+	calls.reaches(ctx, a)
+
+	cell.Stop()
+	expect.Eventually(t, "the client is in jeopardy, and the channel idle", func() bool {
+		return c.State() == bastion.Jeopardy && calls.conn.GetState() == connectivity.Idle
+	})
+	calls.reaches(ctx, a)
+	cell.Restart()
+	expect.That(group.Join(ctx, c, "/index", b)).OK(t)
+	expect.Is(t, member.Leave(ctx), nil)
+	calls.reaches(ctx, b)
 }

@@ -4,6 +4,7 @@ package recipe
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/tallowmere/bastion"
@@ -20,7 +21,7 @@ type View[T any] struct {
 }
 
 // Follow yields what Read returns, at first and whenever that differs. It ends
-// with ctx, or else with the error that ended the watch.
+// with ctx, or else with an error that cannot pass, such as the session's end.
 //
 // An event serves only as a prompt to read. It may have lain in its channel for
 // as long as the consumer was busy, whereas a read is current (P4) or fails
@@ -29,21 +30,71 @@ type View[T any] struct {
 func (v View[T]) Follow(ctx context.Context) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		emit := v.withoutRepeats(yield)
-		w, err := v.Watch(ctx, v.Path)
-		if err == nil {
-			defer w.Close()
-			err = v.readOnChange(ctx, w, emit)
-		}
-		if err != nil && ctx.Err() == nil {
+		if err := v.follow(ctx, emit); err != nil && ctx.Err() == nil {
 			emit(*new(T), err)
 		}
 	}
 }
 
-func (v View[T]) readOnChange(ctx context.Context, w *bastion.Watcher, emit func(T, error) bool) error {
+// follow keeps a watch. While it can have none, it reads and tries again at each renewal.
+func (v View[T]) follow(ctx context.Context, emit func(T, error) bool) error {
+	for {
+		_, _, leaseChanged := v.Client.Lease()
+		err := v.watchAndRead(ctx, emit)
+		mayPass := errors.Is(err, bastion.ErrJeopardy) || errors.Is(err, bastion.ErrPermission) || errors.Is(err, bastion.ErrLimit)
+		if !mayPass {
+			return err
+		}
+		if !v.read(ctx, emit) {
+			return nil
+		}
+		select {
+		case <-leaseChanged:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// watchUnlessInJeopardy is Watch, which by itself would wait in silence for an outage to end.
+func (v View[T]) watchUnlessInJeopardy(ctx context.Context) (*bastion.Watcher, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for ctx.Err() == nil {
+			state, _, leaseChanged := v.Client.Lease()
+			if state == bastion.Jeopardy {
+				cancel(bastion.ErrJeopardy)
+			}
+			select {
+			case <-leaseChanged:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	w, err := v.Watch(ctx, v.Path)
+	if errors.Is(err, bastion.ErrUnavailable) && errors.Is(context.Cause(ctx), bastion.ErrJeopardy) {
+		return nil, bastion.ErrJeopardy
+	}
+	return w, err
+}
+
+// read reports whether to go on.
+func (v View[T]) read(ctx context.Context, emit func(T, error) bool) bool {
+	value, err := v.Read(ctx)
+	return ctx.Err() == nil && emit(value, err)
+}
+
+// watchAndRead returns why its watch could not begin, or has ended. It returns nil if no more is wanted.
+func (v View[T]) watchAndRead(ctx context.Context, emit func(T, error) bool) error {
+	w, err := v.watchUnlessInJeopardy(ctx)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
 	for {
 		_, _, leaseChanged := v.Client.Lease() // before the read, so that no change falls between
-		if value, err := v.Read(ctx); ctx.Err() != nil || !emit(value, err) {
+		if !v.read(ctx, emit) {
 			return nil
 		}
 		select {
