@@ -38,8 +38,11 @@ func (k *connector) startMove(ctx context.Context, asked *pb.Move, latest *move,
 	queue := addressQueue{untried: to, replicas: k.book.knownReplicas()}
 	go func(c dialer) {
 		defer close(m.done)
-		// Unless anywhere will do, an address that from here leads somewhere else is no good.
-		m.found = c.dialFirst(ctx, queue, secret, func(l dialResult) bool { return m.draining || l.welcome.Addr == l.addr })
+		// Unless anywhere will do, an address that from here leads somewhere else is no good. Nor is
+		// a proxy that has lost its master since the list of proxies was made.
+		m.found = c.dialFirst(ctx, queue, secret, func(l dialResult) bool {
+			return m.draining || l.welcome.Addr == l.addr && !l.welcome.NoMaster
+		})
 		if m.found.conn != nil {
 			from.Hangup()
 		}

@@ -40,7 +40,11 @@ func (s *searcher) do(search session.Search, secret uint64) {
 		return
 	}
 	c, book := s.connector.dialer, &s.connector.book
-	dial, to := c.dialFirst, addressQueue{untried: book.alternatives(s.from, search == session.SearchReplicas, s.unreachable)}
+	few := search == session.SearchFewReplicas
+	dial, to := c.dialFirst, addressQueue{untried: book.alternatives(s.from, few || search == session.SearchReplicas, s.unreachable)}
+	if few { // they are in a random order, and of any more than a minority one is well if the cell is
+		to.untried = to.untried[:min(len(to.untried), max(1, len(s.unreachable)-len(book.members)/2))]
+	}
 	reconnect := search == session.SearchNewConnection
 	switch {
 	case reconnect:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -147,4 +148,51 @@ func TestASlowHandshakeIsNotOverlapped(t *testing.T) {
 			_, _ = k.connect(t.Context(), 1) // every attempt times out
 		}
 	})
+}
+
+// Of five replicas, any three include one of every majority. If only three are named, a cell that serves has them all.
+func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *testing.T) {
+	all := []string{"replica:0", "replica:1", "replica:2", "replica:3", "replica:4"}
+	for named, want := range map[int]int64{0: 1, 3: 1, 4: 2, 5: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			var dials atomic.Int64
+			k, err := newConnector("proxy:1,proxy:2", options{dial: func(context.Context, string) (net.Conn, error) {
+				dials.Add(1)
+				return nil, errors.New("refused")
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			k.learn(dialResult{welcome: &pb.Welcome{Replicas: fiveReplicas()}})
+			s := &searcher{connector: k, from: dialResult{addr: "proxy:1"}, unreachable: all[:named]}
+			s.do(session.SearchFewReplicas, 1)
+			time.Sleep(time.Second)
+			s.end()
+			if dials.Load() != want {
+				t.Errorf("with %d replicas named it dialled %d times, want %d", named, dials.Load(), want)
+			}
+		})
+	}
+}
+
+// The list by which it is sent there may be seconds old.
+func TestAClientDoesNotMoveToAProxyThatHasNoMaster(t *testing.T) {
+	for _, hasMaster := range []bool{false, true} {
+		k, err := newConnector("replica:0", options{dial: func(_ context.Context, addr string) (net.Conn, error) { return answering(addr, hasMaster), nil }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		near, _ := net.Pipe()
+		from := wire.NewConn(near, wire.ClientLimits)
+		m := k.startMove(t.Context(), &pb.Move{To: "proxy:1"}, nil, from, 1)
+		<-m.done
+		found := m.end()
+		if moved := found.conn != nil; moved != hasMaster {
+			t.Errorf("with a master there %v, moved is %v", hasMaster, moved)
+		}
+		if found.conn != nil {
+			found.conn.Close()
+		}
+		from.Close()
+	}
 }

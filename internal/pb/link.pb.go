@@ -39,9 +39,10 @@ type Uplink struct {
 	Reads      bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
 	// As in its LinkClaim. It comes with keep_alives and with echo.
 	ProxyId       uint64     `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
-	Echo          bool       `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"`  // the answer to a Report from the master: the two can reach each other both ways
-	Ping          bool       `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`  // any replica answers at once; it travels alone
-	Claim         *LinkClaim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"` // it travels alone
+	Echo          bool       `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"`      // the answer to a Report from the master: the two can reach each other both ways
+	Ping          bool       `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`      // any replica answers at once; it travels alone
+	Claim         *LinkClaim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`     // it travels alone
+	Padding       []byte     `protobuf:"bytes,42,opt,name=padding,proto3" json:"padding,omitempty"` // makes a ping as large as a call; the pong is padded likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +168,13 @@ func (x *Uplink) GetClaim() *LinkClaim {
 	return nil
 }
 
+func (x *Uplink) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // A LinkClaim says that a proxy uses this link from now on, and none that it claimed earlier.
 type LinkClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -242,8 +250,9 @@ type Downlink struct {
 	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
 	Bulk          bool      `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Versions      *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
-	Pong          bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`     // answers a ping, or says that a batch is slowly arriving
-	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"` // several principals are calling on the master, through this proxy or others
+	Pong          bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`      // answers a ping, or says that a batch is slowly arriving
+	Padding       []byte    `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"` // answers that of a ping
+	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`  // several principals are calling on the master, through this proxy or others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +369,13 @@ func (x *Downlink) GetPong() bool {
 		return x.Pong
 	}
 	return false
+}
+
+func (x *Downlink) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 func (x *Downlink) GetShared() bool {
@@ -1035,7 +1051,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xdb\x03\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xf5\x03\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1050,11 +1066,12 @@ const file_link_proto_rawDesc = "" +
 	"\bproxy_id\x18\x16 \x01(\x06R\aproxyId\x12\x12\n" +
 	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x12\n" +
 	"\x04ping\x18( \x01(\bR\x04ping\x12+\n" +
-	"\x05claim\x18) \x01(\v2\x15.bastion.v1.LinkClaimR\x05claim\"K\n" +
+	"\x05claim\x18) \x01(\v2\x15.bastion.v1.LinkClaimR\x05claim\x12\x18\n" +
+	"\apadding\x18* \x01(\fR\apadding\"K\n" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xdd\x03\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xf7\x03\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1068,7 +1085,8 @@ const file_link_proto_rawDesc = "" +
 	"\x04bulk\x18\n" +
 	" \x01(\bR\x04bulk\x120\n" +
 	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\x12\x12\n" +
-	"\x04pong\x18( \x01(\bR\x04pong\x12\x16\n" +
+	"\x04pong\x18( \x01(\bR\x04pong\x12\x18\n" +
+	"\apadding\x18) \x01(\fR\apadding\x12\x16\n" +
 	"\x06shared\x18< \x01(\bR\x06shared\"\xe9\x01\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +

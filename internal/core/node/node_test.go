@@ -48,8 +48,9 @@ type replica struct {
 	readsHang bool
 	served    []string       // the contents in its answers
 	sent      []*pb.Downlink // as master
-	damage    error          // which fails a test that leaves it here
-	halt      error          // likewise
+	pongs     []*pb.Downlink
+	damage    error // which fails a test that leaves it here
+	halt      error // likewise
 }
 
 func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
@@ -149,6 +150,9 @@ func (r *replica) administer(request *pb.AdminRequest) *pb.AdminReply {
 }
 
 func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
+	if d.Pong {
+		r.pongs = append(r.pongs, d)
+	}
 	if d.Epoch != 0 {
 		r.answers++
 		r.sent = append(r.sent, d)

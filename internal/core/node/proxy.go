@@ -40,7 +40,7 @@ func (n *Node) FromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
 	switch {
 	case p == nil:
 	case up.Ping:
-		n.out.ToProxy(link, &pb.Downlink{Pong: true})
+		n.out.ToProxy(link, &pb.Downlink{Pong: true, Padding: pb.PingPadding(len(up.Padding))})
 	case up.Claim != nil:
 		older, newer := n.proxies.takeClaim(p, up.Claim)
 		if n.master != nil {

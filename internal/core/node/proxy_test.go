@@ -24,6 +24,19 @@ func TestOnlyAProxysNewestLinkIsServed(t *testing.T) {
 	}
 }
 
+// A link may drop large packets only on their way to the proxy.
+func TestAPongIsPaddedLikeItsPing(t *testing.T) {
+	c := newCell(t)
+	m := c.awaitMaster()
+	for sent, want := range map[int]int{0: 0, pb.MaxPingPadding: pb.MaxPingPadding, 1 << 20: pb.MaxPingPadding} {
+		m.pongs = nil
+		m.node.FromProxy(c.now, link, &pb.Uplink{Ping: true, Padding: make([]byte, sent)})
+		if len(m.pongs) != 1 || len(m.pongs[0].Padding) != want {
+			t.Errorf("a ping of %d bytes did not get one pong of %d", sent, want)
+		}
+	}
+}
+
 func TestATunnelLeadsOnlyFromAFollowerToItsMaster(t *testing.T) {
 	c := newCell(t)
 	m := c.awaitMaster()

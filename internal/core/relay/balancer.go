@@ -85,6 +85,25 @@ func (b *balancer) fillWelcome(w *pb.Welcome, l loads) {
 	}
 }
 
+// peers draws other proxies at random, and takes those that are ready first. In an outage none is.
+func (b *balancer) peers(l loads, most int) []string {
+	if l.self.Hidden {
+		return nil
+	}
+	var ready, adrift []string
+	for _, i := range b.random(l).Perm(len(l.proxyList)) {
+		switch p := l.proxyList[i]; {
+		case p.Addr == l.self.Addr:
+		case p.State == pb.ProxyReady:
+			ready = append(ready, p.Addr)
+		case p.State == pb.ProxyNoMaster:
+			adrift = append(adrift, p.Addr)
+		}
+	}
+	all := slices.Concat(ready, adrift)
+	return all[:min(len(all), most)]
+}
+
 // random returns a source that differs from proxy to proxy, and yet a simulation can replay.
 func (b *balancer) random(l loads) *rand.Rand {
 	if b.rng == nil {

@@ -186,3 +186,19 @@ func TestWelcomeNamesAFewProxiesThatHaveRoom(t *testing.T) {
 		t.Fatalf("it named %v", named)
 	}
 }
+
+// In an outage no proxy is ready. One that asked nobody could not tell its clients that moving is pointless.
+func TestAProxyAsksReadyPeersFirstAndThenThoseWithNoMaster(t *testing.T) {
+	p := newProxyGroup(0).proxies[0]
+	p.hear(&pb.ProxyList{Proxies: []*pb.ProxyStatus{
+		{Addr: "p0", State: pb.ProxyNoMaster},
+		{Addr: "p1", State: pb.ProxyNoMaster},
+		{Addr: "p2", State: pb.ProxyHidden},
+		{Addr: "p3", State: pb.ProxyReady},
+	}})
+	for range 10 {
+		if peers := p.Peers(3); !slices.Equal(peers, []string{"p3", "p1"}) {
+			t.Fatalf("it asks %v", peers)
+		}
+	}
+}

@@ -71,6 +71,9 @@ func (c *connectivity) advice(now clock.Instant) (leave bool, replicas []string)
 // NoMaster reports whether the relay has no master, or one whose answers are overdue.
 func (r *Relay) NoMaster() bool { return r.uplink.master == "" || r.connectivity.stalled }
 
+// CanServe reports whether the relay has a master, and is not cut off from it. If not, no client should be sent here.
+func (r *Relay) CanServe() bool { return r.uplink.master != "" && !r.connectivity.cutOff }
+
 // SetOutage says whether the other proxies that were last asked had no master.
 func (r *Relay) SetOutage(outage bool) { r.connectivity.outage = outage }
 

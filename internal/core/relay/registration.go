@@ -18,7 +18,7 @@ type registration struct {
 	Registration
 	draining bool
 
-	announced  string // the state
+	announced  *pb.ProxyStatus // the latest; nil until there has been one
 	announceAt clock.Instant
 }
 
@@ -42,18 +42,19 @@ func (g *registration) state(clients int, hasMaster bool) string {
 // takeAnnouncement returns what to tell the replicas, or nil if they have been told it lately.
 func (g *registration) takeAnnouncement(now clock.Instant, clients int, hasMaster bool, via string) *pb.ProxyStatus {
 	state := g.state(clients, hasMaster)
-	if g.isEmbedded() || now < g.announceAt && state == g.announced {
+	if g.isEmbedded() || now < g.announceAt && state == g.announced.GetState() {
 		return nil
 	}
-	g.announced, g.announceAt = state, now.Add(pb.AnnounceEvery)
-	return &pb.ProxyStatus{Addr: g.Addr, State: state, Clients: uint32(clients), Via: via}
+	g.announced = &pb.ProxyStatus{Addr: g.Addr, State: state, Clients: uint32(clients), Via: via}
+	g.announceAt = now.Add(pb.AnnounceEvery)
+	return g.announced
 }
 
 // Register starts to announce the proxy to the replicas.
 func (r *Relay) Register(g Registration) { r.self.Registration = g }
 
 func (r *Relay) announce() {
-	status := r.self.takeAnnouncement(r.now, r.clients.len(), r.uplink.master != "", r.connectivity.via)
+	status := r.self.takeAnnouncement(r.now, r.clients.len(), r.CanServe(), r.connectivity.via)
 	if status != nil {
 		r.toReplicas(&pb.Uplink{Proxy: status})
 	}
@@ -75,6 +76,9 @@ func (r *Relay) Remaining() (clients, untold int) { return r.clients.len(), len(
 
 // FillWelcome fills in what a Welcome says of proxies.
 func (r *Relay) FillWelcome(w *pb.Welcome) { r.balancer.fillWelcome(w, r.loads()) }
+
+// Peers returns up to so many other proxies, to ask whether they have a master.
+func (r *Relay) Peers(most int) []string { return r.balancer.peers(r.loads(), most) }
 
 func (r *Relay) loads() loads {
 	return loads{

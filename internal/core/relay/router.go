@@ -203,6 +203,9 @@ func (r *Router) activate(rt *route, next *link) {
 	r.closeIf(rt, func(l *link) bool { return l == last || l != next && l.via != "" })
 	r.claims++
 	r.net.Send(next.id, &pb.Uplink{Claim: &pb.LinkClaim{Proxy: r.id, Number: r.claims, Via: next.via}})
+	if rt.failedLinks >= stalledAfterLinks {
+		r.testLink(next)
+	}
 	r.relay.relink(rt.to.Name, next.report)
 }
 

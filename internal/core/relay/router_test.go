@@ -29,7 +29,9 @@ type world struct {
 	old      bool          // the master answers no pings
 
 	callsBlock bool // a link that has carried a call passes nothing more
+	padsBlock  bool // likewise one that has carried a padded ping
 
+	state   string          // that the master was last told
 	claims  []*pb.LinkClaim // made to the master
 	tunnels int             // dialled
 	calls   []LinkID        // by which each call went
@@ -153,6 +155,10 @@ func (n *network) Send(id LinkID, batch *pb.Uplink) {
 	case len(batch.Calls) > 0:
 		w.calls = append(w.calls, id)
 		c.blocked = w.callsBlock
+	case batch.Proxy != nil && c.to == "r1" && w.passes(c, w.mute):
+		w.state = batch.Proxy.State
+	case len(batch.Padding) > 0 && w.padsBlock:
+		c.blocked = true
 	case batch.Ping && !w.old && !w.unheard && w.passes(c, w.mute):
 		w.answer(id, c, &pb.Downlink{Pong: true})
 	}

@@ -10,6 +10,16 @@ const (
 	cutOffAfterLinks  = 5
 )
 
+// testLink sends a large ping on a link whose forerunners have failed. Once the proxy's clients have left
+// nothing else would show that the fault remains, and the cell would send them back. Nothing
+// behind that ping may arrive, so the proxy first says how it is.
+func (r *Router) testLink(l *link) {
+	if status := r.relay.self.announced; status != nil {
+		r.net.Send(l.id, &pb.Uplink{Proxy: status})
+	}
+	r.net.Send(l.id, &pb.Uplink{Ping: true, Padding: pb.PingPadding(pb.MaxPingPadding)})
+}
+
 // stuckRounds is stuckAfter in rounds of pings.
 const stuckRounds = int(stuckAfter / pingEvery)
 

@@ -135,3 +135,21 @@ func TestAProxyWhoseLinksKeepFailingDoesNotSendItsClientsToADeadReplica(t *testi
 		t.Errorf("it says %v", pong)
 	}
 }
+
+// With its clients gone it sends only small packets. If it then seemed well, the replicas would send the clients back.
+func TestAProxyWhoseLinksKeepFailingIsNotReadyUntilALargePingPasses(t *testing.T) {
+	w := newWorld()
+	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{}})
+	w.relay.Register(Registration{Addr: "proxy:1", MaxClients: 10})
+	w.padsBlock = true
+	w.until(w.relay.NeedsPeerCheck)
+	w.relay.Disconnect(1)
+	w.run(time.Second)
+	if took := w.until(func() bool { return w.state != pb.ProxyNoMaster || !w.relay.NoMaster() }); took < time.Minute {
+		t.Fatalf("%v later it is listed as %s, and NoMaster is %v", took, w.state, w.relay.NoMaster())
+	}
+	w.padsBlock = false
+	if took := w.until(func() bool { return w.state == pb.ProxyReady }); took > 1500*time.Millisecond {
+		t.Errorf("it took %v to be ready once its link was mended", took)
+	}
+}

@@ -53,6 +53,7 @@ type connMonitor struct {
 	moves      int           // since a renewal last came promptly
 	lag        time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
 	lease      time.Duration // that the latest renewal granted; zero until the session is open
+	renewedAt  clock.Instant // when that came
 	lastChance clock.Instant // to move, and still be renewed in time; zero once it has passed
 
 	up             bool
@@ -97,8 +98,8 @@ func (m *connMonitor) connected(now clock.Instant, renewalTimeout time.Duration,
 	old := *m
 	*m = connMonitor{
 		idlePing: old.idlePing, unread: old.unread,
-		moves: old.moves, lag: old.lag, lease: old.lease,
-		up: true, renewalTimeout: renewalTimeout,
+		moves: old.moves, lag: old.lag, lease: old.lease, renewedAt: old.renewedAt,
+		up: true, renewalTimeout: renewalTimeout, search: searchState{fewAt: old.search.fewAt},
 	}
 	if now < old.lastChance {
 		m.lastChance = old.lastChance
@@ -199,7 +200,7 @@ func (m *connMonitor) awaitsRenewal() bool { return m.firstKeepAlive != 0 }
 func (m *connMonitor) renewed(now, sentAt clock.Instant, lease time.Duration) {
 	m.lease, m.roundTrip = lease, min(now.Sub(sentAt), maxLag)
 	m.lastChance = max(m.lastChance, sentAt.Add(lease-lease/lastChanceDivisor))
-	m.noMaster = false
+	m.noMaster, m.renewedAt = false, now
 	if now.Sub(sentAt) < pingAfter {
 		m.moves, m.lag = 0, 0
 	}
@@ -230,7 +231,7 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 		m.quietUntil = now.Add(m.pingDelay(d.replyDue))
 	}
 	m.cannotOpen = !d.opened && (f.CutOff || f.Pong && m.noMaster)
-	m.search.received(now, f, d.opened)
+	m.search.received(now, f, d.opened, m.isPatient(now, d))
 }
 
 func (m *connMonitor) pingAt() clock.Instant {

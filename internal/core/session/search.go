@@ -16,6 +16,11 @@ const (
 	searchAfter    = 200 * time.Millisecond // from the ping
 	searchAgain    = time.Second            // while the proxy goes on saying that it is cut off
 	shortLease     = 6 * time.Second        // a shorter one has no room for the usual waits
+
+	// An outage looks to a proxy like a partition, so a whole fleet searches for as long as one lasts. An idle
+	// session that has gone so long without a renewal searches less often, though still within P10's 5 s.
+	longOutage      = 6 * time.Second
+	idleSearchAgain = 2*pingAgain - pingAgain/2 // so at every second pong, even if a new connection shifts them
 )
 
 // A Search is what a session asks its caller to do about finding another connection.
@@ -29,6 +34,7 @@ const (
 	SearchAnyServer                   // the proxy is silent
 	SearchMaster                      // it is cut off from the cell: find a server that has a master
 	SearchReplicas                    // other proxies have none either: find a replica that has one
+	SearchFewReplicas                 // likewise, but no call waits and it has long been so: try only enough to meet any majority
 	SearchNewConnection               // the lease is nearly over: connect as after a break, if need be to the same server
 )
 
@@ -37,6 +43,8 @@ type searchState struct {
 	request Search        // that the caller has yet to take
 	active  Search        // the one that was last begun, unless it has been stopped
 	began   clock.Instant // when that was
+
+	fewAt clock.Instant // when SearchFewReplicas may next begin; it outlasts a connection
 }
 
 func (s *searchState) take() Search {
@@ -53,10 +61,16 @@ func (s *searchState) begin(now clock.Instant, search Search) {
 }
 
 // received notes a frame from the proxy. Only a session that has been opened searches.
-func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, opened bool) {
+func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, opened, patient bool) {
 	switch {
+	case f.CutOff && f.Outage && opened && patient:
+		if now >= s.fewAt {
+			s.begin(now, SearchFewReplicas)
+			s.fewAt = now.Add(idleSearchAgain)
+		}
 	case f.CutOff && f.Outage && opened:
 		s.begin(now, SearchReplicas)
+		s.fewAt = now.Add(idleSearchAgain)
 	case f.CutOff && opened:
 		s.begin(now, SearchMaster)
 	case s.active == SearchNewConnection && f.Renewal == nil: // a pong does not save the lease
@@ -68,6 +82,11 @@ func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, opened bool
 // inHurry reports whether the session should ping early, and search as soon as the pong is late.
 func (m *connMonitor) inHurry(replyDue bool) bool {
 	return replyDue || m.lease != 0 && m.lease < shortLease
+}
+
+// isPatient reports whether the session is idle, and has been without a renewal for so long that an outage is likely.
+func (m *connMonitor) isPatient(now clock.Instant, d demand) bool {
+	return !m.inHurry(d.replyDue) && now >= after(m.renewedAt, longOutage)
 }
 
 // searchAt returns when a search is due, or Never.

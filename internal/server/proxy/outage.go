@@ -44,8 +44,11 @@ func (p *Proxy) watchForOutage() {
 
 // checkPeers returns how many other proxies had no master, up to the first that had one.
 func (p *Proxy) checkPeers() (withoutMaster int, served bool) {
-	self := p.Welcome(&pb.Hello{}) // which draws some of the other proxies
-	for _, addr := range self.Proxies[:min(len(self.Proxies), peersPerCheck)] {
+	p.mu.Lock()
+	peers := p.relay.Peers(peersPerCheck)
+	p.mu.Unlock()
+	self := p.Welcome(&pb.Hello{})
+	for _, addr := range peers {
 		switch welcome := p.sayHello(addr, self); {
 		case welcome == nil || welcome.CellId != self.CellId:
 		case !welcome.NoMaster:

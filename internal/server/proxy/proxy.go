@@ -138,7 +138,7 @@ func (p *Proxy) Ready() error {
 	if p.relay.Draining() {
 		return errDraining
 	}
-	if p.relay.Master() == "" {
+	if !p.relay.CanServe() {
 		return errors.New("not in touch with a master")
 	}
 	return nil
