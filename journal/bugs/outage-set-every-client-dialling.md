@@ -24,4 +24,4 @@ The search cannot stop altogether, since to a proxy an outage looks like a parti
 ## Cost
 
 If a cell returns from an outage and no proxy can reach its majority, an idle client finds it within about 4 s, and not 2 s. If that client is itself cut off from some of the majority,
-it may need several searches. The Python client gains from the proxies' answer, but still tries all the named replicas at every pong.
+it may need several searches. The Python client does the same.

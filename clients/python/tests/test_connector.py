@@ -12,6 +12,10 @@ OURS = m.Welcome(cell="cell", cell_id=1, replicas=[m.Address("r:1")])
 OTHER = m.Welcome(cell="cell", cell_id=2, error=m.Error(Code.INVALID, "this is another cell"))
 
 
+def is_replica(address):
+    return address.startswith("r")
+
+
 class ConnectorTest(unittest.TestCase):
     def start(self, *given, placement=Placement.SPREAD):
         self.now, self.book = SECOND, AddressBook(given, placement, random.Random(1))
@@ -64,15 +68,69 @@ class ConnectorTest(unittest.TestCase):
                     self.connector.failed(address, ConnectionRefusedError())
             self.assertEqual(isinstance(self.connector.refusal, errors.Invalid), gives_up)
 
-    def test_a_slow_handshake_is_given_longer_each_time_and_goes_on_beside_the_next(self):
-        self.start("a:1", "b:1", "c:1")
+    def test_a_slow_handshake_is_given_longer_after_a_few_and_goes_on_beside_the_next(self):
+        self.start(*(f"p{i}:1" for i in range(7)))
         addresses, times = [], []
-        for _ in range(3):
+        for _ in range(7):
             addresses.append(self.dial())
             times.append(self.now / SECOND)
             self.connector.reached(self.now, addresses[-1])
-        self.assertEqual([round(time - times[0], 3) for time in times], [0, 1, 2.5])
-        self.assertEqual([self.answer(address) for address in addresses], [True, False, False])
+        self.assertEqual([round(time - times[0], 3) for time in times], [0, 1, 2, 3, 4, 5.5, 7.75])
+        self.assertEqual([self.answer(address) for address in addresses], [True] + [False] * 6)
+
+    def open_among_many(self):
+        """Open a session at one of thirty proxies, which tells of five replicas."""
+        self.start(*(f"p{i}:1" for i in range(30)))
+        self.open_session()
+        self.book.learn_replicas([m.Address(f"r{i}:1") for i in range(5)])
+
+    def time_to_dial(self, wanted, *, hung):
+        """Return how long it takes to dial a wanted address, if the others accept connections and hang, or else are silent."""
+        began = self.now
+        while not wanted(address := self.dial()):
+            self.assertLess(self.now - began, 30 * SECOND)
+            if hung:
+                self.connector.reached(self.now, address)
+        return (self.now - began) / SECOND
+
+    def test_the_replicas_come_next_after_two_silent_addresses(self):
+        self.open_among_many()
+        self.connector.disconnected()
+        self.assertLess(self.time_to_dial(is_replica, hung=False), 0.5)
+
+    def test_every_proxy_and_a_minority_of_replicas_hang(self):
+        self.open_among_many()
+        self.connector.disconnected()
+        replicas = []
+        self.assertLess(self.time_to_dial(lambda a: is_replica(a) and (replicas.append(a) or len(replicas) == 3), hung=True), 4.1)
+
+    def test_refusals_send_nobody_to_the_replicas(self):
+        self.open_among_many()
+        self.connector.disconnected()
+        for _ in range(30):
+            self.assertFalse(is_replica(address := self.dial()))
+            self.connector.failed(address, ConnectionRefusedError())
+
+    def test_the_search_from_a_silent_proxy_covers_every_address(self):
+        self.open_among_many()
+        self.connector.search(Search.ANY_SERVER, [])
+        dialled = set()
+        while self.connector.deadline() != NEVER:
+            dialled.add(self.dial())
+        self.assertEqual(len(dialled), 29 + 6)  # with the replica of the first welcome
+
+    def test_an_idle_client_in_a_long_outage_tries_only_enough_replicas_to_meet_a_majority(self):
+        self.open_among_many()
+        self.connector.search(Search.FEW_REPLICAS, ["r0:1", "r1:1", "r2:1"])
+        self.assertTrue(is_replica(self.dial()))
+        self.assertEqual(self.connector.deadline(), NEVER)
+
+    def test_a_move_does_not_end_at_a_proxy_that_has_no_master(self):
+        for no_master in True, False:
+            self.start("a:1")
+            self.open_session()
+            self.connector.move(self.now, m.Move("p:1"))
+            self.assertEqual(self.answer(self.dial(), m.Welcome(cell_id=1, addr="p:1", no_master=no_master)), not no_master)
 
     def test_a_firewall_that_hides_the_replicas_does_not_keep_a_client_long_from_its_proxy(self):
         self.start("proxy:1")

@@ -30,3 +30,17 @@ class Monitor(SessionTest):
     def test_a_proxy_with_no_master_is_left_sooner(self):
         left, _ = self.run_until_it_leaves(lambda: self.receive(pong=True, no_master=True))
         self.assertTrue(1.5 < left <= 5.5, left)
+
+    def test_an_idle_session_searches_less_in_a_long_outage(self):
+        began, searches = self.now, {Search.REPLICA: [], Search.FEW_REPLICAS: [], None: []}
+        while self.now - began < 50 * SECOND:
+            if self.step(self.session.tick):
+                self.step(self.session.connected)
+            if any(frame.ping for frame in self.frames):
+                self.receive(pong=True, no_master=True, outage=True, cut_off=True)
+            self.frames.clear()
+            searches[self.session.monitor.search_request].append((self.now - began) / SECOND)
+            self.session.monitor.search_request = None
+            self.now = max(self.now + 1, self.session.deadline())
+        self.assertLess(max(searches[Search.REPLICA], default=0), 8.5)
+        self.assertTrue(7 <= len(searches[Search.FEW_REPLICAS]) <= 15, searches[Search.FEW_REPLICAS])

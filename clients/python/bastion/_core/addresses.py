@@ -98,6 +98,13 @@ class AddressBook:
                 kind.remove(address)
                 kind.append(address)
 
+    def is_replica(self, address: str) -> bool:
+        return address in self._members
+
+    def enough_for_majority(self, replicas: int) -> int:
+        """Return how many of so many replicas must be tried, to meet any majority that is among them."""
+        return max(1, replicas - len(self._members) // 2)
+
     # Where to go, best first.
 
     def round(self) -> list[str]:

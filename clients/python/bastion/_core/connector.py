@@ -4,7 +4,9 @@ With no connection it goes round all the addresses that it knows. With one it di
 searches or a proxy asks it to move, and the present connection is kept until the next has been made.
 An attempt that is slow is not given up: the next is begun beside it, and the first to be welcomed wins.
 That is done soon if the attempt has no TCP connection, since a firewall may be dropping its packets. A
-handshake is given longer, and longer each time, since a fleet that is short of CPU has too many already.
+handshake is given longer, and after a few longer each time, since a fleet that is short of CPU has too many already.
+Once two addresses have been silent the replicas come first: proxies may all be lost together, but a cell
+that can serve has a majority of its replicas (P10).
 """
 
 import random
@@ -19,6 +21,8 @@ from .protocol import MILLISECOND, NEVER, SECOND, to_error
 
 STAGGER = 200 * MILLISECOND  # from the start of an attempt that has no TCP connection to that of the next
 MIN_HANDSHAKE_WAIT, MAX_HANDSHAKE_WAIT = SECOND, 6 * SECOND
+HUNG_SERVERS = 3  # how many handshakes may be slow before the client suspects that it is slow itself
+SILENCES_BEFORE_REPLICAS = 2  # a replica soon sends the client on to a proxy, if any is of use
 MIN_BACKOFF, MAX_BACKOFF = 25 * MILLISECOND, SECOND  # between rounds
 RECONNECT_JITTER = 50 * MILLISECOND  # spreads out the clients of a dead proxy, who all find out at one moment
 MOVE_COOLDOWN = 30 * SECOND  # how long a client that could not move stays where it is
@@ -38,6 +42,9 @@ class Connector:
         self._dialling: set[str] = set()
         self._handshakes: dict[str, int] = {}  # of those, the ones that have connected, each with how long we wait for it
         self._handshake_wait = MIN_HANDSHAKE_WAIT
+        self._slow_handshakes = 0  # since a connection was last of use
+        self._latest = ""  # the address that was dialled last, until it is counted as silent
+        self._silences = 0  # in this round and the search before it
         self._round: deque[str] = deque()  # what is left of it
         self._rounds = 0  # begun since a connection was last of use
         self._dial_at = self._pause_until = 0
@@ -55,20 +62,32 @@ class Connector:
         while now >= self.deadline():
             if self._handshakes:
                 self._handshakes.clear()
-                self._handshake_wait = min(self._handshake_wait * 3 // 2, MAX_HANDSHAKE_WAIT)
+                self._slow_handshakes += 1
+                if self._slow_handshakes > HUNG_SERVERS:
+                    self._handshake_wait = min(self._handshake_wait * 3 // 2, MAX_HANDSHAKE_WAIT)
+            if self._latest in self._dialling:
+                self._latest, self._silences = "", self._silences + 1
             if not self._present and not self._round:
                 self._begin_round(now, has_session)
                 continue
-            address = (self._candidates if self._present else self._round).popleft()
+            address = self._take_next(self._candidates if self._present else self._round)
             if address not in self._dialling:
                 self._dialling.add(address)
                 self.book.tried(address)
-                self._dial_at = now + STAGGER
+                self._latest, self._dial_at = address, now + STAGGER
                 return address
         return None
 
+    def _take_next(self, queue: deque[str]) -> str:
+        address = queue[0]
+        if self._silences >= SILENCES_BEFORE_REPLICAS:
+            address = next(filter(self.book.is_replica, queue), address)
+        queue.remove(address)
+        return address
+
     def _begin_round(self, now: int, has_session: bool) -> None:
         if self._rounds:
+            self._silences = 0
             pause = jitter(self._rand, min(MIN_BACKOFF << min(self._rounds - 1, 8), MAX_BACKOFF))
         else:
             pause = self._rand.randrange(RECONNECT_JITTER) if has_session else 0
@@ -106,6 +125,7 @@ class Connector:
         if isinstance(self._purpose, messages.Move):
             self._cooldown_until = 0
         self._present, self.last_failure = (address, remote), ""
+        self._latest, self._silences = "", 0
         self._aim(None, [])
         return True
 
@@ -132,14 +152,15 @@ class Connector:
         if self._purpose is None or remote in self._present:
             return False
         if isinstance(self._purpose, messages.Move):
-            # Unless anywhere will do, an address that from here leads somewhere else is no good.
-            return self._purpose.draining or welcome.addr == address
+            # Unless anywhere will do, an address that from here leads somewhere else is no good. Nor is
+            # a proxy that has lost its master since the list of proxies was made.
+            return self._purpose.draining or (welcome.addr == address and not welcome.no_master)
         return self._purpose is Search.ANY_SERVER or not welcome.no_master
 
     def renewed(self) -> None:
         """Note that the connection has been of use."""
         self._round.clear()
-        self._rounds, self._handshake_wait = 0, MIN_HANDSHAKE_WAIT
+        self._rounds, self._slow_handshakes, self._handshake_wait = 0, 0, MIN_HANDSHAKE_WAIT
 
     def disconnected(self) -> None:
         self._present = ()
@@ -147,7 +168,12 @@ class Connector:
 
     def search(self, search: Search, unreachable: list[str]) -> None:
         """Start or stop a search, given the replicas that the proxy has just said that it cannot reach."""
-        if search is not Search.STOP:
+        if search is Search.ANY_SERVER:  # the first to answer ends it, so a long list costs no more handshakes
+            self._aim(search, [address for address in self.book.round() if address not in self._present])
+        elif search is Search.FEW_REPLICAS:
+            replicas = self.book.alternatives(self._present, unreachable, only_replica=True)
+            self._aim(search, replicas[: self.book.enough_for_majority(len(unreachable))])
+        elif search is not Search.STOP:
             self._aim(search, self.book.alternatives(self._present, unreachable, only_replica=search is Search.REPLICA))
         elif isinstance(self._purpose, Search):
             self._aim(None, [])
@@ -160,5 +186,7 @@ class Connector:
             self._aim(move, addresses)
 
     def _aim(self, purpose: Search | messages.Move | None, candidates: list[str]) -> None:
+        if purpose:
+            self._latest, self._silences = "", 0
         self._purpose, self._candidates = purpose, deque(candidates)
         self._dial_at = self._pause_until = 0

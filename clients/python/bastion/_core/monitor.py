@@ -27,6 +27,10 @@ PONG_TIMEOUT = 800 * MILLISECOND
 SEARCH_AFTER = 200 * MILLISECOND  # from the ping
 SEARCH_AGAIN = SECOND  # while the proxy goes on saying that it is cut off
 SHORT_LEASE = 6 * SECOND  # a shorter one has no room for the usual waits
+# An outage looks to a proxy like a partition, so a whole fleet searches for as long as one lasts. An idle
+# session that has gone so long without a renewal searches less often, though still within P10's 5 s.
+LONG_OUTAGE = 6 * SECOND
+IDLE_SEARCH_AGAIN = 3 * SECOND  # so at every second pong
 
 MAX_RENEWAL_TIMEOUT = 3 * SECOND  # how long a KeepAlive may go unanswered: at most this, and at least half
 WITH_MASTER_FACTOR = 3  # times as long, if the proxy has a master
@@ -42,6 +46,7 @@ class Search(enum.Enum):
     ANY_SERVER = enum.auto()  # the proxy is silent
     MASTER = enum.auto()  # it is cut off from the cell: find a server that has a master
     REPLICA = enum.auto()  # other proxies have none either: find a replica that has one
+    FEW_REPLICAS = enum.auto()  # likewise, but no call waits and it has long been so: try only enough to meet any majority
 
 
 class Action(enum.Enum):
@@ -79,6 +84,8 @@ class Monitor:
         self._moves = 0  # since a renewal last came promptly
         self._lag = 0  # the latest that our timer has been since then, or MAX_LAG if the proxy was busy
         self._lease = 0  # that the latest renewal granted; zero until the session is open
+        self._renewed_at = 0  # when that came
+        self._few_at = 0  # when a search of a few replicas may next begin
         self._last_chance = 0  # to move, and still be renewed in time; zero once it has passed
 
     @property
@@ -111,6 +118,7 @@ class Monitor:
     def renewed(self, now: int, sent_at: int, lease: int) -> None:
         conn = self._conn
         self._lease, conn.round_trip, conn.no_master = lease, min(now - sent_at, MAX_LAG), False
+        self._renewed_at = now
         self._last_chance = max(self._last_chance, sent_at + lease - lease // 6)
         if now - sent_at < PING_AFTER:
             self._moves = self._lag = 0
@@ -128,8 +136,10 @@ class Monitor:
             if frame.pong:
                 conn.no_master = frame.no_master and not frame.outage
         conn.cannot_open = not self._lease and (frame.cut_off or (frame.pong and conn.no_master))
-        if frame.cut_off and self._lease:
-            self._begin_search(now, Search.REPLICA if frame.outage else Search.MASTER)
+        if frame.cut_off and frame.outage and self._lease:
+            self._search_replicas(now, reply_due)
+        elif frame.cut_off and self._lease:
+            self._begin_search(now, Search.MASTER)
         elif conn.search:
             self.search_request, conn.search = Search.STOP, None
 
@@ -169,6 +179,12 @@ class Monitor:
         if self._conn.search or not self._lease or not self._in_hurry(reply_due):
             return NEVER
         return _after(self._conn.pinged_at, (SEARCH_AFTER << self._moves) + self._slack())
+
+    def _search_replicas(self, now: int, reply_due: bool) -> None:
+        patient = not self._in_hurry(reply_due) and now >= _after(self._renewed_at, LONG_OUTAGE)
+        if not patient or now >= self._few_at:
+            self._begin_search(now, Search.FEW_REPLICAS if patient else Search.REPLICA)
+            self._few_at = now + IDLE_SEARCH_AGAIN
 
     def _begin_search(self, now: int, search: Search) -> None:
         conn = self._conn
