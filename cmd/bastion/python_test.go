@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -115,6 +117,55 @@ func TestPythonLeadsThroughAFailover(t *testing.T) {
 	kill(t, follower.PID, syscall.SIGCONT)
 	python.stdout.await(t, "in jeopardy\nleading "+won.String())
 	eventually(t, "Go finds the grant good", func() bool { return c.client.Check(c.ctx, won) == nil })
+}
+
+// killAll takes the whole cell down for good. The Go client goes first, since it would wait to close its session.
+func (c *pythonCell) killAll() {
+	c.client.Close()
+	for _, p := range c.Processes {
+		kill(c.t, p.PID, syscall.SIGKILL)
+	}
+}
+
+func TestPythonCanBeStoppedInAnOutage(t *testing.T) {
+	c := startPythonCell(t, "--session-lease=3s", "--grace=10m")
+	python := c.run("leader.py", "/election", "python:80")
+	python.stdout.await(t, "leading")
+	c.killAll()
+	python.signal(syscall.SIGTERM)
+	python.stdout.await(t, "stopped\n")
+	python.wantExit(0)
+}
+
+func TestPythonGivesUpAfterTheGracePeriod(t *testing.T) {
+	c := startPythonCell(t, "--session-lease=3s", "--grace=3s")
+	python := c.run("leader.py", "/election", "python:80")
+	python.stdout.await(t, "leading")
+	c.killAll()
+	python.wantExit(1)
+}
+
+// A gRPC channel that has failed stops dialling, and so would miss the cell's return.
+func TestPythonDialsForEachAttemptInAnOutage(t *testing.T) {
+	t.Parallel()
+	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer ln.Close()
+	const tenAttempts = `
+import sys, time, cell
+left = iter(range(9, -1, -1))
+time.sleep = lambda _: next(left) or sys.exit()
+cell.Cell(sys.argv[1])`
+	var dials atomic.Int64
+	go func() {
+		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
+			dials.Add(1)
+			conn.Close()
+		}
+	}()
+	start(t, "env", "PYTHONPATH=../../examples/python", findPython(t), "-B", "-c", tenAttempts, ln.Addr().String()).wantExit(0)
+	if dials.Load() < 10 {
+		t.Errorf("ten attempts made %d connections", dials.Load())
+	}
 }
 
 func must[T any](value T, err error) T {

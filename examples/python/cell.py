@@ -29,9 +29,9 @@ class Cell:
     """A cell, reached at any of some comma-separated HTTP addresses."""
 
     def __init__(self, addresses):
-        self._channels = itertools.cycle([_channel(address) for address in addresses.split(",")])
-        self._channel = next(self._channels)
-        self._schema = self._persist(_reflect)
+        self._addresses = itertools.cycle(addresses.split(","))
+        self._channel = _channel(next(self._addresses))
+        _, self._schema = self._persist(_reflect)
         self._factory = message_factory.MessageFactory(self._schema)
 
     def message(self, name):
@@ -41,37 +41,46 @@ class Cell:
             return message_factory.GetMessageClass(descriptor)
         return self._factory.GetPrototype(descriptor)
 
-    def call(self, method, timeout=5, **fields):
-        """Calls a method, at one address after another, until the cell answers.
+    def call(self, method, **options):
+        """Calls a method, at one address after another, until the cell answers or give_up() is true.
 
         So a change must have a ticket, or be harmless to repeat.
         """
+        return self.timed_call(method, **options)[1]
+
+    def timed_call(self, method, timeout=5, give_up=lambda: False, **fields):
+        """Is call, but first returns when the attempt that was answered began."""
         schema = self._schema.FindServiceByName(SERVICE).methods_by_name[method]
         request = self.message(schema.input_type.name)(**fields).SerializeToString()
-        response = self._persist(lambda channel: channel.unary_unary(f"/{SERVICE}/{method}")(request, timeout))
-        return self.message(schema.output_type.name).FromString(response)
+        asked, response = self._persist(lambda channel: channel.unary_unary(f"/{SERVICE}/{method}")(request, timeout), give_up)
+        return asked, self.message(schema.output_type.name).FromString(response)
 
-    def _persist(self, attempt):
+    def _persist(self, attempt, give_up=lambda: False):
+        pause = 0.05
         while True:
-            channel = self._channel
+            channel, asked = self._channel, now()
             try:
-                return attempt(channel)
+                return asked, attempt(channel)
             except grpc.RpcError as e:
                 kind = dict(e.trailing_metadata() or ()).get("bastion-error")
                 if kind and e.code() != grpc.StatusCode.UNAVAILABLE:
                     raise Error(kind, e.details()) from None
                 if e.code() in _HOPELESS:
                     raise
+            if give_up():
+                raise Error("UNAVAILABLE", "no answer from the cell; a change may yet take effect")
             if self._channel is channel:  # or another thread has moved on already
-                self._channel = next(self._channels)
-            time.sleep(0.05)
+                # A channel that has failed refuses calls without trying to connect, for longer than a lease.
+                self._channel = _channel(next(self._addresses))
+            time.sleep(pause)
+            pause = min(pause * 1.5, 0.5)
 
 
 _HOPELESS = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.RESOURCE_EXHAUSTED, grpc.StatusCode.UNIMPLEMENTED)
 
 
 def _channel(address):
-    options = [("grpc.max_reconnect_backoff_ms", 1000)]  # gRPC's own two minutes would outlast a lease
+    options = [("grpc.use_local_subchannel_pool", 1)]  # or a new channel would share the failed connection of an old one
     if not os.environ.get("BASTION_CERTS"):
         return grpc.insecure_channel(address, options)
     files = (pathlib.Path(os.environ["BASTION_CERTS"], name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))

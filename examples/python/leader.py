@@ -17,10 +17,13 @@ def lead(cell, directory, address):
         session.change("Write", path=directory + "/leader", contents=address.encode(), ephemeral=True, if_held=grant.sequencer)
 
         was_safe = None
-        while not session.ended.wait(0.05):
-            if (safe := session.safe()) != was_safe:
-                print("leading " + grant.sequencer if safe else "in jeopardy", flush=True)
-                was_safe = safe
+        try:
+            while not session.ended.wait(0.05):
+                if (safe := session.safe()) != was_safe:
+                    print("leading " + grant.sequencer if safe else "in jeopardy", flush=True)
+                    was_safe = safe
+        finally:
+            print("stopped", flush=True)  # before the lock is let go
         sys.exit("the session has expired")
 
 

@@ -4,6 +4,8 @@ import threading
 
 from cell import SECOND, Error, now
 
+CLOSE_WITHIN = 5 * SECOND  # after that the cell is left to expire the session
+
 
 class Session:
     """A session that a thread keeps alive. It makes one change at a time, and so needs one lane."""
@@ -12,10 +14,9 @@ class Session:
         self._cell = cell
         self._number = 0
         self._changing = threading.Lock()
-        self._safe_until = 0
+        self._safe_until = self._give_up_at = 0
         self.ended = threading.Event()
-        asked = now()
-        opened = cell.call("Open")
+        asked, opened = cell.timed_call("Open")
         self._secret = opened.secret
         self._renewed(asked, opened.lease)
         threading.Thread(target=self._keep_alive, daemon=True).start()
@@ -25,7 +26,11 @@ class Session:
 
     def __exit__(self, *_):
         self.ended.set()  # we let go before we say so
-        self._cell.call("Close", session=self._secret)
+        deadline = min(now() + CLOSE_WITHIN, self._give_up_at)
+        try:
+            self._cell.call("Close", timeout=2, give_up=lambda: now() >= deadline, session=self._secret)
+        except Error:
+            pass  # the session has expired, or will
 
     def safe(self):
         """Reports whether the session's locks are sure to be its own at this moment."""
@@ -35,18 +40,22 @@ class Session:
         """Calls Write, Delete, Commit, Acquire or Release, with effect at most once."""
         with self._changing:
             self._number += 1
-            return self._cell.call(method, ticket={"session": self._secret, "number": self._number}, **fields)
+            return self._cell.call(method, give_up=self.ended.is_set, ticket={"session": self._secret, "number": self._number}, **fields)
 
     def _renewed(self, asked, lease):
         # Count from before the call: we cannot know how long its answer travelled.
         self._safe_until = max(self._safe_until, asked + lease.safe.ToNanoseconds())
+        self._give_up_at = max(self._give_up_at, asked + lease.give_up.ToNanoseconds())
         self._renew_every = lease.renew.ToNanoseconds() / SECOND
+
+    def _is_lost(self):
+        return self.ended.is_set() or now() >= self._give_up_at
 
     def _keep_alive(self):
         asked = now()
         while not self.ended.wait(max(0, self._renew_every - (now() - asked) / SECOND)):
-            asked = now()
             try:
-                self._renewed(asked, self._cell.call("KeepAlive", timeout=self._renew_every, session=self._secret))
+                asked, lease = self._cell.timed_call("KeepAlive", self._renew_every, self._is_lost, session=self._secret)
+                self._renewed(asked, lease)
             except Error:
                 self.ended.set()
