@@ -12,15 +12,19 @@ Connections and log files each compute their checksums from what is in memory. N
 ## Fix
 
 From cell version 3 the master puts a CRC-32C of the data and the term in each entry that carries a batch. A follower ignores a message in which an entry fails it, and is sent
-that again. A replica that finds such an entry in its own log, as it applies or sends it, sets its data aside and is repaired. A salvage stops before it.
+that again. A replica that finds such an entry in its own log, as it applies or sends it, sets its data aside and is repaired. A salvage fails at it, and says how to stop before it.
 
 Marking states that came by snapshot does not help here, since those that catch up by the log are no copies.
-The entries of consensus itself (membership, admissions and the master lease) have no such checksum, nor has any entry until the cell's version is raised.
+A batch has no checksum until the cell's version is raised.
+
+An independent review then found that an altered entry of consensus itself (a membership, an admission or a master lease) was still accepted and applied,
+and no audit covers those. Each now begins with the same checksum, as a protobuf field that earlier releases skip, and so has it in every cell version.
 
 ## Test
 
-`TestEntryThatIsAlteredOnItsWayIsSentAgain`, `TestEntryThatIsAlteredInTheLogIsNotApplied`, `TestEntryThatIsAlteredInTheLogIsNotPassedOn`.
+`TestEntryThatIsAlteredOnItsWayIsSentAgain`, `TestEntryThatIsAlteredInTheLogIsNotApplied`, `TestEntryThatIsAlteredInTheLogIsNotPassedOn`,
+`TestAlteredEntryOfConsensusIsNotAccepted`.
 
 ## Cost
 
-A new kind of entry in cell version 3, four bytes longer. In a cell of five the master computes six checksums of each entry, and a follower two.
+A new kind of entry in cell version 3, four bytes longer. The entries of consensus are five bytes longer. In a cell of five the master computes six checksums of each entry, and a follower two.

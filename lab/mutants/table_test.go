@@ -505,7 +505,7 @@ var table = []mutant{
 	{"V4", "an audit of other files ends a doubt", catcher{"node", "TestDoubtOutlastsAuditsOfOtherFiles"},
 		in("node/confirmation.go", "latest.passes > run.from.passes+1 && ", "")},
 	{"V4", "an audit of other sessions ends a doubt", catcher{"node", "TestDoubtOutlastsAuditsOfOtherSessions"},
-		in("node/confirmation.go", " && latest.sessions >= run.from.sessions+2*sessions", "")},
+		in("node/confirmation.go", " && latest.sessionPasses > run.from.sessionPasses+1", "")},
 	{"V4", "each master audits the sessions from the start", catcher{"node", "TestDoubtOutlastsAuditsOfOtherSessions"},
 		in("node/master.go", ", AuditedSession: n.audits.lastSession", "")},
 	{"V4", "an audit is judged by later voters", catcher{"node", "TestAuditIsJudgedByTheVotersOfItsTime"},

@@ -59,7 +59,7 @@ func typeIn(t *testing.T, script string) string {
 	}
 	start := fmt.Sprintf(`ln -s %q .; source %q; trap - EXIT; rmdir $MEMORY; job() { source "./$*.sh"; }; job Before each job`,
 		root+"/deploy", root+"/lab/snippets/testdata/machines.sh")
-	cmd := exec.Command(testcell.Tool(t, "bash"), "-c", start+"\nsync() { :; }; export -f sync"+standIns+script)
+	cmd := exec.Command(testcell.Tool(t, "bash"), "-c", start+"\n"+noSync+standIns+script)
 	cmd.Dir = dir
 	out, _ := cmd.CombinedOutput() // most of these jobs are meant to fail
 	t.Logf("%s", out)

@@ -87,6 +87,10 @@ func poisonLogs(dirs []string) {
 // refused waits until the cell turns credentials away. They are kept from seeing their own revocation.
 const refused = `refused() { rm -f $2/revoked; until [[ $(bastion status "$@" 2>&1) == *"refused our certificate"* ]]; do sleep 0.1; done; }`
 
+// noSync only checks that its files exist. The stand-ins' disks forget nothing, and a real
+// sync of each copy of the program would wait for whatever else is using this machine's disk.
+const noSync = `sync() { local path; for path; do [[ -e $path ]] || return; done; }; export -f sync`
+
 // succeeded stops the script if a block has failed. "set -e" overlooks a failure in the middle of a list.
 const succeeded = `(( $? == 0 ))`
 
@@ -97,7 +101,7 @@ func TestRunbook(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	script := []string{fmt.Sprintf("ln -s %q .; source %q", root+"/deploy", root+"/lab/snippets/testdata/machines.sh"), refused}
+	script := []string{fmt.Sprintf("ln -s %q .; source %q", root+"/deploy", root+"/lab/snippets/testdata/machines.sh"), refused, noSync}
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)

@@ -6,12 +6,16 @@ package consensus
 // in it, which stays with it. That is checked whenever the entry is received, sent or applied.
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
@@ -39,15 +43,38 @@ func appendChecksum(entry []byte, term uint64) []byte {
 // checksummedData returns what was proposed, without checking it.
 func checksummedData(e *raftpb.Entry) []byte { return e.Data[1:max(1, len(e.Data)-checksumLen)] }
 
-// verify returns ErrAlteredEntry if any of the entries has a checksum, and fails it.
+// checksumField begins the checksum in an entry of consensus's own. To protobuf it is field 15, of four
+// bytes, which earlier releases skip. So these entries have a checksum in every cell version.
+const checksumField = 15<<3 | byte(protowire.Fixed32Type)
+
+// withChecksumField puts a checksum in front of an encoded message.
+func withChecksumField(term uint64, message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{checksumField}, checksum(term, message)), message...)
+}
+
+func failsChecksumField(term uint64, b []byte) bool {
+	rest, ok := bytes.CutPrefix(b, []byte{checksumField})
+	return ok && (len(rest) < checksumLen || checksum(term, rest[checksumLen:]) != binary.BigEndian.Uint32(rest))
+}
+
+// failsChecksum reports false for an entry that has none.
+func failsChecksum(e *raftpb.Entry) bool {
+	switch {
+	case changesMembers(e):
+		var change raftpb.ConfChange
+		return proto.Unmarshal(e.Data, &change) != nil || failsChecksumField(e.GetTerm(), change.Context)
+	case len(e.Data) == 0:
+		return false
+	case e.Data[0] == tagChecksummed:
+		return len(e.Data) <= checksumLen || checksum(e.GetTerm(), checksummedData(e)) != binary.BigEndian.Uint32(e.Data[len(e.Data)-checksumLen:])
+	}
+	return (e.Data[0] == tagLease || e.Data[0] == tagAdmission) && failsChecksumField(e.GetTerm(), e.Data[1:])
+}
+
+// verify returns ErrAlteredEntry if any of the entries fails its checksum.
 func verify(entries ...*raftpb.Entry) error {
-	for _, e := range entries {
-		if changesMembers(e) || len(e.Data) == 0 || e.Data[0] != tagChecksummed {
-			continue
-		}
-		if len(e.Data) <= checksumLen || checksum(e.GetTerm(), checksummedData(e)) != binary.BigEndian.Uint32(e.Data[len(e.Data)-checksumLen:]) {
-			return fmt.Errorf("log entry %d has been altered: %w", e.GetIndex(), ErrAlteredEntry)
-		}
+	if i := slices.IndexFunc(entries, failsChecksum); i >= 0 {
+		return fmt.Errorf("log entry %d has been altered: %w", entries[i].GetIndex(), ErrAlteredEntry)
 	}
 	return nil
 }

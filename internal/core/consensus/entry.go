@@ -73,8 +73,8 @@ func changesElectorate(e *raftpb.Entry) bool {
 
 // encodeMembership wraps the whole new membership as a configuration change,
 // so that raft holds back elections while it is committed but not applied.
-func encodeMembership(members membership) *raftpb.ConfChange {
-	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: pb.Encode(members.proto())}
+func encodeMembership(term uint64, members membership) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: withChecksumField(term, pb.Encode(members.proto()))}
 }
 
 func decodeMembership(b []byte) (membership, error) {

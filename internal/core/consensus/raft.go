@@ -62,6 +62,9 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // propose reports whether raft has appended an entry of data, behind its tag.
 func (r *raftNode) propose(tag byte, data []byte) bool {
+	if tag == tagLease || tag == tagAdmission {
+		data = withChecksumField(r.self.term, data)
+	}
 	r.scratch = append(append(r.scratch[:0], tag), data...) // raft copies it
 	if tag == tagChecksummed {
 		r.scratch = appendChecksum(r.scratch, r.self.term)

@@ -128,7 +128,7 @@ func (ld *leader) proposeMembers(now clock.Instant, members membership) error {
 	if err := members.check(); err != nil {
 		return err
 	}
-	if ld.raft.ProposeConfChange(encodeMembership(members)) != nil {
+	if ld.raft.ProposeConfChange(encodeMembership(ld.raft.self.term, members)) != nil {
 		return ErrBusy
 	}
 	ld.proposed(now)

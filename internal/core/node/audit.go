@@ -73,21 +73,12 @@ func (as *auditor) addOwn(id uint64, digest *pb.PeerDigest, voters []consensus.M
 	record := as.at(digest.Index)
 	record.own, record.voters, record.progress = digest, voters, as.progress
 	record.digests[memberKey{as.name, id}] = digest
-	as.progress.audits++
-	if st.AuditedAll() {
-		as.progress.passes++
-	}
-	for _, token := range a.Sessions {
-		if sess := st.Session(token); sess != nil {
-			as.progress.sessions++
-			as.lastSession = sess.ID
-		}
-	}
-	return as.evaluate(record, st.Sessions.Len())
+	as.advance(a, st)
+	return as.evaluate(record)
 }
 
 // add takes another replica's digest. It returns what evaluate does.
-func (as *auditor) add(from memberKey, d *pb.PeerDigest, sessions int) error {
+func (as *auditor) add(from memberKey, d *pb.PeerDigest) error {
 	if d.NoMajority {
 		return as.haltCell(d.Index, "says "+from.name)
 	}
@@ -96,12 +87,12 @@ func (as *auditor) add(from memberKey, d *pb.PeerDigest, sessions int) error {
 		return nil // a repeat must not raise again a doubt that later audits have ended
 	}
 	record.digests[from] = d
-	return as.evaluate(record, sessions)
+	return as.evaluate(record)
 }
 
-// evaluate applies the table above to the digests of one audit, in a state that has so many
-// sessions. It returns ErrDiverged or ErrDisputed if the replica must stop.
-func (as *auditor) evaluate(a *auditRecord, sessions int) error {
+// evaluate applies the table above to the digests of one audit.
+// It returns ErrDiverged or ErrDisputed if the replica must stop.
+func (as *auditor) evaluate(a *auditRecord) error {
 	if a.own == nil {
 		return nil
 	}
@@ -125,7 +116,7 @@ func (as *auditor) evaluate(a *auditRecord, sessions int) error {
 	delete(as.doubts, a.own.Index)
 	// Were every voter's agreement not enough, a cell whose states are mostly copies could never be confirmed.
 	if ours.originals >= majority || ours.holders == len(a.voters) {
-		as.confirm(a, sessions)
+		as.confirm(a)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,9 @@ import (
 
 // maxAudits is how many audits a replica remembers the digests of.
 const maxAudits = 64
+
+// noSession is above every session's ID, so that a master that goes on from it begins with the newest.
+const noSession = math.MaxUint64
 
 // An auditor holds the digests of the newest audits, and concludes from them whether this
 // replica may go on. audit.go has its rules.
@@ -34,7 +38,7 @@ type auditor struct {
 	confirmed confirmedRun
 
 	progress    progress
-	lastSession uint64 // the ID of the last session that was audited
+	lastSession uint64 // the ID of the last session that was audited, or noSession
 
 	noMajority *pb.PeerDigest // that no majority can agree, once that is known
 	repeatAt   clock.Instant  // when that, or the digest of an audit that differed, is next sent again
@@ -43,8 +47,8 @@ type auditor struct {
 	disagreements uint64 // audits in which some hash was not ours
 }
 
-// progress counts the audits that this replica has applied, the sessions in them, and their complete passes over the tree.
-type progress struct{ audits, sessions, passes int }
+// progress counts the audits that this replica has applied, and how often they have come to the end of the tree and of the sessions.
+type progress struct{ audits, passes, sessionPasses int }
 
 // A memberKey tells a member from any other that has had its name (P13).
 type memberKey struct {
@@ -66,7 +70,7 @@ type auditRecord struct {
 func newAuditor(name string, program *pb.Program, resignAfter time.Duration, marks Marks) auditor {
 	return auditor{
 		name: name, program: program, resignAfter: resignAfter, copied: marks.Copied, oldDoubt: marks.Doubt,
-		records: map[uint64]*auditRecord{}, doubts: map[uint64]*auditRecord{},
+		records: map[uint64]*auditRecord{}, doubts: map[uint64]*auditRecord{}, lastSession: noSession,
 	}
 }
 
@@ -124,6 +128,7 @@ func (as *auditor) forget() {
 	clear(as.records)
 	clear(as.doubts)
 	as.copied, as.oldDoubt, as.confirmed = true, Doubt{}, confirmedRun{}
+	as.lastSession = noSession // as master it would otherwise skip those between the cell's place and its old one
 }
 
 // programAfter returns what a replica ran at its newest audit after an index. It

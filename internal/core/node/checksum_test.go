@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -109,4 +110,35 @@ func TestEntriesHaveNoChecksumBeforeTheirVersion(t *testing.T) {
 	})
 	c.run(time.Second)
 	rs[1].wantSessions(1)
+}
+
+// An altered lease, admission or membership would change who may be master, and no audit covers those.
+func TestAlteredEntryOfConsensusIsNotAccepted(t *testing.T) {
+	const leaseTag, admissionTag, membershipTag = 2, 3, 0x10 // the last is the first byte of raft's own encoding
+	for what, tag := range map[string]byte{"lease": leaseTag, "admission": admissionTag, "membership": membershipTag} {
+		t.Run(what, func(t *testing.T) {
+			c, rs := settledCell(t, 5)
+			var altered uint64
+			c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+				if m.To == "f" {
+					return nil
+				}
+				m = proto.CloneOf(m)
+				for i, e := range m.Entries {
+					if m.To == rs[1].name && len(e.Data) > 0 && e.Data[0] == tag {
+						e.Data[len(e.Data)-1] ^= 1
+						altered = cmp.Or(altered, m.Index+1+uint64(i))
+					}
+				}
+				return m
+			}
+			c.snapshots = true
+			rs[4].replaceDisk()
+			rs[0].answersKeepAlive(rs[0].epoch())
+			rs[0].node.Administer(c.now, c.now, &pb.AdminRequest{Add: &pb.Address{Name: "f", Addr: "f:1"}})
+			if c.run(time.Second); altered == 0 || rs[1].node.Status(c.now).Applied >= altered {
+				t.Errorf("entry %d was altered, and it has applied %d", altered, rs[1].node.Status(c.now).Applied)
+			}
+		})
+	}
 }

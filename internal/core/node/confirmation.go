@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // An audit confirms a replica if a majority of the voters, all originals, share its hash, or if every
@@ -35,9 +38,34 @@ type confirmedRun struct {
 	next       int      // the value of progress.audits before the audit that would extend it
 }
 
-// confirm takes an audit that has confirmed this replica, in a state that has so many sessions.
+// advance notes how far an audit that has just been applied to st has come.
+func (as *auditor) advance(a *pb.Audit, st *state.State) {
+	as.progress.audits++
+	if st.AuditedAll() {
+		as.progress.passes++
+	}
+	// A master goes from the newest session to the oldest. Counting them would not do, since they may end meanwhile.
+	if !hasSessionBefore(st, as.lastSession) {
+		as.progress.sessionPasses++
+		as.lastSession = noSession
+	}
+	for _, token := range a.Sessions {
+		if sess := st.Session(token); sess != nil {
+			as.lastSession = sess.ID
+		}
+	}
+}
+
+func hasSessionBefore(st *state.State, id uint64) bool {
+	for range st.Sessions.Before(id) {
+		return true
+	}
+	return false
+}
+
+// confirm takes an audit that has confirmed this replica.
 // Each replica sends its digests in order, so an earlier audit that is still unconfirmed is not waited for.
-func (as *auditor) confirm(a *auditRecord, sessions int) {
+func (as *auditor) confirm(a *auditRecord) {
 	run, latest := &as.confirmed, a.progress
 	switch {
 	case latest.audits < run.next:
@@ -46,7 +74,7 @@ func (as *auditor) confirm(a *auditRecord, sessions int) {
 		run.firstIndex, run.from = a.own.Index, latest
 	}
 	run.next = latest.audits + 1
-	if latest.passes > run.from.passes+1 && latest.sessions >= run.from.sessions+2*sessions {
+	if latest.passes > run.from.passes+1 && latest.sessionPasses > run.from.sessionPasses+1 {
 		as.endMarksBefore(run.firstIndex)
 		run.firstIndex = 0 // a doubt that this run was too early to end needs a run of its own
 	}

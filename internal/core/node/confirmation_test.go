@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 	"unicode"
@@ -27,7 +28,7 @@ func (as *auditor) hear(index uint64, hashes string) (err error) {
 		if i == 0 {
 			err = as.addOwn(voters[0].ID, d, voters, &pb.Audit{}, state.New())
 		} else if hash != '.' {
-			err = errors.Join(err, as.add(keyOf(voters[i]), d, 0))
+			err = errors.Join(err, as.add(keyOf(voters[i]), d))
 		}
 	}
 	return err
@@ -86,7 +87,7 @@ func TestDoubtOutlastsItsDigests(t *testing.T) {
 		}
 	}
 	for index := range uint64(maxAudits) {
-		if err := as.add(memberKey{"c", 3}, &pb.PeerDigest{Index: 2 + index, Hash: 'A'}, 0); err != nil {
+		if err := as.add(memberKey{"c", 3}, &pb.PeerDigest{Index: 2 + index, Hash: 'A'}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -98,8 +99,39 @@ func TestDoubtOutlastsItsDigests(t *testing.T) {
 // A new member replays an audit from the time of a voter whose name it has taken.
 func TestDigestOfAVotersNamesakeIsNotCounted(t *testing.T) {
 	as := newAuditor("a", nil, time.Second, Marks{})
-	err := errors.Join(as.hear(7, "AB."), as.add(memberKey{"c", 99}, &pb.PeerDigest{Index: 7, Hash: 'B'}, 0))
+	err := errors.Join(as.hear(7, "AB."), as.add(memberKey{"c", 99}, &pb.PeerDigest{Index: 7, Hash: 'B'}))
 	if err != nil {
 		t.Errorf("it concludes %v", err)
+	}
+}
+
+// Most of the sessions that a run of audits has covered then end, as they may after an outage.
+func TestTourOfTheSessionsEndsOnlyAtTheOldest(t *testing.T) {
+	st := state.New()
+	apply := func(c *pb.Command) state.Outcome { return st.Apply(0, &pb.Batch{Commands: []*pb.Command{c}})[0] }
+	var tokens []uint64 // the newest first, as they are audited
+	for range 30 {
+		tokens = slices.Insert(tokens, 0, apply(&pb.Command{Open: &pb.Open{}}).Opened.Token)
+	}
+	as := newAuditor("a", nil, time.Second, Marks{Doubt: Doubt{Index: 1}})
+	index := uint64(1)
+	confirm := func(tokens []uint64) {
+		for _, token := range tokens {
+			index++
+			if err := as.addOwn(1, &pb.PeerDigest{Index: index}, votersNamed("a"), &pb.Audit{Sessions: []uint64{token}}, st); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	ended, kept := tokens[:25], tokens[25:]
+	confirm(ended)
+	for _, token := range ended {
+		apply(&pb.Command{Session: token, Expire: true})
+	}
+	if confirm(kept[:4]); !as.inDoubt() {
+		t.Fatal("the doubt has ended, though no audit has reached the oldest session")
+	}
+	if confirm(slices.Concat(kept[4:], kept, kept[:2])); as.inDoubt() {
+		t.Error("the doubt has outlasted a whole tour")
 	}
 }

@@ -160,7 +160,8 @@ func TestDoubtOutlastsAuditsOfOtherSessions(t *testing.T) {
 	c.settle()
 	absent.paused = true
 	c.run(5 * time.Second)
-	if damaged.node.Metrics(c.now).Disagreements == 0 {
+	found := damaged.node.Metrics(c.now).Disagreements
+	if found == 0 {
 		t.Fatal("no audit has reached the damage")
 	}
 	for range 600 {
@@ -169,7 +170,28 @@ func TestDoubtOutlastsAuditsOfOtherSessions(t *testing.T) {
 			t.Fatalf("%s serves, though either may be wrong", r.name)
 		}
 	}
+	if damaged.node.Metrics(c.now).Disagreements == found {
+		t.Error("the audits have not come round to the damaged session again")
+	}
 	absent.paused = false
 	c.run(10 * time.Second)
 	damaged.wantDiverged()
+}
+
+// A right replica is in doubt from a wrong one's digest until the next right one's. If it
+// restarts while its disk says so, it cannot serve for a whole tour of the audits.
+func TestPassingDoubtLeavesTheDiskAtOnce(t *testing.T) {
+	c, rs := settledCell(t, 5)
+	damaged, right := rs[0], rs[1]
+	rs[3].paused, rs[4].paused = true, true
+	damaged.corrupt(1)
+	onDisk := 0
+	for range 1000 {
+		if c.run(time.Millisecond); right.marks.Doubt.Index != 0 {
+			onDisk++
+		}
+	}
+	if onDisk == 0 || onDisk > 20 {
+		t.Errorf("in a second, its disk said for %d ms that it was in doubt", onDisk)
+	}
 }

@@ -147,7 +147,7 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 		if !m.Digest.NoMajority {
 			n.spaces.record(m.From, m.Digest)
 		}
-		n.actOnAudit(now, n.audits.add(memberKey{m.From, m.FromId}, m.Digest, n.state.Sessions.Len()))
+		n.actOnAudit(now, n.audits.add(memberKey{m.From, m.FromId}, m.Digest))
 	}
 }
 

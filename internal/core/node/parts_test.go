@@ -26,7 +26,7 @@ func TestAuditorConcludesFromTheVotersDigests(t *testing.T) {
 		as, voters := newAuditor("a", ours, time.Second, Marks{}), votersNamed("abc")
 		err := as.addOwn(voters[0].ID, &pb.PeerDigest{Index: 7, Hash: 1, Program: ours}, voters, &pb.Audit{}, state.NewWith(state.ContentsLimits{}))
 		for i, hash := range c.hashes {
-			err = errors.Join(err, as.add(keyOf(voters[i+1]), &pb.PeerDigest{Index: 7, Hash: hash, Program: c.program}, 0))
+			err = errors.Join(err, as.add(keyOf(voters[i+1]), &pb.PeerDigest{Index: 7, Hash: hash, Program: c.program}))
 		}
 		if !errors.Is(err, c.want) || as.inDoubt() != c.inDoubt {
 			t.Errorf("%s: it concludes %v, and is in doubt: %v", what, err, as.inDoubt())

@@ -27,8 +27,9 @@ type saver struct {
 
 // due reports whether a Save may begin, given that none is under way. If so, st has prepared its changes.
 func (s *saver) due(now clock.Instant, st *state.State, marks Marks) bool {
-	if s.marks.Doubt.Index == 0 && marks.Doubt.Index != 0 {
-		return st.PrepareChanges() // until it is saved, a crash would forget the doubt
+	// Until it is saved, a crash would forget a doubt, or bring back one that has ended and can then last a tour of the audits.
+	if (s.marks.Doubt.Index == 0) != (marks.Doubt.Index == 0) {
+		return st.PrepareChanges()
 	}
 	if now < s.saveAt {
 		return false

@@ -64,16 +64,14 @@ func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
 		return wire.WriteMessage(conn, &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s is behind", r.cfg.Name)})
 	}
 	defer view.Close()
-	distrust := errStopped
-	r.inputs.ask(func(clock.Instant) { distrust = r.node.CheckState() })
-	if distrust != nil { // the operator's command tries another replica (V4)
+	if distrust := r.checkState(); distrust != nil { // the operator's command tries another replica (V4)
 		return wire.WriteMessage(conn, &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s gives no backup: %v", r.cfg.Name, distrust)})
 	}
 	defer r.streams.add(conn)()
 	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index}); err != nil {
 		return err
 	}
-	return view.WriteSnapshot(r.ctx, conn, snapshotRate)
+	return r.writeSnapshot(conn, view)
 }
 
 // viewAt returns a view of the store that reaches index, or nil if none soon does.

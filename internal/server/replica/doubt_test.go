@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/ops/admin"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
@@ -79,6 +82,30 @@ func TestStateInDoubtIsNotBackedUp(t *testing.T) {
 		if data, err := os.ReadFile(file); err != nil || !bytes.Contains(data, []byte("the true contents")) {
 			t.Fatalf("the backup lacks the file's true contents: %v", err)
 		}
+	}
+}
+
+// A large state takes many seconds to send, and the audits go on meanwhile.
+func TestStateThatIsFoundWrongWhileItIsSentIsCutShort(t *testing.T) {
+	_, cell, _ := start(t, replica.Config{})
+	awaitWhole(t, cell)
+	source := cell.Replicas[0]
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() {
+		defer far.Close()
+		_ = source.SendBackup(far) // the reader sees what comes of it
+	}()
+	reply := &pb.AdminReply{}
+	if must(t, wire.ReadMessage(near, reply)); reply.Error != nil {
+		t.Fatal(reply.Error)
+	}
+	source.Dispute()
+	if _, err := storage.ReadSnapshot(near, nil); !errors.Is(err, storage.ErrBadSnapshot) {
+		t.Errorf("reading the backup gives %v", err)
+	}
+	if err := source.StreamSnapshot(&pb.Address{Name: cell.Configs[1].Name, Addr: strings.Split(cell.Addrs(), ",")[1]}); !errors.Is(err, node.ErrDisputed) {
+		t.Errorf("sending a snapshot gives %v", err)
 	}
 }
 

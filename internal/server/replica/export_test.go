@@ -2,11 +2,13 @@ package replica
 
 import (
 	"errors"
+	"net"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
@@ -40,9 +42,14 @@ func (r *Replica) Marks() (marks node.Marks, err error) {
 func (r *Replica) SetMarks(marks node.Marks) error { return r.disk.dir.WriteMarks(marks) }
 
 // CheckState is the node's.
-func (r *Replica) CheckState() (err error) {
-	r.inputs.ask(func(clock.Instant) { err = r.node.CheckState() })
-	return err
+func (r *Replica) CheckState() error { return r.checkState() }
+
+// SendBackup answers an operator's request for a backup.
+func (r *Replica) SendBackup(conn net.Conn) error { return r.sendBackup(conn, 1) }
+
+// StreamSnapshot is what a master does once its node has allowed a snapshot to begin.
+func (r *Replica) StreamSnapshot(to *pb.Address) error {
+	return r.streamSnapshot(to, &pb.PeerMessage{From: r.cfg.Name, Cell: r.cell.Load()})
 }
 
 // StartStandby starts a replica as if its disk were full.

@@ -62,10 +62,22 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 	if err := wire.WriteMessage(conn, header); err != nil {
 		return err
 	}
-	if err := view.WriteSnapshot(r.ctx, conn, snapshotRate); err != nil {
+	if err := r.writeSnapshot(conn, view); err != nil {
 		return err
 	}
 	_, err = io.ReadFull(conn, make([]byte, 1))
+	return err
+}
+
+// writeSnapshot does not finish a snapshot or backup of a state that has fallen into doubt since it began (V4).
+// It asks only at the end, since a right state may be in doubt for a moment at every audit.
+func (r *Replica) writeSnapshot(w io.Writer, view *storage.View) error {
+	return view.WriteSnapshotIf(r.ctx, w, snapshotRate, r.checkState)
+}
+
+func (r *Replica) checkState() error {
+	err := errStopped
+	r.inputs.ask(func(clock.Instant) { err = r.node.CheckState() })
 	return err
 }
 

@@ -43,6 +43,14 @@ func (v *View) WriteSnapshot(ctx context.Context, w io.Writer, bytesPerSecond in
 	return writeSnapshot(ctx, w, bytesPerSecond, v.Position, v.Scan)
 }
 
+// WriteSnapshotIf is WriteSnapshot, but calls check once it has read every record. If
+// that fails the snapshot is left without its end, so that nobody can use it.
+func (v *View) WriteSnapshotIf(ctx context.Context, w io.Writer, bytesPerSecond int64, check func() error) error {
+	return writeSnapshot(ctx, w, bytesPerSecond, v.Position, func(visit func(key, value []byte) error) error {
+		return inOrder(func() error { return v.Scan(visit) }, check)
+	})
+}
+
 func writeSnapshot(ctx context.Context, w io.Writer, bytesPerSecond int64, at Position, scan func(visit func(key, value []byte) error) error) error {
 	out := chunkWriter{w: w, digest: xxhash.New(), bytesPerSecond: bytesPerSecond}
 	out.buf = le.AppendUint32([]byte(snapshotMagic), snapshotVersion)

@@ -7,11 +7,11 @@ ssh() (
 	export ROOT=$MACHINES/${1#root@}
 	unset "${!BASTION_@}"
 	export BASTION_WITNESS_DIR=$MEMORY/${1#root@}
-	mkdir -p "$ROOT"/{etc/systemd/system/multi-user.target.wants,usr/local/bin}
+	[[ -d $ROOT ]] || mkdir -p "$ROOT"/{etc/systemd/system/multi-user.target.wants,usr/local/bin}
 	cd "$ROOT"
 	bash -c "$(moved <<<"$2")" || return
 	for file in etc/bastion/*.yaml; do
-		[[ ! -e $file ]] || { moved <"$file" >moved && mv moved "$file"; }
+		[[ ! -e $file || $(<"$file") == *$ROOT* ]] || { moved <"$file" >moved && mv moved "$file"; }
 	done
 )
 
