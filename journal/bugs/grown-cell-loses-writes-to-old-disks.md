@@ -28,4 +28,5 @@ Two cases stay open, and are in the README: former members on old disks, unless 
 A cell cannot grow unless it was founded with `--grow-to` or `--require-proof`. One that is two or more below its size, as five that have shrunk to three, needs a vouch after most of its machines
 restart, and so does one that is founded below its size at its first start. If half of the voters of such a cell have bad disks, it needs a salvage.
 A cell of three whose `--members` still lists two former members is now taken for one that may have grown, until the list is corrected.
+A cell that grew under an earlier release keeps the size that it has at its upgrade, so upgrade it while no replacement is half done.
 The founding and the position each have a new field, written only if the limit is not the usual one. `init` now labels the directory with the newest cell version at once.

@@ -15,6 +15,9 @@ The directory names its witness, with the kernel's boot id (`storage/mark.go`). 
 its path still leads into the same tmpfs. Otherwise the run is stranded, and counts for nothing until its admission is committed or an operator vouches. The mark stays until then.
 The model has the rule, and shows that it fails if the run is merely doubtful, is taken as lost, only withholds its votes, or forgets at its next restart.
 
+The first version stranded every replica whose witness had been deleted: the new file had the old one's path, and the start tried to lock it a second time.
+Torture found that at once, and `TestCellWhoseWitnessesWereDeletedRestartsUnattended` now holds it.
+
 Releases that do not know the mark are shut out by cell version 3. Before a cell is raised to that, the bug is open for a downgrade: see the README.
 
 ## Test
