@@ -50,3 +50,6 @@ It took 89 s of its 120 on a heavily loaded machine. About 50 s are waits that l
 allow writes, 12 s of the page's own sleeps, and 6 s of reads that must time out. The rest is syncs and starting processes. The page now syncs 13 copies of the program, 600 MB in all,
 which waits for whatever else uses the disk. In this test `sync` now only checks that its files exist, since the stand-ins' disks forget nothing and another test checks
 the syncs. The stand-in for ssh also starts fewer processes. The limit, the steps and the faults are unchanged. It then took 70 s beside the rest of its package on four cores.
+
+Four copies at once on four shared cores took 84 to 88 s each. In a second such round the machine had twelve runnable threads for each core, and all four reached the limit
+about halfway down the page. None was hung. So the test still needs a machine that is not starved, and only a longer limit would change that.
