@@ -74,7 +74,7 @@ func TestLockSurvivesJeopardyWithNobodyReadingItsMessages(t *testing.T) {
 	fmt.Sscan(holder.stdout.String(), &pid)
 	kill(t, c.Processes[0].PID, syscall.SIGSTOP)
 	awaitAll(t, stopped, pid)
-	time.Sleep(2 * time.Second) // the job is stopped at most a second before jeopardy is announced
+	time.Sleep(2 * time.Second) // the job is stopped about a second before jeopardy is announced
 	kill(t, c.Processes[0].PID, syscall.SIGCONT)
 	io.WriteString(holder.stdin, "\n")
 	if out := holder.wantExit(0); !strings.HasSuffix(out, "status 0\n") {

@@ -118,7 +118,7 @@ func (h *holder) sendLease() <-chan struct{} {
 		// The job gets the terminal back before it runs: a shell that finds itself without one exits.
 		h.tty.lend(h.borrowed)
 		h.borrowed = 0
-		h.send(directive{Lease: &lease{StopAt: asked + left - margin(left), End: asked + left}})
+		h.send(directive{Lease: newLease(asked, left)})
 		if previous != state {
 			h.notices.post("the lock is safe again; the command continues")
 		}
@@ -142,12 +142,6 @@ func (h *holder) enterJeopardy() {
 	} else {
 		h.notices.post("the lock is in jeopardy; the command is stopped until the cell answers")
 	}
-}
-
-// margin is how long before the end of the lease the job is stopped: time for
-// the guardian to be scheduled on a busy machine, and to reach every process.
-func margin(left time.Duration) time.Duration {
-	return min(max(left/4, 100*time.Millisecond), time.Second)
 }
 
 func (h *holder) forward(sig syscall.Signal) {

@@ -19,12 +19,6 @@ type directive struct {
 	Cgroup      cgroup         // goes with Launch; the launcher is in it
 }
 
-// A lease says how long the job may run, in readings of now. The zero lease has always run out.
-type lease struct {
-	StopAt time.Duration // the guardian begins to stop the job
-	End    time.Duration // the job must be stopped or dead
-}
-
 // A report goes from the guardian to the holder, with one field set.
 type report struct {
 	Started      group          // the launcher waits, in this group

@@ -1,0 +1,28 @@
+package guard
+
+import "time"
+
+// maxSlewPercent is how much slower than the session's clock the shared clock may run. A time daemon
+// slews it, chrony by up to 8%, and the kernel has no timer on a clock that is not slewed.
+const maxSlewPercent = 10
+
+// A lease says how long the job may run, in readings of now. The zero lease has always run out.
+type lease struct {
+	StopAt time.Duration // the guardian begins to stop the job
+	End    time.Duration // the job must be stopped or dead
+}
+
+// newLease returns the deadlines for a session that was sure to last for left, when now was asked or later.
+//
+// The allowance for slewing is not taken out of the margin: a job that is stopped
+// early only waits for the next renewal, but one that is stopped late is killed.
+func newLease(asked, left time.Duration) *lease {
+	end := asked + left*(100-maxSlewPercent)/100
+	return &lease{StopAt: end - margin(left), End: end}
+}
+
+// margin is how long before its deadline the job is stopped: time for
+// the guardian to be scheduled on a busy machine, and to reach every process.
+func margin(left time.Duration) time.Duration {
+	return min(max(left/4, 100*time.Millisecond), time.Second)
+}
