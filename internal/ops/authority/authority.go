@@ -51,6 +51,14 @@ func Create(dir, cell string) (*Authority, error) {
 		return nil, err
 	}
 	own := filepath.Join(dir, home)
+	if err := os.MkdirAll(own, 0o700); err != nil {
+		return nil, err
+	}
+	unlock, err := lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	if _, err := os.Stat(filepath.Join(own, trust.KeyFile)); err == nil {
 		return nil, fmt.Errorf("%s has an authority already; use 'bastion certs issue', or another directory", dir)
 	}
@@ -101,6 +109,11 @@ type Request struct {
 // Issue writes a holder's credentials, with a new key. A certificate that it
 // had stays good until it expires or is revoked.
 func (a *Authority) Issue(r Request) (Issued, error) {
+	unlock, err := lock(a.dir)
+	if err != nil {
+		return Issued{}, err
+	}
+	defer unlock()
 	revoked, err := a.revoked()
 	if err != nil {
 		return Issued{}, err

@@ -99,6 +99,11 @@ func (a *Authority) checkName(id trust.Identity) error {
 // Revoke revokes the certificate with that serial number, or every one with
 // that name, and then does as Share.
 func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
+	unlock, err := lock(a.dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	list, err := a.List()
 	if err != nil {
 		return nil, err
@@ -124,13 +129,22 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 	if err := write(filepath.Join(a.dir, home), changes...); err != nil {
 		return nil, err
 	}
-	return list, a.Share()
+	return list, a.share()
 }
 
 // Share copies the authorities and the revocations into the directory of each
 // holder that has a certificate which is not revoked. A server also gets a ticket
 // secret, unless the certificate in its directory is revoked.
 func (a *Authority) Share() error {
+	unlock, err := lock(a.dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return a.share()
+}
+
+func (a *Authority) share() error {
 	list, err := a.List()
 	for _, issued := range list {
 		if _, gone := os.Stat(a.Dir(issued.Name)); gone != nil || issued.Revoked {
