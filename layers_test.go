@@ -121,7 +121,7 @@ var recipes = map[string][]string{
 	"config":          {module + "/internal/recipe"},
 	"cellfs":          {},
 	"fence":           {},
-	"grpcfence":       {module + "/fence", "google.golang.org/grpc"},
+	"grpcfence":       {module + "/fence", "google.golang.org/grpc", "google.golang.org/protobuf/proto"},
 	"resolver":        {module + "/election", module + "/group", "google.golang.org/grpc"},
 }
 

@@ -31,6 +31,9 @@ func runStream(g *fence.Guard, access Access, stream grpc.ServerStream, handle f
 	go runHandler(finished, func() error {
 		return guard(stream.Context(), g, access, codes.FailedPrecondition, func(ctx context.Context) error {
 			fenced := &fencedStream{ServerStream: stream, ctx: ctx}
+			if servedByNetHTTP(ctx) {
+				fenced.ServerStream = copyingStream{stream, ctx}
+			}
 			defer fence.AfterOvertaken(ctx, func() {
 				if fenced.transfers.Load() > 0 {
 					interrupted <- overtaken(ctx, codes.FailedPrecondition)
@@ -39,6 +42,10 @@ func runStream(g *fence.Guard, access Access, stream grpc.ServerStream, handle f
 			return handle(fenced)
 		})
 	})
+	return awaitResult(finished, interrupted)
+}
+
+func awaitResult(finished <-chan result, interrupted <-chan error) error {
 	select {
 	case r := <-finished:
 		if r.panicked != nil {

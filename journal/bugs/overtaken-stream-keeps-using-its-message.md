@@ -16,11 +16,17 @@ The transfers are now plain calls, and the handler runs in a goroutine. If it is
 gRPC ends the stream, and that ends the transfer. The guard is held until the handler returns. `fence.AfterOvertaken` tells the interceptor of a
 successor even if the request's context has already ended.
 
+An independent review then found that under `grpc.Server.ServeHTTP` a frozen holder now kept its successor out: there the status waits behind a message that the
+peer does not read, so the stream never ends. For that transport alone, each transfer again runs in a goroutine, but on a copy of the message. Messages that are not
+protocol buffers cannot be copied, and for them the wait remains; see the README. `grpc.PreparedMsg` would do for sending them, but nothing does for receiving.
+
 ## Test
 
-`TestTransferDoesNotReturnWhileItsMessageIsInUse` and `TestHolderThatStopsReceivingDoesNotKeepItsSuccessorOut` in `grpcfence`.
+`TestTransferDoesNotReturnWhileItsMessageIsInUse` and `TestHolderThatStopsReceivingDoesNotKeepItsSuccessorOut` in `grpcfence`, and
+`TestFrozenPeerOfAnHTTPServerDoesNotKeepItsSuccessorOut` with the others in its file.
 
 ## Cost
 
 An outer interceptor may see an overtaken call end before its handler has. A handler's panic is logged with its stack and raised again in the
 interceptor, or only logged if that has returned. A time limit that an outer interceptor sets no longer interrupts a transfer, just as without a guard.
+Under `ServeHTTP` each message is copied once.
