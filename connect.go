@@ -6,6 +6,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -150,16 +152,35 @@ func (k *connector) dialerFor(addr string) dialer {
 
 // noteFailure records whether a failure at a given address is a reason to give up. A minority
 // that lead to another cell is none: our own may only be down, and they may have been reused.
+// But one is enough if that cell is named as a restoration of ours.
 func (k *connector) noteFailure(l dialResult, err error) {
 	if l.welcome != nil && wire.CheckCell(l.welcome, &pb.Hello{Cell: k.cell, CellId: k.cellID}) != nil {
 		k.otherCell[l.addr] = true
 	} else {
 		delete(k.otherCell, l.addr)
 	}
-	replaced := k.otherCell[l.addr] && 2*len(k.otherCell) > len(k.book.given)
+	replaced := k.otherCell[l.addr] && (2*len(k.otherCell) > len(k.book.given) || isRestorationOf(l.welcome.Cell, k.cell))
 	if replaced || errors.Is(err, ErrPermission) {
 		k.refusal = err
 	}
+}
+
+// isRestorationOf reports whether a cell is named as the runbook names a later restoration of another, which
+// must have been stopped for good: "prod.2" follows "prod" and "prod.1".
+func isRestorationOf(cell, old string) bool {
+	base, number := splitCellName(cell)
+	oldBase, oldNumber := splitCellName(old)
+	return base == oldBase && number > oldNumber
+}
+
+// splitCellName returns a name without the dot and number at its end, and that number or zero.
+func splitCellName(cell string) (string, uint64) {
+	dot := strings.LastIndex(cell, ".")
+	number, err := strconv.ParseUint(cell[dot+1:], 10, 64)
+	if dot < 0 || err != nil {
+		return cell, 0
+	}
+	return cell[:dot], number
 }
 
 func (k *connector) backOff(ctx context.Context, secret uint64) {

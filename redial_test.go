@@ -138,6 +138,17 @@ func TestRedialSaysThatItsCellHasBeenReplaced(t *testing.T) {
 	}
 }
 
+// The other machines never came back.
+func TestRedialSaysThatItsCellHasBeenRestoredThoughOnlyOneAddressLeadsThere(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	r := &router{}
+	old := endedSession(ctx, t, r, namedCell(t, "prod.1"))
+	r.routes.Store("b:1", namedCell(t, "prod.2"))
+	expect.That(old.Redial(ctx)).Fails(t, bastion.ErrInvalid)
+}
+
 // A mutedConn carries a hello and a request to open a session, and then breaks.
 type mutedConn struct {
 	net.Conn

@@ -68,6 +68,18 @@ class ConnectorTest(unittest.TestCase):
                     self.connector.failed(address, ConnectionRefusedError())
             self.assertEqual(isinstance(self.connector.refusal, errors.Invalid), gives_up)
 
+    def test_one_address_of_a_restoration_is_a_reason_to_give_up(self):
+        for name, gives_up in ("cell.1", True), ("other.1", False):
+            self.start("a:1", "b:1", "c:1")
+            self.open_session()
+            self.connector.disconnected()
+            for _ in range(9):
+                if (address := self.dial()) == "a:1":
+                    self.answer(address, m.Welcome(cell=name, cell_id=2, error=OTHER.error))
+                else:
+                    self.connector.failed(address, ConnectionRefusedError())
+            self.assertEqual(isinstance(self.connector.refusal, errors.Invalid), gives_up)
+
     def test_a_slow_handshake_is_given_longer_after_a_few_and_goes_on_beside_the_next(self):
         self.start(*(f"p{i}:1" for i in range(7)))
         addresses, times = [], []

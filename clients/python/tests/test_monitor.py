@@ -44,3 +44,13 @@ class Monitor(SessionTest):
             self.now = max(self.now + 1, self.session.deadline())
         self.assertLess(max(searches[Search.REPLICA], default=0), 8.5)
         self.assertTrue(7 <= len(searches[Search.FEW_REPLICAS]) <= 15, searches[Search.FEW_REPLICAS])
+
+    def test_a_client_whose_every_timer_is_late_leaves_a_proxy_that_renews_nothing(self):
+        began = self.now
+        while not self.step(self.session.tick):
+            if any(frame.ping for frame in self.frames):
+                self.receive(pong=True)
+            self.frames.clear()
+            self.now = max(self.now, self.session.deadline()) + SECOND
+            self.session.monitor.ran_late(self.now, SECOND)
+            self.assertLess(self.now - began, 12 * SECOND)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -72,6 +73,11 @@ type connMonitor struct {
 	lastKeepAlive  clock.Instant
 	blockedAt      clock.Instant // when a frame was last slowly on its way, with the renewal perhaps behind it
 	stalledAt      clock.Instant // when a timer was last maxLag late, or bytes were unread as we were about to leave
+	pongedAt       clock.Instant // when the first pong came that overtook the renewal
+
+	// withheld says that a ping which was sent minWait after that has been answered too. So
+	// however late our timers are, the renewal's absence is not of our making.
+	withheld bool
 }
 
 // A demand is what the session needs of its connection at some moment.
@@ -201,6 +207,7 @@ func (m *connMonitor) renewed(now, sentAt clock.Instant, lease time.Duration) {
 	m.lease, m.roundTrip = lease, min(now.Sub(sentAt), maxLag)
 	m.lastChance = max(m.lastChance, sentAt.Add(lease-lease/lastChanceDivisor))
 	m.noMaster, m.renewedAt = false, now
+	m.pongedAt, m.withheld = 0, false
 	if now.Sub(sentAt) < pingAfter {
 		m.moves, m.lag = 0, 0
 	}
@@ -220,6 +227,10 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	}
 	if f.Receiving {
 		m.blockedAt = now
+	}
+	if f.Pong && m.awaitsRenewal() {
+		m.pongedAt = cmp.Or(m.pongedAt, now)
+		m.withheld = m.withheld || m.pingedAt >= m.pongedAt.Add(m.minWait())
 	}
 	m.quietUntil, m.pingedAt = 0, 0
 	switch {
@@ -276,7 +287,7 @@ func (m *connMonitor) minWait() time.Duration {
 func (m *connMonitor) ranLate(now, due clock.Instant) {
 	late := now.Sub(due)
 	m.lag = min(max(m.lag, late), maxLag)
-	if late >= maxLag {
+	if late >= maxLag && !m.withheld {
 		m.stalledAt = now
 	}
 }

@@ -79,3 +79,22 @@ func TestAClientDoesNotLeaveForARenewalThatItHasYetToRead(t *testing.T) {
 		t.Error("it has read everything and is not renewed, yet it stays")
 	}
 }
+
+// Its pongs show that it can hear, so its own lateness is no reason to stay (P10).
+func TestAClientWhoseEveryTimerIsLateLeavesAProxyThatRenewsNothing(t *testing.T) {
+	for _, late := range []time.Duration{maxLag, maxLag * 3 / 2} {
+		s, began := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+		for now, left := began, false; !left; {
+			now = s.Deadline().Add(late)
+			if now.Sub(began) >= pb.DefaultSessionLease {
+				t.Fatalf("with timers %v late, it stayed until its lease had run out", late)
+			}
+			left = s.Tick(now) || s.TakeSearch() == SearchNewConnection
+			pinged := false
+			s.Flush(func(f *pb.ClientFrame, _ bool) { pinged = pinged || f.Ping })
+			if pinged {
+				s.Receive(now, &pb.ServerFrame{Pong: true})
+			}
+		}
+	}
+}

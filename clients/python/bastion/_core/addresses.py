@@ -73,6 +73,11 @@ class AddressBook:
         other_id = self._session_cell_id and welcome.cell_id and self._session_cell_id != welcome.cell_id
         return bool(other_name or other_id)
 
+    def is_restoration(self, welcome: messages.Welcome) -> bool:
+        """Report whether a cell is named as the runbook names a later restoration of ours: "prod.2" follows "prod" and "prod.1"."""
+        (base, number), (old_base, old_number) = _split_cell_name(welcome.cell), _split_cell_name(self._cell)
+        return base == old_base and number > old_number
+
     # What it learns.
 
     def learn(self, welcome: messages.Welcome, *reached_by: str) -> None:
@@ -129,6 +134,11 @@ class AddressBook:
         replicas = [a for a in self._members if a not in present and a not in found and (a in unreachable or not unreachable)]
         self._rand.shuffle(replicas)
         return found + (replicas if unreachable else replicas[:1])
+
+
+def _split_cell_name(cell: str) -> tuple[str, int]:
+    base, dot, number = cell.rpartition(".")
+    return (base, int(number)) if dot and number.isascii() and number.isdigit() and len(number) < 20 else (cell, 0)
 
 
 def _unique(addresses: Iterable[str]) -> list[str]:

@@ -113,6 +113,8 @@ class Connector:
         error = to_error(welcome.error) if welcome.error else None
         if other_cell or (error and not isinstance(error, errors.Overloaded)):
             self._note_failure(address, error or errors.Invalid("this is another cell"), other_cell=other_cell)
+            if address in self.book.given and self.book.is_restoration(welcome):  # then ours was stopped for good
+                self._refusal = errors.Invalid(self.last_failure)
             return False
         self.book.learn(welcome, address, remote)
         self.refusal = self._refusal = None

@@ -72,6 +72,8 @@ class _Connection:
     last_keep_alive: int = 0
     blocked_at: int = 0  # when a frame was last slowly on its way, with the renewal perhaps behind it
     stalled_at: int = 0  # when our own timer was last MAX_LAG late
+    ponged_at: int = 0  # when the first pong came that overtook the renewal
+    withheld: bool = False  # a much later ping has been answered too, so our lateness does not explain the renewal's absence
 
 
 class Monitor:
@@ -104,7 +106,7 @@ class Monitor:
 
     def ran_late(self, now: int, late: int) -> None:
         self._lag = min(max(self._lag, late), MAX_LAG)
-        if late >= MAX_LAG:
+        if late >= MAX_LAG and not self._conn.withheld:
             self._conn.stalled_at = now
 
     def sent_call(self, now: int) -> None:
@@ -118,7 +120,7 @@ class Monitor:
     def renewed(self, now: int, sent_at: int, lease: int) -> None:
         conn = self._conn
         self._lease, conn.round_trip, conn.no_master = lease, min(now - sent_at, MAX_LAG), False
-        self._renewed_at = now
+        self._renewed_at, conn.ponged_at, conn.withheld = now, 0, False
         self._last_chance = max(self._last_chance, sent_at + lease - lease // 6)
         if now - sent_at < PING_AFTER:
             self._moves = self._lag = 0
@@ -130,6 +132,9 @@ class Monitor:
             self._lag = MAX_LAG
         if frame.receiving:
             conn.blocked_at = now
+        if frame.pong and self.awaits_renewal:
+            conn.ponged_at = conn.ponged_at or now
+            conn.withheld |= conn.pinged_at >= conn.ponged_at + self._min_wait()
         conn.quiet_until = conn.pinged_at = 0
         if reply_due or self.awaits_renewal:
             conn.quiet_until = now + (PING_AGAIN if frame.pong else self._ping_delay(reply_due))
@@ -199,10 +204,14 @@ class Monitor:
         unrenewed = max(_after(conn.first_keep_alive, 0), conn.blocked_at) + (timeout << self._moves) + self._slack()
         # However long its timeouts have become, a client tries another proxy once with a sixth
         # of its lease left, if this one has had an eighth of it to answer in, with us ready to hear.
-        min_wait = min(MAX_RENEWAL_TIMEOUT // 2, self._lease // 8)
+        min_wait = self._min_wait()
         last_chance = max(_after(self._last_chance, 0), _after(conn.first_keep_alive, min_wait))
         unrenewed = max(min(unrenewed, last_chance), conn.stalled_at + min_wait)
         return min(_after(conn.pinged_at, (PONG_TIMEOUT << self._moves) + self._slack()), unrenewed)
+
+    def _min_wait(self) -> int:
+        """Return the least time that a proxy is given to answer a KeepAlive."""
+        return min(MAX_RENEWAL_TIMEOUT // 2, self._lease // 8)
 
     def _leave(self) -> None:
         self.up, self._conn.search = False, None
