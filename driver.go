@@ -165,6 +165,7 @@ func (d *driver) secret() uint64 {
 func (d *driver) useConnection(ctx context.Context, l dialResult, k *connector, asked *pb.Move) dialResult {
 	defer l.conn.Close()
 	defer context.AfterFunc(ctx, l.conn.Hangup)()
+	takesFragments := l.welcome.TakesFragments
 	l.welcome = nil // which would be kept for as long as the connection
 	searcher := &searcher{connector: k, from: l}
 	l.conn.OnProgress(func() { d.step(func(now clock.Instant) { d.session.Receive(now, &pb.ServerFrame{Receiving: true}) }) })
@@ -174,6 +175,9 @@ func (d *driver) useConnection(ctx context.Context, l dialResult, k *connector, 
 		}
 		d.conn, d.searcher = l.conn, searcher
 		d.session.Connected(now)
+		if takesFragments {
+			d.session.AllowFragments()
+		}
 	})
 	moving := d.receiveFrames(ctx, l.conn, k, asked)
 	d.step(func(clock.Instant) {

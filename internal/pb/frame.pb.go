@@ -202,13 +202,14 @@ type Welcome struct {
 	Replicas []*Address             `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Version  uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // of the protocol on this connection: the newest that both ends speak
 	// The rest comes with a refusal too.
-	Addr          string   `protobuf:"bytes,5,opt,name=addr,proto3" json:"addr,omitempty"`       // where this proxy says that it is, if it stands alone and is not hidden
-	Proxies       []string `protobuf:"bytes,6,rep,name=proxies,proto3" json:"proxies,omitempty"` // a few others that have room, drawn at random
-	Move          *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
-	NoMaster      bool     `protobuf:"varint,8,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"` // it is in touch with no master
-	CellId        uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`   // zero if not yet known, and then it can only be asked for status
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addr           string   `protobuf:"bytes,5,opt,name=addr,proto3" json:"addr,omitempty"`       // where this proxy says that it is, if it stands alone and is not hidden
+	Proxies        []string `protobuf:"bytes,6,rep,name=proxies,proto3" json:"proxies,omitempty"` // a few others that have room, drawn at random
+	Move           *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
+	NoMaster       bool     `protobuf:"varint,8,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"`                      // it is in touch with no master
+	CellId         uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // zero if not yet known, and then it can only be asked for status
+	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -309,6 +310,13 @@ func (x *Welcome) GetCellId() uint64 {
 		return x.CellId
 	}
 	return 0
+}
+
+func (x *Welcome) GetTakesFragments() bool {
+	if x != nil {
+		return x.TakesFragments
+	}
+	return false
 }
 
 // A Move asks a client to go to another proxy. It should keep its connection
@@ -421,11 +429,15 @@ type ClientFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// A KeepAlive: the client's own clock as it sent it. The renewal echoes it.
-	KeepAlive     int64     `protobuf:"varint,2,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
-	Acks          []*Ack    `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
-	Forgets       []*Forget `protobuf:"bytes,4,rep,name=forgets,proto3" json:"forgets,omitempty"`  // these are not answered and may be lost: prefer Request.forgets
-	Ping          bool      `protobuf:"varint,5,opt,name=ping,proto3" json:"ping,omitempty"`       // the proxy itself answers
-	Routine       bool      `protobuf:"varint,6,opt,name=routine,proto3" json:"routine,omitempty"` // with ping: no answer is overdue, so it is no sign that the proxy is busy
+	KeepAlive int64     `protobuf:"varint,2,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
+	Acks      []*Ack    `protobuf:"bytes,3,rep,name=acks,proto3" json:"acks,omitempty"`
+	Forgets   []*Forget `protobuf:"bytes,4,rep,name=forgets,proto3" json:"forgets,omitempty"`  // these are not answered and may be lost: prefer Request.forgets
+	Ping      bool      `protobuf:"varint,5,opt,name=ping,proto3" json:"ping,omitempty"`       // the proxy itself answers
+	Routine   bool      `protobuf:"varint,6,opt,name=routine,proto3" json:"routine,omitempty"` // with ping: no answer is overdue, so it is no sign that the proxy is busy
+	// A piece of another, encoded ClientFrame. It travels alone, and only to a server that takes_fragments.
+	// A client on a slow link sends a large frame in this way, so that KeepAlives can go between the pieces.
+	Fragment      []byte `protobuf:"bytes,40,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	LastFragment  bool   `protobuf:"varint,41,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +514,20 @@ func (x *ClientFrame) GetRoutine() bool {
 	return false
 }
 
+func (x *ClientFrame) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *ClientFrame) GetLastFragment() bool {
+	if x != nil {
+		return x.LastFragment
+	}
+	return false
+}
+
 type ServerFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -519,6 +545,7 @@ type ServerFrame struct {
 	// With pong and cut_off, unless another proxy is known to have a master: the addresses of the
 	// replicas that this one cannot reach. If the cell has a master, it is among them.
 	Unreachable   []string `protobuf:"bytes,42,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	FragmentTaken bool     `protobuf:"varint,43,opt,name=fragment_taken,json=fragmentTaken,proto3" json:"fragment_taken,omitempty"` // answers each ClientFrame.fragment
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +669,13 @@ func (x *ServerFrame) GetUnreachable() []string {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *ServerFrame) GetFragmentTaken() bool {
+	if x != nil {
+		return x.FragmentTaken
+	}
+	return false
 }
 
 type Renewal struct {
@@ -850,7 +884,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
-	"\x06TUNNEL\x10\x05\"\xb3\x02\n" +
+	"\x06TUNNEL\x10\x05\"\xdc\x02\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -862,13 +896,14 @@ const file_frame_proto_rawDesc = "" +
 	"\x04move\x18\a \x01(\v2\x10.bastion.v1.MoveR\x04move\x12\x19\n" +
 	"\tno_master\x18\b \x01(\bR\x06adrift\x12\x17\n" +
 	"\acell_id\x18\n" +
-	" \x01(\x06R\x06cellId\"2\n" +
+	" \x01(\x06R\x06cellId\x12'\n" +
+	"\x0ftakes_fragments\x18( \x01(\bR\x0etakesFragments\"2\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xde\x01\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\x9f\x02\n" +
 	"\vClientFrame\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.bastion.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -876,7 +911,9 @@ const file_frame_proto_rawDesc = "" +
 	"\x04acks\x18\x03 \x03(\v2\x0f.bastion.v1.AckR\x04acks\x12,\n" +
 	"\aforgets\x18\x04 \x03(\v2\x12.bastion.v1.ForgetR\aforgets\x12\x12\n" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x18\n" +
-	"\aroutine\x18\x06 \x01(\bR\aroutine\"\xca\x03\n" +
+	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
+	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
+	"\rlast_fragment\x18) \x01(\bR\flastFragment\"\xf1\x03\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -891,7 +928,8 @@ const file_frame_proto_rawDesc = "" +
 	" \x01(\bR\x04busy\x12\x17\n" +
 	"\acut_off\x18( \x01(\bR\x06cutOff\x12\x1c\n" +
 	"\treceiving\x18) \x01(\bR\treceiving\x12 \n" +
-	"\vunreachable\x18* \x03(\tR\vunreachable\"\x8c\x01\n" +
+	"\vunreachable\x18* \x03(\tR\vunreachable\x12%\n" +
+	"\x0efragment_taken\x18+ \x01(\bR\rfragmentTaken\"\x8c\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

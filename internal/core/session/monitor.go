@@ -51,11 +51,12 @@ type connMonitor struct {
 	unread   func() bool // Config.Unread
 
 	// These outlast a connection.
-	moves      int           // since a renewal last came promptly
-	lag        time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
-	lease      time.Duration // that the latest renewal granted; zero until the session is open
-	renewedAt  clock.Instant // when that came
-	lastChance clock.Instant // to move, and still be renewed in time; zero once it has passed
+	moves       int           // since a renewal last came promptly
+	lag         time.Duration // the latest that a Tick has been since then, or maxLag if the proxy was busy
+	lease       time.Duration // that the latest renewal granted; zero until the session is open
+	renewedAt   clock.Instant // when that came
+	lastChance  clock.Instant // to move, and still be renewed in time; zero once it has passed
+	leftBlocked bool          // it has once left a connection on which a slow frame was holding up the renewal
 
 	up             bool
 	calledAt       clock.Instant // when it last sent a call to which a reply is due
@@ -104,7 +105,7 @@ func (m *connMonitor) connected(now clock.Instant, renewalTimeout time.Duration,
 	old := *m
 	*m = connMonitor{
 		idlePing: old.idlePing, unread: old.unread,
-		moves: old.moves, lag: old.lag, lease: old.lease, renewedAt: old.renewedAt,
+		moves: old.moves, lag: old.lag, lease: old.lease, renewedAt: old.renewedAt, leftBlocked: old.leftBlocked,
 		up: true, renewalTimeout: renewalTimeout, search: searchState{fewAt: old.search.fewAt},
 	}
 	if now < old.lastChance {
@@ -294,6 +295,7 @@ func (m *connMonitor) ranLate(now, due clock.Instant) {
 
 func (m *connMonitor) leave() {
 	m.up, m.search.active = false, NoSearch
+	m.leftBlocked = m.leftBlocked || m.awaitsRenewal() && m.blockedAt >= m.firstKeepAlive
 	m.moves = min(m.moves+1, maxDoublings)
 }
 

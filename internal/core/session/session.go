@@ -67,11 +67,12 @@ type Session struct {
 	leftOpen bool     // Closed here, and the cell has not confirmed the end
 	onClosed []func() // the callers of Close, while closing
 
-	lease   lease
-	monitor connMonitor
-	calls   callTable
-	reader  reader
-	out     *pb.ClientFrame // all but requests, for the next Flush
+	lease     lease
+	monitor   connMonitor
+	fragments fragmenter // made afresh for each connection
+	calls     callTable
+	reader    reader
+	out       *pb.ClientFrame // all but requests, for the next Flush
 }
 
 // New starts to open a session.

@@ -17,6 +17,7 @@ const maxFrameAcks = pb.MaxFrameParts / 8
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
 	s.monitor.connected(s.lease.now, jitter(s.rand, maxRenewalTimeout), s.lease.state == Opening)
+	s.fragments = fragmenter{}
 	s.calls.resend()
 	s.keepAlive() // tells the master where we are, and fetches what we missed
 }
@@ -44,6 +45,9 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 		if expired {
 			s.endedByCell()
 		}
+	}
+	if f.FragmentTaken {
+		s.fragments.taken(s.lease.now, s.Granted())
 	}
 	if f.Ended {
 		s.endedByCell()
@@ -154,7 +158,12 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 	s.keepAliveIfDue() // in a starved process, the timer may be the last to get its turn
 	s.sendForgets()
 	s.sendSurplusAcks(send)
-	replyDue := s.calls.flush(s.out, send)
+	var replyDue bool
+	if s.needsFragments() {
+		replyDue = s.flushFragments(send)
+	} else {
+		replyDue = s.calls.flush(s.out, send)
+	}
 	if replyDue {
 		s.monitor.sentCall(s.lease.now)
 	}

@@ -22,13 +22,14 @@ type meter struct {
 	allocation *fair.Allocation // nil if the Conn is not charged
 	owner      fair.Owner
 	incoming   int // bytes held for frames that have yet to be taken
+	fragments  int // bytes held for the frame that is coming in fragments
 	outgoing   int // bytes of the last write, which the kernel may not have taken
 	charged    int // the size of allocation
 }
 
 // update takes the bytes in the Conn's queues.
 func (m *meter) update(queued int) {
-	due := (queued + m.incoming + m.outgoing) / meterUnit * meterUnit
+	due := (queued + m.incoming + m.fragments + m.outgoing) / meterUnit * meterUnit
 	m.allocation.Add(due - m.charged)
 	m.charged = due
 }

@@ -18,6 +18,9 @@ func TestAConnectionThatHoldsTooMuchIsEvicted(t *testing.T) {
 			_, _ = near.Write(binary.BigEndian.AppendUint32(nil, pb.MaxClientFrame))
 			_, _ = near.Write(make([]byte, pb.MaxClientFrame-1)) // it is cut off meanwhile
 		},
+		"fragments of a frame": func(_ net.Conn, far *Conn) {
+			_, _ = (&Assembler{Conn: far}).Add(make([]byte, pb.MaxClientFrame-1), false)
+		},
 		"unread replies": func(_ net.Conn, far *Conn) {
 			reply := &pb.Answer{Contents: make([]byte, pb.MaxFile)}
 			for range 256 { // more than the kernel takes, and less than Limits.Queue

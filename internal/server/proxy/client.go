@@ -23,7 +23,7 @@ var receiving = &pb.ServerFrame{Receiving: true}
 func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, NoMaster: p.relay.NoMaster()}
+	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, NoMaster: p.relay.NoMaster(), TakesFragments: true}
 	w.Error = wire.CheckCell(w, hello)
 	switch {
 	case w.Error != nil:
@@ -52,15 +52,32 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 		p.relay.Connect(id, hello.Principal, hello.Session)
 		p.relay.SetClientAddr(id, remoteAddr(nc))
 	})
-	p.poller.Adopt(conn, clientIdleTimeout, func(frame []byte) error { return p.receiveFrame(id, frame) }, func(err error) {
+	fragments := &wire.Assembler{Conn: conn}
+	p.poller.Adopt(conn, clientIdleTimeout, func(frame []byte) error { return p.receiveFrame(id, fragments, frame) }, func(err error) {
 		p.disconnect(id, conn, err)
 		done()
 	})
 }
 
-func (p *Proxy) receiveFrame(id relay.ClientID, frame []byte) error {
+var fragmentTaken = &pb.ServerFrame{FragmentTaken: true}
+
+// decodeFrame returns nil for a fragment, unless that makes a frame whole.
+func decodeFrame(fragments *wire.Assembler, frame []byte) (*pb.ClientFrame, error) {
 	f, err := pb.DecodeClientFrame(frame)
-	if err != nil {
+	if err != nil || len(f.Fragment) == 0 {
+		return f, err
+	}
+	fragments.Conn.Send(fragmentTaken, true)
+	whole, err := fragments.Add(f.Fragment, f.LastFragment)
+	if whole == nil {
+		return nil, err
+	}
+	return pb.DecodeClientFrame(whole)
+}
+
+func (p *Proxy) receiveFrame(id relay.ClientID, fragments *wire.Assembler, frame []byte) error {
+	f, err := decodeFrame(fragments, frame)
+	if err != nil || f == nil {
 		return err
 	}
 	now := clock.Now()

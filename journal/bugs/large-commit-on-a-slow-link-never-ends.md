@@ -1,0 +1,27 @@
+# A large commit on a slow link never ended
+
+## How it showed
+
+A client with a lease of 3 s and an uplink of 3 Mbit/s committed 1 MB. It hung up and sent it all again, for ever. With eight writes of 250 kB at 1 Mbit/s it sometimes lost its session.
+With the usual lease the same happens on a link that is four times slower.
+
+## Cause
+
+A KeepAlive waits behind whatever has been given to TCP. With a sixth of its lease left the client made a new connection, and there did the same again. Merely staying longer loses the session.
+
+## Fix
+
+A session can send its requests in fragments, which the proxy acknowledges and puts together. One is on its way at a time, and its size follows the link, so that it delays a KeepAlive by about
+a twelfth of the lease at most. A session does so if its lease is under 6 s, or once it has left a connection that a frame was blocking. The proxy charges for a partial frame as for any other.
+
+This is not mended for answers, nor in the Python client: see "Known issues" in the README.
+
+## Test
+
+`TestChangesThatOutlastTheLeaseCrossASlowLink` and `TestAClientWithAShortLeaseWritesALargeFileInFragments`. `TestFragmentsAreSentOnlyWhereTheyAreNeededAndUnderstood`,
+`TestFragmentsMakeAFrameOfNoMoreThanTheLimit` and `TestAConnectionThatHoldsTooMuchIsEvicted` guard what the fix must not break.
+
+## Cost
+
+The client's protocol has four new fields. A client uses them only if the welcome offers them, so older servers and clients are not affected.
+A session that sends fragments pays a round trip to its proxy for each. It sends one large request, or 64 KiB of smaller ones, in a round trip at most. Requests of up to 8 KiB together go whole, as before.
