@@ -3,6 +3,7 @@ package bastion_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -180,7 +181,12 @@ func TestCacheHitDoesNotAllocate(t *testing.T) {
 	ctx, c, dir := dial(t)
 	changed(t, nil)(c.Write(ctx, dir+"/f", []byte("contents")))
 	for _, path := range []string{dir + "/f", dir + "/absent"} {
-		equal(t, testing.AllocsPerRun(10_000, func() { _, _ = c.Read(ctx, path) }), 0)
+		// The count includes the cell's own goroutines, which on a busy machine can only add to it.
+		fewest := math.Inf(1)
+		for try := 0; try < 10 && fewest > 0; try++ {
+			fewest = min(fewest, testing.AllocsPerRun(10_000, func() { _, _ = c.Read(ctx, path) }))
+		}
+		equal(t, fewest, 0)
 	}
 }
 
