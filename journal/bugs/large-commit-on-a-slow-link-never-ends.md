@@ -14,11 +14,12 @@ A KeepAlive waits behind whatever has been given to TCP. With a sixth of its lea
 A session can send its requests in fragments, which the proxy acknowledges and puts together. One is on its way at a time, and its size follows the link, so that it delays a KeepAlive by about
 a twelfth of the lease at most. A session does so if its lease is under 6 s, or once it has left a connection that a frame was blocking. The proxy charges for a partial frame as for any other.
 
-This is not mended for answers, nor in the Python client: see "Known issues" in the README.
+The Python client does the same. This is not mended for answers: see "Known issues" in the README.
 
 ## Test
 
-`TestChangesThatOutlastTheLeaseCrossASlowLink` and `TestAClientWithAShortLeaseWritesALargeFileInFragments`. `TestFragmentsAreSentOnlyWhereTheyAreNeededAndUnderstood`,
+`TestChangesThatOutlastTheLeaseCrossASlowLink`, `TestAClientWithAShortLeaseWritesALargeFileInFragments` and `test_changes_that_outlast_a_short_lease_cross_a_slow_link`.
+`TestFragmentsAreSentOnlyWhereTheyAreNeededAndUnderstood`,
 `TestFragmentsMakeAFrameOfNoMoreThanTheLimit` and `TestAConnectionThatHoldsTooMuchIsEvicted` guard what the fix must not break.
 
 ## Cost

@@ -131,7 +131,7 @@ class Link:
         self._connection = connection
         self._selector.register(connection.sock, selectors.EVENT_READ)
         self.reconnects += self._session.secret != 0
-        self._session.connected()
+        self._session.connected(connection.welcome.takes_fragments)
         log.info("connected to %s", connection.address)
 
     def hang_up(self, reason: str) -> None:

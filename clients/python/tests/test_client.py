@@ -31,6 +31,11 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(manager.__exit__, None, None, None)
         return manager.__enter__()
 
+    def test_a_large_file_is_written_in_fragments_under_a_short_lease(self):
+        contents = os.urandom(200_000)
+        self.enter(self.cell.connect(lease=5)).write(self.file, contents)
+        self.assertEqual(self.b.read(self.file).data, contents)
+
     def test_files_and_guards(self):
         self.assertRaises(bastion.NotFound, self.b.read, self.file)
         generation = self.a.write(self.file, "één", if_generation=0)

@@ -148,14 +148,23 @@ class CallTable:
         self._in_flight[request.id] = call
         self._unsent.append(call)
 
-    def take_frames(self) -> tuple[list[messages.ClientFrame], bool]:
+    def unsent_bytes(self) -> int:
+        """Forget the unsent calls that have finished, and return the size of the rest."""
+        self._unsent = [call for call in self._unsent if call.phase is Phase.IN_FLIGHT]
+        return sum(call.size for call in self._unsent)
+
+    def take_frames(self, only_one: bool = False) -> tuple[list[messages.ClientFrame], bool]:
         """Return frames of the unsent calls, and whether any of those is due a prompt reply."""
         frames: list[messages.ClientFrame] = []
         size, reply_due = 0, False
-        for call in self._unsent:
+        unsent, self._unsent = self._unsent, []
+        for i, call in enumerate(unsent):
             if call.phase is not Phase.IN_FLIGHT:
                 continue
             if not frames or size + call.size > FRAME_BYTES or len(frames[-1].requests) == MAX_FRAME_REQUESTS:
+                if frames and only_one:
+                    self._unsent = unsent[i:]
+                    break
                 frames.append(messages.ClientFrame())
                 size = 0
             frames[-1].requests.append(call.request)
@@ -163,7 +172,6 @@ class CallTable:
             call.sends += 1
             call.unanswered = True
             reply_due = reply_due or not call.may_block
-        self._unsent = []
         return frames, reply_due
 
     def drop_unsent(self) -> None:

@@ -250,6 +250,7 @@ class Welcome:
     move: Move | None = optional(7, Move)
     no_master: bool = scalar(8, "bool")
     cell_id: int = scalar(10, "fixed64")
+    takes_fragments: bool = scalar(40, "bool")
 
 
 @dataclass(slots=True)
@@ -281,6 +282,8 @@ class ClientFrame:
     forgets: list[Forget] = repeated(4, Forget)
     ping: bool = scalar(5, "bool")
     routine: bool = scalar(6, "bool")
+    fragment: bytes = scalar(40, "bytes")
+    last_fragment: bool = scalar(41, "bool")
 
 
 @dataclass(slots=True)
@@ -298,3 +301,4 @@ class ServerFrame:
     cut_off: bool = scalar(40, "bool")
     receiving: bool = scalar(41, "bool")
     unreachable: list[str] = repeated(42, "string")
+    fragment_taken: bool = scalar(43, "bool")

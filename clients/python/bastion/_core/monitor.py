@@ -81,6 +81,7 @@ class Monitor:
 
     def __init__(self) -> None:
         self.up = False
+        self.left_blocked = False  # it has once left a connection on which a slow frame was holding up the renewal
         self.search_request: Search | None = None  # that the caller has yet to take
         self._conn = _Connection(MAX_RENEWAL_TIMEOUT)
         self._moves = 0  # since a renewal last came promptly
@@ -215,6 +216,7 @@ class Monitor:
 
     def _leave(self) -> None:
         self.up, self._conn.search = False, None
+        self.left_blocked |= 0 < self._conn.first_keep_alive <= self._conn.blocked_at
         self._moves = min(self._moves + 1, MAX_DOUBLINGS)
 
 

@@ -10,11 +10,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from .. import errors
-from . import messages
+from . import codec, messages
 from .cache import interpret
 from .calls import Call, CallTable, Phase, Result, jitter
+from .fragments import MIN_FRAGMENT, Fragmenter
 from .lease import Leases, State, state_error
-from .monitor import MAX_RENEWAL_TIMEOUT, Action, Monitor
+from .monitor import MAX_RENEWAL_TIMEOUT, SHORT_LEASE, Action, Monitor
 from .protocol import MAX_FORGETS, NEVER
 from .reader import OnAnswer, Reader
 
@@ -46,6 +47,7 @@ class Session:
         self._closing = False  # it is closed here, and still asking the cell to end it
         self._forgetting = False  # a batch of removals of interest is in flight
         self._control = messages.ClientFrame()  # all but requests, for the next flush
+        self._fragments: Fragmenter | None = None  # None unless the present server takes them
         request = messages.Request(open=messages.Open(rand.getrandbits(64), lease))
         self._calls.enqueue(Call(request, lambda result: self._opened(now, result)))
 
@@ -96,9 +98,10 @@ class Session:
 
     # The connection.
 
-    def connected(self) -> None:
+    def connected(self, takes_fragments: bool = False) -> None:
         """Start afresh on a new connection, on which the session has said hello with its secret."""
         self.monitor.connected(self.leases.now, jitter(self._rand, MAX_RENEWAL_TIMEOUT))
+        self._fragments = Fragmenter() if takes_fragments else None
         self._calls.resend()
         self._keep_alive()  # tells the master where we are, and fetches what we missed
 
@@ -117,6 +120,8 @@ class Session:
             expired = self._calls.receive(reply)
             if expired:
                 self._ended_by_cell()
+        if frame.fragment_taken and self._fragments:
+            self._fragments.taken(self.leases.now, self.leases.granted)
         if frame.ended:
             self._ended_by_cell()
         if frame.no_master and not self.monitor.awaits_renewal and not self.finished:
@@ -139,11 +144,24 @@ class Session:
             del control.acks[:MAX_FRAME_ACKS]
         if control != self._control:
             send(control, True)
-        frames, reply_due = self._calls.take_frames()
+        frames, reply_due = self._take_frames()
         for frame in frames:
             send(frame, False)
         if reply_due:
             self.monitor.sent_call(self.leases.now)
+
+    def _take_frames(self) -> tuple[list[messages.ClientFrame], bool]:
+        """Return what may be sent of the unsent calls, whole or in fragments, and whether a prompt reply is now due."""
+        fragments, calls = self._fragments, self._calls
+        wanted = self.monitor.left_blocked or 0 < self.leases.granted < SHORT_LEASE
+        if not fragments or not ((wanted and calls.unsent_bytes() > MIN_FRAGMENT) or fragments.busy):
+            return calls.take_frames()
+        reply_due = False
+        if not fragments.busy:
+            (frame,), reply_due = calls.take_frames(only_one=True)
+            fragments.begin(codec.encode(frame))
+        fragment = fragments.next(self.leases.now)
+        return [fragment] if fragment else [], reply_due
 
     def _invalidate(self, invalidation: messages.Invalidation) -> None:
         self.reader.invalidate(invalidation)
