@@ -42,6 +42,7 @@ type options struct {
 }
 
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
+// Several goroutines may call dial at once.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
 	return func(o *options) { o.dial = dial }
 }

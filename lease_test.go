@@ -11,7 +11,8 @@ import (
 
 func TestSessionChoosesItsLease(t *testing.T) {
 	t.Parallel()
-	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	// A stall of the machine rightly earns the holder a grace period, so that must fit in the rival's wait.
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, 5*time.Second))
 	holder, rival := cell.Dial(bastion.WithLease(time.Millisecond)), cell.Dial()
 	if own, usual := holder.SessionLease(), rival.SessionLease(); own != 3*time.Second || usual != time.Minute {
 		t.Fatalf("the leases are %v and %v", own, usual)

@@ -168,7 +168,10 @@ func TestDialOutlastsASessionThatDiesBeforeItsFirstRenewal(t *testing.T) {
 	const lease, grace = 3 * time.Second, time.Second
 	cell := bastiontest.Start(t, bastiontest.Leases(lease, grace))
 	downUntil, first := time.Now().Add(lease), true
+	var dialing sync.Mutex
 	dialer := bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		dialing.Lock()
+		defer dialing.Unlock()
 		if time.Now().Before(downUntil) {
 			return nil, net.ErrClosed
 		}

@@ -53,7 +53,7 @@ func statesOf(ctx context.Context, t *testing.T, term *election.Term) (next func
 
 func TestResignationPassesTheLeadOn(t *testing.T) {
 	t.Parallel()
-	cell := bastiontest.Start(t)
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute)) // so that no stall brings jeopardy
 	ctx, a, observer := cell.Context(), cell.Dial(), cell.Dial()
 	seen := expect.Pull(t, election.Observe(ctx, observer, dir))
 	seen().Fails(t, election.ErrNoLeader)

@@ -176,6 +176,31 @@ func TestClientsStayIfTheyCannotOrMayNotMove(t *testing.T) {
 	equal(t, "whether the pinned client dialed another address", strayed.Load(), false)
 }
 
+// A lastAttempt is the context of a client's latest attempt to connect to one address.
+type lastAttempt struct {
+	atomic.Pointer[context.Context]
+}
+
+// excuses reports whether the client may turn to a last resort in the next attempt: this one began at least
+// 100 ms earlier, and had not succeeded. Each has a goroutine of its own, so this one's may have yet to run.
+func (l *lastAttempt) excuses(next context.Context) bool {
+	timedOut := func(attempt context.Context) bool { return errors.Is(context.Cause(attempt), context.DeadlineExceeded) }
+	nextEnds, _ := next.Deadline()
+	for ; ; time.Sleep(time.Millisecond) {
+		over := next.Err() != nil
+		if last := l.Load(); last != nil {
+			lastEnds, _ := (*last).Deadline()
+			unanswered := (*last).Err() == nil || timedOut(*last) || over && !timedOut(next) // in which case it has only just won
+			if unanswered && nextEnds.Sub(lastEnds) >= 100*time.Millisecond {
+				return true
+			}
+		}
+		if over {
+			return false
+		}
+	}
+}
+
 func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 	ctx, c := parallel(t), startCell(t, small)
 	leaving, staying := c.addProxy("--advertise", "none"), c.addProxy("--advertise", "none")
@@ -184,15 +209,12 @@ func TestHiddenProxyDrainsThroughTheBalancer(t *testing.T) {
 	behind.Store(leaving)
 	var writerGroups []*writerGroup
 	for range 10 {
-		previous := context.Background() // a client makes one attempt at a time
+		var last lastAttempt // at the balancer
 		writerGroups = append(writerGroups, c.writerGroup(ctx, 1, balancer, roaming, bastion.WithDialer(func(attempt context.Context, addr string) (net.Conn, error) {
-			lastResort := addr == c.replicas[0].addr && errors.Is(previous.Err(), context.DeadlineExceeded)
-			if addr != balancer && !lastResort {
+			if addr == balancer {
+				last.Store(&attempt)
+			} else if addr != c.replicas[0].addr || !last.excuses(attempt) {
 				t.Errorf("a client went round the balancer, to %s", addr)
-			}
-			previous = attempt
-			if deadline, _ := attempt.Deadline(); time.Until(deadline) < time.Second/2 {
-				previous = context.Background() // an attempt that had no chance excuses nothing
 			}
 			conn, err := new(net.Dialer).DialContext(attempt, "tcp", behind.Load().addr)
 			if os.IsTimeout(err) {
