@@ -5,6 +5,8 @@ import (
 	"net"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -20,6 +22,11 @@ const (
 func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	conn, request := wire.WithIdleTimeout(nc), &pb.AdminRequest{}
 	if wire.ReadMessage(conn, request) != nil {
+		return
+	}
+	if err := checkWellFormed(request); err != nil {
+		r.cfg.Logger.Info("not done for an operator", "who", who.Name, "from", nc.RemoteAddr().String(), "error", err)
+		_ = wire.WriteMessage(conn, &pb.AdminReply{Error: pb.Errorf(pb.Code_INVALID, "the request is malformed: %v", err)}) // it may have gone
 		return
 	}
 	log := r.cfg.Logger.With("who", who.Name, "request", request.String(), "from", nc.RemoteAddr().String())
@@ -39,6 +46,16 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 		log.Info("not done for an operator", "error", reply.Error)
 	}
 	_ = wire.WriteMessage(conn, reply) // if it has gone, it asks again
+}
+
+// checkWellFormed refuses a request that cannot be printed. The generated decoders keep
+// some malformed bytes as unknown fields, and package prototext panics on those.
+func checkWellFormed(request *pb.AdminRequest) error {
+	encoded, err := request.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(encoded, &pb.AdminRequest{})
 }
 
 // administer puts a request to the node until it has an answer.
