@@ -27,6 +27,7 @@ type database struct {
 	flushSize int64
 	reclaimer reclaimer
 	scheduler compactionScheduler
+	hold      compactionHold
 	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
@@ -223,7 +224,9 @@ func (db *database) flush() {
 	if db.latch.err() != nil {
 		return // even if Pebble thinks that it flushed
 	}
-	db.scheduler.start()
+	if !db.hold.active.Load() {
+		db.scheduler.start()
+	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.durable = goal

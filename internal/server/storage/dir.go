@@ -78,6 +78,7 @@ type Dir struct {
 	empty bool
 	// unusable is why the Log and Store cannot be opened, if they cannot.
 	unusable error
+	wasFull  bool // RemoveLeftovers has been needed
 
 	relabelling sync.Mutex
 	version     uint32 // the cell version that the label states

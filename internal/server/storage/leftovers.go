@@ -3,6 +3,7 @@ package storage
 // A compaction writes a copy of what it merges, and frees the originals only when it has finished. If
 // its own copy is what has filled the disk, waiting for room would never end. So a large one fails
 // instead, which stops the Store. The replica then starts again, and removes the copy before it needs room.
+// It then puts off compactions while they may not fit, since the first would most likely be the same again.
 
 import (
 	"errors"
@@ -22,6 +23,9 @@ const (
 	compactionWait = 2 * time.Second
 	// largeCompaction is in flushes. To give up a smaller one would free too little to be worth a restart.
 	largeCompaction = 4
+	// compactionDelay is the longest that compactions are put off after a start on a full disk.
+	// It is not for ever, because a compaction may need far less room than all of the tables take.
+	compactionDelay = 5 * time.Minute
 )
 
 // A compactionFS is a retryingFS on which a large compaction does not wait for long.
@@ -64,8 +68,8 @@ func (f *reportingFile) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// RemoveLeftovers removes the files that the Store does not use, as opening it would, but needs no room
-// for that. It removes nothing from a Store that seems damaged. Call it only while the Store is closed.
+// RemoveLeftovers is for a full disk. It removes what the Store does not use, as opening it would, but needs
+// no room for that. It removes nothing if the Store seems damaged. Call it only while the Store is closed.
 func (d *Dir) RemoveLeftovers() error {
 	if d.unusable != nil {
 		return d.unusable
@@ -98,7 +102,38 @@ func (d *Dir) RemoveLeftovers() error {
 	for _, name := range unusedFiles(names, tables) {
 		err = errors.Join(err, dir.fs.Remove(dir.join(name)))
 	}
-	return err
+	d.wasFull = true
+	return errors.Join(err, d.removeOtherStores(label.ID))
+}
+
+// removeOtherStores removes snapshots that were never installed, and stores that a snapshot has replaced.
+func (d *Dir) removeOtherStores(live uint64) error {
+	names, err := d.root.list()
+	if err != nil {
+		return err
+	}
+	return d.removeDurably(slices.DeleteFunc(names, func(name string) bool {
+		id, isStore := parseStoreName(name)
+		return !isStore || id == live
+	})...)
+}
+
+// A compactionHold keeps a Store that was opened on a full disk from starting its own compactions.
+type compactionHold struct {
+	active atomic.Bool
+	until  time.Time
+}
+
+func (h *compactionHold) begin(now time.Time) {
+	h.until = now.Add(compactionDelay)
+	h.active.Store(true)
+}
+
+// update ends the hold once a copy of the tables would fit, or it has lasted long enough.
+func (h *compactionHold) update(copyFits bool, now time.Time) {
+	if copyFits || !now.Before(h.until) {
+		h.active.Store(false)
+	}
 }
 
 // unusedFiles returns the names of the tables and blob files that are not among those given, or referred to by them.

@@ -110,6 +110,7 @@ func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
 	}
 	room := space.storeBytes() - (onDisk - used.unfinished)
 	r.lowOnSpace.Store(used.live+space.LogBytes()/2 > space.Free)
+	db.hold.update(used.tables <= space.Free, now)
 	switch {
 	case room >= 0 || db.users.Load() == 1 || used.current > space.storeBytes():
 		r.pinnedSince = time.Time{}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -354,4 +355,92 @@ func TestRewriteThatFillsTheDiskGivesUpAndIsRemoved(t *testing.T) {
 		}
 		check(errors.Join(s.Close(), d.Close()))
 	})
+}
+
+// A replica that is killed while it receives a snapshot leaves a second store, which may take a third of the disk.
+func TestSnapshotThatWasNeverInstalledIsALeftover(t *testing.T) {
+	disk := newTestDisk(vfs.NewCrashableMem())
+	d := openFormatted(testOptions(disk))
+	s := &smallStore{Store: must(d.OpenStore(0)), dir: d, want: map[string]string{}, rng: rand.New(rand.NewPCG(1, 1))}
+	for i := range 64 {
+		s.write(i, false)
+	}
+	var snapshot bytes.Buffer
+	view := must(s.View())
+	check(errors.Join(view.WriteSnapshot(t.Context(), &snapshot, 0), view.Close()))
+	staged := must(s.Stage(&snapshot, nil))
+	check(errors.Join(staged.db.close(), s.Close()))
+
+	check(d.RemoveLeftovers())
+	if _, err := disk.mem.Stat(staged.db.dir.path); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the snapshot is still there, or else %v", err)
+	}
+	s.Store = must(d.OpenStore(0))
+	got := newCollector()
+	must(s.Load(got.visit))
+	if !maps.Equal(got.contents, s.want) {
+		t.Error("the store has other contents")
+	}
+	check(errors.Join(s.Close(), d.Close()))
+}
+
+func TestNoFileThatIsInUseIsALeftoverWhereverThePowerIsCut(t *testing.T) {
+	const files = 16
+	disk := newTestDisk(vfs.NewCrashableMem())
+	d := openFormatted(testOptions(disk))
+	s := &smallStore{Store: must(d.OpenStore(0)), dir: d, want: map[string]string{}, rng: rand.New(rand.NewPCG(1, 1))}
+	var survivors []*vfs.MemFS
+	disk.cutPowerAtEverySync(func(mem *vfs.MemFS) { survivors = append(survivors, mem) })
+	for _, rewrite := range []bool{false, true} {
+		for range files {
+			s.write(s.rng.IntN(files), false)
+		}
+		s.live.reclaimer.rewriting.Store(rewrite)
+		check(errors.Join(s.Sync(), s.live.compactAll(t.Context())))
+	}
+	check(errors.Join(s.Close(), d.Close()))
+
+	contents := func(mem *vfs.MemFS, first func(*Dir) error) map[string]string {
+		d := openFormatted(testOptions(afterPowerCut(mem)))
+		check(first(d))
+		s, got := must(d.OpenStore(0)), newCollector()
+		must(s.Load(got.visit))
+		check(errors.Join(s.Close(), d.Close()))
+		return got.contents
+	}
+	for i, mem := range survivors {
+		if !maps.Equal(contents(mem, (*Dir).RemoveLeftovers), contents(mem, func(*Dir) error { return nil })) {
+			t.Fatalf("after power cut %d, removing the leftovers changed the store", i)
+		}
+	}
+}
+
+// To try the same compaction again at once would stop the Store again, and its replica would restart every few seconds.
+func TestStoreThatFoundItsDiskFullPutsOffCompactionsThatMayNotFit(t *testing.T) {
+	for name, mend := range map[string]func(*Space){
+		"there is room": func(space *Space) { space.Free = space.Capacity / 2 },
+		"time passes":   func(*Space) { time.Sleep(compactionDelay) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, space := newSmallStore(t, 1<<30), Space{Capacity: 1 << 30}
+			check(errors.Join(s.Close(), s.dir.RemoveLeftovers()))
+			s.Store = must(s.dir.OpenStore(0))
+			compactions := func() int64 {
+				for range 10 {
+					s.write(0, false)
+					check(s.Sync())
+					must(s.Headroom(space, time.Now()))
+					time.Sleep(time.Second)
+				}
+				return s.live.pebble.Metrics().Compact.Count
+			}
+			if n := compactions(); n != 0 {
+				t.Errorf("it ran %d compactions with no room for them", n)
+			}
+			mend(&space)
+			if compactions() == 0 {
+				t.Errorf("it does not compact once %s", name)
+			}
+		})
+	}
 }

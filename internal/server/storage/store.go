@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // MaxRecordSize bounds a record's key and value together, and a position.
@@ -101,6 +102,9 @@ func (d *Dir) OpenStore(logBase uint64) (*Store, error) {
 		return nil, err
 	}
 	db.live.Store(true)
+	if d.wasFull {
+		db.hold.begin(time.Now())
+	}
 	s := &Store{root: d.root, opts: d.opts, live: db}
 	if at := s.Durable(); at < logBase {
 		return nil, errors.Join(damaged("%s ends at index %d, but the log begins after %d", db.dir.path, at, logBase), db.close())
