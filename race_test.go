@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -157,5 +159,67 @@ func (c *slowConn) Write(p []byte) (int, error) {
 		return 0, net.ErrClosed
 	case <-time.After(3 * time.Second):
 		return c.Conn.Write(p)
+	}
+}
+
+// A countedConn reports when it is closed.
+type countedConn struct {
+	net.Conn
+	close func()
+}
+
+func (c countedConn) Close() error { c.close(); return c.Conn.Close() }
+
+func forbid(context.Context, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		if wire.ReadMessage(far, &pb.Hello{}) == nil {
+			_ = wire.WriteMessage(far, &pb.Welcome{Error: pb.Errorf(pb.Code_PERMISSION, "no")})
+		}
+	}()
+	return near, nil
+}
+
+func hangUp(context.Context, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	return near, far.Close()
+}
+
+// Each address fails in a way and after a time of its own. synctest finds any goroutine that is left.
+func TestFailingRacesLeaveNothingOpenAndEndInTheRefusal(t *testing.T) {
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			rng, faults, delays := rand.New(rand.NewPCG(seed, 0)), map[string]wire.Dialer{}, map[string]time.Duration{}
+			for i := range 6 {
+				for _, addr := range []string{fmt.Sprint("proxy:", i), fmt.Sprint("replica:", i)} {
+					faults[addr] = []wire.Dialer{dropPackets, hang, refuse, hangUp, forbid}[rng.IntN(5)]
+					delays[addr] = time.Duration(rng.IntN(8)) * connectStagger
+				}
+			}
+			faults["proxy:3"] = forbid
+			var dials, open atomic.Int64
+			k := connectorAmong(t, func(string) bool { return false }, func(ctx context.Context, addr string) (net.Conn, error) {
+				dials.Add(1)
+				time.Sleep(delays[addr])
+				nc, err := faults[addr](ctx, addr)
+				if err != nil {
+					return nil, err
+				}
+				open.Add(1)
+				return countedConn{nc, sync.OnceFunc(func() { open.Add(-1) })}, nil
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			refused := false
+			for ctx.Err() == nil {
+				_, _ = k.connect(ctx, 1)
+				refused = refused || errors.Is(k.finalRefusal(), ErrPermission)
+			}
+			synctest.Wait()
+			if !refused || open.Load() != 0 || dials.Load() > 60*25 {
+				t.Fatalf("seed %d: refused: %v; %d connections are open, of %d dials in a minute", seed, refused, open.Load(), dials.Load())
+			}
+		})
 	}
 }
