@@ -1,4 +1,4 @@
-.PHONY: build test mutants model demo fencing-demo lint generate fixtures refixtures clean
+.PHONY: build test upgrade-test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -9,6 +9,11 @@ build:
 test:
 	go test -count=1 -timeout=30m $(TESTFLAGS) ./...
 	cd lab && go test -count=1 -timeout=30m -p $$(go run ./internal/packagelimit) $(TESTFLAGS) ./...
+
+# The commit of the previous release. Its newest cell version must be older than this one's.
+PREVIOUS_RELEASE = a02c09d3b05942b463c011fe8abcac9d53259b77
+upgrade-test:
+	lab/promises/upgrade-from.sh $(PREVIOUS_RELEASE)
 
 mutants:
 	cd lab && go test -count=1 -timeout=1h ./mutants -mutants $(MUTANTFLAGS)

@@ -1,0 +1,222 @@
+//go:build linux
+
+package promises
+
+// The other tests of P12 make their two releases from today's source, so they cannot
+// see what has changed since a real one. This one runs the previous release's own program.
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	shipped "github.com/tallowmere/bastion/internal/version"
+)
+
+var previousProgram = flag.String("upgrade.from", "", "the previous release's program, for TestLoadThroughUpgradeFromThePreviousRelease")
+
+// The leases outlast every step, and the faults are ones that the previous release survives.
+// One proxy, and the old clients, stay at the previous release to the end.
+func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
+	if *previousProgram == "" {
+		t.Skip("this needs the previous release's program: run make upgrade-test")
+	}
+	parallel(t)
+	old, s := *previousProgram, minuteLeases
+	s.tls = true
+	c := planCell(t, s)
+	for _, r := range c.replicas {
+		r.program = old
+	}
+	c.found()
+	oldVersion := c.version()
+	c.addProxy()
+	c.addProxy()
+	tr := &trial{cell: c, load: startLoad(c, (*load).postOverHTTP, (*load).runOldClients)}
+	judgeWitnesses := tr.load.callWitnesses(addrs(tr.load.doors...), newGate(t))
+	beginEnd, finishEnd := largeEnd.prepare(tr)
+	beginGrant, finishGrant := largeGrant.prepare(tr)
+
+	tr.changeRelease(c.proxies[0], program)
+	for i, r := range c.replicas {
+		tr.changeRelease(r, program)
+		if i == len(c.replicas)-2 {
+			c.command("raise-version", "--timeout", "2s").refuses(t)
+		}
+		tr.loseAsMaster(r, []loss{killed, paused, isolated}[i%3])
+	}
+	tr.goBackAndForth(old)
+	equal(t, "the version", c.version(), oldVersion)
+
+	eventually(t, "the version is raised", func() bool { return c.command("raise-version").status == 0 })
+	equal(t, "the version", c.version(), int(shipped.Cell.Newest))
+	beginEnd()
+	beginGrant()
+	c.failOver(killed)
+	finishEnd()
+	finishGrant()
+	c.refusesOldProgram(c.replicas[0], old)
+	c.restart()
+	c.settle()
+	tr.load.finish()
+	judgeWitnesses()
+	c.wantEqualStates()
+}
+
+func (c *cell) version() (version int) {
+	eventually(c.t, "the cell shows its version", func() bool {
+		s := status(c.replicas...)
+		version = s.Version
+		return s.Master != "" && version != 0
+	})
+	return version
+}
+
+// changeRelease restarts a server with another program, as the runbook does.
+func (tr *trial) changeRelease(p *process, program string) {
+	tr.t.Logf("%s: %s changes to %s", time.Now().Format(time.StampMilli), p.name, program)
+	p.terminate()
+	p.program = program
+	p.start()
+	tr.settle()
+	tr.load.advance()
+}
+
+func (tr *trial) handOverTo(r *process) {
+	eventually(tr.t, r.name+" is made master", func() bool { return tr.command("handover", r.name).status == 0 })
+	tr.load.advance()
+}
+
+func (tr *trial) loseAsMaster(r *process, l loss) {
+	tr.handOverTo(r)
+	tr.failOver(l)
+	tr.settle()
+}
+
+// goBackAndForth returns a majority to the old program, and upgrades it again. One
+// goes back with an empty disk, so that each release is sent a snapshot by the other.
+func (tr *trial) goBackAndForth(old string) {
+	emptied, back := tr.replicas[0], tr.replicas[:3]
+	replaceDisk := func(program string) {
+		emptied.terminate()
+		must(tr.t, os.RemoveAll(emptied.data))
+		emptied.program = program
+		emptied.start()
+		tr.settle()
+	}
+	tr.handOverTo(tr.replicas[4])
+	replaceDisk(old)
+	for _, r := range back[1:] {
+		tr.changeRelease(r, old)
+	}
+	tr.loseAsMaster(emptied, killed)
+	tr.handOverTo(back[1])
+	replaceDisk(program)
+	for _, r := range back[1:] {
+		tr.changeRelease(r, program)
+	}
+}
+
+func (c *cell) refusesOldProgram(r *process, old string) {
+	eventually(c.t, r.name+" has saved under the new version", func() bool {
+		label, _ := os.ReadFile(filepath.Join(r.data, "BASTION")) // it may be being replaced
+		return strings.Contains(string(label), fmt.Sprint(`"cell_version":`, shipped.Cell.Newest))
+	})
+	r.terminate()
+	refusal := commandOf(c.t, old, r.args...)
+	refusal.refuses(c.t)
+	if want := fmt.Sprint("cell version ", shipped.Cell.Newest); !strings.Contains(refusal.stderr, want) {
+		c.t.Errorf("the old program did not mention %s: %s", want, refusal.stderr)
+	}
+	r.start()
+}
+
+// wantEqualStates fails if an audit has found a difference, or a release has taken the other's data for damage.
+func (c *cell) wantEqualStates() {
+	for _, r := range c.replicas {
+		log := string(got(os.ReadFile(r.log)).ok(c.t))
+		for _, trouble := range []string{"hashes are", "setting the data aside"} {
+			if i := strings.Index(log, trouble); i >= 0 {
+				c.t.Errorf("%s logged: %.500s", r.name, log[i:])
+			}
+		}
+	}
+}
+
+// runOldClients has the previous release's command line lead an election, watch a directory, and write and read files in it.
+func (l *load) runOldClients() {
+	const election, dir = "/old/leader", "/old/files"
+	t, c := l.t, l.dial()
+	got(c.Mkdir(l.ctx, dir, bastion.Parents())).ok(t)
+	led := l.startOldClient("leader", "elect", election, "127.0.0.1:1")
+	eventually(t, "the old client leads", func() bool { return strings.Contains(led(), "\n") })
+	sequencer := got(bastion.ParseSequencer(strings.Fields(led())[1])).ok(t) // after the word "leading"
+	watched := l.startOldClient("watcher", "watch", "--children", "--json", dir)
+
+	var names []string
+	l.repeat("old client", 100*time.Millisecond, func(ctx context.Context) error {
+		name := fmt.Sprint("file-", len(names))
+		names = append(names, name)
+		if _, err := l.oldCommand(ctx, "put", dir+"/"+name, name, "--sequencer", sequencer.String()); err != nil {
+			return err
+		}
+		if data, err := l.oldCommand(ctx, "get", dir+"/"+name); err != nil || data != name {
+			return fmt.Errorf("P4: it read %q from %s, with error %v", data, name, err)
+		}
+		return nil
+	})
+	l.judge("P12 old clients", func(ctx context.Context, t *testing.T, c *bastion.Client) {
+		must(t, check(ctx, c, sequencer).err)
+		eventually(t, "the old watcher shows every file", func() bool {
+			lines := strings.Split(strings.TrimSpace(watched()), "\n")
+			return !slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(lines[len(lines)-1], `"`+name+`"`) })
+		})
+	})
+}
+
+func (l *load) oldClient(ctx context.Context, args ...string) *exec.Cmd {
+	flags := append(l.cell.certsFlag("user"), "--cell", addrs(l.doors...), "--timeout", waitLimit.String())
+	cmd := exec.CommandContext(ctx, *previousProgram, append(flags, args...)...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// oldCommand runs a command, and again for as long as it cannot reach the cell or learn the outcome.
+func (l *load) oldCommand(ctx context.Context, args ...string) (string, error) {
+	const unreachable = 3
+	for {
+		var stderr strings.Builder
+		cmd := l.oldClient(ctx, args...)
+		cmd.Stderr = &stderr
+		out, err := cmd.Output()
+		if err == nil {
+			return string(out), nil
+		}
+		if cmd.ProcessState.ExitCode() != unreachable {
+			return "", fmt.Errorf("%s: %w: %s", args[0], err, stderr.String())
+		}
+	}
+}
+
+// startOldClient starts a command that runs until the load is stopped. It returns a way to read what it has printed.
+func (l *load) startOldClient(name string, args ...string) (output func() string) {
+	out := got(os.Create(filepath.Join(l.cell.dir, name+".out"))).ok(l.t)
+	defer out.Close()
+	cmd := l.oldClient(l.ctx, args...)
+	cmd.Stdout = out
+	must(l.t, cmd.Start())
+	l.t.Cleanup(func() {
+		l.cancel()
+		_ = cmd.Wait() // it has been killed
+	})
+	return func() string { return string(got(os.ReadFile(out.Name())).ok(l.t)) }
+}
