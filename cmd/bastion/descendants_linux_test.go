@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 // worker prints its process number and sleeps. It ignores the SIGHUP that the
@@ -364,4 +366,18 @@ func TestLockSaysWhatItCouldNotStop(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The outer lock must leave the inner guardian running, or its watchdog would kill the job.
+func TestNestedLockThatRunsAnotherCopyOfTheProgramKeepsItsGuardian(t *testing.T) {
+	t.Parallel()
+	outer, inner := startCell(t, "--grace=5m"), startCell(t, "--grace=5m")
+	program := filepath.Join(t.TempDir(), "bastion")
+	start(t, "cp", expect.That(os.Executable()).OK(t), program).wantExit(0)
+	holder, _, pid := outer.startWorker(fmt.Sprintf(`%s --cell %s lock /l -- %s`, program, inner.Cell, worker))
+	innerGuardian := parentOf(t, pid)
+	kill(t, outer.Processes[0].PID, syscall.SIGSTOP)
+	holder.stderr.await(t, "jeopardy")
+	inner.bastion("lock", "/l", "--", "true").wantExit(0) // so the inner lease has ended
+	expect.Equal(t, []liveness{livenessOf(innerGuardian), livenessOf(pid)}, []liveness{running, stopped})
 }

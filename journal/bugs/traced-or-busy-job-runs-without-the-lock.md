@@ -17,11 +17,16 @@ Only state `T`, or a pending SIGSTOP, counts as stopped. The routine look has a 
 first gets one signal, so that its children are reached sooner. A walk in which a read failed proves nothing, and so the watchdog stays armed. A nested guardian
 must run the same program, as well as have the name.
 
+An independent review then found that a nested lock which ran another copy of the program had its guardian stopped, and so killed by its watchdog. A passing
+jeopardy killed its job. In a frozen cgroup, a job that was the first process of a PID namespace was spared, and wrote without the inner lock at the thaw. A program now counts
+as the same if its build information names the same main package.
+
 ## Test
 
-`TestTracedJobIsSentAStop`, `TestJobWithThousandsOfThreadsKeepsItsLock`, `TestJobThatCannotBeReadIsNotTakenForStopped` and `TestProcessThatTakesTheGuardiansNameIsStopped` in `cmd/bastion`.
+`TestTracedJobIsSentAStop`, `TestJobWithThousandsOfThreadsKeepsItsLock`, `TestJobThatCannotBeReadIsNotTakenForStopped`, `TestProcessThatTakesTheGuardiansNameIsStopped`
+and `TestNestedLockThatRunsAnotherCopyOfTheProgramKeepsItsGuardian` in `cmd/bastion`.
 
 ## Cost
 
-A traced job without a cgroup may be killed in jeopardy, since a tracer that takes the SIGSTOP makes it look continued. So may the job of a nested lock that runs another
-copy of the program, or whose guardian we may not inspect.
+A traced job without a cgroup may be killed in jeopardy, since a tracer that takes the SIGSTOP makes it look continued. So may the job of a nested lock
+whose guardian we may not inspect.

@@ -154,7 +154,9 @@ func startGuardian(cmd Command, sentry *os.File) (*link, *os.Process, error) {
 
 // selfCommand runs this very program again. The file that argv names may have been upgraded while we waited for the lock.
 func selfCommand(argv []string) *exec.Cmd {
-	return &exec.Cmd{Path: cmp.Or(ownProgram, argv[0]), Args: argv}
+	cmd := exec.Command(cmp.Or(ownProgram, argv[0]))
+	cmd.Args = argv
+	return cmd
 }
 
 // keepContinued continues the guardian whenever somebody stops it, so that the

@@ -1,10 +1,12 @@
 package guard
 
 import (
+	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -153,13 +155,13 @@ func (p *process) hidden() bool {
 }
 
 // isGuardian reports whether p is the guardian of a nested lock. Any process can take the
-// name, so it must also run our program, or one that has replaced ours in an upgrade.
+// name, so it must also run our program, although that may be another copy or release.
 func (p *process) isGuardian() bool {
 	if p.name != guardianName {
 		return false
 	}
 	theirs := fmt.Sprintf("/proc/%d/exe", p.pid)
-	return sameFile(theirs, ownProgram) || (programPath(theirs) != "" && programPath(theirs) == programPath(ownProgram))
+	return sameFile(theirs, ownProgram) || sameMainPackage(theirs)
 }
 
 func sameFile(a, b string) bool {
@@ -168,9 +170,10 @@ func sameFile(a, b string) bool {
 	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
 }
 
-func programPath(exe string) string {
-	path, _ := os.Readlink(exe)
-	return strings.TrimSuffix(path, " (deleted)")
+func sameMainPackage(program string) bool {
+	ours, known := debug.ReadBuildInfo()
+	theirs, err := buildinfo.ReadFile(program)
+	return known && err == nil && theirs.Path == ours.Path
 }
 
 // owner returns the process's effective user, or ours if it has gone.
