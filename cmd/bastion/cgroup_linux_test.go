@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/bastion/internal/test/expect"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
@@ -291,4 +293,44 @@ func TestKernelKillsAnotherUsersJobInAContainer(t *testing.T) {
 	c.freezeBoth(&process{cmd: holder}, guardian)
 	kill(t, guardian, syscall.SIGKILL)
 	awaitAll(t, dead, pid)
+}
+
+// The cgroup's shell is all that kills what the tripwires spare.
+func TestJobDoesNotOutliveHolderGuardianAndShell(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	c := startCell(t).withCgroup()
+	ticker, log := newTicker(t)
+	holder, guardian, pid := c.startWorker("unshare --pid --fork " + ticker)
+	dir := cgroupOf(pid)
+	t.Cleanup(func() {
+		os.WriteFile(dir+"/cgroup.kill", []byte("1"), 0)
+		eventually(t, "the cgroup is removed", func() bool { return syscall.Rmdir(dir) == nil || !exists(dir) })
+	})
+	for _, child := range childrenOf(holder.cmd.Process.Pid) {
+		if child != guardian {
+			kill(t, child, syscall.SIGKILL)
+			awaitAll(t, dead, child)
+		}
+	}
+	c.freezeBoth(holder, guardian)
+	kill(t, guardian, syscall.SIGKILL)
+	holder.signal(syscall.SIGKILL)
+	c.wantEscape(log)
+}
+
+// When a suspended machine wakes, the lease is over and the watchdog has fired. But the guardian needs a processor
+// even to die, and the job may get one first. The tracer draws that moment out, by holding the guardian in its exit.
+func TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes(t *testing.T) {
+	t.Parallel()
+	c := startCell(t).withCgroup()
+	ticker, log := newTicker(t)
+	holder, guardian, _ := c.startWorker("exec " + ticker)
+	c.freezeBoth(holder, guardian)
+	trace(t, guardian, unix.PTRACE_O_TRACEEXIT)
+	c.bastion("lock", "/l", "--", "true").wantExit(0)
+	if livenessOf(guardian) == dead {
+		t.Skip("this kernel lets no tracer hold a process that has been killed")
+	}
+	c.wantEscape(log)
 }

@@ -21,10 +21,21 @@ Without a cgroup, the tripwires are aimed as each user that the job has, and the
 The rest stays open where there is no cgroup; see the README. A session of its own would give the guardian more of a busy machine, but would break ^Z. Tracing the job
 would have the kernel kill it, but would shut out debuggers. A helper that kills process groups by number could hit a stranger that has been given the number since.
 
+An independent review then tried the guardian in a session of its own, which would be possible where there is no terminal. The chain was caught in 15 runs of 15, but a worse
+bug came with it. A process group whose parent is in another session is orphaned, and the kernel continues an orphaned group that is stopped. So as a stopped job was being killed,
+an ordinary step under timeout(1) wrote without the lock: in 5 runs of 16 with the job in the guardian's session, and in 10 of 16 with it in the holder's. A guardian that
+left the session only once a stop was overdue lost the chain in both runs. None of this was kept.
+
+Two fixes are left to try. A process in its own session, and nobody's parent, could kill the holder's descendants when the guardian is late or dead. And a seccomp filter could make
+`setsid` and `setpgid` wait until the guardian has a tripwire for the new group, although a process can have only one such listener, which nested locks would have to share.
+
+The review also found that a cgroup does not help as a suspended machine wakes, or once its shell is dead too. The README now says so.
+
 ## Test
 
 In `cmd/bastion`, `TestJobCannotEscapeFromACgroup` and the others in its file, among them `TestOrphanInAnothersPIDNamespaceIsPartOfTheJob` and
 `TestKernelKillsAnotherUsersJobInAContainer`. `TestJobCannotEscapeWithoutACgroup` is expected to fail. The older tests there run with `BASTION_CGROUP=off`, and so still test the signals.
+`TestLockBehavesTheSameWithACgroup` repeats those of statuses, signals and terminals with a cgroup.
 
 ## Cost
 
