@@ -88,7 +88,7 @@ mtype = {
 	WaitOutlivesEpoch,  /* F5: a third master believes the first */
 	DeclareInherited,   /* F5: an inherited wait is declared though no change has joined it */
 	RestOutlivesWait,   /* F5: what was left of an inherited wait is declared after the name has been let into caches */
-	DeclareRevocation   /* F5: a revocation's wait is declared */
+	DeclareRevocation   /* F5: a revocation's wait is declared to a successor that lets the principal cache meanwhile */
 };
 #define broken(rule) (BREAK == rule)
 
@@ -159,9 +159,10 @@ byte i, j, got;           /* zero between steps */
 #define open (awaited[READER] > 0 || awaited[WATCHER] > 0)
 /* pendingWrite.blocksCaching */
 #define keptOut (changes > 0 || busy || inherited)
-/* invalidator.blocker. A revocation's pending write counts only beside that of its list. */
+/* invalidator.blocker. A revocation's pending write counts only beside that of its list, or if it was inherited. */
 #define blocked (changes > 0 && !broken(CacheWhilePending) || \
-	!REVOCATION && (busy && !broken(CacheWhileBusy) || inherited && !broken(CacheWhileInherited)))
+	!REVOCATION && busy && !broken(CacheWhileBusy) || \
+	inherited && !broken(CacheWhileInherited) && !(REVOCATION && broken(DeclareRevocation)))
 #define mayCache(c) (!blocked && (interest[c] == CURRENT || interest[c] == OLD && broken(EarlierInterest) || broken(NoInterest)))
 /* reader.current */
 #define hit(c) (valid[c] && (leaseLeft[c] > 0 || broken(UseAfterLapse)))
@@ -366,7 +367,7 @@ inline tick() {
 #define mayApply (changes > 0 && (!open || broken(ProposeFirst) || broken(LaterChangeFirst) && (changes > 1 || inherited)))
 #define mayBeBusy (!REVOCATION || broken(BusyRevocation))
 /* The model declares a wait at any moment before the change, and a replica hears at once, which gives the shortest wait. */
-#define mayDeclare (WAITS && !declared && (changes > 0 || inherited && broken(DeclareInherited)) && (!REVOCATION || broken(DeclareRevocation)))
+#define mayDeclare (WAITS && !declared && (changes > 0 || inherited && broken(DeclareInherited)))
 
 active proctype master() {
 	do

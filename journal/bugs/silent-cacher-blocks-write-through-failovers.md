@@ -13,11 +13,17 @@ A declared wait (F5) serves only the next master. That one declared it afresh, w
 A master that has inherited a wait declares how much is left of it, as soon as the change has come again (`master/wait.go`). It must not do so
 before, since until then it may let the name into caches without a word in the log. `model/cache.pml` checks both.
 
+An independent review then carried over the wait of a revocation too. A successor looked for a pending revocation only while the list itself
+had a pending write, so it would have let the principal cache during the wait. It now also looks while it has any that it inherited.
+The model checks that with `REVOCATION=1`. A cell at version 2 declares no revocation, since the successor may be of an earlier release.
+
 ## Test
 
-The script `failover_wait_often`, and `TestCellAtVersionTwoLogsNoRestOfAWait`.
+The script `failover_wait_often`, and `TestCellAtVersionTwoLogsNoRestOfAWait`. For revocations, `failover_wait_revocation`,
+`TestRevocationEndsThoughMastersKeepChanging` and `TestCellAtVersionTwoDeclaresNoRevocation`.
 
 ## Cost
 
 A new field in log entries, from cell version 3. A cell at an earlier version still starts the wait again. So does a master that follows one
-which committed no declaration, or that has just caught up from a snapshot, and so does the wait for a revocation.
+which committed no declaration, or that has just caught up from a snapshot.
+A principal whose revocation was inherited caches nothing under that list until a second after it is applied.

@@ -338,8 +338,10 @@ var table = []mutant{
 		in("master/wait.go", " || len(inv.blocked) == 0", " || !inv.open()")},
 	{"F5", "a scan waits a whole lease again", script("failover_wait_scan"),
 		in("master/scan.go", "iv.state.Interests.ScanCachers(name), expiredBy,", "iv.state.Interests.ScanCachers(name), clock.Never,")},
-	{"F5", "a revocation is declared", script("failover_wait_revocation"),
-		in("master/wait.go", " || inv.message.All", "")},
+	{"F5", "a principal caches during an inherited revocation", script("failover_wait_revocation"),
+		in("master/invalidator.go", " && iv.inheritedRevocations == 0", "")},
+	{"F5", "a revocation is declared to an earlier release", catcher{"master", "TestCellAtVersionTwoDeclaresNoRevocation"},
+		in("master/batcher.go", "b.version < waitLeftVersion && ", "false && ")},
 
 	{"A1", "reads are not checked", script("acl"),
 		in("master/read.go", "return rd.invalidator.blocker(sess, name, list), err", "_ = err; return rd.invalidator.blocker(sess, name, list), nil")},

@@ -150,6 +150,9 @@ func (b *batcher) addRemoval(r removal) {
 
 // addWait declares that changes to a name have long been waiting for cachers (F5).
 func (b *batcher) addWait(w longWait) {
+	if b.version < waitLeftVersion && state.IsRevocation(w.name) {
+		return
+	}
 	batch := &b.reserve(len(w.name)).batch
 	if w.left != 0 && b.version >= waitLeftVersion {
 		skipped := make([]int64, len(batch.Waiting)-len(batch.WaitingLeft))

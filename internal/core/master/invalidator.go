@@ -33,6 +33,10 @@ type invalidator struct {
 	lastID  uint64                   // of the newest invalidation
 	blocked int                      // changes that wait for an open invalidation
 
+	// inheritedRevocations counts the pending writes that are revocations and came from the last master (F5).
+	// Any other revocation has that of its list beside it.
+	inheritedRevocations int
+
 	reviews []review // in order of time
 	absent  absentWatchers
 
@@ -193,7 +197,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 	w := iv.pending[name]
 	w.changes--
 	w.inherited = false
-	// A revocation is never busy, since its pending write counts only beside that of its list (A2).
+	// A revocation starts no history, since blocker would not find it once its list had no pending write (A2).
 	hadCachers := w.invalidation != nil && !w.invalidation.message.All
 	if hadCachers && !w.hasHistory && len(iv.reviews) < maxHistories {
 		iv.keepHistory(now, w)
@@ -222,6 +226,9 @@ func (iv *invalidator) review(now clock.Instant) {
 			continue
 		}
 		delete(iv.pending, w.name)
+		if state.IsRevocation(w.name) { // only one that was inherited has a history
+			iv.inheritedRevocations--
+		}
 		if w.history.busy {
 			iv.stats.CalmedByQuiet++
 		}
@@ -301,7 +308,7 @@ func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingW
 	if w := iv.pending[name]; w.blocksCaching() {
 		return w
 	}
-	if list == "" || iv.pending[list] == nil {
+	if list == "" || iv.pending[list] == nil && iv.inheritedRevocations == 0 {
 		return nil
 	}
 	return cmp.Or(iv.pending[state.Revocation(list, sess.Principal())], iv.pending[state.Revocation(list, pb.Everyone)])

@@ -28,7 +28,8 @@ const (
 
 	maxWaits = 4096 // past it, a change may wait twice
 
-	// waitLeftVersion is the first cell version whose entries can say how much is left of a wait.
+	// waitLeftVersion is the first cell version whose entries can say how much is left of a wait, or declare
+	// that of a revocation. A successor of an earlier release would let the principal cache during such a wait.
 	waitLeftVersion = 3
 )
 
@@ -92,6 +93,9 @@ func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant
 	for _, name := range slices.Sorted(maps.Keys(waits)) {
 		w := iv.pendingWrite(name)
 		w.inherited, w.history.changedAt = true, now
+		if state.IsRevocation(name) {
+			iv.inheritedRevocations++
+		}
 		w.invalidation = iv.start(now, name, waits[name])
 		if w.invalidation != nil {
 			w.invalidation.inheritedUntil = waits[name]
@@ -101,9 +105,8 @@ func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant
 }
 
 // declareWait has the log told of an invalidation that has grown old or was inherited, if only the log can end its pending write.
-// A revocation is left out: its pending write counts only beside that of its list (A2).
 func (iv *invalidator) declareWait(now clock.Instant, inv *invalidation) {
-	if inv.declared || len(inv.blocked) == 0 || inv.message.All {
+	if inv.declared || len(inv.blocked) == 0 {
 		return
 	}
 	wait := longWait{name: inv.message.Name}

@@ -1,27 +1,41 @@
 package master_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/bastion/internal/test/knownbug"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
 )
+
+const silentMember = "open root\nas alice a\nroot members team alice\nroot acl / read=team\nroot write /f secret\na read /f\na reconnect\na cut"
 
 func TestRevocationEndsThoughMastersKeepChanging(t *testing.T) {
 	c := newCell(t)
-	c.script("open root\nas alice a\nroot members team alice\nroot acl / read=team\nroot write /f secret\na read /f\na reconnect\na cut")
+	c.script(silentMember)
 	c.out.Reset()
-	c.script("root members team bob\nrepeat 20 advance 1s; failover")
-	endedInTime := strings.Contains(c.out.String(), "members team: ok")
-	c.script("advance 5s")
-	if !strings.Contains(c.out.String(), "members team: ok") {
-		t.Fatalf("the revocation has not ended under a lasting master either:\n%s", &c.out)
+	c.script("root members team bob\nrepeat 3 advance 1s; failover")
+	if strings.Contains(c.out.String(), "members team: ok") {
+		t.Fatal("the revocation did not wait for the cache lease of 4 s")
 	}
-	knownbug.Expect(t, func() error {
-		if !endedInTime {
-			return errors.New("a revocation waited through 20 failovers, a second apart, for a cache lease of 4 s")
+	c.script("repeat 2 advance 1s; failover")
+	if !strings.Contains(c.out.String(), "members team: ok") {
+		t.Error("the revocation still waits after 5 failovers, a second apart, for a cache lease of 4 s")
+	}
+}
+
+func TestCellAtVersionTwoDeclaresNoRevocation(t *testing.T) {
+	c := newCell(t)
+	c.depose()
+	c.state = state.NewWith(state.ContentsLimits{})
+	c.state.Apply(0, &pb.Batch{Version: 2})
+	clear(c.disk)
+	c.elect(nil)
+	c.script(silentMember)
+	c.script("hold-log\nroot members team bob\nadvance 1s")
+	for _, entry := range c.log {
+		if batch, _ := state.DecodeEntry(entry); len(batch.Waiting) > 0 {
+			t.Errorf("a successor of an earlier release would cut the wait for %q short", batch.Waiting)
 		}
-		return nil
-	})
+	}
 }
