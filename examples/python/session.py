@@ -44,7 +44,8 @@ class Session:
 
     def _renewed(self, asked, lease):
         # Count from before the call: we cannot know how long its answer travelled.
-        self._safe_until = max(self._safe_until, asked + lease.safe.ToNanoseconds())
+        # A time daemon may make our clock run slow, by more than the cell allows for. So take a tenth off.
+        self._safe_until = max(self._safe_until, asked + lease.safe.ToNanoseconds() * 9 // 10)
         self._give_up_at = max(self._give_up_at, asked + lease.give_up.ToNanoseconds())
         self._renew_every = lease.renew.ToNanoseconds() / SECOND
 

@@ -15,7 +15,7 @@ When a change that had been refused is answered, both clients send the oldest of
 
 ## Test
 
-`TestRefusedChangesFollowOneAnotherWithoutABackoff`, and `TestSeedsWithASmallPoolForSessions` in the simulator.
+`TestRefusedChangesFollowOneAnotherWithoutABackoff` and its twin in Python, and `TestSeedsWithASmallPoolForSessions` in the simulator.
 
 ## Cost
 

@@ -21,6 +21,10 @@ A change of less than that tolerance is ignored, so the clock of a machine that 
 The rate now comes from `CLOCK_MONOTONIC_RAW`, in the Python client too. macOS has a raw clock that counts sleep. On other systems a client still takes a step of the wall clock
 for a suspension, which is safe for it, and a replica refuses to start. The code for systems other than Linux has been compiled, but not run.
 
+An independent review then found that the Python client took the two clocks to begin level. In a time namespace whose `CLOCK_BOOTTIME` is set back, it missed
+suspensions. It now measures the difference as it starts (`test_a_time_namespace_hides_no_sleep`). The protocol's page and the Python
+example counted leases on the slewed clock, and now take a tenth off for that.
+
 We considered correcting Go's monotonic clock now and then, which needs no system call. But a correction may be backwards, and the clock must never go back.
 
 ## Test

@@ -9,7 +9,8 @@ if sys.platform == "linux":
     # CLOCK_BOOTTIME counts a suspension, but a time daemon may slew it by 8%. CLOCK_MONOTONIC_RAW is never
     # slewed, but stops in a suspension. So the time spent suspended is added to the raw clock.
     _TOLERANCE = SECOND // 1000
-    _slept = 0
+    # In a time namespace the difference need not begin at zero, and may be negative.
+    _slept = _slept_at_start = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - time.clock_gettime_ns(time.CLOCK_MONOTONIC)
 
     def now() -> int:
         global _slept
@@ -19,7 +20,7 @@ if sys.platform == "linux":
             before = time.clock_gettime_ns(time.CLOCK_MONOTONIC)
             boot = time.clock_gettime_ns(time.CLOCK_BOOTTIME)
             if boot - before - known <= 2 * _TOLERANCE:
-                return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + known
+                return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + known - _slept_at_start
             # This is never too much. If another thread stores a lesser value, the next turn of some loop mends that.
             _slept = max(known, boot - time.clock_gettime_ns(time.CLOCK_MONOTONIC))
 

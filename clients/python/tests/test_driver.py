@@ -1,6 +1,7 @@
 """The rules that lie outside the core: threads, the clock and forks. The test plays the cell, on a real socket."""
 
 import ctypes
+import importlib.util
 import io
 import logging
 import os
@@ -306,9 +307,23 @@ class ClockTest(unittest.TestCase):
     def test_the_clock_is_not_slewed(self):
         self.assertEqual(self.read(raw=12, monotonic=11, boot=11), 12 * SECOND)
 
-    def read(self, raw, monotonic, boot):
-        """Return what the clock says, in a new process, if the kernel's have those readings in seconds."""
-        clocks = {time.CLOCK_MONOTONIC_RAW: raw, time.CLOCK_MONOTONIC: monotonic, time.CLOCK_BOOTTIME: boot}
-        with mock.patch.object(time, "clock_gettime_ns", lambda clock: clocks[clock] * SECOND):
-            with mock.patch.object(_clock, "_slept", 0):
-                return _clock.now()
+    @unittest.skipUnless(sys.platform == "linux", "other systems have other clocks")
+    def test_a_time_namespace_hides_no_sleep(self):
+        start = {"raw": 1000, "monotonic": 1000, "boot": 0}  # a container's time since boot may be set back
+        self.assertEqual(self.read(raw=1005, monotonic=1005, boot=12, start=start), 12 * SECOND)
+
+    def read(self, start=None, **end):
+        """Return how far the clock moves in a new process, while the kernel's move from zero, or from start, to end, in seconds."""
+        names = {time.CLOCK_MONOTONIC_RAW: "raw", time.CLOCK_MONOTONIC: "monotonic", time.CLOCK_BOOTTIME: "boot"}
+        readings = dict(start or dict.fromkeys(end, 0))
+        real, thread = time.clock_gettime_ns, threading.get_ident()
+
+        def kernel(clock):  # the threads of other tests' clients keep the real time
+            return readings[names[clock]] * SECOND if threading.get_ident() == thread else real(clock)
+
+        module = importlib.util.module_from_spec(_clock.__spec__)
+        with mock.patch.object(time, "clock_gettime_ns", kernel):
+            _clock.__spec__.loader.exec_module(module)
+            began = module.now()
+            readings.update(end)
+            return module.now() - began

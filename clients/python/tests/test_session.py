@@ -362,6 +362,20 @@ class Watches(SessionTest):
         read = self.sent().read
         self.assertEqual((read.name, read.wait), ("/64", False))
 
+    def test_a_watch_of_an_absent_name_that_finds_no_room_asks_once_a_second(self):
+        for i in range(65):
+            self.watch(f"/{i}")
+            self.answer(self.requests()[-1], 0, cacheable=False)
+        self.requests()
+        asked = 0
+        for _ in range(30):
+            self.wait(0.1)
+            self.step(self.session.tick)
+            for request in self.requests():
+                asked += 1
+                self.answer(request, 0, cacheable=False)
+        self.assertEqual(asked, 3)
+
 
 class Changes(SessionTest):
     def commit(self, **options):
@@ -379,6 +393,22 @@ class Changes(SessionTest):
         self.step(self.session.tick)
         self.assertEqual(self.sent(), sent[0])
         self.assertResults()
+
+    def test_refused_changes_follow_one_another_without_a_backoff(self):
+        for _ in range(5):
+            self.commit()
+        for request in self.requests():
+            self.reply(request, error=m.Error(Code.OVERLOADED))
+        self.wait(0.1)
+        self.step(self.session.tick)
+        taken, *refused = self.requests()
+        self.assertEqual(len(refused), 4)
+        for request in refused:
+            self.reply(request, error=m.Error(Code.OVERLOADED))
+        for request in refused:
+            self.reply(taken)
+            taken = self.sent()
+            self.assertEqual(taken, request)
 
     def test_only_a_change_that_was_sent_has_an_unknown_outcome(self):
         sent = self.commit()

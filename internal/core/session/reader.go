@@ -18,7 +18,8 @@ type reader struct {
 	revalidations revalidationQueue
 	stats         Stats
 
-	shortenAt clock.Instant // when the long polls that wait for room have waited long enough
+	shortenAt       clock.Instant // when the long polls that wait for room have waited long enough
+	shortenAbsentAt clock.Instant // those for absent names wait until then at least
 }
 
 func newReader(l *lease, calls *callTable, c cache) reader {

@@ -8,8 +8,13 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxPollDelay is the longest that a long poll waits for room in its window.
-const maxPollDelay = 100 * time.Millisecond
+const (
+	// maxPollDelay is the longest that a long poll waits for room in its window.
+	maxPollDelay = 100 * time.Millisecond
+	// maxAbsentPollDelay is the same for a name that is absent. A session that may not read the
+	// directory is never allowed to cache that (A1), so such polls can go on for as long as it lives.
+	maxAbsentPollDelay = time.Second
+)
 
 // A Watch follows one name.
 //
@@ -155,7 +160,15 @@ func (r *reader) shortenQueuedPolls() {
 		return
 	}
 	r.shortenAt = clock.Never
+	absentDue := r.lease.now >= r.shortenAbsentAt
+	if absentDue {
+		r.shortenAbsentAt = r.lease.now.Add(maxAbsentPollDelay)
+	}
 	for _, c := range r.calls.longPolls.queued() {
+		if c.request.Read.Known == 0 && !absentDue {
+			r.shortenAt = r.shortenAbsentAt
+			continue
+		}
 		c.window.remove(c)
 		c.request.Read.Wait, c.mayBlock, c.window = false, false, &r.calls.polls
 		r.calls.enqueue(c)

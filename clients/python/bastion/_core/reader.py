@@ -28,6 +28,7 @@ from .lease import Leases, State
 from .protocol import MAX_REVALIDATE, MILLISECOND, NEVER, SECOND
 
 MAX_POLL_DELAY = 100 * MILLISECOND  # the longest that a long poll waits for room in its window
+MAX_ABSENT_POLL_DELAY = 1000 * MILLISECOND  # the same for an absent name, which a session may never be allowed to cache (A1)
 REVALIDATE_USED = 60 * SECOND  # room in a batch goes to entries that nobody waits for, if they were used this lately
 
 OnAnswer = Callable[[Answer | errors.Error], None]
@@ -50,6 +51,7 @@ class Reader:
         self._revalidating = False  # a batch is in flight
         self.forgets: list[messages.Forget] = []  # removals of interest that are yet to be sent
         self.shorten_at = NEVER  # when the long polls that wait for room have waited long enough
+        self._shorten_absent_at = 0  # those for absent names wait until then at least
         self.hits = self.misses = self.invalidations = 0
 
     def cached(self, now: int, name: str, stat_only: bool) -> Answer | None:
@@ -224,8 +226,14 @@ class Reader:
         if self._leases.now < self.shorten_at:
             return
         self.shorten_at = NEVER
-        while self._calls.long_polls.queue:
-            call, _ = self._calls.long_polls.queue.popitem(last=False)
+        absent_due = self._leases.now >= self._shorten_absent_at
+        if absent_due:
+            self._shorten_absent_at = self._leases.now + MAX_ABSENT_POLL_DELAY
+        for call in list(self._calls.long_polls.queue):
+            if not _read_of(call).known and not absent_due:
+                self.shorten_at = self._shorten_absent_at
+                continue
+            del self._calls.long_polls.queue[call]
             _read_of(call).wait, call.may_block, call.window = False, False, self._calls.polls
             self._calls.enqueue(call)
 
