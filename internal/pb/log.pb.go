@@ -395,8 +395,10 @@ type Command struct {
 	UnblockWrites bool                   `protobuf:"varint,20,opt,name=unblock_writes,json=unblockWrites,proto3" json:"unblock_writes,omitempty"` // and make writes
 	Evict         uint64                 `protobuf:"varint,10,opt,name=evict,proto3" json:"evict,omitempty"`                                      // a session's public id
 	Promote       string                 `protobuf:"bytes,21,opt,name=promote,proto3" json:"promote,omitempty"`                                   // the path of a lock that is to be granted to more of its waiters; from cell version 2
-	// With a refusal or a release, from cell version 3: if the session lacks the change's lane, it is not given it. See state/lanes.go.
+	// With a refusal or a release, from cell version 3: the session is given no new lane for the change,
+	// and no record of a claim that it cancels. See state/lanes.go.
 	NoNewLane     bool `protobuf:"varint,70,opt,name=no_new_lane,json=noNewLane,proto3" json:"no_new_lane,omitempty"`
+	BriefError    bool `protobuf:"varint,71,opt,name=brief_error,json=briefError,proto3" json:"brief_error,omitempty"` // from cell version 3: if the change fails, its lane remembers only the error's code
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +527,13 @@ func (x *Command) GetPromote() string {
 func (x *Command) GetNoNewLane() bool {
 	if x != nil {
 		return x.NoNewLane
+	}
+	return false
+}
+
+func (x *Command) GetBriefError() bool {
+	if x != nil {
+		return x.BriefError
 	}
 	return false
 }
@@ -1426,7 +1435,7 @@ const file_log_proto_rawDesc = "" +
 	"\acut_off\x18\x04 \x01(\bR\x06cutOff\x1a1\n" +
 	"\x05Delay\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12\x12\n" +
-	"\x04left\x18\x02 \x01(\x12R\x04left\"\xf2\x03\n" +
+	"\x04left\x18\x02 \x01(\x12R\x04left\"\x93\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x04R\arequest\x12 \n" +
@@ -1442,7 +1451,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05evict\x18\n" +
 	" \x01(\x04R\x05evict\x12\x18\n" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
-	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\"\xdd\x01\n" +
+	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
+	"\vbrief_error\x18G \x01(\bR\n" +
+	"briefError\"\xdd\x01\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +

@@ -20,8 +20,8 @@ At earlier versions the change still waits, since nothing there can remember the
 ## Test
 
 `TestEveryChangeEndsThoughThereIsNoMemoryForItsLane` and `TestWhatWasRefusedWithoutALaneNeverTakesEffect` in `core/master`.
-The simulator has seeds with a small pool again, in `TestSeedsWithASmallPoolForSessions`. In 2 of 1,200, live sessions
-had the whole pool and a new one was refused, so the workload now does as that error says and closes one. It still has none that begins at version 1.
+The simulator has seeds with a small pool again, in `TestSeedsWithASmallPoolForSessions`. Two of them showed
+[another bug](one-principal-overfills-the-pool-for-sessions.md). It still has none that begins at version 1.
 
 ## Cost
 

@@ -21,6 +21,7 @@ numbered 0, and a grant's path. Comparing every kind of state with its weight fo
 - The interest log is also compacted by bytes, at a pace that keeps it under four times what it needs. An interest weighs that much.
 - The master counts what it has admitted, at the most that it may add.
 - Past a 64th of the pool in text, a principal with no room makes one change at a time, and its errors are brief.
+  An independent review then found [ways past that](one-principal-overfills-the-pool-for-sessions.md).
 - A store that makes room counts the sessions among what is live.
 
 None of this changes what an entry does or an audit hashes, so it holds at every cell version. Sessions can no longer take the

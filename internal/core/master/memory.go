@@ -25,10 +25,9 @@ const (
 
 	// shortPath is the longest that an error may quote without much adding to its lane's weight.
 	shortPath = 128
-	// A principal that has used its share still writes, and so still has errors remembered. Once the text
-	// in its lanes is this part of the pool, it makes one change at a time, and its errors are brief.
+	// A principal that has used its share still writes, and so still has errors remembered. Before cell version 3,
+	// once the text in its lanes is this part of the pool, it makes one change at a time, and its errors are brief.
 	textDivisor = 64
-	briefError  = "refused; no session memory is left to say why"
 )
 
 // A need says how much of the pool something may use, in sixteenths. So caching
@@ -135,22 +134,25 @@ func (p *sessionMemory) refuseSession(st *state.State, who *pb.Principal) *pb.Er
 	return cmp.Or(p.refuse(who.Name, st.Memory(who.Name), toGrow), st.Accounts.AdmitSession(who))
 }
 
-// refuseChange returns a refusal to log in a change's place (Q2), or why it must be sent again. Writes in the
-// lanes that a session has go on. A new lane would itself take memory, so it may set the command's NoNewLane.
+// refuseChange returns a refusal to log in a change's place (Q2), or why it must be sent again. Writes in the lanes that
+// a session has go on, and so do releases. It sets the command's NoNewLane and BriefError, so that those add nothing.
 func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, command *pb.Command, expected preview) (refusal, retry *pb.Error) {
-	c, used := command.Change, st.MemoryOf(sess)
+	c := command.Change
+	used := st.MemoryOf(sess).WithLanes(sess, int(c.Lane)+1)
 	short, passing := p.shortage(sess.Principal(), used, toGrow)
 	if short == nil || c.Close {
 		return nil, nil
 	}
+	hasFlags := st.Version() >= state.LaneBarVersion
+	command.BriefError = hasFlags
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
-	switch lacksLane := p.lacksLane(used, sess, c, expected.frees); {
-	case lacksLane && (passing || st.Version() < state.LaneBarVersion):
+	switch needsBar := p.lacksLane(used, sess, c, expected.frees) || p.lacksCancellation(used, sess, c, expected.frees); {
+	case needsBar && (passing || !hasFlags):
 		return nil, short.errWait
 	case c.Release != 0: // it is never refused, and its result has no text
-		command.NoNewLane = lacksLane
+		command.NoNewLane = needsBar
 		return nil, nil
-	case lacksLane:
+	case needsBar:
 		command.NoNewLane = true
 		return short.errFull, nil
 	case expected.frees, c.Acquire == nil && !slices.ContainsFunc(c.Txn.GetOps(), long):
@@ -159,12 +161,21 @@ func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, comma
 	default:
 		refusal = short.errFull
 	}
-	switch coming := p.coming.Held(sess.Principal()); {
+	if hasFlags {
+		return refusal, nil
+	}
+	return p.shortenError(short, sess.Principal(), used, refusal, expected.failure)
+}
+
+// shortenError is the end of refuseChange in a cell whose commands cannot have a BriefError. There the
+// master can shorten only an error that it foresees, by logging a brief refusal in the change's place.
+func (p *sessionMemory) shortenError(short *sessionPool, principal string, used state.Memory, refusal, failure *pb.Error) (logged, retry *pb.Error) {
+	switch coming := p.coming.Held(principal); {
 	case used.Text+coming <= short.size/textDivisor:
 	case coming > 0: // it could make this change fail in a way that the preview does not show
 		return nil, short.errWait
-	case refusal != nil || expected.failure != nil:
-		refusal = &pb.Error{Code: cmp.Or(refusal, expected.failure).Code, Message: briefError}
+	case refusal != nil || failure != nil:
+		refusal = &pb.Error{Code: cmp.Or(refusal, failure).Code, Message: state.BriefError}
 	}
 	return refusal, nil
 }
@@ -179,6 +190,11 @@ func (p *sessionMemory) lacksLane(used state.Memory, sess *state.Session, c *pb.
 		return false
 	}
 	return !frees || p.refuse(sess.Principal(), used, toFree) != nil
+}
+
+// lacksCancellation is lacksLane for the record that a release leaves if it cancels a claim that does not exist.
+func (p *sessionMemory) lacksCancellation(used state.Memory, sess *state.Session, c *pb.Change, frees bool) bool {
+	return c.Release != 0 && c.Cancel && !frees && p.refuse(sess.Principal(), used, toFree) != nil
 }
 
 // expectChange counts a change that has been admitted, until it is passed to arrived.

@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A heard is what a master has sent back for one batch.
@@ -70,4 +73,21 @@ func TestAStandaloneProxyCarriesNoAdministrator(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAStandaloneProxyOpensNoAdministratorsSessionAtVersionOne(t *testing.T) {
+	c := newCell(t)
+	for _, r := range c.replicas {
+		r.state.Apply(0, &pb.Batch{Version: 1})
+	}
+	m := c.awaitMaster()
+	open := &pb.Open{Nonce: 1, Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}
+	m.fromStandalone(&pb.Uplink{Calls: []*pb.Call{{Request: &pb.Request{Id: 1, Open: open}}}})
+	c.run(time.Second)
+	knownbug.Expect(t, func() error {
+		if slices.ContainsFunc(m.state.Sessions.Slots(), (*state.Session).Admin) {
+			return errors.New("a proxy's key has opened an administrator's session")
+		}
+		return nil
+	})
 }

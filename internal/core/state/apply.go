@@ -103,7 +103,7 @@ func (s *State) applyForSession(c *pb.Command, out *Outcome) {
 	case c.Change.Acquire != nil:
 		out.Reply.Grant, out.Reply.Error = s.Locks.acquire(sess, c.Request, c.Change.Acquire)
 	case c.Change.Release != 0:
-		s.Locks.release(sess, c.Change, out)
+		s.Locks.release(sess, c, out)
 	case c.Change.Quota != nil:
 		out.Reply.Error = s.Accounts.setQuota(sess, c.Change.Quota, out)
 	default:

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A cappedCell applies changes under a cap, in a tree that anybody may write.
@@ -259,4 +260,18 @@ func TestTwoPrincipalsCannotUseUpTheReserve(t *testing.T) {
 			c.accepts(alice, writeOf("/lock", 0))
 		})
 	}
+}
+
+func TestTwoPrincipalsCannotUseUpTheReserveAtVersionTwo(t *testing.T) {
+	const limit, size = 1 << 20, 1000
+	c, _ := newCappedCell(t, &pb.Footprint{Disk: limit})
+	bob, mallory, alice := c.open(&pb.Principal{Name: "bob"}), c.open(&pb.Principal{Name: "mallory"}), c.open(&pb.Principal{Name: "alice"})
+	_ = c.flood(bob, writeOf("/f", size))
+	for i := range 500 {
+		loan := writeOf(fmt.Sprint("/loan", i), size)
+		if c.apply(c.command(mallory, loan)).Reply.Error == nil {
+			c.accepts(bob, loan)
+		}
+	}
+	knownbug.Expect(t, func() error { return c.apply(c.command(alice, writeOf("/alice", limit/64))).Reply.Error.Err() })
 }

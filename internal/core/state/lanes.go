@@ -20,10 +20,15 @@ const LaneBarVersion = 3
 
 var errBarred = pb.Errorf(pb.Code_LIMIT, "the cell had no memory for more of this session's changes at once; send fewer together, or close some sessions")
 
+// BriefError is the message that a lane remembers in place of one for which there is no memory.
+const BriefError = "refused; no session memory is left to say why"
+
 // A laneBar stands in for the lanes that a session had no memory for. A change in such a lane must be
 // refused, or if it is a release applied, or its client would wait for ever. But then neither it nor the change
 // before it in that lane may take effect later (P8), and there is no lane to remember that in. So the bar
 // refuses every change that might be one of those, unless a lane remembers another result for it.
+//
+// It stands in for cancellations in the same way, and so keeps their Acquires from taking effect.
 //
 // Releases and closes pass the bar: to repeat one does nothing, and none may be refused.
 type laneBar struct {
@@ -43,8 +48,14 @@ func (b *laneBar) raise(c *pb.Command) {
 	b.through = max(b.through, c.Request, 1)
 }
 
+// cancel bars a claim, in whatever lane its Acquire may come.
+func (b *laneBar) cancel(claim uint64) { *b = laneBar{through: max(b.through, claim)} }
+
 // finish sees that a change that has had its result never has another.
 func (st *SessionTable) finish(sess *Session, c *pb.Command, r *pb.Reply) {
+	if c.BriefError && len(r.Error.GetMessage()) > len(BriefError) {
+		r = &pb.Reply{Id: r.Id, Fingerprint: r.Fingerprint, Error: &pb.Error{Code: r.Error.Code, Message: BriefError}}
+	}
 	if !c.NoNewLane || int(c.Change.Lane) < len(sess.lanes) {
 		st.remember(sess, c.Change.Lane, r)
 		return

@@ -167,11 +167,14 @@ func (lt *LockTable) grant(l *lock, c *Claim) {
 	lt.markClaim(l, c)
 }
 
-func (lt *LockTable) release(sess *Session, change *pb.Change, out *Outcome) {
+func (lt *LockTable) release(sess *Session, command *pb.Command, out *Outcome) {
+	change := command.Change
 	switch c := sess.Claim(change.Release); {
 	case c != nil:
 		sess.removeClaim(c)
 		lt.withdraw(c, out)
+	case change.Cancel && command.NoNewLane:
+		sess.bar.cancel(change.Release)
 	case change.Cancel:
 		sess.cancelled.add(change.Release)
 	}

@@ -20,8 +20,10 @@ type Weight = Footprint
 
 var (
 	// A session is in memory with what the master knows of its leases, and is stored with its principal's name.
+	// It also pays for one lane from the start, since it is never refused that.
 	sessionWeight = Weight{Disk: 80, Memory: 320}
-	// A lane also has its text: the message of the error, or the path of the grant, that it remembers.
+	// A lane also has its text: the path of the grant that it remembers, or the message of the error. It pays
+	// for a BriefError from the start, since writes in it go on when its principal has no room, and may fail.
 	laneWeight = Weight{Disk: 80, Memory: laneBytes}
 	// The path is in a claim's key, and in that of its lock, which the claim may be alone in keeping.
 	claimWeight        = Weight{Disk: 128 + 2*name.MaxPath, Memory: claimBytes}
@@ -30,7 +32,7 @@ var (
 
 // Bytes of memory.
 const (
-	laneBytes  = 160
+	laneBytes  = 208
 	claimBytes = 256 + name.MaxPath
 	topicBytes = 96 // and its name
 
@@ -94,7 +96,7 @@ func (at *AccountTable) chargeDelayed(c *Claim, sign int) {
 // that is withdrawn by another's doing stays charged until the session's next change.
 func (at *AccountTable) chargeSession(sess *Session) {
 	w := SessionWeight(sess.Principal())
-	w.add(laneWeight, len(sess.lanes))
+	w.add(laneWeight, max(len(sess.lanes)-1, 0))
 	w.add(Weight{1, 1}, int(sess.text))
 	w.add(claimWeight, sess.claims.len())
 	w.add(cancellationWeight, len(sess.cancelled))
@@ -108,7 +110,7 @@ func (sess *Session) countText(lane *pb.Reply, sign int) {
 	if isUnused(lane) {
 		return
 	}
-	bytes := sign * (len(lane.Error.GetMessage()) + len(lane.Grant.GetPath()))
+	bytes := sign * (max(len(lane.Error.GetMessage())-len(BriefError), 0) + len(lane.Grant.GetPath()))
 	sess.text += int32(bytes)
 	sess.account.text += bytes
 }
@@ -132,7 +134,18 @@ func (at *AccountTable) chargeTopic(payer *Session, of *topic, sign int) {
 
 // SessionWeight returns the weight of a new session.
 func SessionWeight(principal string) Weight {
-	return Weight{Disk: sessionWeight.Disk + len(principal), Memory: sessionWeight.Memory}
+	w := Weight{Disk: len(principal)}
+	w.add(sessionWeight, 1)
+	w.add(laneWeight, 1)
+	return w
+}
+
+// WithLanes returns the weights as they would be if a session of the principal had at least so many lanes.
+func (m Memory) WithLanes(sess *Session, lanes int) Memory {
+	added := max(lanes-max(sess.Lanes(), 1), 0)
+	m.Cell.add(laneWeight, added)
+	m.Principal.add(laneWeight, added)
+	return m
 }
 
 // InterestGrowth returns what an interest weighs on disk, where every session's has the whole name. That is more than in memory.

@@ -130,6 +130,13 @@ var kindsOfSessionState = map[string]func(f *filler, token uint64, i int){
 			f.change(token, oneOp(lane, &pb.Op{Kind: pb.Op_DELETE, Path: longestPath(0)}))
 		}
 	},
+	"brief errors": func(f *filler, token uint64, _ int) {
+		for lane := range uint32(256) {
+			f.request++
+			refusal := &pb.Error{Code: pb.Code_LIMIT, Message: BriefError}
+			f.do(&pb.Command{Session: token, Request: f.request, Change: &pb.Change{Lane: lane, Fingerprint: math.MaxUint64}, Refusal: refusal})
+		}
+	},
 	"errors of request 0": func(f *filler, token uint64, _ int) {
 		for lane := range 64 {
 			f.do(&pb.Command{Session: token, Change: oneOp(lane, &pb.Op{Kind: pb.Op_DELETE, Path: longestPath(0)})})

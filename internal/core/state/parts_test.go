@@ -124,7 +124,7 @@ func TestLockTableGrantsInOrderOfArrival(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	locks.release(sess, &pb.Change{Release: 1}, &released)
+	locks.release(sess, &pb.Command{Change: &pb.Change{Release: 1}}, &released)
 	var moved []uint64
 	for _, c := range released.Claims {
 		moved = append(moved, c.ID)

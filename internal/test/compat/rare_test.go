@@ -53,6 +53,7 @@ func (g *generator) exerciseRareRules() {
 	}
 	if g.version >= state.LaneBarVersion {
 		g.open(principals[0]).goWithoutLanes()
+		g.open(principals[0]).goWithoutMemory()
 		carol.tradeOverTheCap(g.open(&pb.Principal{Name: "dave"}), root)
 	}
 }
@@ -74,6 +75,22 @@ func (a testSession) goWithoutLanes() {
 		change.Lane = 4 + lane
 		a.doAs(first+uint64(lane), change)
 	}
+}
+
+// goWithoutMemory has an error remembered in brief and a claim cancelled by the bar, and then makes that claim.
+func (a testSession) goWithoutMemory() {
+	claim := a.request + 2
+	a.request += 3
+	for _, c := range []*pb.Command{
+		{Request: claim - 1, Change: txnOf(&pb.Op{Kind: pb.Op_DELETE, Path: "/rare/an-absent-file-with-a-rather-long-name"}), BriefError: true},
+		{Request: claim + 1, Change: &pb.Change{Release: claim, Cancel: true}, NoNewLane: true},
+	} {
+		c.Session = a.sess.Token
+		a.propose(&pb.Batch{Commands: []*pb.Command{c}, Audit: &pb.Audit{Sessions: []uint64{a.sess.Token}}})
+	}
+	change := acquire("/rare/laneless")
+	change.Lane = 1
+	a.doAs(claim, change)
 }
 
 // tradeOverTheCap has another principal overwrite, replace and set the ACL of a's files, just over a cap on disk and then one on memory.

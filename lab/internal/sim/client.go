@@ -197,9 +197,6 @@ func (c *client) notify(state session.State) {
 		c.note("%s goes from state %d to %d", c.name, c.state, state)
 		c.checkTransition(state)
 		c.state = state
-		if c.phase == calm && c.settings.sessionMemory != 0 && c.session.Refusal() != nil {
-			c.closeLargestSession()
-		}
 	}
 }
 

@@ -6,7 +6,6 @@ package sim
 import (
 	"strings"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -15,8 +14,7 @@ const SmallPoolSeeds = 1_000_000_000
 
 // isForSmallPool reports whether the master has refused a change for want of memory for sessions, in a seed that is short of it.
 func (l *ledger) isForSmallPool(refusal *pb.Error) bool {
-	return l.settings.sessionMemory != 0 && refusal.Code == pb.Code_LIMIT &&
-		(strings.Contains(refusal.Message, "for sessions") || strings.Contains(refusal.Message, "no session memory"))
+	return l.settings.sessionMemory != 0 && refusal.Code == pb.Code_LIMIT && strings.Contains(refusal.Message, "for sessions")
 }
 
 // isBarred reports whether the state has refused a change because it, or a later one, was denied a lane.
@@ -29,19 +27,5 @@ func (l *ledger) isBarred(by request, err *pb.Error) bool {
 func (l *ledger) noteBarred(by request, told result) {
 	if _, done := l.results[by]; !done && told.code == pb.Code_LIMIT && by.id <= l.barredThrough[by.session] {
 		l.results[by] = told
-	}
-}
-
-// closeLargestSession does as a client is told that cannot open a session. Live sessions keep their lanes, so waiting would not help.
-func (w *world) closeLargestSession() {
-	var largest *client
-	most := 0
-	for _, c := range w.clients {
-		if sess := w.ledger.state.Session(c.token()); c.up && sess != nil && sess.Lanes() > most {
-			largest, most = c, sess.Lanes()
-		}
-	}
-	if largest != nil {
-		largest.act(func(now clock.Instant) { largest.session.Close(now, func() {}) })
 	}
 }

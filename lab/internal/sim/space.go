@@ -41,8 +41,7 @@ func (l *ledger) follow(by request, txn *pb.Txn) {
 	if l.settings.lowSpace && slices.ContainsFunc(txn.GetOps(), needsRoom) {
 		l.needRoom[by] = true
 	}
-	anySize := txn != nil && l.settings.sessionMemory != 0 // with a small pool, any failure may be logged in brief
-	if l.large[by] == nil && (anySize || slices.ContainsFunc(txn.GetOps(), isLarge)) {
+	if l.large[by] == nil && slices.ContainsFunc(txn.GetOps(), isLarge) {
 		l.large[by] = &largeChange{txn, map[pb.Code]bool{}}
 		l.noteFailures()
 	}
