@@ -5,8 +5,6 @@ package pb
 // waits to be sent on it. This file keeps clients' traffic from causing any of those.
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -97,15 +95,19 @@ const (
 	// splitBytes is about the most that a Downlink has of invalidations, or of renewals that carry them.
 	splitBytes = 4 << 20
 
-	// Once so much waits on a link, it is sent no more large answers, or no more large renewals.
-	// Answers stop first, so that they cannot cost anybody a renewal.
-	answersBacklog  = 64 << 20
-	renewalsBacklog = 128 << 20
+	// Once so much waits on a link, it is sent no more large answers. With twice as much, large renewals are shortened too.
+	answersBacklog = 64 << 20
+	// If there are many links, each has an equal part of this instead. It is half of a replica's memory for other servers' frames.
+	allAnswersBacklog = 1 << 30
 	// A reply or a renewal is large if it has more bytes than this.
 	largeOnLink = 4 << 10
 )
 
-var replyLinkBehind = &Reply{Error: Errorf(Code_OVERLOADED, "over %d MiB of answers are on their way to this proxy; try again", answersBacklog>>20)}
+var replyLinkBehind = &Reply{Error: Errorf(Code_OVERLOADED, "too many answers are on their way to this proxy, which may have %d MiB at most; try again", answersBacklog>>20)}
+
+// SummaryBit marks the id of a summary, an invalidation of the whole cache that stands for many of
+// single names. The other bits are the id of the newest of those. See master/renewal.go.
+const SummaryBit = 1 << 62
 
 // Split yields batches that say the same as d, in the same order, and each fit in a frame. The last is d
 // itself. Only invalidations and renewals can be too many, because the master bounds its bulk batches.
@@ -142,11 +144,12 @@ func splitBySize[M Message](messages []M) (full [][]M, rest []M) {
 	return full, messages[start:]
 }
 
-// Shed takes what is large out of a batch, if its link has too many bytes waiting already. Credit
+// Shed takes what is large out of a batch, if its link, one of so many, has too many bytes waiting already. Credit
 // does not bound those, since watches are answered, and KeepAlives sent, without any. A read may always
-// be refused, and is then sent again. A renewal may always be lost, and the next KeepAlive asks for another.
-func (d *Downlink) Shed(backlog int) {
-	if backlog < answersBacklog {
+// be refused, and is then sent again. A renewal is never left out, or its session could end (P6).
+func (d *Downlink) Shed(backlog, links int) {
+	limit := min(answersBacklog, allAnswersBacklog/max(links, 1))
+	if backlog < limit {
 		return
 	}
 	for _, r := range d.Replies {
@@ -154,7 +157,16 @@ func (d *Downlink) Shed(backlog int) {
 			r.Reply = replyLinkBehind
 		}
 	}
-	if backlog >= renewalsBacklog && len(d.Renewals) > 0 {
-		d.Renewals = slices.DeleteFunc(d.Renewals, func(r *SessionRenewal) bool { return r.SizeVT() > largeOnLink })
+	for i, r := range d.Renewals {
+		if backlog >= 2*limit && r.SizeVT() > largeOnLink {
+			d.Renewals[i] = &SessionRenewal{Session: r.Session, Renewal: r.Renewal.summarized()}
+		}
 	}
+}
+
+// summarized returns the renewal with one summary in place of its invalidations, which are in order of id.
+func (r *Renewal) summarized() *Renewal {
+	newest := r.Unacknowledged[len(r.Unacknowledged)-1]
+	summary := &Invalidation{Epoch: newest.Epoch, Id: SummaryBit | newest.Id, All: true}
+	return &Renewal{KeepAlive: r.KeepAlive, Leases: r.Leases, Unacknowledged: []*Invalidation{summary}}
 }

@@ -26,19 +26,23 @@ Reading the rest of what closes a link found four more ways for one tenant to do
 - If a batch does not decode, the replica looks at each request alone. It empties those that are at fault, and the
   master refuses them as `invalid`. This also protects the clients of older proxies.
 - A proxy sends at most 16,384 acknowledgements in a batch, and a replica splits a batch of invalidations and renewals at 4 MiB.
-- Once 64 MiB wait on a link, answers of over 4 KiB are replaced by `overloaded`. From 128 MiB, renewals of over 4 KiB are left out.
+- Once 64 MiB wait on a link, answers of over 4 KiB are replaced by `overloaded`. From 128 MiB, renewals of over 4 KiB carry a summary instead.
 - The master ignores `after` in a read of a file.
 
 To have the proxy drop unknown fields, and itself refuse a change that has any, was rejected. A copy of that change
 might have taken effect through a newer proxy.
 
+An independent review then found two gaps. Those renewals were at first left out, so a KeepAlive that the master had heard could go unanswered.
+And the bound was for each link, so that the 32 or 64 proxies of a large cell could pass the 2 GiB at which a replica closes its connections
+to other servers. With over 16 links, each now has an equal part of 1 GiB.
+
 ## Test
 
 `FuzzWhatARelayAcceptsItsLinkAccepts`, `TestAChangeWithUnknownFieldsReachesTheMasterAsOneToRefuse` and
 `TestAFloodOfAcknowledgementsFitsTheLink` in `core/relay`; `TestARequestThatDoesNotDecodeCostsOnlyItself` in `pb`;
-`TestAFloodOfAnswersDoesNotCloseALink` and `TestAFloodOfRenewalsDoesNotCloseALink` in `server/replica`.
+`TestAFloodOfAnswersDoesNotCloseALink`, `TestFloodsOfAnswersOnManyLinksCloseNone` and `TestAFloodOfRenewalsDoesNotCloseALink` in `server/replica`.
 
 ## Cost
 
-A batch with a bad request is decoded up to three times. While a link is 64 MiB behind, everybody's large reads through it
+A batch with a bad request is decoded up to three times. While a link is 64 MiB behind, or 16 MiB with 64 proxies, everybody's large reads through it
 are sent again. No format or protocol has changed.

@@ -21,8 +21,7 @@ import (
 )
 
 const (
-	// summaryBit marks the id of a summary. The other bits are the id of the newest invalidation that it stands for.
-	summaryBit = 1 << 62
+	summaryBit = pb.SummaryBit
 
 	// These bound the invalidations that one renewal names.
 	maxCarried      = 1024

@@ -54,7 +54,8 @@ func (m *laneModel) some() *sentChange {
 
 // log applies a copy of a change, in any form that a master may give it.
 func (m *laneModel) log(s *sentChange) {
-	c := &pb.Command{Session: m.token, Request: s.id, Change: s.change, BriefError: m.rand.IntN(2) == 0, NoNewLane: m.rand.IntN(3) > 0}
+	c := &pb.Command{Session: m.token, Request: s.id, Change: s.change, BriefError: m.rand.IntN(2) == 0}
+	c.NoNewLane = m.rand.IntN(3) > 0 && (s.change.Lane > 1 || s.change.Cancel) // or the bar would soon cover every lane
 	if c.NoNewLane && s.change.Release == 0 {
 		c.Change, c.Refusal = &pb.Change{Lane: s.change.Lane}, pb.Errorf(pb.Code_LIMIT, "no room")
 	}

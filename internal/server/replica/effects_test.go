@@ -57,11 +57,15 @@ func TestAFloodOfRenewalsDoesNotCloseALink(t *testing.T) {
 		Fanouts:  slices.Repeat([]*pb.Fanout{{Invalidation: invalidation}}, 70_000),
 		Renewals: append(slices.Repeat([]*pb.SessionRenewal{owing}, 2500), &pb.SessionRenewal{Session: 1}),
 	}
-	fanouts, renewed := 0, false
+	fanouts, renewed, renewals := 0, false, 0
 	toSlowProxy(t, []*pb.Downlink{batch}, func(d *pb.Downlink) {
 		fanouts += len(d.Fanouts)
 		for _, r := range d.Renewals {
 			renewed = renewed || r.Session == 1
+			renewals++
+			if owed := r.Renewal.GetUnacknowledged(); r.Session != 1 && len(owed) != 450 && (len(owed) != 1 || !owed[0].All) {
+				t.Fatalf("a renewal of a session that owes 450 invalidations carries %v", owed)
+			}
 			if fanouts != 70_000 {
 				t.Fatalf("a renewal came after only %d invalidations", fanouts)
 			}
@@ -69,5 +73,31 @@ func TestAFloodOfRenewalsDoesNotCloseALink(t *testing.T) {
 	})
 	if !renewed {
 		t.Error("the session that owes nothing was not renewed")
+	}
+	if renewals != 2501 {
+		t.Errorf("of 2,501 KeepAlives that the master heard, %d were answered", renewals)
+	}
+}
+
+// A cell of a million sessions has so many proxies, and one tenant can have watchers at them all.
+func TestFloodsOfAnswersOnManyLinksCloseNone(t *testing.T) {
+	const proxies, memory = 64, 2 << 30
+	r := &Replica{links: map[master.LinkID]*wire.Conn{}}
+	for link := range master.LinkID(proxies) {
+		near, far := net.Pipe()
+		r.links[link] = wire.NewConn(near, wire.ServerLimits)
+		defer r.links[link].Close()
+		defer far.Close()
+	}
+	large, queued := &pb.Reply{Answer: &pb.Answer{Contents: make([]byte, pb.MaxFile)}}, 0
+	for link, conn := range r.links {
+		for range 300 {
+			effects{r}.ToProxy(link, &pb.Downlink{Bulk: true, Replies: []*pb.Replies{{Reply: large}}})
+		}
+		queued += conn.Queued()
+	}
+	r.toProxies.Flush()
+	if queued > memory*3/4 {
+		t.Errorf("%d MiB wait on the links, and with their peers' they are closed at %d", queued>>20, memory>>20)
 	}
 }
