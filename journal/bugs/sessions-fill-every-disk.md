@@ -25,8 +25,8 @@ numbered 0, and a grant's path. Comparing every kind of state with its weight fo
 - A store that makes room counts the sessions among what is live.
 
 None of this changes what an entry does or an audit hashes, so it holds at every cell version. Sessions can no longer take the
-store past its half of the disk, and when they end, the next entries drop their pages. A disk that an earlier release has
-already filled to the last byte still needs room from an operator.
+store past its half of the disk, and when they end, the next entries drop their pages. An independent review had the previous release
+fill three disks of 400 MiB, and then upgraded the cell. It took writes again after 60 s, when the sessions had expired, with no operator.
 
 ## Test
 

@@ -124,6 +124,22 @@ func TestTheMainJobFitsTheAdvisedReplicas(t *testing.T) {
 	}
 }
 
+// The same for lab/workloads/million.yaml, whose sessions each have an ephemeral file and 13 interests.
+func TestAMillionSessionsFitTheAdvisedReplicas(t *testing.T) {
+	const sessions, names, disk, memory = 1_000_000, 250_000, 48_000_000_000, 8 << 30
+	c := newTenants(t, 1)
+	for i := range 13 {
+		c.call("m0", firstRead(fmt.Sprintf("/mallory/%036d", i)))
+	}
+	c.call("m0", txnIn(1, writeOp("/mallory/f", nil)))
+	each := c.state.Memory("mallory").Principal
+	each.Memory -= 13 * (96 + 45) // the names are in memory only once
+	all := state.Weight{Disk: sessions * each.Disk, Memory: sessions*each.Memory + names*(96+64)}
+	if !master.FitsByDefault(all, state.Footprint{Disk: disk / 4, Memory: memory / 8}) {
+		t.Errorf("a session weighs %+v", each)
+	}
+}
+
 func TestACellAtVersionOneKeepsToItsCap(t *testing.T) {
 	const limit = 64 << 10
 	c := newTenantsAt(t, 1, 1)
