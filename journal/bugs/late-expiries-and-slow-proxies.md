@@ -12,4 +12,8 @@ the case that showed it, with 250,000 watches, now delays the other tenant by 0.
 `TestLargeFanoutsDoNotDelayTheWatchersOfASmallOne` hold that.
 
 **Two delays at full size were never traced:** up to 6 s for changes while 50,000 sessions expired, and 6.3 s for a write behind a silent cacher when the cache lease was 4 s.
-Since then listings are sent as edits, which removes the suspected cause of the first, and the cache lease is 2.3 s. Neither has been measured again, so neither is known to be gone.
+Since then listings are sent as edits, which removes the suspected cause of the first, and the cache lease is 2.3 s.
+An independent review measured both on four cores of an overloaded machine. In the main job at scale 0.1, with its three failovers, silent cachers held 22 changes for at most 2.35 s.
+The scripts `cache_dead_cacher` and `failover_wait_often` hold that bound. While 50,000 of 56,000 sessions expired, the slowest change took 1.4 s. But changes took 3.9 s
+earlier in that run, and a second run was too starved to open its sessions, so the first delay is not known to be gone.
+It has no test of its own, because its suspected cause is CPU time, which the deterministic tests do not count. `TestExpiriesAreSpreadOverEntries` bounds the work in each entry.
