@@ -14,7 +14,7 @@ const markName = "WITNESS"
 // A witnessMark names a witness file.
 type witnessMark struct {
 	BootID string   `json:"boot_id"`
-	Path   []byte   `json:"path"` // absolute, and not always UTF-8
+	Path   []byte   `json:"path"` // absolute, with no symbolic link, and not always UTF-8
 	Inode  uint64   `json:"inode"`
 	Tree   fileTree `json:"tree"`
 }

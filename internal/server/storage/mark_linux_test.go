@@ -1,8 +1,13 @@
 package storage
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
+	"runtime"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestMarkedWitnessIsErasedOrShownToBeGone(t *testing.T) {
@@ -23,7 +28,9 @@ func TestMarkedWitnessIsErasedOrShownToBeGone(t *testing.T) {
 			},
 			fails: true,
 		},
-		"it is in another part of this tmpfs": {change: func(_ *witnessSite, m *witnessMark) { m.Tree.Root++ }, fails: true, stays: true},
+		"it is in another part of this tmpfs": {
+			change: func(_ *witnessSite, m *witnessMark) { m.Tree.Root, m.Inode = m.Tree.Root+1, m.Inode+1 }, fails: true, stays: true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newWitnessSite(t)
@@ -42,5 +49,65 @@ func TestMarkedWitnessIsErasedOrShownToBeGone(t *testing.T) {
 			s.must(dir.MarkWitness(nil))
 			s.must(dir.EraseOtherWitness(nil))
 		})
+	}
+}
+
+// bind mounts a folder at path, for the test's own thread, which ends with the test.
+func (s *witnessSite) bind(path, folder string) {
+	runtime.LockOSThread()
+	s.must(os.MkdirAll(path, 0o700))
+	err := inOrder(
+		func() error { return unix.Unshare(unix.CLONE_NEWNS) },
+		func() error { return unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") },
+		func() error { return unix.Mount(folder, path, "", unix.MS_BIND, "") },
+	)
+	if err != nil {
+		s.t.Skip("cannot mount:", err)
+	}
+	s.t.Cleanup(func() { s.must(unix.Unmount(path, unix.MNT_DETACH)) })
+	if !isMountPoint(path) {
+		s.t.Skip("this kernel does not tell of bind mounts")
+	}
+}
+
+// The same --witness-dir comes to lead to another folder of the same tmpfs. That no file is there does not show that the old one is gone.
+func TestWitnessIsNotTakenForDeletedWhenItsPathLeadsElsewhere(t *testing.T) {
+	for name, lead := range map[string]func(s *witnessSite, path, to string){
+		"a symbolic link": func(s *witnessSite, path, to string) { s.must(errors.Join(os.RemoveAll(path), os.Symlink(to, path))) },
+		"a bind mount":    (*witnessSite).bind,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWitnessSite(t)
+			top := filepath.Dir(s.folder)
+			first, second, current := filepath.Join(top, "first"), filepath.Join(top, "second"), filepath.Join(top, "current")
+			s.must(errors.Join(os.Mkdir(first, 0o700), os.Mkdir(second, 0o700)))
+			s.folder = filepath.Join(current, "witnesses")
+			dir, err := OpenDir(s.data, Identity{"cell", "r1"}, Options{})
+			s.must(err)
+			defer func() { s.must(dir.Close()) }()
+			lead(s, current, first)
+			old := s.open(s.data)
+			s.must(errors.Join(dir.MarkWitness(old), old.Close()))
+
+			lead(s, current, second)
+			own := s.open(s.data)
+			defer func() { s.must(own.Close()) }()
+			err = dir.EraseOtherWitness(own)
+			if _, statErr := os.Stat(filepath.Join(first, "witnesses", filepath.Base(s.file))); err == nil && statErr == nil {
+				t.Error("the old witness is still there, and the replica is not stranded")
+			}
+		})
+	}
+}
+
+// A service sees its folder through a bind mount, and a process that is started by hand does not.
+func TestWitnessThatIsInSightIsErasedWhateverIsMounted(t *testing.T) {
+	s := newWitnessSite(t)
+	w := s.open(s.data)
+	s.must(w.Close())
+	w.mark.Tree.Root++
+	s.must(w.mark.erase())
+	if _, err := os.Stat(s.file); err == nil {
+		t.Error("the file is still there")
 	}
 }

@@ -31,7 +31,7 @@ type WitnessFile struct {
 }
 
 // InPlace reports whether the file is still where the next process will look for it.
-func (w *WitnessFile) InPlace() bool { return w.isAt(w.mark.Path) }
+func (w *WitnessFile) InPlace() bool { return w.isAt([]byte(w.file.Name())) }
 
 func (w *WitnessFile) isAt(path []byte) bool {
 	opened, openedErr := w.file.Stat()

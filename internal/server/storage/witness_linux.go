@@ -134,10 +134,11 @@ func (w *WitnessFile) identify() error {
 	var stat unix.Stat_t
 	statErr := unix.Fstat(int(w.file.Fd()), &stat)
 	boot, bootErr := bootID()
-	path, absErr := filepath.Abs(w.file.Name())
+	absolute, absErr := filepath.Abs(w.file.Name())
+	path, linkErr := filepath.EvalSymlinks(absolute) // a link may come to lead elsewhere
 	tree, treeErr := treeOf(path)
 	w.mark = witnessMark{BootID: boot, Path: []byte(path), Inode: stat.Ino, Tree: tree}
-	return errors.Join(statErr, bootErr, absErr, treeErr)
+	return errors.Join(statErr, bootErr, absErr, linkErr, treeErr)
 }
 
 // treeOf returns the tree in which an absolute path is, or would be if it existed.
@@ -153,10 +154,22 @@ func treeOf(path string) (tree fileTree, err error) {
 		default:
 			tree, found = fileTree{Device: uint64(stat.Dev), Root: stat.Ino}, true //nolint:unconvert // likewise
 		}
-		if path == "/" {
+		if path == "/" || isMountPoint(path) {
 			return tree, nil
 		}
 	}
+}
+
+// isMountPoint finds the bind mounts that show another part of the same file system. Linux before 5.8 does not tell of them.
+func isMountPoint(path string) bool {
+	var stat unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, path, 0, 0, &stat) == nil && stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
+// isInSight reports whether the marked file is at its path.
+func (m witnessMark) isInSight() bool {
+	var stat unix.Stat_t
+	return unix.Stat(string(m.Path), &stat) == nil && uint64(stat.Dev) == m.Tree.Device && stat.Ino == m.Inode //nolint:unconvert // as in treeOf
 }
 
 // erase removes the marked file, or makes sure that it is gone.
@@ -169,6 +182,7 @@ func (m witnessMark) erase() error {
 		return errors.New("that is no witness file")
 	}
 	switch tree, err := treeOf(path); {
+	case m.isInSight():
 	case err != nil:
 		return err
 	case tree != m.Tree:
