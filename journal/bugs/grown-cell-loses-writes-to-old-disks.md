@@ -19,6 +19,10 @@ The check of `--members` stays, without its exemption, for cells that grew earli
 Having every old voter hold the growth is not enough: a model showed that a dead member which was replaced can return on its own disk beside two old images.
 Two cases stay open, and are in the README: former members on old disks, unless the cell was founded with `--require-proof`, and the pasts of cells that grew before this fix.
 
+An independent review then found that `restore --grow-to` or `--require-proof` raised only the founders' directories to cell version 3, and left the cell at its backup's.
+Status then offered a way back that did not exist, and a new member of an older release was "catching up" for ever, with no reason given. Such a cell now starts at version 3
+(`TestCellThatIsRestoredWithAPlanShutsOutReleasesThatKnowOfNone`). A replica that waits for proofs also says so in its log again.
+
 ## Test
 
 `TestOldDisksOfASmallerCellElectNobodyWhateverTheyAreTold`, `TestOldDisksOfACellThatShrankAndGrewAgainElectNobody`, `TestCellDoesNotGrowPastItsLimit`, and on real processes `TestDiskOfASoleVoterDoesNotTakeOver`.

@@ -18,6 +18,9 @@ const firstVersion = 1
 // and not at which program is running (V1). See docs/versions.md.
 func (s *State) Version() uint32 { return s.meta.version }
 
+// BeginAtLeastAt raises the version of a state that is about to found a cell. A running cell's is raised only by its log.
+func (s *State) BeginAtLeastAt(cellVersion uint32) { s.meta.raiseVersion(cellVersion) }
+
 // VersionToPropose returns the version for a new master's entries. The first
 // master of a new cell chooses the newest that it supports.
 func (s *State) VersionToPropose() uint32 { return cmp.Or(s.meta.version, version.Cell.Newest) }

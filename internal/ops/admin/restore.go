@@ -8,10 +8,14 @@ import (
 	"io"
 	"os"
 
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
+
+// planVersion is the first cell version whose releases all know of a consensus.Plan.
+const planVersion = 3
 
 // Verify reads a backup as a restore would.
 func Verify(file string, progress Progress) (Summary, error) {
@@ -46,6 +50,9 @@ func Restore(file string, incarnation uint64, cfg replica.Config, progress Progr
 	}
 	if err := st.Reincarnate(incarnation); err != nil {
 		return summary, err
+	}
+	if cfg.Plan != (consensus.Plan{}) {
+		st.BeginAtLeastAt(planVersion)
 	}
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)
 	return summary, replica.FoundWith(cfg, st.Version(), func(add func(state.Record) error) error {

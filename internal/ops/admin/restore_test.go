@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/testcell"
@@ -127,6 +128,29 @@ func TestRestoredDirectoryStatesItsBackupsVersion(t *testing.T) {
 	}
 	if !errors.Is(err, version.ErrUnsupported) {
 		t.Errorf("an older program opens the directory: %v", err)
+	}
+}
+
+// The cell's own version must say so, and not only its founders' directories: it is what a later member goes by.
+func TestCellThatIsRestoredWithAPlanShutsOutReleasesThatKnowOfNone(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	cfg := replica.Config{
+		Cell: "restored", Name: "r", Members: []replica.Member{{Name: "r", Addr: testcell.PortsFor(t).Addr(0)}},
+		Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Plan: consensus.Plan{RequireProof: true},
+	}
+	_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), 9, cfg, nil)
+	must(t, err)
+	r, err := replica.Start(cfg)
+	must(t, err)
+	defer func() { must(t, r.Close()) }()
+	must(t, Cell{Addrs: r.Addr()}.Vouch(ctx, "r"))
+	c, err := bastion.Dial(ctx, r.Addr())
+	must(t, err)
+	defer func() { must(t, c.Close()) }()
+	expectFiles(ctx, t, c, map[string]string{"/small": "hello"})
+	if status, err := bastion.FetchStatus(ctx, r.Addr()); err != nil || status.Version != planVersion {
+		t.Errorf("the cell's version is %d, %v", status.Version, err)
 	}
 }
 

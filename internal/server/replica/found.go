@@ -50,9 +50,6 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	if _, _, err := d.load(); err != nil {
 		return err
 	}
-	if cfg.Plan != (consensus.Plan{}) { // which an older release would ignore
-		cellVersion = version.Cell.Newest
-	}
 	if err := d.dir.RaiseVersion(cellVersion); err != nil {
 		return err
 	}
