@@ -18,6 +18,13 @@ The model has the rule, and shows that it fails if the run is merely doubtful, i
 The first version stranded every replica whose witness had been deleted: the new file had the old one's path, and the start tried to lock it a second time.
 Torture found that at once, and `TestCellWhoseWitnessesWereDeletedRestartsUnattended` now holds it.
 
+An independent review then found that a witness could be taken for deleted while it lived on, proof and all, if a symbolic link or a bind mount had come to lead its path into
+another folder of the same tmpfs. The mark now has the path with its links resolved, and a bind mount begins a tree of its own (Linux tells of those from 5.8).
+A marked file that is in sight is erased whatever is mounted. `TestWitnessIsNotTakenForDeletedWhenItsPathLeadsElsewhere` holds this.
+
+The review also gave the simulator stranded starts. It showed that status asked for a vouch without naming a stopped voter whose start would have ended the wait at no risk
+(`TestStatusNamesTheMissingVoterThatWouldSpareAVouch`), and gave no way on if half of the disks were old. It now names the voter first, and names the salvage.
+
 Releases that do not know the mark are shut out by cell version 3. Before a cell is raised to that, the bug is open for a downgrade: see the README.
 
 ## Test

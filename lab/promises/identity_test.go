@@ -68,6 +68,9 @@ func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	}
 	got(c.dial().Write(ctx, "/file", []byte("new"))).ok(t)
 	others := c.except(first)
+	const reason = "it may have grown"
+	timesLogged := func() int { return strings.Count(string(got(os.ReadFile(first.log)).ok(t)), reason) }
+	atFirstStart := timesLogged()
 	kill(first)
 	c.master(first)
 	for _, r := range others {
@@ -80,9 +83,9 @@ func TestDiskOfASoleVoterDoesNotTakeOver(t *testing.T) {
 	if len(write) > 0 {
 		t.Fatalf("P7: one replica of five answered a write (error: %v)", (<-write).err)
 	}
-	const reason = "it may have grown"
 	first.isUnready(reason)
 	c.showsInStatus(reason)
+	eventually(t, "the new run logs why it waits", func() bool { return timesLogged() > atFirstStart })
 
 	for _, r := range others {
 		r.resume()

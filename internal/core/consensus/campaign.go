@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,7 +15,7 @@ import (
 // campaign begins an election, if this replica may. An urgent one was asked for by the last master.
 func (n *Node) campaign(now clock.Instant, urgent bool) {
 	if n.election != nil {
-		n.follower.waitReason = n.election.explain()
+		n.noteWait(n.election.explain())
 	}
 	n.follower.awaitVotes(now)
 	if n.self.state == lost || !n.log.electorate.isVoter(n.self.identity.member) {
@@ -39,6 +40,14 @@ func (n *Node) campaign(now clock.Instant, urgent bool) {
 	if n.election != nil { // raft declines to campaign while a change of membership waits to be applied
 		n.election.requestVotes(pb.PeerMessage_PRE_VOTE)
 	}
+}
+
+// noteWait keeps the reason why a campaign failed. It logs it, once, if even the return of every voter may not end the wait.
+func (n *Node) noteWait(reason string) {
+	if reason != n.follower.waitReason && strings.Contains(reason, salvageAdvice) {
+		n.out.warn(reason)
+	}
+	n.follower.waitReason = reason
 }
 
 // handleVoteReply takes in a reply to a pre-vote or a vote, our own included.

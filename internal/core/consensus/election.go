@@ -187,9 +187,9 @@ func (e *election) explainIn(members membership) string {
 			"stop the replicas, save the best disk with 'bastion backup --data', and restore that", strings.Join(lostDisks, ", "), members.voters())
 	case usable-len(unsure) >= majority:
 	case usable >= majority && !e.log.electorate.limit.allowsDoubt(members):
-		return e.log.electorate.limit.describeWait(members, unsure)
+		return startFirst(silent) + e.log.electorate.limit.describeWait(members, unsure)
 	case usable >= majority && len(e.strandedAmong(unsure)) > 0:
-		return strandedDetail(e.strandedAmong(unsure), unsure)
+		return startFirst(silent) + strandedDetail(e.strandedAmong(unsure), unsure)
 	case len(silent) > 0 && usable >= majority:
 		return fmt.Sprintf("waiting for %s: those that answer have restarted, and cannot show that their disks are current; "+
 			"start the missing replicas or, if you know that no disk of the rest is an old one, %s", names, vouchAdvice(unsure...))
@@ -197,6 +197,14 @@ func (e *election) explainIn(members membership) string {
 		return fmt.Sprintf("waiting for %s: too few replicas can vote", names)
 	}
 	return ""
+}
+
+// startFirst goes before the advice to vouch: a voter that is silent may have the proof that makes a vouch needless.
+func startFirst(silent []string) string {
+	if len(silent) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("waiting for %s: start the missing replicas if you can; meanwhile ", strings.Join(silent, ", "))
 }
 
 // strandedAmong returns those of some voters who have answered that they are stranded.

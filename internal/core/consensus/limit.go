@@ -80,6 +80,6 @@ func (l limit) describeWait(members membership, unsure []string) string {
 	if l == unlimited {
 		why = "this cell was founded with --require-proof, and may have grown or replaced members since their disks were written"
 	}
-	return fmt.Sprintf("too few replicas can show that their disks are current, and %s; if you know that none is an old disk, "+
-		"or was moved from a machine that still has its witness, %s", why, vouchAdvice(unsure...))
+	return fmt.Sprintf("too few replicas can show that their disks are current, and %s; %s; if you know that none is an old disk, "+
+		"or was moved from a machine that still has its witness, %s", why, salvageAdvice, vouchAdvice(unsure...))
 }

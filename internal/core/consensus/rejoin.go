@@ -129,10 +129,14 @@ func (r *rejoin) noteEntry(index, term uint64) {
 	}
 }
 
+// salvageAdvice is the way on for an operator who cannot honestly vouch for a majority.
+const salvageAdvice = "if half of the disks may be old ones, save the best with 'bastion backup --data' and restore that"
+
 // strandedDetail says why stranded replicas do not count, and how to end the wait.
 func strandedDetail(names []string, vouchFor []string) string {
 	return fmt.Sprintf("%s started away from a witness that may still hold a proof, and cannot count until a master admits them; "+
-		"if there is none, and you know that those witnesses are gone and that no disk is an old one, %s", strings.Join(names, ", "), vouchAdvice(vouchFor...))
+		"with no master, %s; if you know that those witnesses are gone and that no disk is an old one, %s",
+		strings.Join(names, ", "), salvageAdvice, vouchAdvice(vouchFor...))
 }
 
 func (r *rejoin) suspectsOwnMembership() bool { return r.log.electorate.isSuspect(r.self.listed) }

@@ -360,6 +360,14 @@ func TestDamageIsRememberedUntilMended(t *testing.T) {
 		r.awaitDetail("the disk has lost data")
 		r.crash()
 	}
+
+	c, _, rest := servingCell(t, 3)
+	for _, r := range rest { // were the first still taken for damaged, the second would leave no majority
+		c.crash(c.replicas...)
+		r.disk.log.Damaged = true
+		c.start(c.replicas...)
+		c.settle()
+	}
 }
 
 // The replica has been sent the cell's state, but not yet all that it may once have acknowledged.

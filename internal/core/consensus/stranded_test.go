@@ -71,3 +71,20 @@ func TestSoleReplicaIsNeverStranded(t *testing.T) {
 	r.leaveWitness(true)
 	c.settle()
 }
+
+// To start the replica that is down risks nothing, so status must not offer only a vouch.
+func TestStatusNamesTheMissingVoterThatWouldSpareAVouch(t *testing.T) {
+	for _, requireProof := range []bool{false, true} {
+		c, master, rest := servingCell(t, 3)
+		if requireProof {
+			c, master, rest = plannedCell(t, 3, Plan{RequireProof: true})
+		}
+		rest[0].kill()
+		rest[1].leaveWitness(!requireProof)
+		master.awaitDetail("bastion vouch")
+		c.run(5 * timeout)
+		master.awaitDetail("waiting for " + rest[0].name)
+		rest[0].start()
+		c.settle()
+	}
+}

@@ -213,6 +213,7 @@ func (r *replica) writeLog() {
 		if slices.ContainsFunc(group, func(w consensus.Write) bool { return w.Sync }) {
 			r.persist(d.written)
 			d.witness.Synced()
+			r.memory.leftRecord = r.memory.leftRecord && !d.witness.HasProof()
 			d.written, r.memory.synced = 0, d.log.end()
 		}
 		if slices.ContainsFunc(group, installs) {

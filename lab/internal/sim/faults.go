@@ -118,6 +118,7 @@ func (s *storm) run() {
 		s.faults = append(s.faults, fault{"client ends", s.processes.endClient})
 	}
 	s.mistakes.grow()
+	s.mistakes.vouchThroughTheStorm()
 	s.pass(s.upTo(1500 * ms))
 	for s.now < s.world.settings.storm {
 		s.inject(nil)

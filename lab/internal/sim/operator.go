@@ -58,7 +58,7 @@ func (f *mistakes) grow() {
 	} else if m != nil && !m.paused {
 		f.operator.addMember()
 	} else {
-		f.operator.vouchForSmallCell()
+		f.operator.vouchAsAsked()
 	}
 	f.after(f.upTo(400*ms), f.grow)
 }
@@ -195,12 +195,11 @@ func (o *operator) vouchFor(r *replica) {
 	})
 }
 
-// vouchForSmallCell gives the word that status asks for in a cell that is below the size
-// for which it was founded. A cell that has outgrown that need gets no such help.
-func (o *operator) vouchForSmallCell() {
-	isSmall := func(members membership) bool { return members.majority() <= o.world.settings.replicas/2 }
+// vouchAsAsked gives the word that status asks for in a cell that needs proofs, or
+// has a stranded replica. Any other gets no such help.
+func (o *operator) vouchAsAsked() {
 	for _, asker := range o.world.members() {
-		if asker == nil || !asker.up || asker.disk.bad || !slices.ContainsFunc(asker.memberships(), isSmall) {
+		if asker == nil || !asker.up || asker.disk.bad || !o.world.hasStranded() && !slices.ContainsFunc(asker.memberships(), o.world.needsProofs) {
 			continue
 		}
 		_, names, _ := strings.Cut(asker.status.Detail, "bastion vouch")

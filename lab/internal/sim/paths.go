@@ -51,6 +51,7 @@ const (
 	MissingShown       Path = "missing member named in status, and brought back"
 	SilentStray        Path = "stray left running, as no member could notice it"
 	FormerIDAtAddress  Path = "member had a former member's id, by no operator's mistake"
+	Stranded           Path = "process started away from a witness that it could not erase"
 	NeedsRestore       Path = "half of the voters bad, and the cell beyond repair"
 
 	ReadFetched    Path = "read waited for contents from the store"

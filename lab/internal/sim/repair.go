@@ -103,7 +103,7 @@ func (rp *repairer) repair() {
 		rp.repairProxy(p)
 	}
 	if rp.world.master() == nil {
-		rp.operator.vouchForSmallCell()
+		rp.operator.vouchAsAsked()
 	}
 }
 
@@ -238,7 +238,7 @@ func (rp *repairer) reclaimAddresses() {
 
 // needsRestore reports whether the cell is rightly without a master for good, and status says why.
 // Half of an even number of voters may be bad. But if they have lost their data,
-// or one has since been removed and is gone, or the cell is below its size, the other half are no majority.
+// or one has since been removed and is gone, or those voters need proofs or are stranded, the other half are no majority.
 // Only a replica with all that was revealed is believed: a stray or an old disk waits for former members in any cell.
 func (rp *repairer) needsRestore() bool {
 	isSound := func(m consensus.Member) bool {
@@ -250,12 +250,15 @@ func (rp *repairer) needsRestore() bool {
 			return rp.world.memberHistory.members.find(m.Name).ID != m.ID && !isSound(m) && mentions(m.Name, r.status.Detail)
 		})
 		lost := strings.Contains(r.status.Detail, "too many disks have lost data")
-		needsProof := strings.Contains(r.status.Detail, "may have grown")
-		return (lost || awaitsRemoved || needsProof) && slices.ContainsFunc(r.memberships(), func(each membership) bool { return each.count(isSound) < each.majority() })
+		return (lost || awaitsRemoved) && slices.ContainsFunc(r.memberships(), func(each membership) bool { return each.count(isSound) < each.majority() })
+	}
+	lacksProofs := func(r *replica, members membership) bool {
+		advised := strings.Contains(r.status.Detail, "if half of the disks may be old ones")
+		return advised && (rp.world.needsProofs(members) || rp.world.hasStranded()) && 2*members.count(isSound) == members.voters()
 	}
 	return rp.now-rp.servedAt > 4*noMasterTimeout && rp.anyReplica(func(r *replica) bool {
 		current := max(r.log.last(), r.disk.saved.at.Index) >= rp.world.ledger.revealed && r == rp.world.memberDirectory(r.member)
-		return current && slices.ContainsFunc(r.memberships(), func(members membership) bool { return stuck(r, members) })
+		return current && slices.ContainsFunc(r.memberships(), func(members membership) bool { return stuck(r, members) || lacksProofs(r, members) })
 	})
 }
 

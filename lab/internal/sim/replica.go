@@ -82,7 +82,8 @@ func (w *world) prepare(name string, founders []string, first store) image {
 		members = append(members, consensus.Member{Name: a.Name, Addr: a.Addr})
 	}
 	var err error
-	first.at, err = consensus.Plan{GrowTo: max(w.settings.replicas, len(founders))}.Found(members, name, w.rand.Uint64(), first.digest)
+	plan := consensus.Plan{GrowTo: max(w.settings.replicas, len(founders)), RequireProof: w.settings.requireProof}
+	first.at, err = plan.Found(members, name, w.rand.Uint64(), first.digest)
 	must(err)
 	return image{store: first}
 }
@@ -113,6 +114,7 @@ func (r *replica) start() {
 		r.note("%s has %+v", r.name, t)
 	}
 	found := r.disk.open()
+	found.LeftWitness = r.maybeLeaveWitness()
 	found.Witness = r.openWitness()
 	r.run = run{timing: t, links: map[master.LinkID]*end{}, state: r.disk.store.load(r.settings), log: r.disk.log, mustHave: r.ledger.revealed}
 	r.linkClaims = newLinkClaims()

@@ -56,6 +56,8 @@ type settings struct {
 
 	operatorMistakes bool // the operator makes mistakes
 	neighbour        neighbourKind
+
+	requireProof, strands bool // see vouching.go
 }
 
 // timing is what replicas are configured with, and need not agree on.
@@ -114,6 +116,9 @@ func drawSettings(d rng, seed uint64) settings {
 		s.stepped, s.steps = true, s.drawSteps(d)
 	}
 	s.lowSpace = seed%lowSpaceEvery == 0
+	if seed > VouchingSeeds && seed <= SmallPoolSeeds && s.operatorMistakes {
+		s.requireProof, s.strands = d.chance(0.5), true
+	}
 	if seed > SmallPoolSeeds {
 		s.sessionMemory = pick(d, 8, 12, 20, 40) << 10
 	}

@@ -68,6 +68,19 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
+func TestSeedsThatNeedAVouch(t *testing.T) {
+	count := *seeds / 8
+	if testing.Short() || raceDetector {
+		count /= 10
+	}
+	s := Sweep(t.Context(), VouchingSeeds+1, VouchingSeeds+count, runtime.GOMAXPROCS(0), func(v *Violation) {
+		t.Errorf("%v\nto see why: bastion-lab sim --seeds %d --trace", v, v.Seed)
+	})
+	if count >= 40 && s.Reached[Stranded].Times == 0 {
+		t.Error("no replica was stranded")
+	}
+}
+
 func TestSeedsWithASmallPoolForSessions(t *testing.T) {
 	count := *seeds / 4
 	if testing.Short() || raceDetector {

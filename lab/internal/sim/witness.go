@@ -14,6 +14,8 @@ const restartLimit = 10 * time.Second
 // machineMemory is what a replica's machine keeps from one process to the next, until its power fails.
 type machineMemory struct {
 	record *consensus.PrivateMemory // the witness's
+	// leftRecord means that an earlier one could not be erased. That matters until record has a proof.
+	leftRecord bool
 
 	// The rest is for the oracles.
 	synced, left logEnd // the log as it was last synced, and as the last process left it
