@@ -129,7 +129,7 @@ func (g *guardian) watch() {
 				g.job.kill()
 				return
 			}
-			g.handle(o)
+			g.catchUp(o, directives)
 		case <-continued:
 			g.paused = true // an enclosing guardian has left it to us to continue our job
 		case failed := <-g.launched:
@@ -148,10 +148,24 @@ func (g *guardian) watch() {
 	g.finish()
 }
 
+// catchUp handles o, and any leases that wait behind it, without enforcing each. To stop a job may take longer
+// than the time between renewals, and a guardian that had fallen behind would then see only expired leases for ever.
+func (g *guardian) catchUp(o directive, waiting <-chan directive) {
+	for o.Lease != nil && len(waiting) > 0 {
+		g.handle(o)
+		o = <-waiting
+		if o.Lease == nil {
+			g.enforce() // or the command might be launched with no lease
+		}
+	}
+	g.handle(o)
+}
+
 func (g *guardian) handle(o directive) {
 	switch {
 	case o.Lease != nil:
 		g.lease = *o.Lease
+		g.paused = g.paused || g.lease == lease{} // in jeopardy the holder stops the job itself
 	case o.Launch:
 		g.cgroup = o.Cgroup
 		g.job.setCgroup(o.Cgroup)

@@ -27,3 +27,17 @@ func TestJobRunsForHalfOfEvenAShortLease(t *testing.T) {
 		}
 	}
 }
+
+func TestGuardianThatHasFallenBehindGoesToTheLatestLease(t *testing.T) {
+	waiting, latest := make(chan directive, 2), newLease(time.Hour, time.Minute)
+	waiting <- directive{Lease: &lease{}}
+	waiting <- directive{Lease: latest}
+	var g guardian
+	g.catchUp(directive{Lease: newLease(0, time.Minute)}, waiting)
+	if g.lease != *latest {
+		t.Errorf("the guardian is about to enforce %+v, although it has been sent %+v", g.lease, *latest)
+	}
+	if !g.paused {
+		t.Error("the holder stopped the job in the jeopardy that was passed over, and nobody will continue it")
+	}
+}

@@ -79,9 +79,12 @@ func (l *link) send(message any) error {
 
 func (l *link) close() { _ = l.file.Close() }
 
+// maxWaiting is how many messages are read ahead, so that a receiver can see that it has fallen behind.
+const maxWaiting = 256
+
 // receive delivers the other side's messages, and closes the channel when it is gone.
 func receive[T any](l *link) <-chan T {
-	messages := make(chan T)
+	messages := make(chan T, maxWaiting)
 	go func() {
 		defer close(messages)
 		dec := json.NewDecoder(l.file)
