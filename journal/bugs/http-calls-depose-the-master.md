@@ -18,9 +18,14 @@ A rate does not stop work that was paid for earlier from starting all at once, s
 Connect does not tell a codec whose call it is working for, so the gateway makes a handler for each call. A first version took all the generated
 handlers from a pool, but each set took 110 KB to make, for every open stream.
 
+An independent review then found that bursts over 4,000 connections still deposed a master with two threads: one principal's pings in 2 tries of 2, and sixteen principals' pipelined calls in 5 of 5.
+To begin HTTP/2 and to answer a ping were charged far less than they cost. Each principal could spend its own saved-up burst before it counted as busy, and the rate of two, which
+the busy ones shared, filled both threads. Now those frames cost more, an owner counts as busy at once, and the busy share one rate.
+A first version also charged strangers for beginning HTTP/2. Evicted connections from 200 addresses then ran up a debt behind which `/livez` timed out.
+
 ## Test
 
-`TestEveryKindOfWorkWaitsForTheLimit` and `TestManyBusyOwnersShareTheRateOfTwo` in `internal/front/caller`, and `TestALargeCallIsDecodedOnlyInItsCallersTurn`
+`TestEveryKindOfWorkWaitsForTheLimit`, `TestBusyOwnersShareOneRate`, `TestOwnersThatBeginTogetherShareOneBurst` and `TestBeginningHTTP2WaitsForTheLimit` in `internal/front/caller`, and `TestALargeCallIsDecodedOnlyInItsCallersTurn`
 in `internal/front/gateway`. A slow machine cannot fail these.
 
 `TestBurstsDoNotDeposeTheMaster` in `lab/hostile` attacks real processes with the shipped settings. With those, any stall of the machine brings about an election,
@@ -29,4 +34,5 @@ so it forbids one, and times the bystander at 5 s, only when it is given `-quiet
 ## Cost
 
 At a server with 8 threads one principal can send about 250 MB a second over HTTP, and make about 13,000 small calls where HTTP/2 allowed 16,000 and HTTP/1 any number.
+Principals that are busy at the same time share that. A principal can begin 4,000 connections of HTTP/2 a second.
 Its large messages get a quarter of one thread. Each call spends about 20 µs on making its handler.

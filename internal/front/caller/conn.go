@@ -73,17 +73,16 @@ type meteredListener struct {
 // A port has what a listener's connections share.
 type port struct {
 	principals, strangers *workLimiter
-	cpu                   cpuShare
-	log                   *log.Logger
+	// allStrangers is charged for each stranger's work too, since one stranger may have any number of addresses.
+	allStrangers *workLimiter
+	cpu          cpuShare
+	log          *log.Logger
 }
 
 func newPort(log *log.Logger) *port {
 	threads := runtime.GOMAXPROCS(0)
-	return &port{newWorkLimiter(threads), newWorkLimiter(threads), newCPUShare(), log}
+	return &port{newWorkLimiter(threads), newWorkLimiter(threads), newWorkLimiter(threads), newCPUShare(), log}
 }
-
-// allStrangers is charged for each stranger's work too, since one stranger may have any number of addresses.
-var allStrangers = fair.Owner{Group: "strangers"}
 
 func (l meteredListener) Accept() (net.Conn, error) {
 	for {
@@ -129,6 +128,8 @@ func (c *meteredConn) admit(gate *wire.Gate) bool {
 		if gate.Admit(c.Conn, hello) != nil {
 			return false
 		}
+		// Strangers' connections are few. If they paid this too, those that are evicted could run up a debt that probes wait behind.
+		c.streams.prefaceSteps = prefaceSteps
 		c.owner = wire.OwnerOf(c.Conn, hello)
 		c.memory = gate.Clients.Memory.Take(c.owner, connBytes, c.drop)
 	}
@@ -153,11 +154,11 @@ func (c *meteredConn) limiter() *workLimiter {
 
 // awaitLimiter waits until the caller may have so much work done. It reports false if the connection is closed first.
 func (c *meteredConn) awaitLimiter(requests, steps int) bool {
-	await := func(owner fair.Owner) bool {
-		delay := c.limiter().delay(time.Now(), owner, requests, steps)
+	await := func(limiter *workLimiter, owner fair.Owner) bool {
+		delay := limiter.delay(time.Now(), owner, requests, steps)
 		return delay <= 0 || clock.Sleep(c.raw.Context(), delay)
 	}
-	return await(c.owner) && (!c.stranger || await(allStrangers))
+	return await(c.limiter(), c.owner) && (!c.stranger || await(c.allStrangers, fair.Owner{}))
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
@@ -168,8 +169,8 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	if err != nil {
 		c.noteEnd()
 	}
-	frames, opened := c.streams.feed(p[:n])
-	if n > 0 && !c.awaitLimiter(opened, max(frames, 1)+n/readBytesPerStep) {
+	steps, opened := c.streams.feed(p[:n])
+	if n > 0 && !c.awaitLimiter(opened, max(steps, 1)+n/readBytesPerStep) {
 		return 0, net.ErrClosed
 	}
 	c.open.Add(int32(opened))

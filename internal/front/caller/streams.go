@@ -4,10 +4,14 @@ const (
 	preface        = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" // how a caller begins HTTP/2
 	frameHeaderLen = 9                                  // three bytes of length, the type, and five more
 	headersFrame   = 1                                  // the type that opens a stream
+	settingsFrame  = 4
+	pingFrame      = 6
 )
 
 // A streamCounter finds the HTTP/2 frames that open streams, in bytes that come in any pieces.
 type streamCounter struct {
+	prefaceSteps int // that the preface is charged
+
 	prefaceRead int  // bytes of the preface that have come
 	http1       bool // something else came
 	header      [frameHeaderLen]byte
@@ -15,14 +19,17 @@ type streamCounter struct {
 	payload     int // bytes of the current frame that have yet to come
 }
 
-// feed takes the connection's next bytes, and returns how many frames they begin, and how many of those open streams.
-func (s *streamCounter) feed(data []byte) (frames, opened int) {
+// feed takes the connection's next bytes, and returns the steps of work that their frames cause, and how many streams they open.
+func (s *streamCounter) feed(data []byte) (steps, opened int) {
 	for len(data) > 0 && !s.http1 {
 		n := 1
 		switch {
 		case s.prefaceRead < len(preface):
 			s.http1 = data[0] != preface[s.prefaceRead]
 			s.prefaceRead++
+			if s.prefaceRead == len(preface) && !s.http1 {
+				steps += s.prefaceSteps
+			}
 		case s.payload > 0:
 			n = min(len(data), s.payload)
 			s.payload -= n
@@ -33,11 +40,14 @@ func (s *streamCounter) feed(data []byte) (frames, opened int) {
 		data = data[n:]
 		if s.filled == frameHeaderLen {
 			s.filled, s.payload = 0, int(s.header[0])<<16|int(s.header[1])<<8|int(s.header[2])
-			frames++
-			if s.header[3] == headersFrame {
+			steps += frameSteps
+			switch s.header[3] {
+			case headersFrame:
 				opened++
+			case settingsFrame, pingFrame:
+				steps += answerSteps
 			}
 		}
 	}
-	return frames, opened
+	return steps, opened
 }

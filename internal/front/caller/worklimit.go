@@ -8,19 +8,25 @@ import (
 	"github.com/tallowmere/bastion/internal/net/fair"
 )
 
-// Work is counted in steps. A step is somewhat more than it takes to read a frame of HTTP/2 and answer it.
+// Work is counted in steps. A step is about what it takes to wake a goroutine for one read.
 const (
 	// requestsPerThread is how many requests one owner may make in a second, for each of the server's threads.
 	requestsPerThread = 2048
 	requestSteps      = 32
+	// To begin HTTP/2 on a connection takes goroutines, buffers and tables.
+	prefaceSteps = 4 * requestSteps
+	// A frame of HTTP/2 passes through two goroutines. A ping or a frame of settings is also answered by a write of its own.
+	frameSteps  = 2
+	answerSteps = 8
 	// Reading or writing so many bytes is a step too.
 	readBytesPerStep    = 512
 	writtenBytesPerStep = 4096
 
 	// workBurst is how much of its rate an owner can save up.
 	workBurst = 100 * time.Millisecond
-	// fullRateOwners is how many owners can have the whole rate at once. More share that much between them.
-	fullRateOwners = 2
+	// Busy owners share one rate. An owner is busy as soon as it has used so much of what it had saved up.
+	// If each could first use all of that, a dozen together would have a second's work done at once.
+	busyDebt = workBurst / 20
 
 	// Calls that end hold the next ones back, but those that are abandoned do not. So for slowFor after a
 	// connection has ended with manyAbandoned streams open, its owner's requests count slowFactor times.
@@ -38,12 +44,13 @@ type workLimiter struct {
 	mu         sync.Mutex
 	owners     map[fair.Owner]workUsage
 	sweptAt    time.Time
-	busyOwners int // that were at their limit then
+	busyOwners int
 }
 
 type workUsage struct {
 	paidAt    time.Time // when its work will have been paid for
 	slowUntil time.Time
+	busy      bool // it has owed more than busyDebt since the last sweep
 }
 
 func newWorkLimiter(threads int) *workLimiter {
@@ -62,9 +69,14 @@ func (p *workLimiter) delay(now time.Time, owner fair.Owner, requests, steps int
 		requests *= slowFactor
 	}
 	steps += requests * requestSteps
-	cost := time.Duration(steps*max(p.busyOwners, fullRateOwners)) * p.step / fullRateOwners
+	cost := time.Duration(steps*max(p.busyOwners, 1)) * p.step
 	owed := max(d.paidAt.Sub(now), 0) + cost
-	p.owners[owner] = workUsage{now.Add(owed), d.slowUntil}
+	d.paidAt = now.Add(owed)
+	if !d.busy && owed > busyDebt {
+		d.busy = true
+		p.busyOwners++
+	}
+	p.owners[owner] = d
 	return owed - workBurst
 }
 
@@ -72,10 +84,12 @@ func (p *workLimiter) delay(now time.Time, owner fair.Owner, requests, steps int
 func (p *workLimiter) sweep(now time.Time) {
 	p.sweptAt, p.busyOwners = now, 0
 	maps.DeleteFunc(p.owners, func(_ fair.Owner, d workUsage) bool { return d.paidAt.Before(now) && d.slowUntil.Before(now) })
-	for _, d := range p.owners {
-		if d.paidAt.Sub(now) > workBurst/2 {
+	for owner, d := range p.owners {
+		d.busy = d.paidAt.Sub(now) > busyDebt
+		if d.busy {
 			p.busyOwners++
 		}
+		p.owners[owner] = d
 	}
 }
 
@@ -86,5 +100,7 @@ func (p *workLimiter) ended(now time.Time, owner fair.Owner, open int) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.owners[owner] = workUsage{p.owners[owner].paidAt, now.Add(slowFor)}
+	d := p.owners[owner]
+	d.slowUntil = now.Add(slowFor)
+	p.owners[owner] = d
 }

@@ -39,7 +39,7 @@ func TestEachOwnerOpensStreamsAtItsOwnPace(t *testing.T) {
 	}
 }
 
-func TestManyBusyOwnersShareTheRateOfTwo(t *testing.T) {
+func TestBusyOwnersShareOneRate(t *testing.T) {
 	const owners = 10
 	pace, began := newWorkLimiter(1), time.Now()
 	ready, requests := make([]time.Time, owners), 0
@@ -51,8 +51,23 @@ func TestManyBusyOwnersShareTheRateOfTwo(t *testing.T) {
 			}
 		}
 	}
-	if want := 10 * fullRateOwners * requestsPerThread; requests < want*9/10 || requests > want*12/10 {
+	if want := 10 * requestsPerThread; requests < want*9/10 || requests > want*12/10 {
 		t.Errorf("%d owners made %d requests in 10 s, want about %d", owners, requests, want)
+	}
+}
+
+func TestOwnersThatBeginTogetherShareOneBurst(t *testing.T) {
+	const owners = 16
+	pace, now, atOnce := newWorkLimiter(2), time.Now(), 0
+	for range 1000 {
+		for i := range owners {
+			if pace.delay(now, fair.Owner{Group: strconv.Itoa(i)}, 1, 0) <= 0 {
+				atOnce++
+			}
+		}
+	}
+	if alone := int(workBurst / pace.step / requestSteps); atOnce > 2*alone {
+		t.Errorf("%d owners could make %d requests at once, and one alone can make %d", owners, atOnce, alone)
 	}
 }
 
@@ -66,11 +81,13 @@ func TestEveryKindOfWorkWaitsForTheLimit(t *testing.T) {
 	}
 	const closing = "Connection: close\r\n"
 	const ignoredFrame = "\x00\x00\x00\xff\x00\x00\x00\x00\x00" // of a type that HTTP/2 does not know
+	const noSettings = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 	for name, flood := range map[string]string{
 		"requests of HTTP/1": strings.Repeat(get("/", ""), steps/requestSteps) + get("/", closing),
 		"large headers":      strings.Repeat(get("/", "X: "+strings.Repeat("x", 30*readBytesPerStep)+"\r\n"), steps/(requestSteps+30)) + get("/", closing),
 		"large answers":      strings.Repeat(get(strings.Repeat("/", 1024), ""), steps/(1<<20/writtenBytesPerStep)) + get("/", closing),
-		"frames of HTTP/2":   string(unread(0, "")) + strings.Repeat(ignoredFrame, steps) + pingFrame,
+		"frames of HTTP/2":   string(unread(0, "")) + strings.Repeat(ignoredFrame, steps) + ping,
+		"settings":           string(unread(0, "")) + strings.Repeat(noSettings, steps/answerSteps) + ping,
 	} {
 		addr, _ := serve(t)
 		nc := expect.That(net.Dial("tcp", addr)).OK(t)
@@ -84,7 +101,23 @@ func TestEveryKindOfWorkWaitsForTheLimit(t *testing.T) {
 	}
 }
 
-const pingFrame = "\x00\x00\x08\x06\x00\x00\x00\x00\x00" + "12345678"
+func TestBeginningHTTP2WaitsForTheLimit(t *testing.T) {
+	const floodTime = 400 * time.Millisecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // on which the rate depends
+	addr, _ := serve(t)
+	began := time.Now()
+	for range int(floodTime/newWorkLimiter(1).step) / prefaceSteps {
+		nc := expect.That(net.Dial("tcp", addr)).OK(t)
+		expect.That(io.WriteString(nc, string(unread(0, ""))+ping)).OK(t)
+		awaitEnd(nc, true)
+		nc.Close()
+	}
+	if took := time.Since(began); took < (floodTime-workBurst)*9/10 {
+		t.Errorf("the connections were served in %v", took)
+	}
+}
+
+const ping = "\x00\x00\x08\x06\x00\x00\x00\x00\x00" + "12345678"
 
 // awaitEnd reads until the server hangs up or, in HTTP/2, answers a ping.
 func awaitEnd(nc net.Conn, overHTTP2 bool) {
