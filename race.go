@@ -97,6 +97,9 @@ type race struct {
 	mu      sync.Mutex
 	running []*attempt
 	winner  *attempt
+	// probe is the retry that is in its handshake, if any. It wins only if that succeeds, or else an address
+	// that accepts connections and is of no use would end every attempt at one that is slow to reach.
+	probe *attempt
 }
 
 // An attempt is one dial of a race.
@@ -121,6 +124,10 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 	for latest := (*attempt)(nil); len(r.running) > 0 || r.mayStart(ctx); {
 		select {
 		case <-next.C:
+			if r.isProbing() {
+				next.Reset(connectStagger)
+				continue
+			}
 			if slices.Contains(r.running, latest) && !r.isWon() {
 				r.queue.noteSilence()
 			}
@@ -145,6 +152,12 @@ func (r *race) isWon() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.winner != nil
+}
+
+func (r *race) isProbing() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.probe != nil
 }
 
 func (r *race) mayStart(ctx context.Context) bool {
@@ -179,7 +192,7 @@ func (r *race) start(ctx context.Context, a *attempt, connectTimeout time.Durati
 	a.began = time.Now()
 	timer := time.AfterFunc(connectTimeout, func() { a.cancel(errSilent) })
 	var connected context.CancelFunc = func() {
-		if ctx.Err() == nil && r.claim(a) {
+		if ctx.Err() == nil && r.mayHandshake(a) {
 			timer.Reset(r.handshakeTimeout)
 		}
 	}
@@ -205,6 +218,21 @@ func (r *race) start(ctx context.Context, a *attempt, connectTimeout time.Durati
 	return a
 }
 
+// mayHandshake takes an attempt that has just connected, and ends it if it must give way to another.
+func (r *race) mayHandshake(a *attempt) bool {
+	if !a.isRetry {
+		return r.claim(a)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.winner != nil || r.probe != nil {
+		a.cancel(errOutraced)
+		return false
+	}
+	r.probe = a
+	return true
+}
+
 // claim makes an attempt the winner unless there is one, and ends all but the winner.
 func (r *race) claim(a *attempt) (won bool) {
 	r.mu.Lock()
@@ -224,6 +252,9 @@ func (r *race) finish(a *attempt, finished []*attempt) []*attempt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.running = slices.DeleteFunc(r.running, func(other *attempt) bool { return other == a })
+	if a == r.probe {
+		r.probe = nil
+	}
 	switch {
 	case a == r.winner:
 		a.connected = true

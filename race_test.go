@@ -223,3 +223,21 @@ func TestFailingRacesLeaveNothingOpenAndEndInTheRefusal(t *testing.T) {
 		})
 	}
 }
+
+// One address takes 2 s to connect to, as through a slow tunnel. Another accepts at once and hangs up, as a balancer with no servers does.
+func TestSlowAddressIsReachedBesideOneThatHangsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := connectorAmong(t, func(string) bool { return false }, func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "proxy:0" {
+				return hangUp(ctx, addr)
+			}
+			select {
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-time.After(2 * time.Second):
+				return answering(addr, true), nil
+			}
+		})
+		connectUntilAnswered(t, k)
+	})
+}

@@ -17,10 +17,14 @@ Searches and moves use the same race, and a search that is prompted by a silent 
 
 A first version tried a given address again as soon as the handshake timeout began to grow. With every proxy and two replicas hung, that took 5.5 s.
 
+An independent review then found that a client never reached an address that takes over a second to connect to, if another address accepts connections and hangs up.
+The second was retried every second while the first was still connecting, and ended it each time. A retry now wins only once its handshake has succeeded.
+
 ## Test
 
 `TestClientFindsTheOneServerThatItCanReach`, `TestClientPassesHungProxiesAndAHungMinority` and `TestClientSoonFindsTheFewServersThatReturnAfterAnOutage`.
 `TestClientPrefersAProxyThatAnswers` and `TestSlowClientConnectsWithOneHandshakeAtATime` guard what the fix must not break.
+The review added `TestSlowAddressIsReachedBesideOneThatHangsUp` and `TestFailingRacesLeaveNothingOpenAndEndInTheRefusal`.
 
 ## Cost
 
