@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -84,6 +85,25 @@ func TestLockKillsAJobThatKeepsBeingContinued(t *testing.T) {
 	})
 	holder.signal(syscall.SIGCONT)
 	holder.wantFailure(exitLockLost, "lock lost")
+}
+
+// Here the job is continued at once, while the guardian is still making sure that it has stopped.
+func TestLockDoesNotStopTheSameJobHundredsOfTimes(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder, _, pid := c.startWorker(worker)
+	holder.signal(syscall.SIGSTOP)
+	c.bastion("lock", "/l", "--", "true").wantExit(0)
+	continued := 0
+	for deadline := time.Now().Add(timeout); livenessOf(pid) != dead && time.Now().Before(deadline); {
+		if livenessOf(pid) == stopped {
+			_ = syscall.Kill(pid, syscall.SIGCONT) // it may have been killed since
+			continued++
+		}
+	}
+	if state := livenessOf(pid); state != dead || continued > 40 {
+		t.Errorf("the job was continued %d times without its lock, and is %s", continued, state)
+	}
 }
 
 // The job needs so little time that it may end before the guardian sees it running.

@@ -26,6 +26,9 @@ bug came with it. A process group whose parent is in another session is orphaned
 an ordinary step under timeout(1) wrote without the lock: in 5 runs of 16 with the job in the guardian's session, and in 10 of 16 with it in the holder's. A guardian that
 left the session only once a stop was overdue lost the chain in both runs. None of this was kept.
 
+A job that was continued at once, while the guardian was still making sure of its stop, could be continued hundreds of times before it was killed. On a starved machine that took
+over 45 s. Later attempts now make five walks, not a hundred (`TestLockDoesNotStopTheSameJobHundredsOfTimes`).
+
 Two fixes are left to try. A process in its own session, and nobody's parent, could kill the holder's descendants when the guardian is late or dead. And a seccomp filter could make
 `setsid` and `setpgid` wait until the guardian has a tripwire for the new group, although a process can have only one such listener, which nested locks would have to share.
 

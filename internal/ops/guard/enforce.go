@@ -9,6 +9,10 @@ import (
 )
 
 const (
+	// stopPasses bounds the walks of one attempt to stop or kill a job.
+	stopPasses = 100
+	// restopPasses is that bound once the job has been stopped. Somebody may continue it after each walk.
+	restopPasses = 5
 	// maxRestops is how often in one pause we stop a job that has been continued. The next time we kill it.
 	maxRestops = 3
 	// resumeWindow is how long after a pause we go on continuing parents. Programs such as script(1)
@@ -57,7 +61,11 @@ func (g *guardian) keepRunning() {
 
 func (g *guardian) keepStopped() {
 	g.paused = true
-	result := g.job.stop()
+	passes := stopPasses
+	if g.pause.stopped {
+		passes = restopPasses
+	}
+	result := g.job.stop(passes)
 	if g.pause.stopped && result.wasRunning {
 		g.pause.restops++
 	}

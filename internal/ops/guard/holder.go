@@ -135,8 +135,8 @@ func (h *holder) sendLease() <-chan struct{} {
 }
 
 func (h *holder) enterJeopardy() {
-	refused := h.job.stop().refused  // the guardian should have, but may be in a state that not even SIGKILL ends
-	h.borrowed = h.reclaimTerminal() // or ^C would go to processes that cannot act on it
+	refused := h.job.stop(stopPasses).refused // the guardian should have, but may be in a state that not even SIGKILL ends
+	h.borrowed = h.reclaimTerminal()          // or ^C would go to processes that cannot act on it
 	if len(refused) > 0 {
 		h.notices.post("the lock is in jeopardy")
 	} else {

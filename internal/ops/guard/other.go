@@ -31,7 +31,7 @@ func (t *tree) groups() map[group][]int { return map[group][]int{t.group: {}} }
 func (t *tree) kill() []int             { return t.refusals(syscall.SIGKILL) }
 func (t *tree) resumeParents()          {}
 
-func (t *tree) stop() stopResult {
+func (t *tree) stop(int) stopResult {
 	return stopResult{stopped: true, refused: t.refusals(syscall.SIGSTOP)}
 }
 

@@ -23,8 +23,6 @@ const guardianName = "bastion/guard"
 const ownProgram = "/proc/self/exe"
 
 const (
-	// stopPasses bounds one attempt to stop a job that somebody keeps continuing.
-	stopPasses = 100
 	// thoroughReads bounds how often a walk that stops or kills reads the children of a process that keeps getting new ones.
 	thoroughReads = 100
 	// quickReads is that bound for all other walks. A list costs a read for each thread, and they must not take long.
@@ -221,10 +219,10 @@ func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, er
 //
 // The guardian of a nested lock is left running, or its watchdog would kill it.
 // It does nothing while its holder is stopped, except to stop its own job.
-func (t *tree) stop() (result stopResult) {
+func (t *tree) stop(passes int) (result stopResult) {
 	frozen := t.cgroup.freeze(true) == nil
 	deadline, signalled := now()+shellTimeout, map[int]bool{}
-	result.stopped, result.refused = t.converge(stopPasses, func(p, parent *process) (bool, error) {
+	result.stopped, result.refused = t.converge(passes, func(p, parent *process) (bool, error) {
 		inCgroup := frozen && t.cgroup.holds(p)
 		if p.pid == t.guardian || p.isGuardian() {
 			if inCgroup {
