@@ -17,8 +17,8 @@ and the faults went on for 60 s more. Every raise succeeded, and no answer was w
 | 2 network | Waits of 7.6 s, while a master that still ran the old release received only small packets. That is a known bug of that release. |
 | 9 cache-storm | The check objected to a cache hit 3 s after a client was cut off. It assumes today's cache lease of 2.3 s, but an old master had granted 4 s. Judged against 4 s, the same record passes. |
 
-**`TestLoadThroughUpgradeFromThePreviousRelease`** is new, and `make upgrade-test` runs it in CI. It passed all of 14 runs, in 56 to 118 s, and once more with the shipped leases and timeouts.
-It holds no wait to a limit but the usual 90 s. It does run the old release's bugs: that release's clock can jump ahead if one thread is held up at just the wrong moments.
+**`TestLoadThroughUpgradeFromThePreviousRelease`** is new, and `make upgrade-test` runs it in CI. It passed all of 15 runs, in 56 to 118 s, and once more with the shipped leases and timeouts.
+It fails with a program whose audits hash more before the version is raised. It holds no wait to a limit but the usual 90 s. It does run the old release's bugs: that release's clock can jump ahead if one thread is held up at just the wrong moments.
 No replica has been seen to do that unaided, and CI runs this test with nothing beside it.
 
 ## The fixes
@@ -32,7 +32,7 @@ No replica has been seen to do that unaided, and CI runs this test with nothing 
 | A log's reader that stalls or ends | The servers' other writes to stderr were looked for. | It held. |
 | Name servers and address families | The code was read, and the reproductions run. | It held. |
 
-Fourteen of the original reproductions were run, and all passed. Five of those for dialling ran after the last fix.
+Fifteen of the original reproductions were run, and all passed. Five of those for dialling ran after the last fix.
 It was not tried how a whole fleet spreads over the replicas when it reconnects at once and overflows the proxies' queues of connections.
 
 ## Tests that the fixes changed
