@@ -19,4 +19,9 @@ It resigns after 2 s with no room for writes, if a majority say that their logs 
 
 ## Cost
 
-If a flood of writes leaves only the master's store so far behind that all writes stop for 2 s, it now hands over.
+If a flood of writes leaves only the master's store so far behind that all writes stop, and no flush ends for 2 s, it now hands over.
+
+## Review
+
+An independent review then found that a flood deposed a master whose store worked, and flushed every second, but was outrun (P11). Each flush now starts the 2 s again,
+so only a store that flushes nothing for that long causes a handover. The test is `TestFloodThatOutrunsOnlyTheMastersStoreDeposesNobody`.

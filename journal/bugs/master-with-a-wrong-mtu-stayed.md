@@ -31,3 +31,5 @@ Against needless changes of master: `TestLargePacketsThatAreLostElsewhereDeposeN
 
 A third connection between each two replicas, and 18 KB/s each way between the master and each follower. While the master is in doubt, up to 256 KiB/s each way on each link.
 The peer protocol has two more kinds of message and some more fields, which an older release ignores. So this works only once the master and a majority of followers are upgraded.
+
+An independent review then found that [probes filled narrow links](probes-filled-narrow-links.md), and [deposed a sound master](healed-network-deposed-its-master.md) when a fault of the whole network ended.

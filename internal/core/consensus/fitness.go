@@ -71,9 +71,15 @@ func (s *stress) add(elapsed time.Duration, wrong bool, most time.Duration) {
 // watchDisk keeps count of the time for which the master's disk holds it back.
 func (ld *leader) watchDisk(now clock.Instant, elapsed time.Duration) {
 	ld.slowLog.add(elapsed, ld.log.writes.lag(now, ld.log.commit) > ld.cfg.normalDelay(), ld.cfg.slowDiskTimeout())
-	// Clients' writes stop before the log is full, so it may never be.
+	ld.stuckStore.add(elapsed, ld.log.storeIsBehind(), ld.cfg.stuckStoreTimeout())
+
+	// Clients' writes stop before the log is full, so it may never be. But a flood
+	// leaves no room in the log of a store that works, so each flush starts the count again (P11).
+	if ld.flushed != ld.log.durable {
+		ld.flushed, ld.noRoom = ld.log.durable, 0
+	}
 	stopsWrites := ld.log.room() == 0 && ld.tracker.majoritySays(now, func(f *progress) bool { return f.hasRoom })
-	ld.stuckStore.add(elapsed, stopsWrites || ld.log.storeIsBehind(), ld.cfg.stuckStoreTimeout())
+	ld.noRoom.add(elapsed, stopsWrites, ld.cfg.stuckStoreTimeout())
 }
 
 // Busy says that this process has used much of the CPU that it can, for a period that ends now. If it is
@@ -96,7 +102,7 @@ func (ld *leader) resignReason(now clock.Instant) string {
 	switch {
 	case time.Duration(ld.slowLog) > ld.cfg.slowDiskTimeout():
 		return "its disk is far slower than the others'"
-	case time.Duration(ld.stuckStore) > ld.cfg.stuckStoreTimeout():
+	case time.Duration(max(ld.stuckStore, ld.noRoom)) > ld.cfg.stuckStoreTimeout():
 		return "its store is stuck, and its log is full"
 	case ld.commitsStalled(ld.cfg.commitTimeout()):
 		return stallReason

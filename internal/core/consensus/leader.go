@@ -31,6 +31,8 @@ type leader struct {
 	predecessor departure // how the last master went; released only if its term came just before ours
 
 	slowLog, stuckStore stress
+	noRoom              stress // since the store was last flushed
+	flushed             uint64 // up to which index that was
 	commits             commitWatch
 	busyUntil           clock.Instant // see Node.Busy
 }

@@ -78,3 +78,23 @@ func TestStuckStoresThatAllStopWritesCauseNoElection(t *testing.T) {
 	c.fillLog(master)
 	c.wantNoElection(10 * time.Second)
 }
+
+// A flood keeps a log without room for as long as it outruns the store, and any master's store has more to do than a follower's (P11).
+func TestFloodThatOutrunsOnlyTheMastersStoreDeposesNobody(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	master.noFlush = true
+	c.padding = 64 << 10
+	var saves []store // each takes the master's store a second to flush
+	for range 5 {
+		c.write(master, 10)
+		saves = append(saves, master.store)
+	}
+	for _, save := range saves {
+		if c.fillLog(master); c.within(time.Second, func() bool { return c.latestMaster() != master }) {
+			c.fail("it was replaced")
+		}
+		master.disk.store = save
+		master.node.Durable(save.at.Index)
+	}
+}

@@ -18,6 +18,9 @@ import (
 //
 // While commits are held up, and the others' links are wide, the master gets large probes too. On a narrow link that shares itself
 // out among connections, a small probe passes the entries, but a large one shows how wide the link is.
+//
+// Probes must not fill a narrow link, or they would hold up the commits and so be their own cause. So a
+// path gets large ones only after a small one was quick, and the slower it is the longer is the pause.
 
 const (
 	smallProbeBytes = 9000 // more than a jumbo frame holds
@@ -31,8 +34,15 @@ const (
 
 	masterProbeEvery = 500 * time.Millisecond
 	peerProbeEvery   = time.Second
-	// maxProbePause bounds the pause, which grows with the delay so that probes do not fill a narrow link.
-	maxProbePause = 4 * time.Second
+	// The pause is at least so many times what probes have been taking, up to maxProbePause.
+	masterPauseFactor = 4
+	peerPauseFactor   = 12
+	maxProbePause     = 4 * time.Second
+	// narrowFor is how long a follower gets only small probes, once a large one has timed out.
+	narrowFor = 30 * time.Second
+	// recoveryTime is how much later than the others the master may answer again, once a fault of the
+	// whole network has ended. It allows for TCP's next retry, and for suspicion to die down.
+	recoveryTime = 2500 * time.Millisecond
 )
 
 // padding is shared by all probes, and never written.
@@ -42,6 +52,14 @@ var padding [largeProbeBytes]byte
 type probedPath struct {
 	path
 	nextAt clock.Instant
+	large  bool // it is being measured with large probes
+}
+
+func (way *probedPath) bytes() int {
+	if way.large {
+		return largeProbeBytes
+	}
+	return smallProbeBytes
 }
 
 // A prober sends a follower's probes, and says what they show.
@@ -52,14 +70,15 @@ type prober struct {
 	peers *peerHealth
 	out   *output
 
-	master     string // whom toMaster leads to, in the term of lateMaster
-	toMaster   probedPath
-	large      bool // toMaster has carried a large probe since a small one was last answered
+	master     string     // whom toMaster leads to, in the term of lateMaster
+	toMaster   probedPath // it is large from a large probe until a small one is answered
 	lateMaster slowMasterDetector
 	checkAt    clock.Instant
 
-	askedUntil clock.Instant          // the master's commits are taken to be held up until then
-	toOthers   map[string]*probedPath // empty while there is no cause to probe them
+	askedUntil   clock.Instant            // the master's commits are taken to be held up until then
+	patientUntil clock.Instant            // see recoveryTime
+	toOthers     map[string]*probedPath   // empty while there is no cause to probe them
+	narrowUntil  map[string]clock.Instant // see narrowFor
 }
 
 // probe judges the known master, if any, by the probes so far, and sends those that are due.
@@ -70,7 +89,7 @@ func (p *prober) probe(now clock.Instant, master string) {
 	}
 	p.checkAt = now.Add(pingEvery)
 	if p.lateMaster.term != p.self.term {
-		p.master, p.toMaster, p.large = master, probedPath{}, false
+		p.master, p.toMaster = master, probedPath{}
 	}
 	p.lateMaster.weigh(now, *p.cfg, p.self.term, p.toMaster.delay(now)-p.margin(), p.peers.paths.usualTrip(master))
 
@@ -79,35 +98,52 @@ func (p *prober) probe(now clock.Instant, master string) {
 	for _, m := range members {
 		switch {
 		case m.Name == p.cfg.Name || m.Learner || p.self.leading:
-		case m.Name == master && now < p.askedUntil && len(p.reaches(now))+1 >= members.majority():
-			p.large = p.large || now >= p.toMaster.nextAt
-			p.sendIfDue(now, m, &p.toMaster, largeProbeBytes, masterProbeEvery)
 		case m.Name == master:
-			p.sendIfDue(now, m, &p.toMaster, smallProbeBytes, masterProbeEvery)
+			p.probeMaster(now, m)
 		case doubts && p.peers.paths.answers(now, m.Name):
 			if others[m.Name] = p.toOthers[m.Name]; others[m.Name] == nil {
 				others[m.Name] = &probedPath{}
 			}
-			p.sendIfDue(now, m, others[m.Name], largeProbeBytes, peerProbeEvery)
+			p.probeOther(now, m, others[m.Name])
 		}
 	}
 	p.toOthers = others
 }
 
+// probeMaster sends no large probe if small ones are late already. One
+// late probe lengthens the pause only a little, so that the next fault is soon noticed.
+func (p *prober) probeMaster(now clock.Instant, master Member) {
+	way, bytes := &p.toMaster, smallProbeBytes
+	if now < way.nextAt {
+		return
+	}
+	inTime := way.large || way.delay(now) <= p.cfg.slowLimit()+p.peers.paths.usualTrip(master.Name)
+	if now < p.askedUntil && inTime && len(p.reaches(now))+1 >= p.log.position.members.majority() {
+		way.large, bytes = true, largeProbeBytes
+	}
+	p.send(now, master, way, bytes, max(masterProbeEvery, masterPauseFactor*min(way.roundTrip, way.average)))
+}
+
+func (p *prober) probeOther(now clock.Instant, other Member, way *probedPath) {
+	if way.large && way.delay(now) >= p.cfg.probeTimeout() {
+		way.large, p.narrowUntil[other.Name] = false, now.Add(narrowFor)
+	}
+	if now >= way.nextAt {
+		p.send(now, other, way, way.bytes(), max(peerProbeEvery, peerPauseFactor*way.roundTrip))
+	}
+}
+
 // margin returns how much longer than a ping a probe of the master may always take. That
 // is less for a large one, apart from its round trips, since commits are known to be held up.
 func (p *prober) margin() time.Duration {
-	if p.large {
+	if p.toMaster.large {
 		return p.cfg.slowLimit()/10 + (largeProbeTrips-slowFactor)*p.peers.paths.usualTrip(p.master)
 	}
 	return p.cfg.slowLimit() / 4
 }
 
-func (p *prober) sendIfDue(now clock.Instant, to Member, way *probedPath, bytes int, every time.Duration) {
-	if now < way.nextAt {
-		return
-	}
-	way.nextAt = now.Add(min(max(way.delay(now), every), maxProbePause))
+func (p *prober) send(now clock.Instant, to Member, way *probedPath, bytes int, pause time.Duration) {
+	way.nextAt = now.Add(min(max(way.delay(now), pause), maxProbePause))
 	way.sent(now)
 	// It names no run, so that the receiver never sends anything else by its connection.
 	p.out.send(&pb.PeerMessage{
@@ -117,24 +153,54 @@ func (p *prober) sendIfDue(now clock.Instant, to Member, way *probedPath, bytes 
 }
 
 func (p *prober) handleReply(now clock.Instant, msg *pb.PeerMessage) {
-	way := p.toOthers[msg.From]
 	if msg.From == p.master {
-		way = &p.toMaster
+		p.toMaster.answered(now, clock.Instant(msg.Round))
+		if len(msg.Padding) == smallProbeBytes && len(p.toMaster.unanswered) == 0 {
+			p.toMaster.large = false
+		}
+		return
 	}
-	if way != nil {
-		way.answered(now, clock.Instant(msg.Round))
+	way := p.toOthers[msg.From]
+	if way == nil {
+		return
 	}
-	if msg.From == p.master && len(msg.Padding) == smallProbeBytes && len(p.toMaster.unanswered) == 0 {
-		p.large = false
+	wasLost := p.majorityIsLost(now)
+	way.answered(now, clock.Instant(msg.Round))
+	if wasLost && !p.majorityIsLost(now) { // what we know of the master dates from the same fault
+		p.toMaster.nextAt, p.patientUntil = now, now.Add(recoveryTime)
+	}
+	// A long ping may be waiting in the queue of a narrow link, so distance explains only so much.
+	quick := p.cfg.slowLimit()/4 + min(p.peers.paths.usualTrip(msg.From), p.cfg.slowLimit()/2)
+	if !way.large && way.roundTrip != 0 && way.delay(now) <= quick && now >= p.narrowUntil[msg.From] {
+		*way = probedPath{large: true}
 	}
 }
 
-// answeringWithin returns the other followers whose probes take no longer than limit, beyond what their distance explains.
+// majorityIsLost reports whether probes have timed out to so many other followers that the rest are no majority with this one.
+func (p *prober) majorityIsLost(now clock.Instant) bool {
+	count := 1
+	for _, way := range p.toOthers {
+		if way.delay(now) < p.cfg.probeTimeout() {
+			count++
+		}
+	}
+	return count < p.log.position.members.majority()
+}
+
+// answeringWithin returns the other followers whose large probes take, or would take, no longer than limit, beyond what their distance explains.
 func (p *prober) answeringWithin(now clock.Instant, limit time.Duration) []string {
 	var names []string
 	for _, m := range p.log.position.members {
 		way := p.toOthers[m.Name]
-		if way != nil && way.roundTrip != 0 && way.delay(now) <= limit+largeProbeTrips*p.peers.paths.usualTrip(m.Name) {
+		if way == nil || way.roundTrip == 0 {
+			continue
+		}
+		trip := p.peers.paths.usualTrip(m.Name)
+		allowed := limit + largeProbeTrips*trip
+		if !way.large {
+			allowed = limit/(largeProbeBytes/smallProbeBytes) + trip
+		}
+		if way.delay(now) <= allowed {
 			names = append(names, m.Name)
 		}
 	}
@@ -156,12 +222,12 @@ func (p *prober) isCutOff(now clock.Instant) bool {
 // another. Probes that are merely late may be so for the load, and then the probation of slowMasterDetector applies.
 func (p *prober) complains(now clock.Instant) bool {
 	d := &p.lateMaster
-	if d.term != p.self.term || d.suspicion < p.cfg.slowLimit() {
+	if d.term != p.self.term || d.suspicion < p.cfg.slowLimit() || now < p.patientUntil {
 		return false
 	}
 	unanswered := len(p.toMaster.unanswered) > 0 && now.Sub(p.toMaster.unanswered[0]) >= p.cfg.probeTimeout()
 	limit := p.toMaster.delay(now) / slowFactor
-	if p.large {
+	if p.toMaster.large {
 		limit = min(p.toMaster.delay(now)/narrowFactor, p.cfg.slowLimit())
 	}
 	better := p.answeringWithin(now, limit)

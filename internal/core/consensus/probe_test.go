@@ -1,12 +1,15 @@
 package consensus
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // transmitProbe carries a probe or its reply. It takes no turn of the receiver's loop and none of the
@@ -123,8 +126,8 @@ func TestLargePacketsThatAreLostElsewhereDeposeNobody(t *testing.T) {
 func TestBusyMasterStaysThoughItsProbesAreLate(t *testing.T) {
 	t.Parallel()
 	c, master, _ := quietCell(t, 5)
-	c.narrowLinks([]*replica{master}, 60_000, false)
-	for range 50 {
+	c.narrowLinks([]*replica{master}, 20_000, false)
+	for range 80 {
 		master.node.Busy(master.clock(), 100*time.Millisecond)
 		c.wantNoElection(100 * time.Millisecond)
 	}
@@ -260,5 +263,105 @@ func TestFloodOnLinksThatAreAllAsNarrowDeposesNobody(t *testing.T) {
 		if c.flood(master, 8*time.Second) {
 			c.fail("it was replaced")
 		}
+	}
+}
+
+// narrowHosts lets all that each replica sends out through one queue of its own, at a rate.
+func (c *cell) narrowHosts(bytesPerSecond int) {
+	freeAt := map[string]time.Duration{}
+	c.intercept = func(m *pb.PeerMessage) bool {
+		freeAt[m.From] = max(freeAt[m.From], c.now) + time.Duration(m.SizeVT())*time.Second/time.Duration(bytesPerSecond)
+		c.after(freeAt[m.From]-c.now, func() {
+			if ConnectionsFor(m.Kind)[0] == ProbeConnection {
+				c.transmitProbe(c.replica(m.From), m)
+			} else {
+				c.deliver(m)
+			}
+		})
+		return true
+	}
+}
+
+// Late probes of the master bring probes of the others, which must not in their turn keep it in doubt.
+func TestProbesDoNotFillNarrowLinks(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int{125_000, 375_000} {
+		c, _, _ := quietCell(t, 5)
+		c.narrowHosts(rate)
+		c.run(2 * time.Second)
+		c.padding = rate / 8 // which holds up the commits for a while
+		c.await("a master takes a large entry", func() bool { return c.latestMaster() != nil && c.latestMaster().propose() })
+		c.padding = 0
+		c.wantCommitsWithin(1500*time.Millisecond, 10*time.Second)
+	}
+}
+
+// Without probes, such links carry small writes in a fraction of a second.
+func TestKnownIssueProbesFillTheNarrowestLinks(t *testing.T) {
+	t.Parallel()
+	c, _, _ := quietCell(t, 5)
+	c.narrowHosts(60_000)
+	knownbug.Expect(t, func() error {
+		if longest := c.wantCommitsWithin(forever, 20*time.Second); longest > 5*time.Second {
+			return fmt.Errorf("a change waited for %v", longest)
+		}
+		return nil
+	})
+}
+
+// The others may answer again before the master has been asked again.
+func TestEndOfAFaultOfTheWholeNetworkDeposesNobody(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 4500 * time.Millisecond} {
+		c, _, _ := quietCell(t, 5)
+		c.dropLarge(c.replicas, c.replicas)
+		c.wantNoElection(lasts)
+		c.intercept = nil
+		c.wantNoElection(maxProbePause + time.Second)
+	}
+}
+
+func TestMasterWhoseFaultOutlastsTheNetworksHandsOver(t *testing.T) {
+	t.Parallel()
+	c, master, rest := quietCell(t, 5)
+	c.dropLarge(c.replicas, c.replicas)
+	c.run(9 * time.Second)
+	c.intercept = nil
+	c.dropLarge(rest, []*replica{master})
+	c.wantSuccessor(master, 5*time.Second, "calls of real size")
+}
+
+// Followers cannot tell it from a master that has died, so a long delay moves the mastership by an election.
+func TestSuddenDelayOfTheMasterCostsLittleTime(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{150 * time.Millisecond, 700 * time.Millisecond, 4 * time.Second} {
+		c, master, _ := quietCell(t, 5)
+		c.delays[master.name] = delay
+		c.wantCommitsWithin(time.Second, 2*time.Second)
+	}
+}
+
+// TCP turns the loss of a packet into a delay of all that follows it on its connection. We take the worst, a timeout each time.
+func TestMasterThatLosesSomePacketsCostsLittleTime(t *testing.T) {
+	t.Parallel()
+	const retransmit, packetBytes = 200 * time.Millisecond, 1400
+	for _, loss := range []float64{0.01, 0.03, 0.05} {
+		c, master, _ := quietCell(t, 5)
+		freeAt := map[direction]time.Duration{}
+		c.intercept = func(m *pb.PeerMessage) bool {
+			if m.From != master.name && m.To != master.name {
+				return false
+			}
+			way := direction{m.From, m.To, ConnectionsFor(m.Kind)[0]}
+			arrives := c.now
+			for wait := retransmit; !c.chance(math.Pow(1-loss, float64(1+m.SizeVT()/packetBytes))) && wait < time.Second; wait *= 2 {
+				arrives += wait
+			}
+			freeAt[way] = max(freeAt[way], arrives)
+			c.after(freeAt[way]-c.now, func() { c.deliver(m) })
+			return true
+		}
+		c.padding = 2000
+		c.wantCommitsWithin(time.Second, 5*time.Second)
 	}
 }
