@@ -30,7 +30,9 @@ const (
 // addressLists holds the members' --members lists, where those differ from the log.
 type addressLists struct {
 	name string        // this replica's
-	own  []*pb.Address // its list
+	own  []*pb.Address // its list, less what forgetReplaced has dropped
+
+	meant map[string]uint64 // the id of each member that has been seen in the log at the address that own has for it
 
 	byMember map[string]addressList
 	dueAt    clock.Instant
@@ -93,6 +95,23 @@ func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map
 	return moved
 }
 
+// forgetReplaced drops from this replica's list the address of each member whose name has since passed to another.
+// Most lists are out of date in that way after a replacement, and would have the cell follow a copy that was started there (P13).
+func (l *addressLists) forgetReplaced(members []consensus.Member) {
+	if l.meant == nil {
+		l.meant = map[string]uint64{}
+	}
+	for _, m := range members {
+		switch id := l.meant[m.Name]; {
+		case pb.FindAddress(l.own, m.Name).GetAddr() == m.Addr:
+			l.meant[m.Name] = m.ID
+		case id != 0 && id != m.ID:
+			l.own = slices.DeleteFunc(slices.Clone(l.own), func(a *pb.Address) bool { return a.Name == m.Name })
+			delete(l.meant, m.Name)
+		}
+	}
+}
+
 // exchange sends this replica's list, if it is time and that differs from the log. It returns the new addresses that are agreed.
 func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effects) (moved map[string]string) {
 	if now < l.dueAt {
@@ -100,6 +119,7 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 	}
 	l.dueAt = now.Add(listEvery)
 	members := c.Position().Members()
+	l.forgetReplaced(members)
 	differs := slices.ContainsFunc(members, func(m consensus.Member) bool {
 		given := pb.FindAddress(l.own, m.Name)
 		return given != nil && given.Addr != m.Addr

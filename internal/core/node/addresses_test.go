@@ -66,3 +66,22 @@ func TestARemovedMembersListDoesNotSpeakForItsNamesake(t *testing.T) {
 		t.Errorf("it moves %v", got)
 	}
 }
+
+// Member a has been replaced under its name, and a copy of the new one is started where the old one was.
+func TestListsFromBeforeAReplacementDoNotLeadTheCellToACopy(t *testing.T) {
+	list := []*pb.Address{{Name: "a", Addr: "old"}, {Name: "b", Addr: "b"}, {Name: "c", Addr: "c"}}
+	before := []consensus.Member{{Name: "a", ID: 1, Addr: "old"}, {Name: "b", ID: 2, Addr: "b"}, {Name: "c", ID: 3, Addr: "c"}}
+	after := []consensus.Member{{Name: "a", ID: 4, Addr: "new"}, before[1], before[2]}
+	for restarted, seen := range map[bool][][]consensus.Member{false: {before, before[1:], after}, true: {after}} {
+		lists := addressLists{name: "b", own: list}
+		for _, members := range seen {
+			lists.forgetReplaced(members)
+		}
+		lists.record(0, "b", 2, lists.own)
+		lists.record(0, "a", 4, list)
+		// An operator who starts a replica with that list now does mean to move the member back.
+		if got := lists.agreed(1, after); len(got) > 0 != restarted {
+			t.Errorf("if restarted is %v, it moves %v", restarted, got)
+		}
+	}
+}
