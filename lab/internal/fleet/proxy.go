@@ -53,7 +53,8 @@ type session struct {
 	interests      [interests]int32 // in names
 	stale, reading uint16           // a bit for each interest
 	lastRead       uint32
-	open, warm     bool // it has been opened; it has had all its interests at once
+	nonce          uint64 // of its Open, which a repeat must keep
+	open, warm     bool   // it has been opened; it has had all its interests at once
 	lost, lapsed   bool
 	renewedAt      clock.Instant // when the latest KeepAlive to be answered was sent
 }
@@ -127,6 +128,7 @@ func (s *simulatedProxy) step(f func(now clock.Instant)) {
 	for ; s.started < min(len(s.sessions), s.sessionStats.warm+maxOpening); s.started++ {
 		s.relay.Connect(relay.ClientID(s.started), wire.Anonymous, 0)
 		s.relay.SetClientAddr(relay.ClientID(s.started), somewhere)
+		s.sessions[s.started].nonce = rand.Uint64()
 		s.askToOpen(now, relay.ClientID(s.started))
 	}
 	s.relay.Flush()
@@ -138,7 +140,7 @@ func (s *simulatedProxy) step(f func(now clock.Instant)) {
 
 func (s *simulatedProxy) askToOpen(now clock.Instant, id relay.ClientID) {
 	s.sessions[id].renewedAt = now
-	s.relay.FromClient(now, id, &pb.ClientFrame{Requests: []*pb.Request{{Id: openID, Open: &pb.Open{Nonce: rand.Uint64()}}}})
+	s.relay.FromClient(now, id, &pb.ClientFrame{Requests: []*pb.Request{{Id: openID, Open: &pb.Open{Nonce: s.sessions[id].nonce}}}})
 }
 
 // renew sends the KeepAlives that have fallen due. With each, a session reads

@@ -1,0 +1,24 @@
+# The main job, before and after the fixes
+
+`bin/bastion-lab run lab/workloads/tallowmere.yaml`, at full size, on a 32-core AMD EPYC virtual machine that ran nothing else, though its host had other tenants.
+`a02c09d` and `010fcd5` ran alternately, three times each, each with its own lab. Nothing was tuned, and these are all the runs.
+`010fcd5` has most of the fixes in [journal/bugs](../bugs), and also the work on [busy names](../busy-names.md) and [memory](../memory.md), so not every difference is due to a fix.
+
+**No run had a violation, a lost session or leader, a failed operation or an unprovoked election.** Times are in ms unless marked.
+
+| | `a02c09d` | `010fcd5` |
+|---|---|---|
+| p99 of changes in the worst second | 170, 142, 153 | 93, 90, 165 |
+| steady p99 of changes | 21.3, 18.9, 16.6 | 20.9, 14.8, 20.9 |
+| p50 of reads | 0.79, 0.68, 0.66 | 1.01, 0.77, 0.92 |
+| p99 of reads | 5.3, 4.0, 3.7 | **1,765**, 4.0, 5.5 |
+| p99 of the drivers' own lag | 4.4, 3.1, 2.9 | **1,641**, 3.2, 4.5 |
+| longest wait for a silent cacher | 3,919, 4,534, 4,532 | 2,394, 2,212, 2,220 |
+| servers' CPU, s | 597, 536, 533 | 594, 537, 572 |
+| servers' memory, MiB | 13,452, 12,896, 12,637 | 8,329, 8,203, 8,206 |
+| time that the virtual CPUs waited for the host, s | 14, 49, 16 | 77, 4, 14 |
+
+Reads are slower at the median, which fits the system call that each cache hit now makes, though we did not isolate that.
+
+In the first run of the new code the drivers fell over a second behind with their reads, away from any fault. That run also waited longest for its host.
+We did not find the cause, and cannot rule out that dearer cache hits leave the drivers with less to spare.
