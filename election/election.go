@@ -55,10 +55,23 @@ type Term struct {
 //
 // The one option of use is bastion.LockDelay.
 func Campaign(ctx context.Context, c *bastion.Client, dir string, opts ...bastion.LockOption) (*Term, error) {
-	if err := makeDir(ctx, c, dir); err != nil {
-		return nil, err
+	return campaign(ctx, c, dir, opts, func(_ context.Context, write func() error) error { return write() })
+}
+
+// campaign makes each of its writes through try, which may repeat it.
+func campaign(ctx context.Context, c *bastion.Client, dir string, opts []bastion.LockOption, try func(context.Context, func() error) error) (term *Term, err error) {
+	for {
+		if err := try(ctx, func() error { return makeDir(ctx, c, dir) }); err != nil {
+			return nil, err
+		}
+		err = try(ctx, func() error {
+			term, err = awaitTurn(ctx, c, dir, opts)
+			return err
+		})
+		if !errors.Is(err, bastion.ErrNotFound) { // or else somebody has deleted the directory in between
+			return term, err
+		}
 	}
-	return awaitTurn(ctx, c, dir, opts)
 }
 
 func makeDir(ctx context.Context, c *bastion.Client, dir string) error {

@@ -74,7 +74,8 @@ type candidate struct {
 
 // runSession campaigns and leads on one session. It reports whether it stopped because that expired.
 func (k candidate) runSession(ctx context.Context, c *bastion.Client) (expired bool, err error) {
-	term, err := k.campaign(ctx, c)
+	// Each write is retried by itself, since a quota may leave room for only one at a time.
+	term, err := campaign(ctx, c, k.dir, k.opts, retryOverQuota)
 	if err != nil {
 		return errors.Is(err, bastion.ErrExpired), err
 	}
@@ -96,19 +97,6 @@ func (k candidate) runSession(ctx context.Context, c *bastion.Client) (expired b
 		err = term.waitOutJeopardy(ctx)
 	}
 	return errors.Is(err, bastion.ErrExpired), err
-}
-
-// campaign is Campaign with each write retried by itself, since a quota may leave room for only one at a time.
-func (k candidate) campaign(ctx context.Context, c *bastion.Client) (term *Term, err error) {
-	err = retryOverQuota(ctx, func() error { return makeDir(ctx, c, k.dir) })
-	if err != nil {
-		return nil, err
-	}
-	err = retryOverQuota(ctx, func() error {
-		term, err = awaitTurn(ctx, c, k.dir, k.opts)
-		return err
-	})
-	return term, err
 }
 
 // retryOverQuota repeats a write that a quota refuses. A principal's rate of writes is shared

@@ -1,8 +1,11 @@
 package election_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -233,4 +236,37 @@ func TestLeadOutlastsARefusalForItsRateOfWrites(t *testing.T) {
 	r := startLeader(ctx, t, cell.Dial(bastion.WithPrincipal("a", false))).nextRun()
 	expect.Is(t, admin.Check(ctx, r.sequencer), nil)
 	expect.Equal(t, expect.That(election.Current(ctx, admin, dir)).OK(t).Address, "a:1")
+}
+
+// A hookedConn calls a function with what it is about to send.
+type hookedConn struct {
+	net.Conn
+	beforeWrite func([]byte)
+}
+
+func (c hookedConn) Write(p []byte) (int, error) {
+	c.beforeWrite(p)
+	return c.Conn.Write(p)
+}
+
+// Somebody tidies the empty directory away just after the candidate has made it.
+func TestLeadMakesItsDirectoryAgainIfThatIsDeleted(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	ctx, janitor := cell.Context(), cell.Dial()
+	var deleted atomic.Bool
+	tidy := func(sent []byte) {
+		if bytes.Contains(sent, []byte(dir)) && !deleted.Load() {
+			_, err := janitor.Delete(ctx, dir)
+			deleted.Store(err == nil)
+		}
+	}
+	c := expect.That(bastion.Dial(ctx, cell.Addrs(), bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		nc, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return hookedConn{nc, tidy}, err
+	}))).OK(t)
+	defer c.Close()
+
+	expect.Is(t, election.Lead(ctx, c, dir, "a:1", func(context.Context, bastion.Sequencer) error { return nil }), nil)
+	expect.Equal(t, deleted.Load(), true)
 }
