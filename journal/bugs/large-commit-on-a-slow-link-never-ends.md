@@ -16,13 +16,19 @@ a twelfth of the lease at most. A session does so if its lease is under 6 s, or 
 
 The Python client does the same. This is not mended for answers: see "Known issues" in the README.
 
+An independent review then found two ways round the limits on a principal's time (P11). After many small fragments, a last one of a single byte had a whole frame decoded outside its sender's turn:
+by the poller's loop, for which every other client waits, or by the proxy behind a gateway. Now the loop sets aside a connection that holds over 8 KiB of fragments, as it does one with so much of a partial frame.
+A gateway keeps a copy of the fragments, and decodes it in the caller's turn before it passes on the last.
+
 ## Test
 
 `TestChangesThatOutlastTheLeaseCrossASlowLink`, `TestAClientWithAShortLeaseWritesALargeFileInFragments` and `test_changes_that_outlast_a_short_lease_cross_a_slow_link`.
 `TestFragmentsAreSentOnlyWhereTheyAreNeededAndUnderstood`,
 `TestFragmentsMakeAFrameOfNoMoreThanTheLimit` and `TestAConnectionThatHoldsTooMuchIsEvicted` guard what the fix must not break.
+The review added `TestAFrameInSmallFragmentsWaitsForItsPrincipalsTurn` and `TestAFrameInSmallFragmentsIsCompletedOnlyInItsCallersTurn`.
 
 ## Cost
 
 The client's protocol has four new fields. A client uses them only if the welcome offers them, so older servers and clients are not affected.
 A session that sends fragments pays a round trip to its proxy for each. It sends one large request, or 64 KiB of smaller ones, in a round trip at most. Requests of up to 8 KiB together go whole, as before.
+While several principals are calling, a KeepAlive that goes between two fragments waits for its principal's turn, as the fragments do.

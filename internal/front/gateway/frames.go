@@ -36,7 +36,7 @@ func (s service) Frames(ctx context.Context, stream *frames) error {
 	conn := wire.NewConn(nc, wire.ClientLimits)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
-	go forwardToProxy(stream, nc, caller.BodyOf(ctx))
+	go forwardToProxy(ctx, stream, nc)
 
 	for down := (&api.FromServer{Welcome: welcome}); ; {
 		if err := stream.Send(down); err != nil {
@@ -51,13 +51,43 @@ func (s service) Frames(ctx context.Context, stream *frames) error {
 
 // forwardToProxy waits for each frame to be taken, so that it is gRPC's flow control
 // that holds back a hasty client, and no queue of ours.
-func forwardToProxy(stream *frames, nc net.Conn, body *caller.MeteredBody) {
+func forwardToProxy(ctx context.Context, stream *frames, nc net.Conn) {
 	defer nc.Close()
+	var fragments fragmentPacer
 	for {
 		up, err := stream.Receive()
-		if err != nil || up.Frame == nil || wire.WriteMessage(nc, up.Frame) != nil {
+		if err != nil || up.Frame == nil {
 			return
 		}
-		body.Consumed()
+		if fragments.await(ctx, up.Frame) != nil || wire.WriteMessage(nc, up.Frame) != nil {
+			return
+		}
+		caller.BodyOf(ctx).Consumed()
 	}
+}
+
+// A fragmentPacer makes a frame that comes in fragments cost its caller as much as if it came whole (P11).
+// The proxy decodes at once whatever a gateway gives it, so only our own decoding, in the caller's turn, holds it back.
+type fragmentPacer struct {
+	frame []byte // so far; the proxy hangs up once that is over its limit
+}
+
+// await returns when f may go on to the proxy, or if ctx ends first.
+func (p *fragmentPacer) await(ctx context.Context, f *pb.ClientFrame) error {
+	if len(f.Fragment) == 0 {
+		return nil
+	}
+	body, held := caller.BodyOf(ctx), cap(p.frame)
+	p.frame = append(p.frame, f.Fragment...)
+	body.Hold(cap(p.frame) - held)
+	if !f.LastFragment {
+		return nil
+	}
+	whole := p.frame
+	p.frame = nil
+	defer body.Hold(-cap(whole))
+	return caller.Compute(ctx, func() error {
+		_, _ = pb.DecodeClientFrame(whole) // the proxy tells the caller what is wrong with it
+		return nil
+	})
 }

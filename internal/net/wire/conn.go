@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -51,7 +52,8 @@ type Conn struct {
 	in     *bufio.Reader // made by the first Receive
 	socket *socket       // what nc is, or wraps; nil if writing to nc can block
 
-	progress progress
+	progress  progress
+	assembled atomic.Int64 // bytes so far of the frame that is coming in fragments
 
 	mu           sync.Mutex
 	urgent, bulk []frame

@@ -18,6 +18,7 @@ func (a *Assembler) Add(fragment []byte, last bool) (frame []byte, err error) {
 	if last {
 		frame, a.frame = a.frame, nil
 	}
+	a.Conn.assembled.Store(int64(len(a.frame)))
 	a.Conn.mu.Lock()
 	defer a.Conn.mu.Unlock()
 	a.Conn.meter.fragments = cap(a.frame)

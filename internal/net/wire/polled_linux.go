@@ -154,10 +154,16 @@ func (p *polled) readBriefly(scratch []byte) {
 	case p.frames.take == nil:
 	case p.isLink():
 		p.readFrames(scratch, visitBytes, math.MaxInt)
-	case len(p.frames.partial) > briefBytes || p.readFrames(scratch, briefBytes, briefFrames):
+	case p.holdsLargeFrame() || p.readFrames(scratch, briefBytes, briefFrames):
 		p.loop.rewatch(p, 0, unix.EPOLLIN)
 		p.backlogReader.Go(p.readBacklog)
 	}
+}
+
+// holdsLargeFrame reports whether the next bytes may complete a frame that is too large for the loop to decode.
+// It is used under p.reading.
+func (p *polled) holdsLargeFrame() bool {
+	return len(p.frames.partial) > briefBytes || p.conn.assembled.Load() > briefBytes
 }
 
 // readBacklog reads a socket that was set aside until it has nothing more, and gives it back.
