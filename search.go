@@ -2,10 +2,15 @@ package bastion
 
 import (
 	"context"
+	"errors"
+	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/net/wire"
 )
 
 // dialStagger lets a search begin two dials to proxies and five to replicas within the second that it is sure to have.
@@ -41,10 +46,10 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	}
 	c, book := s.connector.dialer, &s.connector.book
 	few := search == session.SearchFewReplicas
-	dial, to := c.dialFirst, addressQueue{untried: book.alternatives(s.from, few || search == session.SearchReplicas, s.unreachable)}
 	if few { // they are in a random order, and of any more than a minority one is well if the cell is
-		to.untried = to.untried[:min(len(to.untried), max(1, len(s.unreachable)-len(book.members)/2))]
+		c.transport = untilReached(c.transport, max(1, len(s.unreachable)-len(book.members)/2))
 	}
+	dial, to := c.dialFirst, addressQueue{untried: book.alternatives(s.from, few || search == session.SearchReplicas, s.unreachable)}
 	reconnect := search == session.SearchNewConnection
 	switch {
 	case reconnect:
@@ -65,6 +70,24 @@ func (s *searcher) do(search session.Search, secret uint64) {
 			s.take(l)
 		}
 	})
+}
+
+var errReachedEnough = errors.New("enough servers have been tried")
+
+// untilReached returns a dialer that dials no more once so many addresses have accepted or refused a connection.
+// Silence and other errors do not count, since the client may itself be cut off from a server that is well (P10).
+func untilReached(dial wire.Dialer, enough int) wire.Dialer {
+	var reached atomic.Int64
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		if reached.Load() >= int64(enough) {
+			return nil, errReachedEnough
+		}
+		nc, err := dial(ctx, addr)
+		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+			reached.Add(1)
+		}
+		return nc, err
+	}
 }
 
 // take keeps the first connection that is found. A search that was stopped may find one too.

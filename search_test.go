@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // answering returns a connection to a server that answers one hello.
@@ -158,7 +160,7 @@ func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *test
 			var dials atomic.Int64
 			k, err := newConnector("proxy:1,proxy:2", options{dial: func(context.Context, string) (net.Conn, error) {
 				dials.Add(1)
-				return nil, errors.New("refused")
+				return nil, fmt.Errorf("dial: %w", syscall.ECONNREFUSED)
 			}})
 			if err != nil {
 				t.Fatal(err)
@@ -173,6 +175,58 @@ func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *test
 			}
 		})
 	}
+}
+
+// idleSearchesFindTheOneReplica makes a hundred searches for the one replica of a majority that the client can reach.
+// Its dials to the others end as fail says. A search that tries one at random passes with a chance of 3^-100.
+func idleSearchesFindTheOneReplica(t *testing.T, fail func(context.Context) error) (missed error) {
+	synctest.Test(t, func(t *testing.T) {
+		k, err := newConnector("proxy:1", options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "replica:4" {
+				return answering(addr, true), nil
+			}
+			return nil, fail(ctx)
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		k.learn(dialResult{welcome: &pb.Welcome{Replicas: fiveReplicas()}})
+		for range 100 {
+			near, _ := net.Pipe()
+			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1"}}
+			s.unreachable = []string{"replica:2", "replica:3", "replica:4"}
+			s.do(session.SearchFewReplicas, 1)
+			time.Sleep(time.Second)
+			found := s.end()
+			if found.conn == nil {
+				missed = errors.New("a search missed the replica, and the next is 4 s later")
+				return
+			}
+			found.conn.Close()
+		}
+	})
+	return missed
+}
+
+// Its proxies reach only a minority, and it can itself reach only one of the majority (P10).
+func TestAnIdleClientSearchesPastReplicasThatItCannotReach(t *testing.T) {
+	for name, fail := range map[string]func(context.Context) error{
+		"its packets are dropped": func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		},
+		"it has no route": func(context.Context) error { return syscall.EHOSTUNREACH },
+	} {
+		if err := idleSearchesFindTheOneReplica(t, fail); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestKnownIssueIdleClientTakesAFirewallsRefusalForADeadReplica(t *testing.T) {
+	knownbug.Expect(t, func() error {
+		return idleSearchesFindTheOneReplica(t, func(context.Context) error { return syscall.ECONNREFUSED })
+	})
 }
 
 // The list by which it is sent there may be seconds old.

@@ -16,12 +16,16 @@ and tries only enough of the named replicas to meet any majority. The rate is no
 
 The search cannot stop altogether, since to a proxy an outage looks like a partition that has left it with a minority.
 
+An independent review then found that a client which can reach only one replica of three missed it in two searches of three, and so could wait far longer than 5 s.
+Now a replica counts as tried only if it accepts or refuses a connection. A firewall that refuses connections still misleads the client: see "Known issues" in the README.
+
 ## Test
 
 `TestAProxyAsksReadyPeersFirstAndThenThoseWithNoMaster`, `TestAnIdleSessionSearchesLessInALongOutage` and `TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority`.
 `TestASessionWithACallWaitingSearchesEverywhereInALongOutage` and `TestClientsLeaveProxiesThatAllReachOnlyOneMinority` guard what the fix must not break.
+The review added `TestAnIdleClientSearchesPastReplicasThatItCannotReach` and `test_an_idle_client_searches_past_replicas_that_it_cannot_reach`.
 
 ## Cost
 
-If a cell returns from an outage and no proxy can reach its majority, an idle client finds it within about 4 s, and not 2 s. If that client is itself cut off from some of the majority,
-it may need several searches. The Python client does the same.
+If a cell returns from an outage and no proxy can reach its majority, an idle client finds it within about 4 s, and not 2 s. The Python client does the same.
+If the replicas' machines are silent, or their handshakes take over 125 ms, a search tries all that are named: 0.75 dials a second with three.

@@ -134,8 +134,21 @@ class ConnectorTest(unittest.TestCase):
     def test_an_idle_client_in_a_long_outage_tries_only_enough_replicas_to_meet_a_majority(self):
         self.open_among_many()
         self.connector.search(Search.FEW_REPLICAS, ["r0:1", "r1:1", "r2:1"])
-        self.assertTrue(is_replica(self.dial()))
+        self.assertTrue(is_replica(address := self.dial()))
+        self.connector.failed(address, ConnectionRefusedError())
         self.assertEqual(self.connector.deadline(), NEVER)
+        self.connector.search(Search.FEW_REPLICAS, ["r0:1", "r1:1", "r2:1"])
+        self.connector.reached(self.now, self.dial())
+        self.assertEqual(self.connector.deadline(), NEVER)
+
+    def test_an_idle_client_searches_past_replicas_that_it_cannot_reach(self):
+        self.open_among_many()
+        self.connector.search(Search.FEW_REPLICAS, ["r0:1", "r1:1", "r2:1"])
+        self.dial()  # which stays silent
+        self.assertNotEqual(self.connector.deadline(), NEVER)
+        self.connector.failed(self.dial(), OSError("no route to host"))
+        self.assertNotEqual(self.connector.deadline(), NEVER)
+        self.assertTrue(self.answer(self.dial()))
 
     def test_a_move_does_not_end_at_a_proxy_that_has_no_master(self):
         for no_master in True, False:

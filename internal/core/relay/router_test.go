@@ -30,6 +30,7 @@ type world struct {
 
 	callsBlock bool // a link that has carried a call passes nothing more
 	padsBlock  bool // likewise one that has carried a padded ping
+	narrow     bool // a call never finishes arriving, and the master says all the while that it is on its way
 
 	state   string          // that the master was last told
 	claims  []*pb.LinkClaim // made to the master
@@ -42,6 +43,7 @@ type conn struct {
 	to, addr, via string
 	foreign       bool
 	blocked       bool
+	crawling      bool // with a call that holds up all behind it
 }
 
 var three = []*pb.Address{{Name: "r1", Addr: "a1"}, {Name: "r2", Addr: "a2"}, {Name: "r3", Addr: "a3"}}
@@ -132,6 +134,13 @@ func (w *world) report(id LinkID, c *conn) {
 	}
 }
 
+func (w *world) sayArriving(id LinkID, c *conn) {
+	if w.conns[id] != nil {
+		w.answer(id, c, &pb.Downlink{Pong: true})
+		w.after(50*time.Millisecond, func() { w.sayArriving(id, c) })
+	}
+}
+
 type network world
 
 func (n *network) Dial(id LinkID, to, via *pb.Address) {
@@ -150,6 +159,10 @@ func (n *network) Dial(id LinkID, to, via *pb.Address) {
 func (n *network) Send(id LinkID, batch *pb.Uplink) {
 	w, c := (*world)(n), n.conns[id]
 	switch {
+	case c != nil && c.crawling:
+	case len(batch.Calls) > 0 && w.narrow:
+		c.crawling = true
+		w.sayArriving(id, c)
 	case batch.Claim != nil && c.to == "r1":
 		w.claims = append(w.claims, batch.Claim)
 	case len(batch.Calls) > 0:
