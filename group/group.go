@@ -66,7 +66,8 @@ func Members(ctx context.Context, c *bastion.Client, dir string) ([]string, erro
 
 // Watch yields what Members returns, now and whenever that changes, until ctx
 // or the session ends. It may merge changes, but never misses the latest.
-// bastion.ErrJeopardy is a state like any other, and passes. Each slice is the caller's own.
+// bastion.ErrJeopardy is a state like any other, and passes. So may bastion.ErrPermission
+// and bastion.ErrLimit. Each slice is the caller's own.
 func Watch(ctx context.Context, c *bastion.Client, dir string) iter.Seq2[[]string, error] {
 	view := recipe.View[[]string]{
 		Client: c, Path: dir, Watch: c.WatchChildren,
