@@ -31,3 +31,5 @@ The script `acl_absent`, and `TestManyWatchesOfAbsentPrivateNamesAskSeldom` with
 
 Such reads always go to the master, and such a watch asks again every 5 s. A first read by anyone but an administrator looks its name up once more.
 A session whose long polls are all in use may learn of a creation a second late. No format changes.
+A client of an earlier release spins if it watches more than 64 absent names in directories that it may not read: each watch past the 64th asks
+about ten times a second, until the client is upgraded or given the right to read the directory.

@@ -20,7 +20,7 @@ The model checks that with `REVOCATION=1`. A cell at version 2 declares no revoc
 ## Test
 
 The script `failover_wait_often`, and `TestCellAtVersionTwoLogsNoRestOfAWait`. For revocations, `failover_wait_revocation`,
-`TestRevocationEndsThoughMastersKeepChanging` and `TestCellAtVersionTwoDeclaresNoRevocation`.
+`TestRevocationEndsThoughMastersKeepChanging`, `TestNoRevokedRightOutlivesFailovers` and `TestCellAtVersionTwoDeclaresNoRevocation`.
 
 ## Cost
 

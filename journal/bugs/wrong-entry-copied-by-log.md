@@ -20,10 +20,13 @@ A batch has no checksum until the cell's version is raised.
 An independent review then found that an altered entry of consensus itself (a membership, an admission or a master lease) was still accepted and applied,
 and no audit covers those. Each now begins with the same checksum, as a protobuf field that earlier releases skip, and so has it in every cell version.
 
+A second review flipped each bit in turn, and two got past. One in the byte that begins that field could make a decoder skip the first member of a membership, and one in
+an admission's tag made it a batch, which stops each replica that applies it. Both now fail the check, and the format is unchanged.
+
 ## Test
 
 `TestEntryThatIsAlteredOnItsWayIsSentAgain`, `TestEntryThatIsAlteredInTheLogIsNotApplied`, `TestEntryThatIsAlteredInTheLogIsNotPassedOn`,
-`TestAlteredEntryOfConsensusIsNotAccepted`.
+`TestAlteredEntryOfConsensusIsNotAccepted`, `TestNoFlippedBitChangesWhatAnEntryMeans`.
 
 ## Cost
 

@@ -41,5 +41,6 @@ No attack gave two masters or lost a write. The first row leaves the proof that 
 ## Left
 
 - Seed 2115 of the simulator fails to recover, before this review's changes as after. One of its two voters has lost its disk, and the address of the other leads to another cell.
+  [A later review](review-of-the-reviews.md) found the fault in the simulated operator.
 - The simulator never brings a disk back to a witness that it left, and never shrinks a cell by two. The model does both.
 - A cell that grew under an earlier release, and is upgraded while one voter short, can regain its size only by going back, or by a restore. The runbook says so.

@@ -52,9 +52,17 @@ func withChecksumField(term uint64, message []byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{checksumField}, checksum(term, message)), message...)
 }
 
-func failsChecksumField(term uint64, b []byte) bool {
+// lastPlainField is the highest field with which an earlier release begins such a message.
+const lastPlainField = 4
+
+func hasChecksumField(term uint64, b []byte) bool {
 	rest, ok := bytes.CutPrefix(b, []byte{checksumField})
-	return ok && (len(rest) < checksumLen || checksum(term, rest[checksumLen:]) != binary.BigEndian.Uint32(rest))
+	return ok && len(rest) >= checksumLen && checksum(term, rest[checksumLen:]) == binary.BigEndian.Uint32(rest)
+}
+
+// failsChecksumField also fails a message whose checksumField has itself been altered, since a decoder may then skip more than the checksum.
+func failsChecksumField(term uint64, b []byte) bool {
+	return len(b) > 0 && b[0]>>3 > lastPlainField && !hasChecksumField(term, b)
 }
 
 // failsChecksum reports false for an entry that has none.
@@ -65,6 +73,8 @@ func failsChecksum(e *raftpb.Entry) bool {
 		return proto.Unmarshal(e.Data, &change) != nil || failsChecksumField(e.GetTerm(), change.Context)
 	case len(e.Data) == 0:
 		return false
+	case e.Data[0] == tagData: // no checksum covers a tag, and that of an admission differs from this in one bit
+		return hasChecksumField(e.GetTerm(), e.Data[1:])
 	case e.Data[0] == tagChecksummed:
 		return len(e.Data) <= checksumLen || checksum(e.GetTerm(), checksummedData(e)) != binary.BigEndian.Uint32(e.Data[len(e.Data)-checksumLen:])
 	}

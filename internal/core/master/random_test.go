@@ -47,6 +47,49 @@ func TestNoCacheIsEverStale(t *testing.T) {
 	}
 }
 
+// In the games above a master seldom inherits a revocation (F5, A2). In these, many do.
+func TestNoRevokedRightOutlivesFailovers(t *testing.T) {
+	for seed := range *seeds / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := newGame(t, seed, int(seed%3))
+			g.play("root write /f\nroot create /d/g")
+			for range 10 {
+				g.revokeThroughFailovers()
+			}
+			g.end()
+		})
+	}
+}
+
+// revokeThroughFailovers drops somebody who may be silent, and has each new master hear of that only after other moves.
+func (g *game) revokeThroughFailovers() {
+	g.play("root members team %s", pick(g, "alice bob", "*"))
+	g.wait(g.rand.IntN(150))
+	g.readAndFallSilent()
+	g.play("root members team %s", pick(g, "alice", "bob", "carol"))
+	for range 1 + g.rand.IntN(3) {
+		g.wait(g.rand.IntN(20))
+		g.play("root cut\nroot reconnect\n%s", pick(g, "failover", "handover"))
+		g.wait(g.rand.IntN(10) * pick(g, 1, 1, 20))
+		g.readAndFallSilent()
+		g.move()
+		g.restore(g.clients[0])
+		g.play("root reconnect")
+	}
+	g.wait(g.rand.IntN(60))
+}
+
+func (g *game) readAndFallSilent() {
+	for _, cl := range g.clients[1:] {
+		if cl.state < session.Expired && g.rand.IntN(2) == 0 {
+			g.restore(cl)
+			g.play("%s reconnect", cl.name)
+			g.read(cl, pick(g, gameNames...))
+			g.play("%s %s", cl.name, pick(g, "cut", "deaf", "mute", "heal"))
+		}
+	}
+}
+
 func (g *game) playOut() {
 	for range 400 {
 		g.move()

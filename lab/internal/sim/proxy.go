@@ -113,7 +113,8 @@ func (p *proxy) canAsk(r *replica) bool {
 // reachesMaster stands in for the proxy that every real replica has.
 func (r *replica) reachesMaster() bool {
 	m := r.master()
-	return m != nil && r.node.Cell() != 0 && listed(r.node.Replicas(), m.member) && r.location.addresses[m.member] == m
+	sameCell := m != nil && r.node.Cell() == m.node.Cell() // replicas that were prepared again may have founded another
+	return sameCell && listed(r.node.Replicas(), m.member) && r.location.addresses[m.member] == m
 }
 
 func (p *proxy) belongTo(cell uint64, replicas []*pb.Address) {

@@ -87,8 +87,9 @@ type repairer struct {
 
 // repair does what status asks for.
 func (rp *repairer) repair() {
-	for _, r := range rp.world.strays() {
-		if r.up && rp.isReportedStray(r) {
+	// Status is read once, for the stray that is stopped first may be the only one that names another.
+	for _, r := range slices.DeleteFunc(rp.world.strays(), func(r *replica) bool { return !rp.isReportedStray(r) }) {
+		if r.up {
 			rp.note("status shows that %s is a stray: %v", r.name, r.status)
 			rp.reach(StrayShown)
 			rp.removeStray(r)

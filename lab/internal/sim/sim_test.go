@@ -53,6 +53,13 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// Each of these was once taken for a failure to recover, through a fault of the simulator's own.
+func TestSeedsWithTwoCellsOfOneName(t *testing.T) {
+	for _, seed := range []uint64{2115, 9100742} {
+		Sweep(t.Context(), seed, seed, 1, func(v *Violation) { t.Error(v) })
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	seen := map[uint64]bool{}
 	for seed := range uint64(8) {
