@@ -19,3 +19,9 @@ When probes reach a majority again after they had timed out, the follower probes
 ## Cost
 
 A master that is still at fault when the others recover goes 2.5 s later.
+
+## Review
+
+Another independent review found that this delay came on top of the pause of up to 4 s between lost probes, so such a master stayed for 6.5 s (P10).
+A follower that has left two probes unanswered is now probed at least every 2 s, and the master goes within 4.6 s. Waits on narrow links are the same as before.
+The test is `TestMasterWhoseFaultOutlastsTheNetworksGoesInTimeWheneverThatEnds`. All of this was measured in the consensus tests' cell, which does not model TCP's own retries.

@@ -38,6 +38,8 @@ const (
 	masterPauseFactor = 4
 	peerPauseFactor   = 12
 	maxProbePause     = 4 * time.Second
+	// lostProbePause is that bound for a follower that answers none. With recoveryTime it must fit in the 5 s of P10.
+	lostProbePause = 2 * time.Second
 	// narrowFor is how long a follower gets only small probes, once a large one has timed out.
 	narrowFor = 30 * time.Second
 	// recoveryTime is how much later than the others the master may answer again, once a fault of the
@@ -128,8 +130,13 @@ func (p *prober) probeOther(now clock.Instant, other Member, way *probedPath) {
 	if way.large && way.delay(now) >= p.cfg.probeTimeout() {
 		way.large, p.narrowUntil[other.Name] = false, now.Add(narrowFor)
 	}
-	if now >= way.nextAt {
-		p.send(now, other, way, way.bytes(), max(peerProbeEvery, peerPauseFactor*way.roundTrip))
+	if now < way.nextAt {
+		return
+	}
+	isLost := len(way.unanswered) >= 2
+	p.send(now, other, way, way.bytes(), max(peerProbeEvery, peerPauseFactor*way.roundTrip))
+	if isLost {
+		way.nextAt = min(way.nextAt, now.Add(lostProbePause))
 	}
 }
 

@@ -331,6 +331,19 @@ func TestMasterWhoseFaultOutlastsTheNetworksHandsOver(t *testing.T) {
 	c.wantSuccessor(master, 5*time.Second, "calls of real size")
 }
 
+// The fault of the whole network may end just after the last probe that it loses.
+func TestMasterWhoseFaultOutlastsTheNetworksGoesInTimeWheneverThatEnds(t *testing.T) {
+	t.Parallel()
+	for lasts := 5 * time.Second; lasts < 9*time.Second; lasts += 500 * time.Millisecond {
+		c, master, rest := quietCell(t, 3)
+		c.dropLarge(c.replicas, c.replicas)
+		c.run(lasts)
+		c.intercept = nil
+		c.dropLarge(rest, []*replica{master})
+		c.wantSuccessor(master, 5*time.Second, "calls of real size")
+	}
+}
+
 // Followers cannot tell it from a master that has died, so a long delay moves the mastership by an election.
 func TestSuddenDelayOfTheMasterCostsLittleTime(t *testing.T) {
 	t.Parallel()
