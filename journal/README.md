@@ -48,7 +48,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 
 | evidence | |
 |---|---|
-| [bugs](bugs.md) | every bug found, and what found it |
+| [bugs](bugs.md) | every bug found up to `a02c09d`, and what found it |
+| [bugs/](bugs) | one page for each later bug: how it showed, its cause, the fix, its test and what the fix cost |
 | [checker](checker.md), [simulator](simulator.md), [torture](torture.md) | how each judges, and what each cannot see |
 | [link-faults](link-faults.md) | how the lab delays, loses and rations a server's packets |
 | [failover-before](runs/failover-before.md) | sick masters, slow cells and restarts, before any work on them |
@@ -95,6 +96,21 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [python](runs/python.md) | torture of the Python client, whole and sabotaged |
 | [review-python](runs/review-python.md) | an independent attack on the Python client, and a check of the fault tests that changed about then |
 | [review-last-tests](runs/review-last-tests.md) | an independent check of the last fault tests that changed, and two that had become weaker |
+| [recorded-check-89abfbf](runs/recorded-check-89abfbf.md) | the promises, checked from what clients recorded, before the fixes in [bugs/](bugs) |
+| [review-caching-and-python](runs/review-caching-and-python.md) | a second independent attack on busy names and the Python client |
+| [review-lease-fixes](runs/review-lease-fixes.md) | an independent attack on the fixes to leases, caches and clocks |
+| [review-membership-fixes](runs/review-membership-fixes.md) | on those to membership, identity and the witness |
+| [review-audit-fixes](runs/review-audit-fixes.md) | on those to audits, checksums, salvage and the runbook |
+| [review-bounds-fixes](runs/review-bounds-fixes.md) | on those to what one caller can make a cell store or pass on |
+| [review-front-fixes](runs/review-front-fixes.md) | on those at the ports, with fuzzing |
+| [review-guard-fixes](runs/review-guard-fixes.md) | on those to `bastion lock`, the fences and the authority |
+| [review-fitness-fixes](runs/review-fitness-fixes.md) | on those to the master's fitness and the links between replicas |
+| [review-proxies-and-recipes-fixes](runs/review-proxies-and-recipes-fixes.md) | on those for stranded clients and the recipes' outages |
+| [review-upgrade-and-edges-fixes](runs/review-upgrade-and-edges-fixes.md) | on those to compaction, dialling and logging; and the upgrade from `a02c09d` |
+| [review-of-the-reviews](runs/review-of-the-reviews.md) | on the fixes that four of those reviews made |
+| [review-of-later-fixes](runs/review-of-later-fixes.md) | on the fixes that four more made |
+| [recorded-check-after-the-fixes](runs/recorded-check-after-the-fixes.md) | the promises, checked again |
+| [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [power-loss](power-loss.md) | on real machines |
 
 | speed | |

@@ -37,3 +37,5 @@ Two seeds failed to recover through faults of the simulator's own. `TestSeedsWit
 | `sync` in `TestRunbook` | As strict. It still fails on a missing file, no step cuts the power, and another test checks the order of the syncs. |
 | `needsRestore` with stranded replicas | Sound. It needs exactly half of the voters bad, which P13 does not allow for, and a status that names the salvage. |
 | `TestMarkedWitnessIsErasedOrShownToBeGone` | As strict. Its file was in sight, and so can rightly be erased, which is now a test of its own. |
+
+This review's own two changes to the simulator were read independently afterwards, and both are as strict. The operator still acts only on what status reports, and a proxy now joins only a cell that has a master.

@@ -30,3 +30,5 @@ and `/readyz` of a proxy that is cut off. Three choices stand as their journal f
 - `TestCacheHitDoesNotAllocate` takes the fewest of up to ten counts. A hit that allocates does so in every count, so the test catches what it did.
 - Two reproductions for the Python examples run the Python client in place of `cache.py`, which it replaced. Their faults and limits are the same.
 - The review itself changed the tests, in Go and Python, that an idle client tries only enough replicas. Their dials now end with a real refusal, since silence no longer counts. The expected numbers are the same.
+
+This review changed the Go and Python tests that an idle client tries only enough replicas. They were read independently afterwards, and are as strict: their dials now end in a real refusal, and the counts that they expect are the same.
