@@ -31,3 +31,6 @@ The lists of members still have these limits. None bears on safety, and none was
 | `TestBusyMasterStaysThoughItsProbesAreLate` | Stricter. It has the original link, and its first 5 s are the original test. |
 | `layers_test.go` | `grpcfence` may import the protocol buffers package, which gRPC needs already. |
 | The lab's simulated sessions repeat an open with the same nonce | Right, since that is what makes it a repeat. The number and timing of requests are the same. |
+
+This review's own two changes were read independently afterwards. The shorter pause applies only to a follower that answers no probes. The new test of a silent holder skips only if three holders in turn
+keep their locks and the process saw a stall, so on a quiet machine it is as strict as the test that it replaces.
