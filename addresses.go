@@ -25,6 +25,11 @@ const (
 )
 
 // WithPlacement limits where the client connects.
+//
+// Sticky and Pinned gain control over which servers the client dials; that gain was not
+// measured. They are off because such a client helps less to even out the proxies' load,
+// and a pinned one is cut off when its own addresses fail. Use Sticky to keep a client near
+// chosen servers, and Pinned if it must dial no others. See journal/proxies.md.
 func WithPlacement(p Placement) Option { return func(o *options) { o.placement = p } }
 
 // maxUnverifiedProxies is how many proxies are tried on the cell's word alone. Where their

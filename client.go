@@ -69,6 +69,10 @@ func WithLease(lease time.Duration) Option { return func(o *options) { o.lease =
 
 // WithIdlePing makes a client leave a hung proxy within 2 s even when it is idle,
 // and not within 3.2 s. It then pings between KeepAlives, which doubles its idle traffic.
+//
+// It is off because an idle client loses little by staying, and the pings cost proxies 22%
+// more CPU. Turn it on for a client that is mostly idle and must hear of changes promptly
+// when its proxy hangs. See "Leaving a hung proxy" in journal/lapse.md.
 func WithIdlePing() Option { return func(o *options) { o.idlePing = true } }
 
 // WithVigilance is the former name of [WithIdlePing].

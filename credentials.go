@@ -19,4 +19,8 @@ func LoadCredentials(dir string) (*Credentials, error) {
 
 // WithCredentials puts every connection in mutual TLS. The client's principal is
 // then the one that its certificate names.
+//
+// It gains a principal that cannot be forged, which is not a gain that we measured. It is
+// off because it needs a certificate. Turn it on whenever the cell runs in TLS. A server
+// then spends about 0.5 ms on a full handshake. See journal/tls.md.
 func WithCredentials(c *Credentials) Option { return func(o *options) { o.credentials = c.trust } }

@@ -26,6 +26,10 @@ func Shared() LockOption { return func(o *lockOptions) { o.shared = true } }
 // LockDelay keeps others out for d, at most a minute, if this session expires
 // while it holds the lock. It protects servers that cannot check sequencers
 // from requests still on their way. A release has no delay.
+//
+// That gain was not measured. It is off because every successor of a dead holder waits
+// so much longer, and a checked sequencer protects better. Turn it on for a server that
+// cannot check one. See journal/locks.md.
 func LockDelay(d time.Duration) LockOption { return func(o *lockOptions) { o.delay = d } }
 
 // CreateIfAbsent makes an empty file, and its parents, if there is no node to lock.

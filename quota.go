@@ -31,6 +31,11 @@ type Usage struct {
 // have none of their own. The zero Quota removes it. Nothing is taken from a
 // principal that is already over. Only administrators may call it, and no
 // quota binds them.
+//
+// A quota keeps one principal from taking the files and sessions that a later one will
+// need; that gain was not measured. There is none at first, because no one size suits
+// both a small tenant and a fleet under one principal. Set a default as soon as several
+// tenants share a cell. See journal/acls.md and journal/shares.md.
 func (c *Client) SetQuota(ctx context.Context, principal string, q Quota) error {
 	quota := &pb.Quota{Principal: principal, Bytes: q.Bytes, Files: q.Files, Sessions: q.Sessions, Interests: q.Interests, Writes: q.Writes}
 	_, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {

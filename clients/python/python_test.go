@@ -13,6 +13,8 @@ import (
 	"github.com/tallowmere/bastion/bastiontest"
 )
 
+// -mutants gains proof that the tests catch each broken rule; there is no gain in speed to measure. It is off because it runs
+// tests again for every mutant. 'make mutants' and CI turn it on. See journal/test-review.md.
 var mutants = flag.Bool("mutants", false, "break each rule in turn, and see that a test catches it")
 
 // findPython returns an interpreter that has the modules. Without one the test is skipped, but in CI it fails.

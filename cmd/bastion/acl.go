@@ -70,6 +70,8 @@ func (g *globals) aclSet() *cobra.Command {
 	flags.String("write", "", "the `LIST` of those who may write, delete and lock, and create in a directory")
 	flags.String("change", "", "the `LIST` of those who may set these names")
 	recursive := flags.BoolP("recursive", "R", false, "do the same to all below PATH, one node at a time, but do not enter /acl")
+	// --allow-missing gains an ACL that is set before its list is made; there is nothing to measure. It is off because a mistyped
+	// name would shut everybody out. Turn it on if the list comes later. See 'acl set' in journal/bugs.md.
 	allowMissing := flags.Bool("allow-missing", false, "accept the name of a list that does not exist; it admits nobody until it does")
 	given := func(flag string) *string {
 		if !flags.Changed(flag) {

@@ -48,6 +48,8 @@ the same directory finds the data again.`,
 	flags.IntVar(&cfg.Port, "port", 0, "use ports from `P` to P+99 (default: those the directory began with, or 7400)")
 	flags.IntVar(&cfg.Proxies, "proxies", 0, "run `N` proxies, besides the one in each replica")
 	flags.IntVar(&cfg.Replicas, "replicas", 0, "1, 3 or 5 (default: as many as the directory has, or 5)")
+	// --tls gains a cell that checks certificates as one in production does; there is no gain in speed to measure. It is off so
+	// that a first command needs no credentials. Turn it on to try out certificates and revocation. See journal/tls.md.
 	flags.BoolVar(&cfg.TLS, "tls", false, "use mutual TLS, with an authority in DIR/certs")
 	flags.AddFlagSet(timing)
 	return cmd

@@ -38,6 +38,9 @@ confirm its lease it says SERVFAIL. Whoever can reach the port can ask about all
 	flags.StringVar(&cfg.Listen, "listen", "", "`HOST:PORT` for queries")
 	flags.StringVar(&cfg.Zone, "zone", "bastion", "the `domain` to answer for")
 	flags.StringVar(&cfg.Root, "root", "/", "the `directory` that the zone stands for")
+	// A TTL gains fewer queries, since resolvers keep the answers; that was not measured. It is off because they may then
+	// give a former leader's address. Set it if callers can bear answers that stale, and the queries are too many.
+	// The DNS server's design is in journal/recipes.md, which has no figures for a TTL.
 	flags.Var((*duration)(&cfg.TTL), "ttl", "how long others may keep an answer, and so how stale it may get (default: not at all)")
 	require(cmd, "listen")
 	return cmd

@@ -54,6 +54,7 @@ state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost" (
 			return g.conn.runHolding(want.path, job, func(ctx context.Context, c *bastion.Client) (grant, error) { return want.win(ctx, c) })
 		},
 	}
+	// The lock-delay is off by default: see bastion.LockDelay for what it gains and costs, and journal/locks.md.
 	cmd.Flags().Var((*duration)(&want.delay), "lock-delay", "if this leader vanishes, keep others out for this much longer (at most 1m)")
 	job.addFlags(cmd)
 	return cmd

@@ -24,6 +24,9 @@ type guardedCommand struct {
 }
 
 func (job *guardedCommand) addFlags(cmd *cobra.Command) {
+	// --allow-setuid gains sudo and other set-uid programs inside the job; there is no gain in speed to measure. It is off
+	// because a process that has become another user cannot be signalled, and may run on without the lock. Turn it on only if
+	// the job needs such a program and 'sudo bastion lock' will not do. See journal/lock-descendants.md.
 	cmd.Flags().BoolVar(&job.allowSetuid, "allow-setuid", false, "let the command use sudo and the like, although another user's process cannot be stopped")
 }
 
@@ -43,6 +46,9 @@ func (conn *connector) runHolding(path string, job guardedCommand, acquire func(
 	}
 
 	cell, _ := conn.addresses() // dial has checked them
+	// BASTION_CGROUP=off gains a job that stays in our cgroup, where it finds its limits, and saves one process; that gain was
+	// not measured. It is not the default because a job can escape from signals. Set it only for a program that looks for its
+	// limits in its own cgroup alone. See journal/bugs/job-escapes-from-signals.md.
 	result, err := guard.Run(c, guard.Command{
 		Argv:        job.argv,
 		Env:         append(os.Environ(), "BASTION_SEQUENCER="+lock.Sequencer().String(), "BASTION_CELL="+cell, "BASTION_CERTS="+conn.certsDir, "BASTION_AS="+conn.as),

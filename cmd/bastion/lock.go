@@ -62,6 +62,7 @@ held until the last of them has ended.`,
 	flags.BoolVarP(&want.shared, "shared", "s", false, "share the lock with other -s holders")
 	flags.BoolVarP(&nonblock, "nonblock", "n", false, "exit 1 at once if the lock is busy")
 	flags.VarP((*duration)(&want.wait), "wait", "w", "exit 1 if the lock is still busy after this long")
+	// The lock-delay is off by default: see bastion.LockDelay for what it gains and costs, and journal/locks.md.
 	flags.Var((*duration)(&want.delay), "lock-delay", "if this holder vanishes, keep others out for this much longer (at most 1m)")
 	job.addFlags(cmd)
 	return cmd

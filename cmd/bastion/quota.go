@@ -36,6 +36,7 @@ func (g *globals) quotaSet() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
+	// Every quota is off by default: see bastion.Client.SetQuota for what one gains and costs, and journal/acls.md.
 	flags.Uint64Var(&q.Bytes, "bytes", 0, "at most `N` bytes in the files that it was the last to write")
 	flags.Uint64Var(&q.Files, "files", 0, "at most `N` such files and directories")
 	flags.Uint64Var(&q.Sessions, "sessions", 0, "at most `N` open sessions")

@@ -49,6 +49,7 @@ func identityFlags(cmd *cobra.Command, cfg *replica.Config) {
 
 // planFlags adds the flags with which init and restore fix a new cell's future.
 func planFlags(cmd *cobra.Command, plan *consensus.Plan) {
+	// Both are off by default. consensus.Plan says what each gains, why it is off, and when to turn it on.
 	cmd.Flags().IntVar(&plan.GrowTo, "grow-to", 0, "the `size` to which the cell may grow; while it is smaller, it needs 'bastion vouch' to start (default: that of --members)")
 	cmd.Flags().BoolVar(&plan.RequireProof, "require-proof", false, "never start without a majority that is proven or vouched for, even after a power cut; the cell may then grow to any size")
 }
@@ -155,6 +156,9 @@ func (g *globals) proxy() *cobra.Command {
 		Args:    argCount(0, 0),
 	}
 	cmd.Flags().StringVar(&listen, "listen", "", "`HOST:PORT` for clients")
+	// With 'none', no client is sent to this proxy or away from it, so a load balancer's choice stands. The gain was
+	// not measured. It is off because the proxies then cannot even out their clients: a restarted one came back to
+	// within 4.6% of the mean that way. Use it if clients reach proxies only through a balancer. See journal/proxies.md.
 	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which clients are told to find it, or 'none' behind a load balancer (default: where it listens)")
 	require(cmd, "listen")
 	host := g.newHost(cmd)

@@ -24,6 +24,8 @@ import (
 	"github.com/tallowmere/bastion/internal/test/rawtls"
 )
 
+// -quiet gains the check that a burst causes no election; there is no gain in speed to measure. It is off because with the shipped
+// timeout any stall of the machine causes one too. Turn it on when the machine is idle. See journal/bugs/http-calls-depose-the-master.md.
 var quiet = flag.Bool("quiet", false, "the machine has idle cores and an idle disk: send bursts at full size, and allow no election and no call of over 5 s")
 
 // servedWithin is what P10 allows a fault to cost.

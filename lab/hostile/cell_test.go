@@ -26,6 +26,8 @@ import (
 )
 
 var (
+	// -large gains an attack that fills the pools, and -clear one on a cell without TLS; what more they catch was not measured.
+	// They are off because the first needs about 16 GiB, and P11 assumes TLS. Turn them on after changing a bound. See journal/shares.md.
 	large   = flag.Bool("large", false, "attack at full size, with no pauses")
 	inClear = flag.Bool("clear", false, "run the cell without TLS")
 	program = flag.String("program", "", "the bastion program to attack, in place of this checkout's")

@@ -17,6 +17,8 @@ import (
 )
 
 var (
+	// -mutants gains proof that the tests catch each broken rule; there is no gain in speed to measure. It is off because it runs
+	// tests again for every mutant. 'make mutants' and CI turn it on. See journal/test-review.md.
 	build = flag.Bool("mutants", false, "build and test every mutant")
 	seeds = flag.Uint64("seeds", 0, "try the simulator on every mutant, for at most so many seeds")
 )

@@ -17,6 +17,8 @@ import (
 )
 
 var (
+	// -serving.long gains every pair of fault and activity, timed against P10; what more it catches was not measured. It is off because
+	// it is slow, and needs an idle machine. Turn it on after changing failover. See journal/runs/outside-check-failover.md.
 	servingLong = flag.Bool("serving.long", false, "try every fault beside every activity, and hold each wait to P10's 5 s")
 	servingHold = flag.Duration("serving.hold", 7*time.Second, "how long each fault lasts at least, in the long form")
 	servingOnly = flag.String("serving.faults", "", "a regular expression that chooses among the faults, in the long form")

@@ -46,6 +46,8 @@ def connect(
     dialer       Makes TCP connections, given (host, port) and a timeout.
     """
     book = AddressBook(cell.split(",") if isinstance(cell, str) else cell, placement, random.SystemRandom())
+    # TLS gains a principal that cannot be forged, which is not a gain that we measured. It is off because it needs a
+    # certificate. Give certs whenever the cell runs in TLS. See journal/tls.md.
     credentials = None if certs is None else _tls.Credentials(certs)
     transport = Transport(dialer, credentials, None if principal is None else messages.Principal(principal))
     return _open(book, _Options(transport, cache_bytes, int((lease or 0) * SECOND)), _clock.deadline(timeout))

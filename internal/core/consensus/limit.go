@@ -30,9 +30,18 @@ func (l limit) allowsDoubt(members membership) bool { return members.majority() 
 // the zero Plan a cell keeps its size, and restarts unattended after all its machines have.
 type Plan struct {
 	// GrowTo is the size to which the cell may grow. While it is smaller, it may need a vouch to start.
+	//
+	// It gains the right to add voters later; there is no gain in speed to measure. It is off because a cell that
+	// is below its size cannot restart unattended after most of its machines have. Set it if the cell is founded
+	// smaller than it will be. See journal/bugs/grown-cell-loses-writes-to-old-disks.md.
 	GrowTo int
 	// RequireProof means that the cell never starts without a majority that is proven or vouched for.
 	// It may then grow to any size, and former members' disks can do it no harm, whatever they hold.
+	//
+	// That closes a known way to lose writes, which a model and a test show; how often it happens was not measured.
+	// It is off because the cell then needs an operator after every power cut, which is common, while the loss
+	// needs half of the disks to go back in time at once. Turn it on if images of removed members may ever be
+	// started, or if waiting for an operator is better than any loss. See journal/bugs/grown-cell-loses-writes-to-old-disks.md.
 	RequireProof bool
 }
 

@@ -48,6 +48,7 @@ type Config struct {
 	// Notify is called at each change of state and each renewal.
 	Notify func(State)
 	// IdlePing has it ping a silent proxy even when no answer is due.
+	// It is off by default: see bastion.WithIdlePing for what it gains and costs, and journal/lapse.md.
 	IdlePing bool
 	// Unread, unless nil, reports whether the connection has bytes that Receive is yet to be given.
 	Unread func() bool

@@ -52,6 +52,8 @@ type Options struct {
 	FlushSize int64
 	// InlineMaintenance makes Log.Sync itself prepare and remove segments, so that
 	// the Log starts no goroutine and a test meets its disk in a fixed order.
+	// That gains repeatable tests, and no speed that was measured. It is off because commits would
+	// then wait for that work. Turn it on only in tests. See journal/storage.md.
 	InlineMaintenance bool
 
 	readOnly bool // for a Salvage

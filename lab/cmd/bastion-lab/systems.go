@@ -22,6 +22,8 @@ type systemFlags struct {
 
 func (f *systemFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.name, "system", "bastion", "one of "+strings.Join(systemNames, ", "))
+	// --tls gains figures for a cell as it runs in production: a steady p99 of 6.8 to 9.9 ms, against 6.9 in the clear. It is off
+	// because the lab runs the other systems only in the clear. Turn it on to measure a change to TLS or ACLs. See journal/tls.md.
 	cmd.Flags().BoolVar(&f.tls, "tls", false, "put every connection in mutual TLS, and check every operation against an ACL")
 }
 

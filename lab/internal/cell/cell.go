@@ -40,6 +40,9 @@ type Config struct {
 	Commands
 	Dir               string // for data and logs; the caller removes it
 	Replicas, Proxies int
+	// The next four are off by default. Each gains a kind of fault, which is not a gain that we measured, at the
+	// price given beside it. Turn one on only for a run that makes that fault. See journal/link-faults.md.
+
 	// SlowDisks makes SlowDisk possible, at the price of a detour for every sync.
 	SlowDisks bool
 	// OwnGroups runs each replica in a group of its own, by which Isolate knows

@@ -19,6 +19,9 @@ class Placement(enum.Enum):
 
     SPREAD = "spread"
     """Find the cell's proxies from any one address, prefer them to replicas, and move when a proxy asks."""
+    # STICKY and PINNED gain control over which servers the client dials; that gain was not measured. They are off
+    # because such a client helps less to even out the proxies' load, and a pinned one is cut off when its own addresses
+    # fail. Use STICKY to keep a client near chosen servers, and PINNED if it must dial no others. See journal/proxies.md.
     STICKY = "sticky"
     """Keep to the addresses given, and turn to the replicas only when all of those fail."""
     PINNED = "pinned"

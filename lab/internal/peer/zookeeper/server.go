@@ -50,6 +50,8 @@ func Installed() error {
 // System is ZooKeeper.
 type System struct {
 	peer.Base
+	// Tuned shortens ZooKeeper's timeouts, which took its worst second from 13,796 ms to 1,931. It is off because
+	// ZooKeeper does not ship so. Turn it on to compare designs and not defaults. See journal/peers.md.
 	Tuned bool
 }
 
