@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
@@ -46,8 +45,9 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	}
 	c, book := s.connector.dialer, &s.connector.book
 	few := search == session.SearchFewReplicas
-	if few { // they are in a random order, and of any more than a minority one is well if the cell is
-		c.transport = untilReached(c.transport, max(1, len(s.unreachable)-len(book.members)/2))
+	var answers atomic.Int64
+	if few { // of any more than a minority, one has a master if the cell does
+		c.transport = untilAnswered(c.transport, &answers, max(1, len(s.unreachable)-len(book.members)/2))
 	}
 	dial, to := c.dialFirst, addressQueue{untried: book.alternatives(s.from, few || search == session.SearchReplicas, s.unreachable)}
 	reconnect := search == session.SearchNewConnection
@@ -63,6 +63,7 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	s.cancel = cancel
 	s.running.Go(func() {
 		l := dial(ctx, to, secret, func(l dialResult) bool {
+			answers.Add(1)
 			isBetter := l.remote != s.from.remote && (search == session.SearchAnyServer || !l.welcome.NoMaster)
 			return l.welcome.CellId != 0 && (reconnect || isBetter)
 		})
@@ -72,21 +73,16 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	})
 }
 
-var errReachedEnough = errors.New("enough servers have been tried")
+var errEnoughAnswers = errors.New("enough servers have answered")
 
-// untilReached returns a dialer that dials no more once so many addresses have accepted or refused a connection.
-// Silence and other errors do not count, since the client may itself be cut off from a server that is well (P10).
-func untilReached(dial wire.Dialer, enough int) wire.Dialer {
-	var reached atomic.Int64
+// untilAnswered returns a dialer that dials no more once there are enough answers. Only a server's own answer counts.
+// Silence, a refusal or a closed connection may come from a firewall, in front of a server that is well (P10).
+func untilAnswered(dial wire.Dialer, answers *atomic.Int64, enough int) wire.Dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		if reached.Load() >= int64(enough) {
-			return nil, errReachedEnough
+		if answers.Load() >= int64(enough) {
+			return nil, errEnoughAnswers
 		}
-		nc, err := dial(ctx, addr)
-		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
-			reached.Add(1)
-		}
-		return nc, err
+		return dial(ctx, addr)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // answering returns a connection to a server that answers one hello.
@@ -158,9 +157,9 @@ func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *test
 	for named, want := range map[int]int64{0: 1, 3: 1, 4: 2, 5: 3} {
 		synctest.Test(t, func(t *testing.T) {
 			var dials atomic.Int64
-			k, err := newConnector("proxy:1,proxy:2", options{dial: func(context.Context, string) (net.Conn, error) {
+			k, err := newConnector("proxy:1,proxy:2", options{dial: func(_ context.Context, addr string) (net.Conn, error) {
 				dials.Add(1)
-				return nil, fmt.Errorf("dial: %w", syscall.ECONNREFUSED)
+				return answering(addr, false), nil
 			}})
 			if err != nil {
 				t.Fatal(err)
@@ -178,14 +177,19 @@ func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *test
 }
 
 // idleSearchesFindTheOneReplica makes a hundred searches for the one replica of a majority that the client can reach.
-// Its dials to the others end as fail says. A search that tries one at random passes with a chance of 3^-100.
+// Its dials to the others end as fail says, or if that is nil are accepted and closed.
+// A search that tries one at random passes with a chance of 3^-100.
 func idleSearchesFindTheOneReplica(t *testing.T, fail func(context.Context) error) (missed error) {
 	synctest.Test(t, func(t *testing.T) {
 		k, err := newConnector("proxy:1", options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr == "replica:4" {
 				return answering(addr, true), nil
 			}
-			return nil, fail(ctx)
+			if err := fail(ctx); err != nil {
+				return nil, err
+			}
+			near, far := net.Pipe()
+			return near, far.Close()
 		}})
 		if err != nil {
 			t.Fatal(err)
@@ -215,18 +219,14 @@ func TestAnIdleClientSearchesPastReplicasThatItCannotReach(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		},
-		"it has no route": func(context.Context) error { return syscall.EHOSTUNREACH },
+		"it has no route":    func(context.Context) error { return syscall.EHOSTUNREACH },
+		"a firewall refuses": func(context.Context) error { return syscall.ECONNREFUSED },
+		"a relay hangs up":   func(context.Context) error { return nil },
 	} {
 		if err := idleSearchesFindTheOneReplica(t, fail); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-}
-
-func TestKnownIssueIdleClientTakesAFirewallsRefusalForADeadReplica(t *testing.T) {
-	knownbug.Expect(t, func() error {
-		return idleSearchesFindTheOneReplica(t, func(context.Context) error { return syscall.ECONNREFUSED })
-	})
 }
 
 // The list by which it is sent there may be seconds old.

@@ -17,7 +17,7 @@ and tries only enough of the named replicas to meet any majority. The rate is no
 The search cannot stop altogether, since to a proxy an outage looks like a partition that has left it with a minority.
 
 An independent review then found that a client which can reach only one replica of three missed it in two searches of three, and so could wait far longer than 5 s.
-Now a replica counts as tried only if it accepts or refuses a connection. A firewall that refuses connections still misleads the client: see "Known issues" in the README.
+Now a replica counts as tried only if it accepts or refuses a connection. That still let [a firewall that refuses connections](refusal-taken-for-a-dead-replica.md) mislead the client, and the fix for that raised the rate again.
 
 ## Test
 

@@ -135,11 +135,18 @@ class ConnectorTest(unittest.TestCase):
         self.open_among_many()
         self.connector.search(Search.FEW_REPLICAS, ["r0:1", "r1:1", "r2:1"])
         self.assertTrue(is_replica(address := self.dial()))
-        self.connector.failed(address, ConnectionRefusedError())
+        self.assertFalse(self.answer(address, m.Welcome(cell_id=1, no_master=True)))
         self.assertEqual(self.connector.deadline(), NEVER)
+
+    def test_an_idle_client_searches_past_replicas_that_refuse_it_or_hang_up(self):
+        self.open_among_many()
         self.connector.search(Search.FEW_REPLICAS, ["r0:1", "r1:1", "r2:1"])
-        self.connector.reached(self.now, self.dial())
-        self.assertEqual(self.connector.deadline(), NEVER)
+        self.connector.failed(self.dial(), ConnectionRefusedError())
+        self.assertNotEqual(self.connector.deadline(), NEVER)
+        self.connector.reached(self.now, address := self.dial())
+        self.connector.failed(address, ConnectionResetError())
+        self.assertNotEqual(self.connector.deadline(), NEVER)
+        self.assertTrue(self.answer(self.dial()))
 
     def test_an_idle_client_searches_past_replicas_that_it_cannot_reach(self):
         self.open_among_many()

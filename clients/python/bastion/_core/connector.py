@@ -51,7 +51,7 @@ class Connector:
 
         self._purpose: Search | messages.Move | None = None  # of dialling while there is a connection
         self._candidates: deque[str] = deque()  # for that purpose
-        self._to_reach = 0  # how many more of them must accept or refuse a connection, in a search of few replicas
+        self._to_answer = 0  # how many more of them must answer, in a search of few replicas
         self._cooldown_until = 0
 
     def deadline(self) -> int:
@@ -98,20 +98,17 @@ class Connector:
     def reached(self, now: int, address: str) -> None:
         """Note that an attempt has made its TCP connection."""
         self._handshakes[address] = now + self._handshake_wait
-        self._note_reached(address)
 
     def failed(self, address: str, error: Exception) -> None:
         """Note an attempt that made no connection."""
         self._ended(address)
         self._note_failure(address, error, other_cell=False)
-        if isinstance(error, ConnectionRefusedError):
-            self._note_reached(address)
 
-    def _note_reached(self, address: str) -> None:
-        """Count a machine that has accepted or refused a connection. From a silent one we may ourselves be cut off (P10)."""
+    def _count_answer(self, address: str) -> None:
+        """Count a server that has answered. Silence or a refusal may come from a firewall, in front of one that is well (P10)."""
         if self._purpose is Search.FEW_REPLICAS and self.book.is_replica(address):
-            self._to_reach -= 1
-            if self._to_reach <= 0:
+            self._to_answer -= 1
+            if self._to_answer <= 0:
                 self._candidates.clear()
 
     def answered(self, address: str, remote: str, welcome: messages.Welcome, *, outdated: bool) -> bool:
@@ -133,6 +130,7 @@ class Connector:
         if error or not welcome.cell_id:
             self.last_failure = f"{address}: {error or 'this server has yet to join a cell, which takes a master'}"
             return False
+        self._count_answer(address)
         if outdated or (self._present and not self._suits(address, remote, welcome)):
             return False
         if isinstance(self._purpose, messages.Move):
@@ -185,7 +183,7 @@ class Connector:
             self._aim(search, [address for address in self.book.round() if address not in self._present])
         elif search is Search.FEW_REPLICAS:
             self._aim(search, self.book.alternatives(self._present, unreachable, only_replica=True))
-            self._to_reach = self.book.enough_for_majority(len(unreachable))
+            self._to_answer = self.book.enough_for_majority(len(unreachable))
         elif search is not Search.STOP:
             self._aim(search, self.book.alternatives(self._present, unreachable, only_replica=search is Search.REPLICA))
         elif isinstance(self._purpose, Search):
