@@ -207,7 +207,7 @@ type Welcome struct {
 	Move           *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
 	NoMaster       bool     `protobuf:"varint,8,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"`                      // it is in touch with no master
 	CellId         uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // zero if not yet known, and then it can only be asked for status
-	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment
+	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment and ClientFrame.reply_allowance
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -436,10 +436,13 @@ type ClientFrame struct {
 	Routine   bool      `protobuf:"varint,6,opt,name=routine,proto3" json:"routine,omitempty"` // with ping: no answer is overdue, so it is no sign that the proxy is busy
 	// A piece of another, encoded ClientFrame. It travels alone, and only to a server that takes_fragments.
 	// A client on a slow link sends a large frame in this way, so that KeepAlives can go between the pieces.
-	Fragment      []byte `protobuf:"bytes,40,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	LastFragment  bool   `protobuf:"varint,41,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fragment     []byte `protobuf:"bytes,40,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	LastFragment bool   `protobuf:"varint,41,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
+	// To a server that takes_fragments: send only so many more bytes of replies, and then wait for the next allowance.
+	// It replaces the last. Until there has been one there is no limit. See ServerFrame.fragment.
+	ReplyAllowance uint32 `protobuf:"varint,42,opt,name=reply_allowance,json=replyAllowance,proto3" json:"reply_allowance,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -528,6 +531,13 @@ func (x *ClientFrame) GetLastFragment() bool {
 	return false
 }
 
+func (x *ClientFrame) GetReplyAllowance() uint32 {
+	if x != nil {
+		return x.ReplyAllowance
+	}
+	return 0
+}
+
 type ServerFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -546,6 +556,10 @@ type ServerFrame struct {
 	// replicas that this one cannot reach. If the cell has a master, it is among them.
 	Unreachable   []string `protobuf:"bytes,42,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	FragmentTaken bool     `protobuf:"varint,43,opt,name=fragment_taken,json=fragmentTaken,proto3" json:"fragment_taken,omitempty"` // answers each ClientFrame.fragment
+	// A piece of another, encoded ServerFrame, which did not fit in the ClientFrame.reply_allowance.
+	// It travels alone. Unless it is the last, the server now waits for another allowance.
+	Fragment      []byte `protobuf:"bytes,44,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	LastFragment  bool   `protobuf:"varint,45,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +688,20 @@ func (x *ServerFrame) GetUnreachable() []string {
 func (x *ServerFrame) GetFragmentTaken() bool {
 	if x != nil {
 		return x.FragmentTaken
+	}
+	return false
+}
+
+func (x *ServerFrame) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetLastFragment() bool {
+	if x != nil {
+		return x.LastFragment
 	}
 	return false
 }
@@ -903,7 +931,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"\x9f\x02\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xc8\x02\n" +
 	"\vClientFrame\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.bastion.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -913,7 +941,8 @@ const file_frame_proto_rawDesc = "" +
 	"\x04ping\x18\x05 \x01(\bR\x04ping\x12\x18\n" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
-	"\rlast_fragment\x18) \x01(\bR\flastFragment\"\xf1\x03\n" +
+	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xb2\x04\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -929,7 +958,9 @@ const file_frame_proto_rawDesc = "" +
 	"\acut_off\x18( \x01(\bR\x06cutOff\x12\x1c\n" +
 	"\treceiving\x18) \x01(\bR\treceiving\x12 \n" +
 	"\vunreachable\x18* \x03(\tR\vunreachable\x12%\n" +
-	"\x0efragment_taken\x18+ \x01(\bR\rfragmentTaken\"\x8c\x01\n" +
+	"\x0efragment_taken\x18+ \x01(\bR\rfragmentTaken\x12\x1a\n" +
+	"\bfragment\x18, \x01(\fR\bfragment\x12#\n" +
+	"\rlast_fragment\x18- \x01(\bR\flastFragment\"\x8c\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

@@ -14,7 +14,7 @@ A KeepAlive waits behind whatever has been given to TCP. With a sixth of its lea
 A session can send its requests in fragments, which the proxy acknowledges and puts together. One is on its way at a time, and its size follows the link, so that it delays a KeepAlive by about
 a twelfth of the lease at most. A session does so if its lease is under 6 s, or once it has left a connection that a frame was blocking. The proxy charges for a partial frame as for any other.
 
-The Python client does the same. This is not mended for answers: see "Known issues" in the README.
+The Python client does the same. [Answers](large-answer-on-a-slow-link-never-arrives.md) were mended later.
 
 An independent review then found two ways round the limits on a principal's time (P11). After many small fragments, a last one of a single byte had a whole frame decoded outside its sender's turn:
 by the poller's loop, for which every other client waits, or by the proxy behind a gateway. Now the loop sets aside a connection that holds over 8 KiB of fragments, as it does one with so much of a partial frame.

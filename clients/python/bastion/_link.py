@@ -53,8 +53,13 @@ class Link:
             return []
 
     def receive(self, frame: messages.ServerFrame) -> None:
-        assert self._connection
-        self._session.receive(frame)
+        if self._connection is None:  # an earlier frame of this step ended it
+            return
+        try:
+            self._session.receive(frame)
+        except codec.Malformed as e:
+            self.hang_up(str(e))
+            return
         if self._session.secret:
             self._connector.book.keep_to(self._connection.welcome)
         if frame.renewal:

@@ -1,4 +1,4 @@
-"""Large changes over a slow link, to a proxy that answers everything at once."""
+"""Large changes and answers over a slow link, to a proxy that answers everything at once."""
 
 import random
 import unittest
@@ -66,3 +66,57 @@ class FragmentsTest(unittest.TestCase):
     def test_fragments_are_sent_only_where_they_are_needed_and_understood(self):
         self.assertEqual(self.commit(12, 100 << 20, changes=2, files=4), (0, 0))
         self.assertEqual(self.commit(3, 100 << 20, changes=2, files=4, takes_fragments=False), (0, 0))
+
+
+class RepliesTest(unittest.TestCase):
+    def read(self, lease, bytes_per_second, takes_fragments=True):
+        """Read a file of 256 KiB. Return how many reconnections and allowances that took."""
+        now, self.leases = SECOND, m.Leases(session=lease * SECOND, cache=2 * SECOND, grace=45 * SECOND)
+        session = Session(now, random.Random(1), lambda: None, cache_bytes=0)
+        session.connected(takes_fragments)
+        session.flush(lambda *_: None)
+        session.receive(m.ServerFrame(replies=[m.Reply(id=1, opened=m.Opened(secret=9, id=1, leases=self.leases))]))
+        results, passed, reconnects = [], 0, 0
+        self.on_the_way, self.held, self.allowance, self.allowances = deque(), b"", 0, 0
+        session.reader.read("/f", False, results.append)
+        while not results:
+            now += TICK
+            session.advance(now)
+            self.assertIs(session.leases.state, State.SAFE)
+            self.assertLess(now, 120 * SECOND)
+            if session.tick():
+                self.on_the_way, self.held, self.allowance, passed, reconnects = deque(), b"", 0, 0, reconnects + 1
+                session.connected(takes_fragments)
+            session.flush(lambda frame, _: self.serve(frame))
+            passed += bytes_per_second * TICK // SECOND
+            while self.on_the_way and len(self.on_the_way[0]) <= passed:
+                passed -= len(self.on_the_way[0])
+                session.receive(codec.decode(m.ServerFrame, self.on_the_way.popleft()))
+            if self.on_the_way:
+                session.receive(m.ServerFrame(receiving=True))
+            else:
+                passed = 0
+        self.assertNotIsInstance(results[0], Exception)
+        return reconnects, self.allowances
+
+    def serve(self, frame):
+        renewal = m.Renewal(frame.keep_alive, self.leases) if frame.keep_alive else None
+        self.on_the_way.append(codec.encode(m.ServerFrame(pong=frame.ping, renewal=renewal)))
+        self.allowance = frame.reply_allowance or self.allowance
+        self.allowances += bool(frame.reply_allowance)
+        for request in frame.requests:
+            self.held = codec.encode(m.ServerFrame(replies=[m.Reply(id=request.id, answer=m.Answer(version=1, contents=bytes(256 << 10)))]))
+        if self.held and not self.allowance:
+            self.on_the_way.append(self.held)
+            self.held = b""
+        elif self.held and (frame.requests or frame.reply_allowance):
+            fragment, self.held = self.held[: self.allowance], self.held[self.allowance :]
+            self.on_the_way.append(codec.encode(m.ServerFrame(fragment=fragment, last_fragment=not self.held)))
+
+    def test_an_answer_that_outlasts_the_lease_crosses_a_slow_link(self):
+        self.assertEqual(self.read(3, 50_000)[0], 0)
+        self.assertEqual(self.read(12, 12_000)[0], 1)
+
+    def test_replies_are_limited_only_where_that_is_needed_and_understood(self):
+        self.assertEqual(self.read(12, 100 << 20), (0, 0))
+        self.assertEqual(self.read(3, 100 << 20, takes_fragments=False), (0, 0))

@@ -3,6 +3,7 @@ package session
 // Whatever has been given to TCP holds up every KeepAlive behind it. On a slow link a large request can do
 // so for longer than the lease, and sending it again would end in the same way (L5, P10). So a session can
 // send its requests in fragments, one at a time, each of a size that the link carries in a small part of the lease.
+// Replies hold up renewals in the same way, so it then also allows the proxy only so many bytes of them at a time.
 //
 // That costs a round trip for each fragment. So a session does it only if its lease is too short
 // to learn by a failure, or once it has had to leave a connection that a frame was blocking.
@@ -22,13 +23,33 @@ const (
 	fragmentDivisor = 12
 )
 
+// A fragmentSizer finds how many bytes one direction of a connection carries in a small part of the lease.
+type fragmentSizer struct {
+	size     int           // of the next fragment; zero if the server knows of none
+	quickest time.Duration // that any has taken: about a round trip
+}
+
+// adjust sizes the next fragment by how long the last took. Only one of the full size shows that this may grow.
+func (f *fragmentSizer) adjust(took, lease time.Duration, full bool) {
+	if f.quickest == 0 || took < f.quickest {
+		f.quickest = max(took, 1)
+	}
+	switch delay, allowed := took-f.quickest, lease/fragmentDivisor; {
+	case delay > allowed:
+		f.size = max(f.size/2, minFragment)
+	case delay < allowed/2 && full:
+		f.grow()
+	}
+}
+
+func (f *fragmentSizer) grow() { f.size = min(2*f.size, maxFragment) }
+
 // A fragmenter sends one frame at a time in fragments, on one connection.
 type fragmenter struct {
-	size     int           // of the next fragment; zero if the server takes none
-	rest     []byte        // of the frame
-	sentAt   clock.Instant // the fragment that has yet to be taken; zero if there is none
-	full     bool          // it was of the full size, so its time says whether that may grow
-	quickest time.Duration // that any has taken: about a round trip
+	fragmentSizer
+	rest   []byte        // of the frame
+	sentAt clock.Instant // the fragment that has yet to be taken; zero if there is none
+	full   bool          // it was of the full size
 }
 
 func (f *fragmenter) busy() bool { return f.sentAt != 0 || len(f.rest) > 0 }
@@ -52,26 +73,20 @@ func (f *fragmenter) taken(now clock.Instant, lease time.Duration) {
 	if f.sentAt == 0 {
 		return
 	}
-	took := now.Sub(f.sentAt)
-	if f.quickest == 0 || took < f.quickest {
-		f.quickest = max(took, 1)
-	}
-	switch delay, allowed := took-f.quickest, lease/fragmentDivisor; {
-	case delay > allowed:
-		f.size = max(f.size/2, minFragment)
-	case delay < allowed/2 && f.full:
-		f.size = min(2*f.size, maxFragment)
-	}
+	f.adjust(now.Sub(f.sentAt), lease, f.full)
 	f.sentAt = 0
 }
 
-// AllowFragments says that the server of the present connection takes them.
-func (s *Session) AllowFragments() { s.fragments.size = minFragment }
+// AllowFragments says that the server of the present connection takes them, and sends them.
+func (s *Session) AllowFragments() { s.fragments.size, s.replies.size = minFragment, minFragment }
+
+func (s *Session) wantsFragments() bool {
+	return s.monitor.leftBlocked || s.secret != 0 && s.Granted() < shortLease
+}
 
 // needsFragments reports whether the unsent calls must go through the fragmenter.
 func (s *Session) needsFragments() bool {
-	wanted := s.monitor.leftBlocked || s.secret != 0 && s.Granted() < shortLease
-	return s.fragments.busy() || s.fragments.size > 0 && wanted && s.calls.unsentBytes() > minFragment
+	return s.fragments.busy() || s.fragments.size > 0 && s.wantsFragments() && s.calls.unsentBytes() > minFragment
 }
 
 // flushFragments is callTable.flush, but leaves unsent all the calls that must wait for the link.

@@ -63,6 +63,7 @@ type connMonitor struct {
 	receivedAt     clock.Instant
 	noMaster       bool          // so the last pong said
 	cannotOpen     bool          // there is no session yet, and the last frame said that none can be opened here
+	garbled        bool          // some fragments did not make a frame, so a reply may be lost
 	renewalTimeout time.Duration // maxRenewalTimeout, with this connection's jitter
 	roundTrip      time.Duration // of the latest renewal, up to maxLag
 	search         searchState
@@ -254,7 +255,7 @@ func (m *connMonitor) pingAt() clock.Instant {
 }
 
 func (m *connMonitor) leaveAt() clock.Instant {
-	if m.cannotOpen {
+	if m.cannotOpen || m.garbled {
 		return m.receivedAt
 	}
 	timeout, slack := m.renewalTimeout, m.slack()

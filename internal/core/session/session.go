@@ -71,6 +71,7 @@ type Session struct {
 	lease     lease
 	monitor   connMonitor
 	fragments fragmenter // made afresh for each connection
+	replies   replyAssembler
 	calls     callTable
 	reader    reader
 	out       *pb.ClientFrame // all but requests, for the next Flush

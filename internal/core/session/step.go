@@ -17,7 +17,7 @@ const maxFrameAcks = pb.MaxFrameParts / 8
 func (s *Session) Connected(now clock.Instant) {
 	s.advance(now)
 	s.monitor.connected(s.lease.now, jitter(s.rand, maxRenewalTimeout), s.lease.state == Opening)
-	s.fragments = fragmenter{}
+	s.fragments, s.replies = fragmenter{}, replyAssembler{}
 	s.calls.resend()
 	s.keepAlive() // tells the master where we are, and fetches what we missed
 }
@@ -32,6 +32,10 @@ func (s *Session) TakeSearch() Search { return s.monitor.search.take() }
 func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 	s.advance(now)
 	if s.Finished() {
+		return
+	}
+	if len(f.Fragment) > 0 {
+		s.receiveFragment(f)
 		return
 	}
 	for _, inv := range f.Invalidations {
@@ -156,6 +160,7 @@ func (s *Session) Flush(send func(f *pb.ClientFrame, urgent bool)) {
 		return
 	}
 	s.keepAliveIfDue() // in a starved process, the timer may be the last to get its turn
+	s.sendAllowance()
 	s.sendForgets()
 	s.sendSurplusAcks(send)
 	var replyDue bool

@@ -54,10 +54,12 @@ type Conn struct {
 
 	progress  progress
 	assembled atomic.Int64 // bytes so far of the frame that is coming in fragments
+	cutFrame  []byte       // the encoding of the frame that is going in fragments; it belongs to the writer
 
 	mu           sync.Mutex
 	urgent, bulk []frame
 	queued       int // bytes in both
+	allowance    allowance
 	meter        meter
 	writing      bool
 	err          error // why it was closed
@@ -119,11 +121,17 @@ func (c *Conn) enqueue(f frame, urgent bool) (first bool) {
 	*queue = append(*queue, f)
 	c.queued += f.cost()
 	c.meter.update(c.queued)
-	if first = !c.writing; first {
-		c.writing = true
-		c.writer.Add(1)
+	return c.becomeWriter()
+}
+
+// becomeWriter reports whether there was none. It is used under c.mu.
+func (c *Conn) becomeWriter() bool {
+	if c.writing {
+		return false
 	}
-	return first
+	c.writing = true
+	c.writer.Add(1)
+	return true
 }
 
 // Queued returns about how many bytes are waiting to be sent.
@@ -167,26 +175,20 @@ func (c *Conn) check(err error) {
 	}
 }
 
-// take encodes one write's worth of frames, if there are any.
+// take encodes one write's worth of frames, if there are any that may be sent.
 func (c *Conn) take(buf *[]byte) bool {
 	frames := make([]frame, 0, 8)
 	c.mu.Lock()
-	room := writeBytes
-	for _, queue := range [...]*[]frame{&c.urgent, &c.bulk} {
-		n := 0
-		for ; n < len(*queue) && room > 0; n++ {
-			room -= (*queue)[n].size
-			c.queued -= (*queue)[n].cost()
-		}
-		frames = append(frames, (*queue)[:n]...)
-		*queue = slices.Delete(*queue, 0, n)
-		if len(*queue) == 0 && cap(*queue) > idleQueue {
-			*queue = nil
-		}
+	frames, room := c.dequeue(frames, &c.urgent, writeBytes, &allowance{})
+	frames, room = c.dequeue(frames, &c.bulk, room, &c.allowance)
+	var p piece
+	if room > 0 && len(c.bulk) > 0 {
+		p = c.nextPiece()
 	}
-	c.meter.outgoing = writeBytes - room
+	c.meter.outgoing = writeBytes - room + p.to - p.from
 	c.meter.update(c.queued)
-	if len(frames) == 0 {
+	more := len(frames) > 0 || p.to > 0
+	if !more {
 		c.writing = false
 		c.writer.Done()
 	}
@@ -196,7 +198,25 @@ func (c *Conn) take(buf *[]byte) bool {
 	for _, f := range frames {
 		*buf = appendFrame(*buf, f)
 	}
-	return len(frames) > 0
+	if p.to > 0 {
+		*buf = appendFrame(*buf, c.fragmentOf(p))
+	}
+	return more
+}
+
+// dequeue moves whole frames from a queue to the end of frames, and returns the room that is left. It is used under c.mu.
+func (c *Conn) dequeue(frames []frame, queue *[]frame, room int, a *allowance) ([]frame, int) {
+	n := 0
+	for ; n < len(*queue) && room > 0 && a.spend((*queue)[n].size); n++ {
+		room -= (*queue)[n].size
+		c.queued -= (*queue)[n].cost()
+	}
+	frames = append(frames, (*queue)[:n]...)
+	*queue = slices.Delete(*queue, 0, n)
+	if len(*queue) == 0 && cap(*queue) > idleQueue {
+		*queue = nil
+	}
+	return frames, room
 }
 
 func appendFrame(buf []byte, f frame) []byte {
@@ -299,6 +319,7 @@ func (c *Conn) Close() {
 func (c *Conn) CloseAfter(m pb.Message) {
 	_ = c.nc.SetWriteDeadline(time.Now().Add(time.Second)) // fails only if closed already
 	c.Send(m, false)
+	c.Allow(c.limits.Queue)
 	c.mu.Lock()
 	if c.err == nil {
 		c.err = net.ErrClosed // no more is queued, but the writer goes on

@@ -80,6 +80,9 @@ func (p *Proxy) receiveFrame(id relay.ClientID, fragments *wire.Assembler, frame
 	if err != nil || f == nil {
 		return err
 	}
+	if f.ReplyAllowance > 0 {
+		fragments.Conn.Allow(int(min(f.ReplyAllowance, pb.MaxClientFrame)))
+	}
 	now := clock.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()

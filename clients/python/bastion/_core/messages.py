@@ -284,6 +284,7 @@ class ClientFrame:
     routine: bool = scalar(6, "bool")
     fragment: bytes = scalar(40, "bytes")
     last_fragment: bool = scalar(41, "bool")
+    reply_allowance: int = scalar(42, "uint")
 
 
 @dataclass(slots=True)
@@ -302,3 +303,5 @@ class ServerFrame:
     receiving: bool = scalar(41, "bool")
     unreachable: list[str] = repeated(42, "string")
     fragment_taken: bool = scalar(43, "bool")
+    fragment: bytes = scalar(44, "bytes")
+    last_fragment: bool = scalar(45, "bool")

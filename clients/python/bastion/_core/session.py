@@ -13,7 +13,7 @@ from .. import errors
 from . import codec, messages
 from .cache import interpret
 from .calls import Call, CallTable, Phase, Result, jitter
-from .fragments import MIN_FRAGMENT, Fragmenter
+from .fragments import MIN_FRAGMENT, Fragmenter, ReplyAssembler
 from .lease import Leases, State, state_error
 from .monitor import MAX_RENEWAL_TIMEOUT, SHORT_LEASE, Action, Monitor
 from .protocol import MAX_FORGETS, NEVER
@@ -48,6 +48,7 @@ class Session:
         self._forgetting = False  # a batch of removals of interest is in flight
         self._control = messages.ClientFrame()  # all but requests, for the next flush
         self._fragments: Fragmenter | None = None  # None unless the present server takes them
+        self._replies: ReplyAssembler | None = None  # likewise
         request = messages.Request(open=messages.Open(rand.getrandbits(64), lease))
         self._calls.enqueue(Call(request, lambda result: self._opened(now, result)))
 
@@ -102,6 +103,7 @@ class Session:
         """Start afresh on a new connection, on which the session has said hello with its secret."""
         self.monitor.connected(self.leases.now, jitter(self._rand, MAX_RENEWAL_TIMEOUT))
         self._fragments = Fragmenter() if takes_fragments else None
+        self._replies = ReplyAssembler() if takes_fragments else None
         self._calls.resend()
         self._keep_alive()  # tells the master where we are, and fetches what we missed
 
@@ -110,8 +112,11 @@ class Session:
         self.monitor.up = False
 
     def receive(self, frame: messages.ServerFrame) -> None:
+        """Take a frame. Raise Malformed if it is a fragment of garbage, and then the connection must end."""
         if self.finished:
             return
+        if frame.fragment and self._replies:
+            frame = self._replies.add(self.leases.now, frame, self.leases.granted) or frame
         for invalidation in frame.invalidations:
             self._invalidate(invalidation)
         if frame.renewal:
@@ -138,6 +143,8 @@ class Session:
             self._calls.drop_unsent()
             return
         self._send_forgets()
+        if self._replies:  # before any request, lest the replies have no limit
+            self._control.reply_allowance = self._replies.allowance_if_due(self.leases.now, self._wants_fragments())
         control, self._control = self._control, messages.ClientFrame()
         while len(control.acks) > MAX_FRAME_ACKS:
             send(messages.ClientFrame(acks=control.acks[:MAX_FRAME_ACKS]), True)
@@ -150,11 +157,13 @@ class Session:
         if reply_due:
             self.monitor.sent_call(self.leases.now)
 
+    def _wants_fragments(self) -> bool:
+        return self.monitor.left_blocked or 0 < self.leases.granted < SHORT_LEASE
+
     def _take_frames(self) -> tuple[list[messages.ClientFrame], bool]:
         """Return what may be sent of the unsent calls, whole or in fragments, and whether a prompt reply is now due."""
         fragments, calls = self._fragments, self._calls
-        wanted = self.monitor.left_blocked or 0 < self.leases.granted < SHORT_LEASE
-        if not fragments or not ((wanted and calls.unsent_bytes() > MIN_FRAGMENT) or fragments.busy):
+        if not fragments or not ((self._wants_fragments() and calls.unsent_bytes() > MIN_FRAGMENT) or fragments.busy):
             return calls.take_frames()
         reply_due = False
         if not fragments.busy:
