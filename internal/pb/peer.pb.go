@@ -266,6 +266,9 @@ type PeerMessage struct {
 	Receiving bool `protobuf:"varint,64,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// On HEARTBEAT_REPLY: the sender's store keeps up, so that its log has plenty of room.
 	HasRoom bool `protobuf:"varint,65,opt,name=has_room,json=hasRoom,proto3" json:"has_room,omitempty"`
+	// On a heartbeat's reply: probes have shown that the network is narrow all over. On a heartbeat: so
+	// the follower has said, and this is repeated only if the next is late.
+	Narrow bool `protobuf:"varint,67,opt,name=narrow,proto3" json:"narrow,omitempty"`
 	// On REFERRAL: the sender's master.
 	Master string `protobuf:"bytes,66,opt,name=master,proto3" json:"master,omitempty"`
 	// On HEARTBEAT_REPLY: the sender's flushed store has every change of membership up to this index. Zero from releases that do not say.
@@ -577,6 +580,13 @@ func (x *PeerMessage) GetReceiving() bool {
 func (x *PeerMessage) GetHasRoom() bool {
 	if x != nil {
 		return x.HasRoom
+	}
+	return false
+}
+
+func (x *PeerMessage) GetNarrow() bool {
+	if x != nil {
+		return x.Narrow
 	}
 	return false
 }
@@ -1319,7 +1329,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc9\r\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe1\r\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1369,6 +1379,7 @@ const file_peer_proto_rawDesc = "" +
 	"probesFail\x12\x1c\n" +
 	"\treceiving\x18@ \x01(\bR\treceiving\x12\x19\n" +
 	"\bhas_room\x18A \x01(\bR\ahasRoom\x12\x16\n" +
+	"\x06narrow\x18C \x01(\bR\x06narrow\x12\x16\n" +
 	"\x06master\x18B \x01(\tR\x06master\x12'\n" +
 	"\x0fmembers_flushed\x18P \x01(\x04R\x0emembersFlushed\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +

@@ -94,6 +94,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Narrow {
+		i--
+		if m.Narrow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Master) > 0 {
 		i -= len(m.Master)
 		copy(dAtA[i:], m.Master)
@@ -1222,6 +1234,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	l = len(m.Master)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Narrow {
+		n += 3
 	}
 	if m.MembersFlushed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersFlushed))
@@ -2360,6 +2375,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Master = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 67:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Narrow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Narrow = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MembersFlushed", wireType)

@@ -14,12 +14,12 @@ Late probes or commits made each follower send 128 KiB to every other. That made
 A path gets large probes only after a small one was quick, and none for 30 s after a large one has timed out. Until then the time of a large one is estimated from the small.
 The pause is four times what the master's probes have been taking, and twelve times for the other followers'. In the tests' cell, writes now wait for 0.04 s at 3 Mbit/s and 0.3 s at 1 Mbit/s.
 
-Below about 0.6 Mbit/s small probes alone still fill the links, which is a known issue. Pauses that grew faster left waits of 5 to 6 s at 0.5 Mbit/s.
+Below about 0.6 Mbit/s small probes alone still filled the links, which was [mended later](probes-filled-the-narrowest-links.md). Pauses that grew faster left waits of 5 to 6 s at 0.5 Mbit/s.
 With real processes and a queue of 100 packets, small writes at 1 Mbit/s take about 2 s, against 3 to 4 s before this fix and 0.6 s without probes. A large write causes elections there, with or without probes.
 
 ## Test
 
-`TestProbesDoNotFillNarrowLinks`, and `TestBusyMasterStaysThoughItsProbesAreLate` at 20 KB/s. `TestKnownIssueProbesFillTheNarrowestLinks` shows what is left.
+`TestProbesDoNotFillNarrowLinks`, and `TestBusyMasterStaysThoughItsProbesAreLate` at 20 KB/s.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
@@ -16,6 +17,15 @@ const (
 	// gapHalfLife is how soon half of that is forgotten.
 	gapHalfLife = 5 * time.Second
 )
+
+// RepeatDelay returns how long after a heartbeat its repeats should begin. They are most of what an idle
+// master sends, so on a narrow network they only stand in for a heartbeat that is late.
+func RepeatDelay(heartbeat *pb.PeerMessage) time.Duration {
+	if heartbeat.Narrow {
+		return 35 * time.Millisecond
+	}
+	return 0
+}
 
 // A detector fits the election timeout to the gaps that have been seen between a
 // master's messages. It is short where heartbeats are regular, and long on machines

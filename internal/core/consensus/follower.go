@@ -76,6 +76,9 @@ func (f *follower) heardFromMaster(now clock.Instant, msg *pb.PeerMessage) {
 		f.master = masterContact{name: msg.From, run: msg.FromRun, term: msg.Term, heard: now}
 	}
 	f.timer.detector.observe(now, now.Sub(f.master.heard))
+	if msg.Narrow {
+		f.timer.detector.observe(now, f.cfg.ElectionTimeout) // the gaps are about to grow: see RepeatDelay
+	}
 	f.master.heard, f.master.disconnected = now, false
 	if fromMaster(msg) {
 		f.referCandidate()

@@ -105,6 +105,7 @@ func (n *Node) reportHealth(now clock.Instant, msg *pb.PeerMessage) {
 	msg.Backlogged, msg.HasRoom, msg.Sick = n.log.backlogged(), n.log.hasAmpleRoom(), now < n.follower.sickUntil
 	msg.Idle = n.log.writes.hasNoneBefore(now.Add(-n.cfg.normalDelay()))
 	msg.InDoubt = n.self.inDoubt
+	msg.Narrow = n.probes.allNarrow && n.cfg.ElectionTimeout >= DefaultElectionTimeout // a shorter one needs every repeat
 	msg.Receiving = now < n.follower.master.receivingUntil
 }
 

@@ -47,7 +47,12 @@ type path struct {
 	roundTrip  time.Duration   // of the last ping to be answered; zero if none has been
 	average    time.Duration   // of the last few round trips, for operators
 	unanswered []clock.Instant // when the pings since that one were sent, oldest first
+
+	recent [64]time.Duration // the last round trips, newest first; zero where there have been too few
 }
+
+// quickest returns the shortest of the recent round trips, which is the least likely to have met a queue.
+func (p *path) quickest() time.Duration { return slices.Min(p.recent[:]) }
 
 // delay returns the last round trip, or the wait for the next if that is already longer.
 func (p *path) delay(now clock.Instant) time.Duration {
@@ -68,6 +73,8 @@ func (p *path) answered(now, sentAt clock.Instant) {
 		return
 	}
 	p.roundTrip = max(now.Sub(sentAt), 1)
+	copy(p.recent[1:], p.recent[:])
+	p.recent[0] = p.roundTrip
 	p.average += (min(p.roundTrip, absentAfter) - p.average) / 8
 	p.unanswered = slices.DeleteFunc(p.unanswered, func(at clock.Instant) bool { return at <= sentAt })
 }
@@ -131,9 +138,10 @@ type peerHealth struct {
 }
 
 // ping checks the known master, if any, by the pings so far, and sends the next, if it is time.
-func (h *peerHealth) ping(now clock.Instant, master string) {
+// On a network that is narrow all over it never hurries, since more pings would themselves make the master late.
+func (h *peerHealth) ping(now clock.Instant, master string, allNarrow bool) {
 	pause := pingEvery
-	if h.slowMaster.suspicion > 0 {
+	if h.slowMaster.suspicion > 0 && !allNarrow {
 		pause = h.cfg.heartbeatInterval()
 	}
 	if now.Sub(h.pingedAt) < pause || h.self.identity.cell == 0 {

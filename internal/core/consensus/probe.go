@@ -21,8 +21,11 @@ import (
 //
 // Probes must not fill a narrow link, or they would hold up the commits and so be their own cause. So a
 // path gets large ones only after a small one was quick, and the slower it is the longer is the pause.
+// If even small ones are slow to most of the others, the network is narrow all over, and a follower sends
+// only tiny ones until those are quick. They still find a wrong MTU, since so narrow a link has no jumbo frames.
 
 const (
+	tinyProbeBytes  = 1500 // more than an ordinary packet holds
 	smallProbeBytes = 9000 // more than a jumbo frame holds
 	largeProbeBytes = 128 << 10
 	// largeProbeTrips is how many round trips TCP may need for a probe of that size, on the widest link.
@@ -34,6 +37,7 @@ const (
 
 	masterProbeEvery = 500 * time.Millisecond
 	peerProbeEvery   = time.Second
+	tinyProbeEvery   = 2 * time.Second
 	// The pause is at least so many times what probes have been taking, up to maxProbePause.
 	masterPauseFactor = 4
 	peerPauseFactor   = 12
@@ -55,13 +59,7 @@ type probedPath struct {
 	path
 	nextAt clock.Instant
 	large  bool // it is being measured with large probes
-}
-
-func (way *probedPath) bytes() int {
-	if way.large {
-		return largeProbeBytes
-	}
-	return smallProbeBytes
+	slow   bool // the last to be answered was slow for its size; not kept for the master
 }
 
 // A prober sends a follower's probes, and says what they show.
@@ -81,6 +79,16 @@ type prober struct {
 	patientUntil clock.Instant            // see recoveryTime
 	toOthers     map[string]*probedPath   // empty while there is no cause to probe them
 	narrowUntil  map[string]clock.Instant // see narrowFor
+	allNarrow    bool                     // tiny probes take the place of small ones
+	widenAt      clock.Instant            // that ends no sooner, since a link that lets bursts through looks wide to them
+}
+
+// smallBytes returns the size of a probe that is not large.
+func (p *prober) smallBytes() int {
+	if p.allNarrow {
+		return tinyProbeBytes
+	}
+	return smallProbeBytes
 }
 
 // probe judges the known master, if any, by the probes so far, and sends those that are due.
@@ -95,7 +103,7 @@ func (p *prober) probe(now clock.Instant, master string) {
 	}
 	p.lateMaster.weigh(now, *p.cfg, p.self.term, p.toMaster.delay(now)-p.margin(), p.peers.paths.usualTrip(master))
 
-	doubts := p.lateMaster.suspicion >= p.cfg.slowLimit()/4 || now < p.askedUntil
+	doubts := p.lateMaster.suspicion >= p.cfg.slowLimit()/4 || now < p.askedUntil || p.allNarrow
 	others := map[string]*probedPath{}
 	for _, m := range members {
 		switch {
@@ -119,6 +127,10 @@ func (p *prober) probeMaster(now clock.Instant, master Member) {
 	if now < way.nextAt {
 		return
 	}
+	if p.allNarrow {
+		p.send(now, master, way, tinyProbeBytes, tinyProbeEvery)
+		return
+	}
 	inTime := way.large || way.delay(now) <= p.cfg.slowLimit()+p.peers.paths.usualTrip(master.Name)
 	if now < p.askedUntil && inTime && len(p.reaches(now))+1 >= p.log.position.members.majority() {
 		way.large, bytes = true, largeProbeBytes
@@ -134,7 +146,11 @@ func (p *prober) probeOther(now clock.Instant, other Member, way *probedPath) {
 		return
 	}
 	isLost := len(way.unanswered) >= 2
-	p.send(now, other, way, way.bytes(), max(peerProbeEvery, peerPauseFactor*way.roundTrip))
+	bytes := p.smallBytes()
+	if way.large {
+		bytes = largeProbeBytes
+	}
+	p.send(now, other, way, bytes, max(peerProbeEvery, peerPauseFactor*way.roundTrip))
 	if isLost {
 		way.nextAt = min(way.nextAt, now.Add(lostProbePause))
 	}
@@ -162,8 +178,11 @@ func (p *prober) send(now clock.Instant, to Member, way *probedPath, bytes int, 
 func (p *prober) handleReply(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.From == p.master {
 		p.toMaster.answered(now, clock.Instant(msg.Round))
-		if len(msg.Padding) == smallProbeBytes && len(p.toMaster.unanswered) == 0 {
+		if len(msg.Padding) <= smallProbeBytes && len(p.toMaster.unanswered) == 0 {
 			p.toMaster.large = false
+		}
+		if now < p.patientUntil && p.toMaster.roundTrip >= p.cfg.probeTimeout() { // it dates from the fault
+			p.toMaster.nextAt = now
 		}
 		return
 	}
@@ -176,11 +195,52 @@ func (p *prober) handleReply(now clock.Instant, msg *pb.PeerMessage) {
 	if wasLost && !p.majorityIsLost(now) { // what we know of the master dates from the same fault
 		p.toMaster.nextAt, p.patientUntil = now, now.Add(recoveryTime)
 	}
+	p.judgeWidth(now, way, msg.From)
 	// A long ping may be waiting in the queue of a narrow link, so distance explains only so much.
 	quick := p.cfg.slowLimit()/4 + min(p.peers.paths.usualTrip(msg.From), p.cfg.slowLimit()/2)
-	if !way.large && way.roundTrip != 0 && way.delay(now) <= quick && now >= p.narrowUntil[msg.From] {
+	if !p.allNarrow && !way.large && way.roundTrip != 0 && way.delay(now) <= quick && now >= p.narrowUntil[msg.From] {
 		*way = probedPath{large: true}
 	}
+}
+
+// judgeWidth notes whether the probe that another follower has just answered was slow for
+// its size, and so whether the network is narrow all over.
+func (p *prober) judgeWidth(now clock.Instant, way *probedPath, name string) {
+	pings := p.peers.paths[name]
+	if way.large || way.roundTrip == 0 || pings == nil {
+		return
+	}
+	allowed := p.cfg.slowLimit() / 4
+	way.slow = way.roundTrip-min(pings.average, pings.roundTrip) > allowed
+	if p.allNarrow { // it takes twice the width to end that, so that it does not come and go
+		way.slow = way.roundTrip-pings.quickest() > allowed/(2*smallProbeBytes/tinyProbeBytes)
+	}
+	wide, unknown := p.countWide()
+	majority := p.log.position.members.majority()
+	switch {
+	case !p.allNarrow && way.slow && 1+wide+unknown < majority:
+		p.patientUntil = now.Add(recoveryTime) // or they were held up by a fault of the whole network, which has just ended
+	case p.allNarrow && 1+wide >= majority && now >= p.widenAt:
+		p.widenAt = now.Add(maxProbePause)
+	default:
+		return
+	}
+	p.allNarrow, p.toMaster.nextAt = !p.allNarrow, now
+	clear(p.toOthers)
+}
+
+// countWide returns how many of the others' last probes were not slow, and how many have yet to answer one.
+func (p *prober) countWide() (wide, unknown int) {
+	for _, way := range p.toOthers {
+		switch {
+		case way.slow:
+		case way.large || way.roundTrip != 0:
+			wide++
+		default:
+			unknown++
+		}
+	}
+	return wide, unknown
 }
 
 // majorityIsLost reports whether probes have timed out to so many other followers that the rest are no majority with this one.
@@ -205,7 +265,7 @@ func (p *prober) answeringWithin(now clock.Instant, limit time.Duration) []strin
 		trip := p.peers.paths.usualTrip(m.Name)
 		allowed := limit + largeProbeTrips*trip
 		if !way.large {
-			allowed = limit/(largeProbeBytes/smallProbeBytes) + trip
+			allowed = limit/time.Duration(largeProbeBytes/p.smallBytes()) + trip
 		}
 		if way.delay(now) <= allowed {
 			names = append(names, m.Name)
@@ -236,6 +296,10 @@ func (p *prober) complains(now clock.Instant) bool {
 	limit := p.toMaster.delay(now) / slowFactor
 	if p.toMaster.large {
 		limit = min(p.toMaster.delay(now)/narrowFactor, p.cfg.slowLimit())
+	}
+	hasQueue := now < p.askedUntil || p.peers.paths.usualTrip(p.master) >= p.cfg.slowLimit()
+	if p.allNarrow && unanswered && !hasQueue {
+		limit *= largeProbeBytes / tinyProbeBytes // the others need only answer, and be no wider
 	}
 	better := p.answeringWithin(now, limit)
 	return (d.complains || unanswered) && len(better)+1 >= p.log.position.members.majority()

@@ -297,16 +297,73 @@ func TestProbesDoNotFillNarrowLinks(t *testing.T) {
 }
 
 // Without probes, such links carry small writes in a fraction of a second.
-func TestKnownIssueProbesFillTheNarrowestLinks(t *testing.T) {
+func TestProbesDoNotFillTheNarrowestLinks(t *testing.T) {
 	t.Parallel()
 	c, _, _ := quietCell(t, 5)
 	c.narrowHosts(60_000)
+	c.wantCommitsWithin(5*time.Second, 20*time.Second)
+	c.wantCommitsWithin(500*time.Millisecond, 20*time.Second)
+}
+
+// Heartbeats and pings alone take most of such a link.
+func TestKnownIssueReplicasOwnMessagesFillTheNarrowestLinks(t *testing.T) {
+	t.Parallel()
+	c, _, _ := quietCell(t, 5)
+	c.narrowHosts(25_000)
 	knownbug.Expect(t, func() error {
 		if longest := c.wantCommitsWithin(forever, 20*time.Second); longest > 5*time.Second {
 			return fmt.Errorf("a change waited for %v", longest)
 		}
 		return nil
 	})
+}
+
+// narrowCell returns a cell whose followers have all found that the network is narrow.
+func narrowCell(t *testing.T) (*cell, *replica, []*replica) {
+	c, _, _ := quietCell(t, 5)
+	c.narrowHosts(125_000)
+	c.run(10 * time.Second)
+	master := c.latestMaster()
+	for _, r := range c.except(master) {
+		if !r.node.probes.allNarrow {
+			c.fail("%s has not found the network narrow", r.name)
+		}
+	}
+	return c, master, c.except(master)
+}
+
+func TestMasterWithAWrongMTUHandsOverOnANarrowNetwork(t *testing.T) {
+	t.Parallel()
+	c, master, rest := narrowCell(t)
+	c.dropLarge(rest, []*replica{master})
+	c.wantSuccessor(master, 4*time.Second, "calls of real size")
+}
+
+// Tiny probes would not show that it is narrow.
+func TestMasterThatStaysNarrowWhenTheNetworkWidensHandsOver(t *testing.T) {
+	t.Parallel()
+	c, master, _ := narrowCell(t)
+	c.narrowLinks([]*replica{master}, 60_000, false)
+	c.wantSuccessor(master, 4500*time.Millisecond, "calls of real size")
+}
+
+// TCP delivers the probes once the fault has ended, and the master's may be the last.
+func TestProbesThatAFaultOfTheWholeNetworkHeldUpDeposeNobody(t *testing.T) {
+	t.Parallel()
+	c, master, _ := quietCell(t, 5)
+	ends := c.now + 3*time.Second
+	c.intercept = func(m *pb.PeerMessage) bool {
+		heldUntil := ends
+		if m.To == master.name {
+			heldUntil += 2 * time.Second
+		}
+		if m.Kind != pb.PeerMessage_PROBE || c.now >= heldUntil {
+			return false
+		}
+		c.after(heldUntil-c.now, func() { c.transmitProbe(c.replica(m.From), m) })
+		return true
+	}
+	c.wantNoElection(10 * time.Second)
 }
 
 // The others may answer again before the master has been asked again.

@@ -28,6 +28,7 @@ type progress struct {
 	// These are as of its last reply to a heartbeat: see pb.PeerMessage.
 	complains, backlogged, wasSick, idle bool
 	probesFail, receiving, hasRoom       bool
+	narrow                               bool
 	reaches                              []string
 
 	inDoubt bool // likewise: see Node.SetInDoubt
@@ -51,6 +52,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
 		f.inDoubt = msg.InDoubt
+		f.narrow = msg.Narrow
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches
 		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter) // a release that does not say cannot be waited for
 	}
@@ -97,6 +99,7 @@ func (t *progressTracker) sorted() []*progress {
 func (t *progressTracker) address(msg *pb.PeerMessage) {
 	if f := t.followers[msg.To]; f != nil {
 		msg.Round, msg.ToRun = t.round, f.run
+		msg.Narrow = f.narrow && msg.Kind == pb.PeerMessage_HEARTBEAT
 	}
 }
 

@@ -35,19 +35,20 @@ type replica struct {
 	synced, left logState
 
 	// These are lost in a crash.
-	node    *Node
-	witness *Witness
-	store   store
-	staged  store
-	inbox   []func()
-	queue   []Write
-	syncing int // how many Writes of the queue the disk is working on
-	syncAt  time.Duration
-	tickAt  time.Duration
-	wakeAt  time.Duration // it is paused until then
-	more    bool
-	beats   map[string]*pb.PeerMessage // the last to each follower
-	owed    uint64                     // what had been revealed when it, or the run whose proof it has, started
+	node     *Node
+	witness  *Witness
+	store    store
+	staged   store
+	inbox    []func()
+	queue    []Write
+	syncing  int // how many Writes of the queue the disk is working on
+	syncAt   time.Duration
+	tickAt   time.Duration
+	wakeAt   time.Duration // it is paused until then
+	more     bool
+	beats    map[string]*pb.PeerMessage // the last to each follower
+	repeatAt map[string]time.Duration   // when its repeats begin
+	owed     uint64                     // what had been revealed when it, or the run whose proof it has, started
 }
 
 type store struct {
@@ -119,7 +120,7 @@ func (r *replica) start() {
 	disk.Witness = r.witness
 	r.node, err = New(cfg, disk, r.clock())
 	r.check(err)
-	r.beats = map[string]*pb.PeerMessage{}
+	r.beats, r.repeatAt = map[string]*pb.PeerMessage{}, map[string]time.Duration{}
 	r.store, r.more = r.disk.store, true
 	if r.node.self.state != proven {
 		r.owed = r.revealed
@@ -219,7 +220,7 @@ func (r *replica) work() {
 
 func (r *replica) repeatHeartbeats() {
 	for _, to := range r.replicas {
-		if beat := r.beats[to.as]; beat != nil && r.node.leader != nil {
+		if beat := r.beats[to.as]; beat != nil && r.node.leader != nil && r.now >= r.repeatAt[to.as] {
 			again := proto.CloneOf(beat)
 			again.Repeated = true
 			r.transmit(r, again)
@@ -237,7 +238,7 @@ func (r *replica) carryOut(rd Ready) {
 	for _, msg := range rd.Messages {
 		r.transmit(r, msg)
 		if r.repeats && msg.Kind == pb.PeerMessage_HEARTBEAT {
-			r.beats[msg.To] = msg
+			r.beats[msg.To], r.repeatAt[msg.To] = msg, r.now+RepeatDelay(msg)
 		}
 	}
 	for _, e := range rd.Committed {

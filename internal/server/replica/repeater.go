@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -28,9 +29,9 @@ type repeater struct {
 }
 
 type beat struct {
-	message *pb.PeerMessage
-	conn    *wire.Conn
-	until   clock.Instant
+	message     *pb.PeerMessage
+	conn        *wire.Conn
+	from, until clock.Instant
 }
 
 func newRepeater(timeout time.Duration) *repeater {
@@ -46,7 +47,8 @@ func (r *repeater) repeat(heartbeat *pb.PeerMessage, conn *wire.Conn) {
 	if len(r.beats) == 0 && len(r.wake) == 0 {
 		r.wake <- struct{}{}
 	}
-	r.beats[heartbeat.To] = beat{message: again, conn: conn, until: clock.Now().Add(r.timeout)}
+	now := clock.Now()
+	r.beats[heartbeat.To] = beat{message: again, conn: conn, from: now.Add(consensus.RepeatDelay(heartbeat)), until: now.Add(r.timeout)}
 }
 
 func (r *repeater) run(ctx context.Context) {
@@ -72,10 +74,11 @@ func (r *repeater) due(now clock.Instant) *wire.Outbox {
 	defer r.mu.Unlock()
 	var out wire.Outbox
 	for name, b := range r.beats {
-		if now < b.until {
-			out.Send(b.conn, b.message, false)
-		} else {
+		switch {
+		case now >= b.until:
 			delete(r.beats, name)
+		case now >= b.from:
+			out.Send(b.conn, b.message, false)
 		}
 	}
 	if len(r.beats) == 0 {

@@ -19,9 +19,9 @@ const smallPacket = 1400
 
 // A heartbeat is the last heartbeat that a run has sent to one follower.
 type heartbeat struct {
-	message *pb.PeerMessage
-	to      *replica
-	until   time.Duration // it is repeated until then
+	message     *pb.PeerMessage
+	to          *replica
+	from, until time.Duration // it is repeated between these
 }
 
 // runsBesideLoop reports whether the process's other goroutines are running.
@@ -33,7 +33,7 @@ func (r *replica) keepHeartbeat(m *pb.PeerMessage, to *replica) {
 	again := proto.CloneOf(m)
 	again.Repeated = true
 	r.heartbeats = slices.DeleteFunc(r.heartbeats, func(b heartbeat) bool { return b.message.To == m.To })
-	r.heartbeats = append(r.heartbeats, heartbeat{again, to, r.now + r.timing.election})
+	r.heartbeats = append(r.heartbeats, heartbeat{again, to, r.now + consensus.RepeatDelay(m), r.now + r.timing.election})
 }
 
 func (r *replica) repeatHeartbeats() {
@@ -42,8 +42,10 @@ func (r *replica) repeatHeartbeats() {
 	}
 	r.heartbeats = slices.DeleteFunc(r.heartbeats, func(b heartbeat) bool { return r.now >= b.until })
 	for _, b := range r.heartbeats {
-		r.reach(HeartbeatRepeated)
-		r.transmit(b.message, b.to, false)
+		if r.now >= b.from {
+			r.reach(HeartbeatRepeated)
+			r.transmit(b.message, b.to, false)
+		}
 	}
 }
 
