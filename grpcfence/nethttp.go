@@ -7,6 +7,7 @@ package grpcfence
 import (
 	"context"
 	"net/http"
+	"reflect"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -16,25 +17,26 @@ import (
 
 func servedByNetHTTP(ctx context.Context) bool { return ctx.Value(http.LocalAddrContextKey) != nil }
 
-// A copyingStream knows only how to copy protocol buffers. It passes any other message on as it is.
+// A copyingStream lets gRPC use only messages that the handler cannot see.
 type copyingStream struct {
 	grpc.ServerStream
 	guarded context.Context // the one that the Guard gave to the request
+	last    any             // that recvOther received
 }
 
-func (s copyingStream) SendMsg(m any) error {
+func (s *copyingStream) SendMsg(m any) error {
 	message, ok := m.(proto.Message)
 	if !ok {
-		return s.ServerStream.SendMsg(m)
+		return s.sendOther(m)
 	}
 	sent := proto.Clone(message)
 	return s.untilOvertaken(func() error { return s.ServerStream.SendMsg(sent) })
 }
 
-func (s copyingStream) RecvMsg(m any) error {
+func (s *copyingStream) RecvMsg(m any) error {
 	message, ok := m.(proto.Message)
 	if !ok {
-		return s.ServerStream.RecvMsg(m)
+		return s.recvOther(m)
 	}
 	received := message.ProtoReflect().New().Interface()
 	err := s.untilOvertaken(func() error { return s.ServerStream.RecvMsg(received) })
@@ -45,8 +47,50 @@ func (s copyingStream) RecvMsg(m any) error {
 	return err
 }
 
+// sendOther sends a message of the server's own codec. Only that can copy it, by encoding it.
+func (s *copyingStream) sendOther(m any) error {
+	if prepared, ok := m.(*grpc.PreparedMsg); ok {
+		copied := *prepared // the next Encode replaces its buffers, and does not write to them
+		return s.untilOvertaken(func() error { return s.ServerStream.SendMsg(&copied) })
+	}
+	if changesCompression(s.Context()) {
+		return s.ServerStream.SendMsg(m)
+	}
+	encoded := &grpc.PreparedMsg{}
+	if err := encoded.Encode(s.ServerStream, m); err != nil {
+		return s.ServerStream.SendMsg(m) // which fails likewise, and ends the stream
+	}
+	return s.untilOvertaken(func() error { return s.ServerStream.SendMsg(encoded) })
+}
+
+// changesCompression reports whether a PreparedMsg would be compressed wrongly. It goes by the
+// peer's choice, and knows nothing of grpc.SetSendCompressor.
+func changesCompression(ctx context.Context) bool {
+	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(interface {
+		RecvCompress() string
+		SendCompress() string
+	})
+	return ok && stream.RecvCompress() != "" && stream.RecvCompress() != stream.SendCompress()
+}
+
+// recvOther receives into a new value, and then overwrites m. That is right if m is zero or holds
+// the last message. Anything else in it may be meant for the codec, which is then given m itself.
+func (s *copyingStream) recvOther(m any) error {
+	target := reflect.ValueOf(m)
+	if target.Kind() != reflect.Pointer || target.IsNil() || !target.Elem().IsZero() && !reflect.DeepEqual(m, s.last) {
+		return s.ServerStream.RecvMsg(m)
+	}
+	received := reflect.New(target.Type().Elem())
+	err := s.untilOvertaken(func() error { return s.ServerStream.RecvMsg(received.Interface()) })
+	if err == nil {
+		target.Elem().Set(received.Elem())
+		s.last = received.Interface()
+	}
+	return err
+}
+
 // untilOvertaken leaves op running if a successor comes first, and then fails.
-func (s copyingStream) untilOvertaken(op func() error) error {
+func (s *copyingStream) untilOvertaken(op func() error) error {
 	finished, interrupted := make(chan result, 1), make(chan error, 1)
 	defer fence.AfterOvertaken(s.guarded, func() { interrupted <- fence.Overtaken(s.guarded) })()
 	go runHandler(finished, op)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -109,13 +110,63 @@ func TestMessagesPassThroughAnHTTPServer(t *testing.T) {
 // A textCodec is for messages that are not protocol buffers.
 type textCodec struct{}
 
-func (textCodec) Name() string                  { return "text" }
-func (textCodec) Marshal(m any) ([]byte, error) { return []byte(m.(string)), nil }
-func (textCodec) Unmarshal([]byte, any) error   { return errors.ErrUnsupported }
+// A text is one of those. If into is set, the codec puts what it receives there.
+type text struct {
+	words []string
+	into  *string
+}
+
+func (textCodec) Name() string { return "text" }
+func (textCodec) Marshal(m any) ([]byte, error) {
+	return []byte(strings.Join(m.(*text).words, " ")), nil
+}
+
+func (textCodec) Unmarshal(data []byte, m any) error {
+	if into := m.(*text).into; into != nil {
+		*into = string(data)
+	} else {
+		m.(*text).words = strings.Fields(string(data))
+	}
+	return nil
+}
 
 func TestFrozenPeerOfAnHTTPServerWithItsOwnCodecDoesNotKeepItsSuccessorOut(t *testing.T) {
+	for name, second := range map[string]func(grpc.ServerStream, any) error{"send": grpc.ServerStream.SendMsg, "receive": grpc.ServerStream.RecvMsg} {
+		t.Run(name, func(t *testing.T) {
+			expect.Is(t, overtakeFrozenPeer(t, func(s grpc.ServerStream) error {
+				m := &text{}
+				err := errors.Join(s.SendMsg(m), second(s, m))
+				m.words = []string{"the handler's again"} // for the race detector
+				return err
+			}, grpc.ForceServerCodec(textCodec{})), nil)
+		})
+	}
+}
+
+func TestMessagesOfItsOwnCodecPassThroughAnHTTPServer(t *testing.T) {
+	t.Parallel()
+	guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+	defer guard.Close()
+	var sent []byte
+	for _, m := range []string{"aside", "one two", "", "three"} {
+		sent = append(binary.BigEndian.AppendUint32(append(sent, 0), uint32(len(m))), m...)
+	}
+	w := httptest.NewRecorder()
+	serveOverHTTP(guard, w, bytes.NewReader(sent), func(s grpc.ServerStream) error {
+		var aside string
+		err := errors.Join(s.RecvMsg(&text{into: &aside}), s.SendMsg(&text{words: []string{aside}}))
+		for m := (&text{}); err == nil && s.RecvMsg(m) == nil; {
+			err = s.SendMsg(m)
+		}
+		return err
+	}, grpc.ForceServerCodec(textCodec{}))
+	expect.Equal(t, w.Body.Bytes(), sent)
+	expect.Equal(t, w.Header().Get("Grpc-Status"), "0")
+}
+
+func TestFrozenPeerDoesNotKeepItsSuccessorOutWhileAMessageThatWasSetUpIsReceived(t *testing.T) {
 	err := overtakeFrozenPeer(t, func(s grpc.ServerStream) error {
-		return errors.Join(s.SendMsg("first"), s.SendMsg("second"))
+		return errors.Join(s.SendMsg(&text{}), s.RecvMsg(&text{into: new(string)}))
 	}, grpc.ForceServerCodec(textCodec{}))
 	knownbug.Expect(t, func() error { return err })
 }

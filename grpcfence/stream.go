@@ -32,7 +32,7 @@ func runStream(g *fence.Guard, access Access, stream grpc.ServerStream, handle f
 		return guard(stream.Context(), g, access, codes.FailedPrecondition, func(ctx context.Context) error {
 			fenced := &fencedStream{ServerStream: stream, ctx: ctx}
 			if servedByNetHTTP(ctx) {
-				fenced.ServerStream = copyingStream{stream, ctx}
+				fenced.ServerStream = &copyingStream{ServerStream: stream, guarded: ctx}
 			}
 			defer fence.AfterOvertaken(ctx, func() {
 				if fenced.transfers.Load() > 0 {

@@ -18,7 +18,7 @@ successor even if the request's context has already ended.
 
 An independent review then found that under `grpc.Server.ServeHTTP` a frozen holder now kept its successor out: there the status waits behind a message that the
 peer does not read, so the stream never ends. For that transport alone, each transfer again runs in a goroutine, but on a copy of the message. Messages that are not
-protocol buffers cannot be copied, and for them the wait remains; see the README. `grpc.PreparedMsg` would do for sending them, but nothing does for receiving.
+protocol buffers were [mended later](frozen-holder-with-its-own-codec.md).
 
 ## Test
 
