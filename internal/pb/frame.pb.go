@@ -558,8 +558,11 @@ type ServerFrame struct {
 	FragmentTaken bool     `protobuf:"varint,43,opt,name=fragment_taken,json=fragmentTaken,proto3" json:"fragment_taken,omitempty"` // answers each ClientFrame.fragment
 	// A piece of another, encoded ServerFrame, which did not fit in the ClientFrame.reply_allowance.
 	// It travels alone. Unless it is the last, the server now waits for another allowance.
-	Fragment      []byte `protobuf:"bytes,44,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	LastFragment  bool   `protobuf:"varint,45,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
+	Fragment     []byte `protobuf:"bytes,44,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	LastFragment bool   `protobuf:"varint,45,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
+	// With pong: calls have waited for seconds on the proxy's link to the master, which is too narrow for them. Move as
+	// for cut_off, but only a few times for one call, since every link may be as narrow and each move starts it again.
+	Congested     bool `protobuf:"varint,46,opt,name=congested,proto3" json:"congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +705,13 @@ func (x *ServerFrame) GetFragment() []byte {
 func (x *ServerFrame) GetLastFragment() bool {
 	if x != nil {
 		return x.LastFragment
+	}
+	return false
+}
+
+func (x *ServerFrame) GetCongested() bool {
+	if x != nil {
+		return x.Congested
 	}
 	return false
 }
@@ -942,7 +952,7 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xb2\x04\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xd0\x04\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -960,7 +970,8 @@ const file_frame_proto_rawDesc = "" +
 	"\vunreachable\x18* \x03(\tR\vunreachable\x12%\n" +
 	"\x0efragment_taken\x18+ \x01(\bR\rfragmentTaken\x12\x1a\n" +
 	"\bfragment\x18, \x01(\fR\bfragment\x12#\n" +
-	"\rlast_fragment\x18- \x01(\bR\flastFragment\"\x8c\x01\n" +
+	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
+	"\tcongested\x18. \x01(\bR\tcongested\"\x8c\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

@@ -250,9 +250,10 @@ type Downlink struct {
 	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
 	Bulk          bool      `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Versions      *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
-	Pong          bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`      // answers a ping, or says that a batch is slowly arriving
-	Padding       []byte    `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"` // answers that of a ping
-	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`  // several principals are calling on the master, through this proxy or others
+	Pong          bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
+	Padding       []byte    `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
+	Receiving     bool      `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
+	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`       // several principals are calling on the master, through this proxy or others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +377,13 @@ func (x *Downlink) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Downlink) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
 }
 
 func (x *Downlink) GetShared() bool {
@@ -1071,7 +1079,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xf7\x03\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\x95\x04\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1086,7 +1094,8 @@ const file_link_proto_rawDesc = "" +
 	" \x01(\bR\x04bulk\x120\n" +
 	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\x12\x12\n" +
 	"\x04pong\x18( \x01(\bR\x04pong\x12\x18\n" +
-	"\apadding\x18) \x01(\fR\apadding\x12\x16\n" +
+	"\apadding\x18) \x01(\fR\apadding\x12\x1c\n" +
+	"\treceiving\x18* \x01(\bR\treceiving\x12\x16\n" +
 	"\x06shared\x18< \x01(\bR\x06shared\"\xe9\x01\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +

@@ -31,6 +31,14 @@ class Monitor(SessionTest):
         left, _ = self.run_until_it_leaves(lambda: self.receive(pong=True, no_master=True))
         self.assertTrue(1.5 < left <= 5.5, left)
 
+    def test_a_call_leaves_a_congested_proxy_only_twice(self):
+        self.read("/f")
+        for want in Search.MASTER, Search.MASTER, None:
+            self.receive(pong=True, congested=True)
+            self.assertIs(self.session.monitor.search_request, want)
+            self.session.monitor.search_request = None
+            self.step(self.session.connected)
+
     def test_an_idle_session_searches_less_in_a_long_outage(self):
         began, searches = self.now, {Search.REPLICA: [], Search.FEW_REPLICAS: [], None: []}
         while self.now - began < 50 * SECOND:

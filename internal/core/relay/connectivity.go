@@ -15,6 +15,7 @@ const cutOffTimeout = time.Second
 type linkState struct {
 	via         string   // the follower through which it reaches the master, if any
 	stalled     bool     // there is no master, or its answers are overdue
+	congested   bool     // see Router.isCongested
 	cutOff      bool     // and no majority of the replicas has been heard lately; or its calls are stuck
 	unreachable []string // the addresses of the replicas that it is not in touch with; nil if those are a minority, or it is not stalled
 }
@@ -69,7 +70,9 @@ func (c *connectivity) advice(now clock.Instant) (leave bool, replicas []string)
 }
 
 // NoMaster reports whether the relay has no master, or one whose answers are overdue.
-func (r *Relay) NoMaster() bool { return r.uplink.master == "" || r.connectivity.stalled }
+func (r *Relay) NoMaster() bool {
+	return r.uplink.master == "" || r.connectivity.stalled || r.connectivity.congested
+}
 
 // CanServe reports whether the relay has a master, and is not cut off from it. If not, no client should be sent here.
 func (r *Relay) CanServe() bool { return r.uplink.master != "" && !r.connectivity.cutOff }
@@ -97,6 +100,6 @@ func (r *Relay) pong() *pb.ServerFrame {
 	leave, replicas := r.connectivity.advice(r.now)
 	return &pb.ServerFrame{
 		Pong: true, Busy: r.busy.isBusy(r.now), NoMaster: noMaster, Outage: noMaster && r.connectivity.outage,
-		CutOff: leave, Unreachable: replicas,
+		CutOff: leave, Unreachable: replicas, Congested: r.connectivity.congested,
 	}
 }

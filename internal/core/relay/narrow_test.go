@@ -1,14 +1,12 @@
 package relay
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // timeToLeaveANarrowLink has a real session make a call that crawls along its proxy's link, with all else
@@ -36,15 +34,34 @@ func timeToLeaveANarrowLink(proxy Registration) time.Duration {
 	})
 }
 
-func TestKnownIssueClientsAreSlowToLeaveAStandaloneProxyOnANarrowLink(t *testing.T) {
+func TestClientsLeaveAProxyOnANarrowLink(t *testing.T) {
 	const promised = 5 * time.Second // P10
-	if took := timeToLeaveANarrowLink(Registration{}); took > promised {
-		t.Fatalf("it took %v to leave even a replica's own proxy", took)
-	}
-	knownbug.Expect(t, func() error {
-		if took := timeToLeaveANarrowLink(Registration{Addr: "proxy:1"}); took > promised {
-			return fmt.Errorf("the client looked for another proxy only after %v", took)
+	for _, proxy := range []Registration{{}, {Addr: "proxy:1"}} {
+		if took := timeToLeaveANarrowLink(proxy); took > promised {
+			t.Errorf("listed as %q, it was left only after %v", proxy.Addr, took)
 		}
-		return nil
-	})
+	}
+}
+
+func TestAProxyIsCongestedOnlyWhileCallsWaitForItsLink(t *testing.T) {
+	for _, request := range []*pb.Request{{Id: 1, Change: &pb.Change{}}, {Id: 1, Read: &pb.Read{Name: "/"}}} {
+		for _, narrow := range []bool{false, true} {
+			w := newWorld()
+			w.relay.Register(Registration{Addr: "proxy:1"})
+			w.narrow = narrow // or else the master is busy
+			w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{request}})
+			w.run(1900 * time.Millisecond)
+			if w.relay.pong().Congested {
+				t.Errorf("%v: one slow batch was enough", request)
+			}
+			w.run(200 * time.Millisecond)
+			if w.relay.pong().Congested != narrow || w.relay.NoMaster() != narrow || w.hasSentClientsAway() {
+				t.Errorf("%v, with narrow %v: it says %v, and has sent %v", request, narrow, w.relay.pong(), w.frames)
+			}
+			w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1, Bulk: request.Read != nil})
+			if w.relay.pong().Congested {
+				t.Errorf("%v: it has not recovered", request)
+			}
+		}
+	}
 }

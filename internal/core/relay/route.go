@@ -18,6 +18,8 @@ type route struct {
 	// failedLinks counts the links that have lost a race since one last worked for steadyAfter. A master that
 	// is slow or busy makes no link lose, so if new links keep losing, what they carry cannot pass (P10).
 	failedLinks int
+
+	slowness int // rises while batches are slow to cross the link in use, and falls by one in each round: see Router.isCongested
 }
 
 // A link is one connection to a replica, or the attempt to make one.
@@ -73,6 +75,7 @@ func (rt *route) countRound(isMaster bool) {
 	if !isMaster || rt.active != nil && rt.active.healthyRounds >= steadyAfter {
 		rt.failedLinks = 0
 	}
+	rt.slowness = max(rt.slowness-1, 0)
 	rt.unlinkedRounds++
 	if rt.active != nil || !isMaster {
 		rt.unlinkedRounds = 0

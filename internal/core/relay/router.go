@@ -117,6 +117,9 @@ func (r *Router) Receive(id LinkID, d *pb.Downlink) {
 	if l == rt.active && rt.to.Name == r.relay.Master() && r.showsProgress(d) {
 		r.unservedRounds = 0
 	}
+	if l == rt.active && d.Receiving {
+		rt.slowness = min(rt.slowness+slownessPerReport, 2*narrowSlowness)
+	}
 	if l == rt.active {
 		r.relay.FromReplica(rt.to.Name, d)
 	} else if rt.active == nil && l.report != nil {
@@ -227,7 +230,7 @@ func (r *Router) closeIf(rt *route, unwanted func(*link) bool) {
 func (r *Router) updateLinkState() {
 	links, failedLinks := linkState{stalled: true}, 0
 	if rt := r.route(r.relay.Master()); rt != nil && rt.active != nil {
-		failedLinks = rt.failedLinks
+		failedLinks, links.congested = rt.failedLinks, r.isCongested(rt)
 		links.via, links.stalled = rt.active.via, rt.isRacing() || failedLinks >= stalledAfterLinks
 	}
 	if links.stalled {

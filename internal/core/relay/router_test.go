@@ -136,7 +136,7 @@ func (w *world) report(id LinkID, c *conn) {
 
 func (w *world) sayArriving(id LinkID, c *conn) {
 	if w.conns[id] != nil {
-		w.answer(id, c, &pb.Downlink{Pong: true})
+		w.answer(id, c, &pb.Downlink{Pong: true, Receiving: true})
 		w.after(50*time.Millisecond, func() { w.sayArriving(id, c) })
 	}
 }

@@ -25,10 +25,28 @@ const stuckRounds = int(stuckAfter / pingEvery)
 
 // isStuck reports whether a replica's own proxy cannot get calls to a master that others can reach,
 // though small packets may pass: its link is too narrow for them, or drops large ones (P10). A proxy that
-// stands alone goes only by its failed links, for the cause may be a busy master, and it has thousands of clients to move.
-func (r *Router) isStuck(stalled bool) bool {
+// stands alone needs more evidence, for the cause may be a busy master, and it has thousands of clients to move.
+func (r *Router) isStuck(stalled bool) bool { return r.relay.self.isEmbedded() && r.callsWait(stalled) }
+
+// callsWait reports whether the master has taken no changes for stuckAfter, or has yet to take some that old.
+func (r *Router) callsWait(stalled bool) bool {
 	unserved := r.unservedRounds >= stuckRounds && (stalled || r.hasCallsOut())
-	return r.relay.self.isEmbedded() && (unserved || r.relay.uplink.priority.isStuck(r.relay.now))
+	return unserved || r.relay.uplink.priority.isStuck(r.relay.now)
+}
+
+// Either end of a link reports a batch that is slow to arrive, about once in a round, or less often if packets are rarer.
+const (
+	slownessPerReport = 5
+	narrowSlowness    = 20
+)
+
+// isCongested reports whether calls are waiting for the link itself, which has been carrying slow batches all the while.
+// A master that is only busy reads its batches at full speed, and then withholds credit.
+//
+// The link may be full for only a few seconds, and with one tenant's calls (P11). So this
+// sends no client away unasked. Those who are waiting ping, and the pong tells them.
+func (r *Router) isCongested(toMaster *route) bool {
+	return toMaster.slowness >= narrowSlowness && (r.callsWait(false) || r.relay.uplink.reads.isStuck(r.relay.now))
 }
 
 func (r *Router) hasCallsOut() bool { return r.relay.uplink.priority.inflight > 0 }

@@ -19,6 +19,9 @@ const (
 	// frameBytes is where one frame ends and the next begins.
 	frameBytes = 64 << 10
 
+	// maxCongestedMoves bounds how often one call leaves a congested proxy. If every link is too narrow, it must finish on one.
+	maxCongestedMoves = 2
+
 	minBackoff = 10 * time.Millisecond
 	maxBackoff = time.Second
 )
@@ -44,6 +47,7 @@ type Call struct {
 	size       int
 	lane       uint32
 	sends      int  // how often it has been sent
+	moves      int  // how many connections have ended with it in flight
 	unanswered bool // it was sent on this connection, and that has not been answered
 	backoff    time.Duration
 }
@@ -322,8 +326,19 @@ func (t *callTable) resend() {
 	t.unsent = byID(t.inFlight)
 	for _, c := range t.unsent {
 		c.unanswered = false
+		c.moves++
 	}
 	t.refused, t.retryAt = nil, clock.Never
+}
+
+// keepsMoving reports whether some call has been started again so often that the next proxy is unlikely to do better.
+func (t *callTable) keepsMoving() bool {
+	for _, c := range t.inFlight {
+		if !c.mayBlock && c.moves >= maxCongestedMoves {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *callTable) retryIfDue() {

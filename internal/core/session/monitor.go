@@ -84,8 +84,9 @@ type connMonitor struct {
 
 // A demand is what the session needs of its connection at some moment.
 type demand struct {
-	opened   bool // there is a session to keep
-	replyDue bool // a call that may not block is in flight
+	opened    bool // there is a session to keep
+	replyDue  bool // a call that may not block is in flight
+	congested bool // the proxy has just said so, and another is worth trying
 }
 
 // A connAction is what the monitor asks of the session at a tick.
@@ -243,8 +244,8 @@ func (m *connMonitor) received(now clock.Instant, f *pb.ServerFrame, d demand) {
 	default:
 		m.quietUntil = now.Add(m.pingDelay(d.replyDue))
 	}
-	m.cannotOpen = !d.opened && (f.CutOff || f.Pong && m.noMaster)
-	m.search.received(now, f, d.opened, m.isPatient(now, d))
+	m.cannotOpen = !d.opened && (f.CutOff || d.congested || f.Pong && m.noMaster)
+	m.search.received(now, f, d, m.isPatient(now, d))
 }
 
 func (m *connMonitor) pingAt() clock.Instant {

@@ -1,29 +1,24 @@
 package session
 
 import (
-	"errors"
 	"testing"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-// The proxy answers pings itself, and all else waits in the queue for its link to the master.
-func TestKnownIssueClientStaysWithAProxyWhoseLinkIsTooNarrow(t *testing.T) {
+// Each move starts the call again, so if every proxy's link is too narrow it would never end.
+func TestACallLeavesACongestedProxyOnlyTwice(t *testing.T) {
 	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
-	s.Read(now, "/f", false, func(*Answer, error) {})
-	knownbug.Expect(t, func() error {
-		for end := now.Add(5 * time.Second); now < end; now = now.Add(linkTick) {
-			if now >= s.Deadline() && s.Tick(now) {
-				return nil
+	for range 2 {
+		call := s.Read(now, "/f", false, func(*Answer, error) {})
+		for _, want := range []Search{SearchMaster, SearchMaster, NoSearch} {
+			s.Flush(func(*pb.ClientFrame, bool) {})
+			s.Receive(now, &pb.ServerFrame{Pong: true, Congested: true})
+			if got := s.TakeSearch(); got != want {
+				t.Fatalf("after %d moves it asked for the search %d, want %d", call.moves, got, want)
 			}
-			pinged := false
-			s.Flush(func(f *pb.ClientFrame, _ bool) { pinged = pinged || f.Ping })
-			if pinged {
-				s.Receive(now, &pb.ServerFrame{Pong: true})
-			}
+			s.Connected(now)
 		}
-		return errors.New("a read has waited for 5 s, and the client has not left")
-	})
+		s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: call.request.Id, Answer: &pb.Answer{Version: 1}}}})
+	}
 }

@@ -32,7 +32,7 @@ const (
 	NoSearch            Search = iota // go on as before
 	StopSearch                        // the proxy has answered after all
 	SearchAnyServer                   // the proxy is silent
-	SearchMaster                      // it is cut off from the cell: find a server that has a master
+	SearchMaster                      // it is cut off from the cell, or congested: find a server that has a master
 	SearchReplicas                    // other proxies have none either: find a replica that has one
 	SearchFewReplicas                 // likewise, but no call waits and it has long been so: try only enough to meet any majority
 	SearchNewConnection               // the lease is nearly over: connect as after a break, if need be to the same server
@@ -61,17 +61,17 @@ func (s *searchState) begin(now clock.Instant, search Search) {
 }
 
 // received notes a frame from the proxy. Only a session that has been opened searches.
-func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, opened, patient bool) {
+func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, d demand, patient bool) {
 	switch {
-	case f.CutOff && f.Outage && opened && patient:
+	case f.CutOff && f.Outage && d.opened && patient:
 		if now >= s.fewAt {
 			s.begin(now, SearchFewReplicas)
 			s.fewAt = now.Add(idleSearchAgain)
 		}
-	case f.CutOff && f.Outage && opened:
+	case f.CutOff && f.Outage && d.opened:
 		s.begin(now, SearchReplicas)
 		s.fewAt = now.Add(idleSearchAgain)
-	case f.CutOff && opened:
+	case (f.CutOff || d.congested) && d.opened:
 		s.begin(now, SearchMaster)
 	case s.active == SearchNewConnection && f.Renewal == nil: // a pong does not save the lease
 	case s.active != NoSearch:

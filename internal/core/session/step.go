@@ -60,7 +60,9 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 	if f.NoMaster && !s.monitor.awaitsRenewal() && !s.Finished() {
 		s.keepAlive() // the renewal timeout on this proxy runs from then
 	}
-	s.monitor.received(s.lease.now, f, s.demand())
+	d := s.demand()
+	d.congested = f.Congested && !s.calls.keepsMoving()
+	s.monitor.received(s.lease.now, f, d)
 }
 
 // invalidate stops trusting a name, or all of them, then acknowledges.

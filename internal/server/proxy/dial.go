@@ -83,7 +83,7 @@ func (p *Proxy) readLink(id relay.LinkID, conn *wire.Conn) {
 			p.linkTo(members)
 		}
 	}
-	conn.OnProgress(func() { receive(&pb.Downlink{Pong: true}) })
+	conn.OnProgress(func() { receive(&pb.Downlink{Pong: true, Receiving: true}) })
 	_ = p.poller.Receive(conn, wire.LinkIdleTimeout, func(frame []byte) error { // whatever the cause, we dial again
 		d := &pb.Downlink{}
 		err := d.UnmarshalVT(frame)

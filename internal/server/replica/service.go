@@ -57,7 +57,7 @@ func (s service) serverConn(nc net.Conn, hello *pb.Hello) *wire.Conn {
 
 func (r *Replica) serveProxy(conn *wire.Conn, standalone bool) {
 	defer conn.Close()
-	conn.OnProgress(func() { conn.Send(&pb.Downlink{Pong: true}, true) })
+	conn.OnProgress(func() { conn.Send(&pb.Downlink{Pong: true, Receiving: true}, true) })
 	link := master.LinkID(r.lastLink.Add(1))
 	r.inputs.postUrgent(func(now clock.Instant) {
 		r.links[link] = conn

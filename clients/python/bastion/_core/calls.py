@@ -15,6 +15,7 @@ from .protocol import MAX_FRAME_REQUESTS, MAX_LANES, MILLISECOND, NEVER, SECOND,
 MAX_READS = 128  # in flight for the application, and as many for watches: all their answers must fit in the proxy's queue
 WINDOW_BYTES = 16 << 20
 FRAME_BYTES = 64 << 10  # where one frame ends and the next begins
+MAX_CONGESTED_MOVES = 2  # for one call. If every proxy's link is too narrow, it must finish on one.
 MIN_BACKOFF, MAX_BACKOFF = 10 * MILLISECOND, SECOND
 
 Result = messages.Reply | errors.Error
@@ -47,6 +48,7 @@ class Call:
     size: int = 0
     lane: int = 0
     sends: int = 0
+    moves: int = 0  # how many connections have ended with it in flight
     unanswered: bool = False  # it was sent on this connection, and that has not been answered
     backoff: int = 0
 
@@ -184,8 +186,13 @@ class CallTable:
             self._free_lane(call)  # its answer went with the old connection
         self._unsent = list(self._in_flight.values())
         for call in self._unsent:
+            call.moves += 1
             call.unanswered = False
         self._refused, self.retry_at = [], NEVER
+
+    def keeps_moving(self) -> bool:
+        """Report whether some call has been started again so often that the next proxy is unlikely to do better."""
+        return any(not call.may_block and call.moves >= MAX_CONGESTED_MOVES for call in self._in_flight.values())
 
     def retry_if_due(self) -> None:
         if self._leases.now >= self.retry_at:

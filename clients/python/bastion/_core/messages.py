@@ -305,3 +305,4 @@ class ServerFrame:
     fragment_taken: bool = scalar(43, "bool")
     fragment: bytes = scalar(44, "bytes")
     last_fragment: bool = scalar(45, "bool")
+    congested: bool = scalar(46, "bool")

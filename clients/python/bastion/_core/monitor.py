@@ -127,7 +127,7 @@ class Monitor:
             self._moves = self._lag = 0
         conn.first_keep_alive = conn.last_keep_alive if sent_at < conn.last_keep_alive else 0
 
-    def received(self, now: int, frame: messages.ServerFrame, reply_due: bool) -> None:
+    def received(self, now: int, frame: messages.ServerFrame, reply_due: bool, *, congested: bool) -> None:
         conn = self._conn
         if frame.busy:
             self._lag = MAX_LAG
@@ -141,10 +141,10 @@ class Monitor:
             conn.quiet_until = now + (PING_AGAIN if frame.pong else self._ping_delay(reply_due))
             if frame.pong:
                 conn.no_master = frame.no_master and not frame.outage
-        conn.cannot_open = not self._lease and (frame.cut_off or (frame.pong and conn.no_master))
+        conn.cannot_open = not self._lease and (frame.cut_off or congested or (frame.pong and conn.no_master))
         if frame.cut_off and frame.outage and self._lease:
             self._search_replicas(now, reply_due)
-        elif frame.cut_off and self._lease:
+        elif (frame.cut_off or congested) and self._lease:
             self._begin_search(now, Search.MASTER)
         elif conn.search:
             self.search_request, conn.search = Search.STOP, None

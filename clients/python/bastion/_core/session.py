@@ -131,7 +131,8 @@ class Session:
             self._ended_by_cell()
         if frame.no_master and not self.monitor.awaits_renewal and not self.finished:
             self._keep_alive()  # the renewal timeout on this proxy runs from then
-        self.monitor.received(self.leases.now, frame, self._calls.replies_due > 0)
+        congested = frame.congested and not self._calls.keeps_moving()
+        self.monitor.received(self.leases.now, frame, self._calls.replies_due > 0, congested=congested)
 
     def flush(self, send: Callable[[messages.ClientFrame, bool], None]) -> None:
         """End a step, and pass on each frame to be sent, with whether it is urgent and may overtake others (L5)."""
