@@ -23,12 +23,13 @@ At 60 KB/s writes now wait for 0.04 s, after one wait of 4 s when the links narr
 
 Smaller probes alone, and then fewer pings as well, left waits of 5 s at 60 KB/s: the heartbeats had left no room to recover in.
 To compare a probe with the last ping made a follower see a wide network whenever that ping had met a queue, so it takes the quickest of the last 64.
+A token bucket passes a tiny probe at once. So a follower that has just been misled stays with tiny probes for 30 s.
 
 What remains is in "Known issues" in the README.
 
 ## Test
 
-`TestProbesDoNotFillTheNarrowestLinks` and `TestMasterWithAWrongMTUHandsOverOnANarrowNetwork`.
+`TestProbesDoNotFillTheNarrowestLinks`, `TestProbesSeldomTryLinksThatLetBurstsThrough` and `TestMasterWithAWrongMTUHandsOverOnANarrowNetwork`.
 `TestMasterThatStaysNarrowWhenTheNetworkWidensHandsOver`, `TestProbesThatAFaultOfTheWholeNetworkHeldUpDeposeNobody` and `TestLargeEntryOnLinksThatAreAllNarrowDeposesNobody` guard what the fix must not break.
 
 ## Cost

@@ -80,7 +80,8 @@ type prober struct {
 	toOthers     map[string]*probedPath   // empty while there is no cause to probe them
 	narrowUntil  map[string]clock.Instant // see narrowFor
 	allNarrow    bool                     // tiny probes take the place of small ones
-	widenAt      clock.Instant            // that ends no sooner, since a link that lets bursts through looks wide to them
+	widenAt      clock.Instant            // that ends no sooner
+	trialUntil   clock.Instant            // if it begins again before then, the tiny probes were misleading
 }
 
 // smallBytes returns the size of a probe that is not large.
@@ -220,8 +221,11 @@ func (p *prober) judgeWidth(now clock.Instant, way *probedPath, name string) {
 	switch {
 	case !p.allNarrow && way.slow && 1+wide+unknown < majority:
 		p.patientUntil = now.Add(recoveryTime) // or they were held up by a fault of the whole network, which has just ended
+		if now < p.trialUntil {                // a link that lets short bursts through looks wide to them
+			p.widenAt = now.Add(narrowFor)
+		}
 	case p.allNarrow && 1+wide >= majority && now >= p.widenAt:
-		p.widenAt = now.Add(maxProbePause)
+		p.trialUntil = now.Add(2 * maxProbePause)
 	default:
 		return
 	}

@@ -305,6 +305,27 @@ func TestProbesDoNotFillTheNarrowestLinks(t *testing.T) {
 	c.wantCommitsWithin(500*time.Millisecond, 20*time.Second)
 }
 
+// A token bucket passes a tiny probe at once, so only a larger one shows how narrow it is.
+func TestProbesSeldomTryLinksThatLetBurstsThrough(t *testing.T) {
+	t.Parallel()
+	c, _, _ := quietCell(t, 5)
+	c.narrowHosts(125_000)
+	narrow, larger := c.intercept, 0
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if len(m.Padding) <= tinyProbeBytes {
+			return false
+		}
+		larger++
+		return narrow(m)
+	}
+	c.run(10 * time.Second)
+	larger = 0
+	c.wantNoElection(15 * time.Second)
+	if larger > 0 {
+		c.fail("there were %d larger probes and replies", larger)
+	}
+}
+
 // Heartbeats and pings alone take most of such a link.
 func TestKnownIssueReplicasOwnMessagesFillTheNarrowestLinks(t *testing.T) {
 	t.Parallel()
