@@ -65,3 +65,23 @@ func TestAProxyIsCongestedOnlyWhileCallsWaitForItsLink(t *testing.T) {
 		}
 	}
 }
+
+// The link carries a batch in 0.4 s, so none is stuck on it. The queue is at the proxy.
+func TestAProxyIsCongestedIfCallsQueueForItsLink(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	w.narrow = true
+	for id := range ClientID(40) {
+		w.relay.Connect(2+id, nil, 200+uint64(id))
+		write := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, pb.MaxFile)}
+		w.relay.FromClient(w.now, 2+id, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{write}}}}}})
+	}
+	for range 5 {
+		w.run(400 * time.Millisecond)
+		w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1})
+	}
+	w.run(50 * time.Millisecond)
+	if !w.relay.pong().Congested {
+		t.Error("its calls have waited for 2 s, and it does not say so")
+	}
+}

@@ -35,9 +35,10 @@ func (r *Router) callsWait(stalled bool) bool {
 }
 
 // Either end of a link reports a batch that is slow to arrive, about once in a round, or less often if packets are rarer.
+// It takes a second of that, or longer with reports in only half of the rounds, to show that the link is narrow.
 const (
-	slownessPerReport = 5
-	narrowSlowness    = 20
+	slownessPerReport = 3
+	narrowSlowness    = 40
 )
 
 // isCongested reports whether calls are waiting for the link itself, which has been carrying slow batches all the while.
@@ -46,7 +47,8 @@ const (
 // The link may be full for only a few seconds, and with one tenant's calls (P11). So this
 // sends no client away unasked. Those who are waiting ping, and the pong tells them.
 func (r *Router) isCongested(toMaster *route) bool {
-	return toMaster.slowness >= narrowSlowness && (r.callsWait(false) || r.relay.uplink.reads.isStuck(r.relay.now))
+	u, now := &r.relay.uplink, r.relay.now
+	return toMaster.slowness >= narrowSlowness && (r.callsWait(false) || u.priority.isBacklogged(now) || u.reads.isBacklogged(now))
 }
 
 func (r *Router) hasCallsOut() bool { return r.relay.uplink.priority.inflight > 0 }

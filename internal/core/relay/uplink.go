@@ -291,7 +291,7 @@ func (u *uplink) takeCalls(now clock.Instant, b *callBatch, contents *contentCac
 			case k.Read != nil:
 				k.cached = contents.get(k.Read)
 			}
-			k.sent = true
+			k.sent, w.queuedAt = true, k.queuedAt
 			b.calls = append(b.calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion()})
 			size += k.size
 			return k.size

@@ -40,6 +40,7 @@ type batchWindow struct {
 	inflight   int                        // batches that the master has yet to take
 	sentAt     clock.Instant              // of the latest
 	inflightAt [maxInflight]clock.Instant // when each of those that are out was sent, oldest first
+	queuedAt   clock.Instant              // when the last call to be sent had come to the proxy
 }
 
 func (w *batchWindow) sent(now clock.Instant) {
@@ -56,6 +57,11 @@ func (w *batchWindow) taken(batches int) {
 // isStuck reports whether the master has yet to take a batch that was sent long ago.
 func (w *batchWindow) isStuck(now clock.Instant) bool {
 	return w.inflight > 0 && now.Sub(w.inflightAt[0]) >= stuckAfter
+}
+
+// isBacklogged is isStuck, but also counts the time for which calls wait at the proxy while the window is full.
+func (w *batchWindow) isBacklogged(now clock.Instant) bool {
+	return w.isStuck(now) || w.inflight == maxInflight && w.sentAt.Sub(w.queuedAt) >= stuckAfter/2
 }
 
 // open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
