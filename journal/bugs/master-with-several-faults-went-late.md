@@ -12,7 +12,8 @@ A master with a slow disk added its own sync time to its limit, in case the othe
 ## Fix
 
 Neither allowance is made once probes show that a majority without the master is ready to commit. That mends the first history.
-The second is still just over 5 s where links are slow, and is a known issue.
+The second is still just over 5 s where links are slow, and is a known issue. With round trips of 80 ms it takes 5.9 s: 2 s for the first master,
+1.25 s for each of the next two, and 0.3 to 0.5 s for each election. Quicker elections alone would not be enough, and shorter limits would depose sound masters.
 
 ## Test
 
