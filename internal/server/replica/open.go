@@ -65,8 +65,7 @@ func (d *disk) recover() (consensus.Disk, *state.State, error) {
 	if !errors.Is(err, storage.ErrDamaged) {
 		return found, st, err
 	}
-	d.logger.Error("setting the data aside, to catch up from the other replicas", "error", err)
-	if err := d.quarantine(err); err != nil {
+	if err := d.setAside(err); err != nil {
 		return found, nil, err
 	}
 	found, st, err = d.load()
@@ -80,6 +79,12 @@ func (d *disk) warnOfQuarantine() {
 		d.logger.Warn("data that was set aside is kept for salvage; delete it once the cell is known to have lost nothing",
 			"path", d.dir.QuarantinePath(), "bytes", size)
 	}
+}
+
+// setAside is quarantine for damage that is found at a start.
+func (d *disk) setAside(cause error) error {
+	d.logger.Error("setting the data aside, to catch up from the other replicas", "error", cause)
+	return d.quarantine(cause)
 }
 
 func (d *disk) quarantine(cause error) error {

@@ -43,7 +43,14 @@ func (d *disk) openWitness(cfg Config) error {
 	if w.file != nil {
 		w.Witness = consensus.NewWitness(w.file)
 	}
-	if err := d.dir.EraseOtherWitness(w.file); err != nil {
+	err = d.dir.EraseOtherWitness(w.file)
+	if errors.Is(err, storage.ErrDamaged) {
+		// The disk is then a bad one, which may leave a witness behind, as an emptied disk does. The
+		// mark is replaced only once the data is gone, so that a crash cannot make the disk look sound.
+		if err := d.setAside(err); err != nil {
+			return err
+		}
+	} else if err != nil {
 		d.logger.Warn("cannot erase the witness that this directory had before, so the replica will not count until a master has admitted it", "error", err)
 		w.leftOther = true
 		return nil

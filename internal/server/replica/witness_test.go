@@ -213,3 +213,36 @@ func TestCellWhoseWitnessesWereDeletedRestartsUnattended(t *testing.T) {
 	}
 	awaitWhole(t, cell)
 }
+
+// A damaged mark is a bad disk like any other, of which a cell that has rebooted can bear a minority (P7).
+func TestRebootedCellServesThoughOneWitnessMarkIsDamaged(t *testing.T) {
+	cell, c := startWitnessed(t)
+	_, err := c.Write(t.Context(), "/file", []byte("kept"))
+	must(t, err)
+	awaitWhole(t, cell)
+	abortAll(t, cell)
+	for _, cfg := range cell.Configs {
+		path, err := storage.WitnessPath(storage.DefaultWitnessDir(), cfg.Dir)
+		must(t, err)
+		must(t, os.Remove(path))
+	}
+	path := filepath.Join(cell.Configs[0].Dir, "WITNESS")
+	mark, err := os.ReadFile(path)
+	must(t, err)
+	mark[len(mark)/2] ^= 1
+	must(t, os.WriteFile(path, mark, 0o600))
+
+	must(t, cell.Restart(0))
+	if why := cell.Replicas[0].Ready().Error(); strings.Contains(why, "started away from a witness") {
+		t.Errorf("the replica says %q", why)
+		must(t, cell.Replicas[0].Abort())
+		must(t, os.RemoveAll(cell.Configs[0].Dir)) // so that the client can close
+		must(t, cell.Restart(0))
+	}
+	must(t, cell.Restart(1))
+	must(t, cell.Restart(2))
+	awaitWhole(t, cell)
+	if file, err := c.Fetch(t.Context(), "/file"); err != nil || file.Data != "kept" {
+		t.Errorf("the file is %v, %v", file, err)
+	}
+}
