@@ -101,7 +101,7 @@ type changesAhead struct {
 func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ahead changesAhead) (touches []string, retry *pb.Error) {
 	c, pool := ch.command, a.pools.changes
 	ch.principal, ch.size = sess.Principal(), commandWeight(c)
-	if a.space.holdsBack(now, sess, c.Change) {
+	if a.space.mayMisjudge(a.state, c.Change) || a.space.holdsBack(now, sess, c.Change) {
 		return nil, errDisksBehind
 	}
 	contended := ahead.ofSession && pool.Held(ch.principal) > contendedBytes
@@ -122,6 +122,9 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 		return nil, retry
 	}
 	refusal = cmp.Or(refusal, a.space.refusal(sess, c.Change), a.state.CheckV1Cap(sess, c, a.space.Cap))
+	if refusal != nil && a.space.Provisional {
+		return nil, errDisksBehind
+	}
 	if refusal != nil {
 		replaceWithRefusal(c, refusal)
 		touches, ch.size = nil, commandWeight(c)
@@ -141,6 +144,9 @@ func (a *admission) release(ch *change) {
 func (a *admission) admitOpen(ch *change) *pb.Error {
 	who := ch.command.Open.Principal
 	if err := a.memory.refuseSession(a.state, who); err != nil {
+		if a.space.Provisional { // the pools follow the cap
+			return errDisksBehind
+		}
 		return err
 	}
 	ch.principal, ch.size = who.Name, commandWeight(ch.command)

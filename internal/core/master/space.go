@@ -36,6 +36,8 @@ type Space struct {
 	Limited  bool // whether Writable counts
 	Writable int  // bytes
 	Full     bool // waiting will not make room
+	// Provisional means that no majority have reported yet, so that these figures may be the master's own.
+	Provisional bool
 }
 
 // diskSpace is the latest Space, and what has been spent since.
@@ -63,6 +65,17 @@ func (a *admission) setSpace(now clock.Instant, s Space) {
 	a.space.others.prune(now)
 	a.space.interests.prune(now)
 	a.memory.fit(s.Cap)
+}
+
+// mayMisjudge reports whether a provisional cap is so near that it might refuse a change for which the
+// cell has room. The margin of half the cap is for the changes that are already on their way.
+func (s *diskSpace) mayMisjudge(st *state.State, c *pb.Change) bool {
+	if !s.Provisional || c.Frees() {
+		return false
+	}
+	used, size := st.Size().Footprint, c.SizeVT()
+	isNear := func(used, limit int) bool { return limit != 0 && used+size > limit/2 }
+	return isNear(used.Disk, s.Cap.Disk) || isNear(used.Memory, s.Cap.Memory)
 }
 
 // holdsBack reports whether a change must be sent again, when the disks may have caught up.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -78,5 +79,22 @@ func TestChangesThatNeedNoRoomCannotFloodTheLog(t *testing.T) {
 	}
 	if err := errors.Join(*c.begin("a", ephemeral("/leader")), *c.begin("m", &pb.Op{Kind: pb.Op_DELETE, Path: "/old"})); err != nil {
 		t.Errorf("beside the flood: %v", err)
+	}
+}
+
+func TestNothingIsRefusedForWantOfRoomUntilAMajorityHaveReported(t *testing.T) {
+	for what, space := range map[string]master.Space{
+		"a small cap": {Cap: state.Footprint{Disk: 1 << 10}, Provisional: true},
+		"a full disk": {Full: true, Provisional: true},
+	} {
+		c := newCell(t)
+		c.script("open a")
+		write := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, 4<<10)}
+		c.master.SetSpace(space)
+		result := c.begin("a", write)
+		c.master.SetSpace(master.Space{})
+		if c.advance(2 * time.Second); *result != nil {
+			t.Errorf("with %s of the master's own: %v", what, *result)
+		}
 	}
 }

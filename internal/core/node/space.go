@@ -88,7 +88,8 @@ func (s *spaceTracker) record(from string, d *pb.PeerDigest) {
 	}
 }
 
-// ofMajority returns the room that a majority of the voters have. One that has not said is taken to be like this one.
+// ofMajority returns the room that a majority of the voters have. One that runs a release which does not say is taken to
+// be like this one. One that has not been heard at all is taken to have the median cap of those that have.
 //
 // A voter that is away counts toward the cap, so that this does not move as replicas come and go. But entries
 // must be committed without it, so only those that have lately been heard count toward what can be written.
@@ -98,14 +99,17 @@ func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int) maste
 		return master.Space{}
 	}
 	var disk, memory, writable []uint64
-	withRoom, full := 0, 0
+	voters, withRoom, full := 0, 0, 0
 	for _, m := range members {
 		if m.Learner {
 			continue
 		}
-		report := s.reports[m.Name]
+		voters++
+		report, heard := s.reports[m.Name]
 		space := cmp.Or(report.space, own)
-		disk, memory = append(disk, noLimitIfZero(space.DiskCap)), append(memory, noLimitIfZero(space.MemoryCap))
+		if heard {
+			disk, memory = append(disk, noLimitIfZero(space.DiskCap)), append(memory, noLimitIfZero(space.MemoryCap))
+		}
 		switch {
 		case s.audits > report.heardAt+staleAfter:
 		case space.Full:
@@ -116,14 +120,27 @@ func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int) maste
 			withRoom++
 		}
 	}
-	majority := len(disk)/2 + 1
+	majority := voters/2 + 1
 	return master.Space{
-		Cap:     state.Footprint{Disk: zeroIfNoLimit(reachedBy(majority, disk)), Memory: zeroIfNoLimit(reachedBy(majority, memory))},
-		Limited: true,
+		Cap:         state.Footprint{Disk: capOfMajority(voters, disk, own.DiskCap), Memory: capOfMajority(voters, memory, own.MemoryCap)},
+		Provisional: len(disk) < majority,
+		Limited:     true,
 		// The master's own log must have room whatever the others have, or it could propose nothing.
 		Writable: min(reachedBy(majority, writable), logRoom),
 		Full:     withRoom < majority && withRoom+full >= majority,
 	}
+}
+
+// capOfMajority returns the cap that suits a majority of so many voters, given the caps that have been reported.
+func capOfMajority(voters int, caps []uint64, own uint64) int {
+	median := noLimitIfZero(own)
+	if len(caps) > 0 {
+		median = uint64(reachedBy((len(caps)+1)/2, caps))
+	}
+	for len(caps) < voters {
+		caps = append(caps, median)
+	}
+	return zeroIfNoLimit(reachedBy(voters/2+1, caps))
 }
 
 const noLimit = math.MaxInt / 2

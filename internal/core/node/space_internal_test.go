@@ -45,3 +45,17 @@ func TestCellHasTheRoomThatAMajorityHave(t *testing.T) {
 		}
 	}
 }
+
+// Reports are kept only in memory, so after a restart of the cell the master has none but its own.
+func TestOneSmallDiskDoesNotLowerTheCapThoughOthersHaveYetToReport(t *testing.T) {
+	s := spaceTracker{own: &Space{Cap: state.Footprint{Disk: 7}}}
+	members := []consensus.Member{{Name: "small"}, {Name: "large"}, {Name: "down"}}
+	s.record("small", &pb.PeerDigest{Index: 1, Space: s.report(0)})
+	if got := s.ofMajority(members, 0); !got.Provisional {
+		t.Errorf("with its own report alone: %+v", got)
+	}
+	s.record("large", &pb.PeerDigest{Index: 1, Space: &pb.PeerSpace{DiskCap: 100}})
+	if got := s.ofMajority(members, 0); got.Provisional || got.Cap.Disk != 100 {
+		t.Errorf("with those of a majority: %+v", got)
+	}
+}
