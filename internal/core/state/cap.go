@@ -26,7 +26,7 @@ import (
 // CapVersion is the first cell version whose entries may carry a cap.
 const CapVersion = 2
 
-// ownGrowthVersion is the cell version from which checkBorrowing applies.
+// ownGrowthVersion is the cell version from which a draft may keep its files' writers: see checkBorrowing and checkQuota.
 const ownGrowthVersion = 3
 
 // These decide what an entry does, so they are fixed for each cell version.
@@ -197,6 +197,7 @@ func (f *Footprint) excess(of Footprint) (over Footprint) {
 // still go on, it leaves those files with the principal that has them.
 func (d *draft) checkBorrowing(limit, over Footprint) *pb.Error {
 	d.keepsWriters = true
+	d.keepWriters()
 	var own, others footprints
 	count := func(path string, n *node, sign int) {
 		if n != nil && n.writer == d.session.account {
@@ -206,9 +207,6 @@ func (d *draft) checkBorrowing(limit, over Footprint) *pb.Error {
 		}
 	}
 	for e := range d.edits.made {
-		if e.old.sameInstance(e.next) && e.next.size() <= e.old.size() {
-			e.next.writer = e.old.writer
-		}
 		count(e.path, e.next, +1)
 		count(e.path, e.old, -1)
 	}
@@ -220,6 +218,15 @@ func (d *draft) checkBorrowing(limit, over Footprint) *pb.Error {
 		return overMemoryCap(limit)
 	}
 	return d.checkGrowth(limit, &own)
+}
+
+// keepWriters leaves each file that the draft makes no larger with the principal that is charged for it.
+func (d *draft) keepWriters() {
+	for e := range d.edits.made {
+		if e.old.sameInstance(e.next) && e.next.size() <= e.old.size() {
+			e.next.writer = e.old.writer
+		}
+	}
 }
 
 // checkGrowth refuses a draft that changes the footprints by so much, if there is no room for that.

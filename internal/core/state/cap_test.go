@@ -275,3 +275,13 @@ func TestTwoPrincipalsCannotUseUpTheReserveAtVersionTwo(t *testing.T) {
 	}
 	knownbug.Expect(t, func() error { return c.apply(c.command(alice, writeOf("/alice", limit/64))).Reply.Error.Err() })
 }
+
+func TestAQuotaAllowsShrinkingAnothersFileAtVersionTwo(t *testing.T) {
+	c, root := newCappedCell(t, &pb.Footprint{Disk: 1 << 20})
+	bob, alice := c.open(&pb.Principal{Name: "bob"}), c.open(&pb.Principal{Name: "alice"})
+	setQuota := c.command(root)
+	setQuota.Change = &pb.Change{Quota: &pb.Quota{Principal: "alice", Bytes: 10}}
+	c.apply(setQuota)
+	c.accepts(bob, writeOf("/f", 5000))
+	knownbug.Expect(t, func() error { return c.apply(c.command(alice, writeOf("/f", 100))).Reply.Error.Err() })
+}

@@ -38,8 +38,18 @@ func OverQuota(principal string, limit uint64, unit string) *pb.Error {
 }
 
 // checkQuota refuses a draft that its session's principal has no room for.
-// Nobody else's account can grow by it.
+// Nobody else's account can grow by it. If the principal has no room to take
+// over another's file, it may still shrink that, and leave it with the other.
 func (d *draft) checkQuota() *pb.Error {
+	err := d.overQuota()
+	if err != nil && d.state.meta.version >= ownGrowthVersion {
+		d.keepWriters()
+		return d.overQuota()
+	}
+	return err
+}
+
+func (d *draft) overQuota() *pb.Error {
 	q, a := d.state.Accounts.Quota(d.session), d.session.account
 	if q == nil {
 		return nil

@@ -19,6 +19,7 @@ type model struct {
 
 	principals     map[uint64]*pb.Principal // of every session there has been, by token
 	quotas         map[string]quota         // by principal
+	version        uint32                   // the cell's
 	refusedWaiters map[request]bool         // the claims that lost their right as they waited
 
 	steps          state.StepLimits
@@ -112,6 +113,9 @@ func (m *model) try(session uint64, txn *pb.Txn) (files, pb.Code) {
 		if code := after.do(op, by, m.revision+1); code != succeeded {
 			return nil, code
 		}
+	}
+	if m.overQuota(by.name, after) && m.version >= 3 {
+		after.keepWriters(m.files)
 	}
 	if m.overQuota(by.name, after) {
 		return nil, pb.Code_LIMIT

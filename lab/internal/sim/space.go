@@ -104,10 +104,15 @@ func (l *ledger) keepWriters(before files) {
 	if !l.settings.lowSpace {
 		l.fail("B1", "a change is taken to be over the cap, though there is none")
 	}
-	for path, f := range l.model.files {
+	l.model.files.keepWriters(before)
+}
+
+// keepWriters gives each file that is no larger than it was before the writer that it had then.
+func (fs files) keepWriters(before files) {
+	for path, f := range fs {
 		if old, ok := before[path]; ok && old.instance == f.instance && len(f.contents) <= len(old.contents) {
 			f.writer = old.writer
-			l.model.files[path] = f
+			fs[path] = f
 		}
 	}
 }
