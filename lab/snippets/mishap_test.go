@@ -29,7 +29,7 @@ const standIns = `
 	}
 	on() { [[ $1 != "$DOWN" ]] && ssh "root@$1" "$2" || return 255; }
 	export -f did
-	mkdir -p bin certs/{authority,r1,r2,r3,r4,r5,r6,p1}
+	mkdir -p bin certs/{authority/issued,r1,r2,r3,r4,r5,r6,p1}
 	for folder in certs/*; do echo old | tee $folder/{ca.crt,tls.crt,revoked} >/dev/null; done
 	cat >bin/bastion <<-'END'
 		#!/bin/bash
