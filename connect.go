@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -37,10 +38,11 @@ type connector struct {
 	connectTimeouts   int // races in which no connection was made in time
 	handshakeTimeouts int
 
-	// These two are about the given addresses only, since a learned one may have passed
-	// to a stranger long ago. Both are forgotten when a server of the cell answers.
+	// These three are about the given addresses only, since a learned one may have passed
+	// to a stranger long ago. All are forgotten when a server of the cell answers.
 	refusal   error           // why to give up: a want of trust, or that the cell has been replaced
 	otherCell map[string]bool // the addresses that led to another cell when last tried
+	untrusted map[string]bool // and those that led to a server that we cannot trust
 
 	lastCellID uint64 // the cell's id in the latest Welcome that had one
 
@@ -64,7 +66,7 @@ type dialResult struct {
 
 func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
-	return &connector{dialer: dialer{transport: o.dial, principal: o.principal}, book: book, otherCell: map[string]bool{}}, err
+	return &connector{dialer: dialer{transport: o.dial, principal: o.principal}, book: book, otherCell: map[string]bool{}, untrusted: map[string]bool{}}, err
 }
 
 func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResult, error) {
@@ -122,6 +124,7 @@ func (k *connector) noteResult(l dialResult, err error) {
 		k.learn(l)
 		k.refusal = nil
 		clear(k.otherCell)
+		clear(k.untrusted)
 	} else if slices.Contains(k.book.given, l.addr) {
 		k.noteFailure(l, err)
 	}
@@ -152,7 +155,8 @@ func (k *connector) dialerFor(addr string) dialer {
 
 // noteFailure records whether a failure at a given address is a reason to give up. A minority
 // that lead to another cell is none: our own may only be down, and they may have been reused.
-// But one is enough if that cell is named as a restoration of ours.
+// But one is enough if that cell is named as a restoration of ours. Likewise, a minority of
+// servers that we cannot trust may only be former members, but one that we trust can refuse us.
 func (k *connector) noteFailure(l dialResult, err error) {
 	if l.welcome != nil && wire.CheckCell(l.welcome, &pb.Hello{Cell: k.cell, CellId: k.cellID}) != nil {
 		k.otherCell[l.addr] = true
@@ -160,7 +164,13 @@ func (k *connector) noteFailure(l dialResult, err error) {
 		delete(k.otherCell, l.addr)
 	}
 	replaced := k.otherCell[l.addr] && (2*len(k.otherCell) > len(k.book.given) || isRestorationOf(l.welcome.Cell, k.cell))
-	if replaced || errors.Is(err, ErrPermission) {
+	if trust.IsUntrusted(err) {
+		k.untrusted[l.addr] = true
+	} else {
+		delete(k.untrusted, l.addr)
+	}
+	denied := errors.Is(err, ErrPermission) && (!k.untrusted[l.addr] || 2*len(k.untrusted) > len(k.book.given))
+	if replaced || denied {
 		k.refusal = err
 	}
 }

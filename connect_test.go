@@ -2,14 +2,18 @@ package bastion
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -71,4 +75,58 @@ func TestWhichCellsAreRestorationsOfAnother(t *testing.T) {
 			t.Errorf("isRestorationOf(%q, %q) = %v", names[0], names[1], got)
 		}
 	}
+}
+
+// A former member that has been revoked may still run at one of the addresses given. While
+// the others are down, that says nothing of the client's own credentials.
+func TestOnlyAMajorityOfUntrustedServersIsAReasonToGiveUp(t *testing.T) {
+	for untrusted, want := range map[string]bool{"a:1": false, "a:1,b:1": true} {
+		synctest.Test(t, func(t *testing.T) {
+			k, err := newConnector("a:1,b:1,c:1", options{dial: func(_ context.Context, addr string) (net.Conn, error) {
+				if strings.Contains(untrusted, addr) {
+					return nil, trust.Explain(tls.RecordHeaderError{})
+				}
+				return nil, errors.New("refused")
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			gaveUp := false
+			for range 9 {
+				_, _ = k.connect(t.Context(), 0)
+				gaveUp = gaveUp || errors.Is(k.finalRefusal(), ErrPermission)
+			}
+			if gaveUp != want {
+				t.Errorf("with %s untrusted, it gives up: %v", untrusted, gaveUp)
+			}
+		})
+	}
+}
+
+// A proxy tells every connection of a change of members, whether it has a session or not.
+func TestStatusIsReadThoughOtherFramesComeFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(context.Context, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				var hello pb.Hello
+				if wire.ReadMessage(far, &hello) != nil || wire.WriteMessage(far, &pb.Welcome{Cell: "cell", Version: hello.Version}) != nil {
+					return
+				}
+				if wire.ReadMessage(far, &pb.ClientFrame{}) != nil {
+					return
+				}
+				status := &pb.CellStatus{Replicas: []*pb.ReplicaStatus{{Name: "r1"}}}
+				_ = wire.WriteMessage(far, &pb.ServerFrame{Replicas: []*pb.Address{{Name: "r1", Addr: "a:1"}}})
+				_ = wire.WriteMessage(far, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Status: status}}})
+			}()
+			return near, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if status, err := FetchStatus(ctx, "a:1", WithDialer(dial)); err != nil || len(status.Replicas) != 1 {
+			t.Errorf("the status is %v, %v", status, err)
+		}
+	})
 }

@@ -84,8 +84,11 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 	defer context.AfterFunc(ctx, conn.Hangup)()
 	conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Status: true}}}, false)
 	var f pb.ServerFrame
-	if err := conn.ReceiveWithin(statusTimeout, &f); err != nil {
-		return Status{}, err
+	for len(f.Replies) == 0 { // news of the members may come first
+		f.Reset()
+		if err := conn.ReceiveWithin(statusTimeout, &f); err != nil {
+			return Status{}, err
+		}
 	}
 	if len(f.Replies) != 1 || len(f.Replies[0].Status.GetReplicas()) == 0 {
 		return Status{}, errors.New("the proxy has yet to reach a replica")

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import errors
+from ._core.connector import Untrusted
 
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")
 REVIEW_INTERVAL = 1.0  # seconds
@@ -88,7 +89,7 @@ class _Bundle:
             self._admit(_verified_chain(secured))
         except ValueError as e:
             secured.close()
-            raise errors.PermissionDenied(f"it is not a server of cell {self._identity.cell} that we can trust: {e}") from e
+            raise Untrusted(f"it is not a server of cell {self._identity.cell} that we can trust: {e}") from e
         return secured
 
     def made(self, sock: ssl.SSLSocket) -> bool:
@@ -108,9 +109,9 @@ def explain(error: Exception) -> Exception:
     """Turn an error from the start of a connection into PermissionDenied, if trying again will not help."""
     reason = str(getattr(error, "reason", "")) if isinstance(error, ssl.SSLError) else ""
     if isinstance(error, ssl.SSLCertVerificationError):
-        return errors.PermissionDenied(f"it is not a server that we can trust: {error.verify_message}")
+        return Untrusted(f"it is not a server that we can trust: {error.verify_message}")
     if reason in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
-        return errors.PermissionDenied("it does not speak TLS, and we do; give both ends credentials, or neither")
+        return Untrusted("it does not speak TLS, and we do; give both ends credentials, or neither")
     if "ALERT" in reason and ("CERTIFICATE" in reason or "UNKNOWN_CA" in reason):
         return errors.PermissionDenied(f"it refused our certificate ({reason}); its log says why")
     return error

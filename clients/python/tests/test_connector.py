@@ -1,7 +1,8 @@
 import random
+import ssl
 import unittest
 
-from bastion import Placement, errors
+from bastion import Placement, _tls, errors
 from bastion._core import messages as m
 from bastion._core.addresses import AddressBook
 from bastion._core.connector import Connector
@@ -67,6 +68,16 @@ class ConnectorTest(unittest.TestCase):
                 else:
                     self.connector.failed(address, ConnectionRefusedError())
             self.assertEqual(isinstance(self.connector.refusal, errors.Invalid), gives_up)
+
+    def test_only_a_majority_of_untrusted_servers_is_a_reason_to_give_up(self):
+        error = ssl.SSLCertVerificationError()
+        error.verify_message = "certificate has expired"
+        for untrusted, gives_up in ({"a:1"}, False), ({"a:1", "b:1"}, True):
+            self.start("a:1", "b:1", "c:1")
+            for _ in range(9):
+                address = self.dial()
+                self.connector.failed(address, _tls.explain(error) if address in untrusted else ConnectionRefusedError())
+            self.assertEqual(isinstance(self.connector.refusal, errors.PermissionDenied), gives_up)
 
     def test_one_address_of_a_restoration_is_a_reason_to_give_up(self):
         for name, gives_up in ("cell.1", True), ("other.1", False):

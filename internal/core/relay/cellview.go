@@ -12,6 +12,7 @@ type cellView struct {
 	id       uint64 // zero until known
 	replicas []*pb.Address
 	applied  uint64                // the index as of which those are the members
+	source   string                // the replica that listed them
 	reports  map[string]*pb.Report // the last from each linked replica
 	proxies  []*pb.ProxyStatus     // the latest list of proxies
 }
@@ -22,7 +23,7 @@ func newCellView() cellView { return cellView{reports: map[string]*pb.Report{}} 
 func (v *cellView) setID(id uint64) {
 	v.id = id
 	maps.DeleteFunc(v.reports, func(_ string, report *pb.Report) bool { return v.isForeign(report) })
-	v.replicas, v.applied = nil, 0
+	v.replicas, v.applied, v.source = nil, 0, ""
 }
 
 // isForeign reports whether a report is known to come from another cell of the same name.
@@ -54,9 +55,12 @@ func (v *cellView) ownMaster() (name string, epoch uint64) {
 
 // learnMembers believes the master. With none it believes whoever has applied the
 // most: the master may have joined while we were away, so that we have no link to it.
+// Among equals it keeps to one, since their lists differ while a cell is being moved.
 func (v *cellView) learnMembers(from, master string, report *pb.Report) {
-	if applied := report.Status.GetApplied(); from == master || master == "" && applied >= v.applied {
-		v.replicas, v.applied = report.Replicas, applied
+	applied := report.Status.GetApplied()
+	winsTie := from == v.source || v.reports[v.source] == nil
+	if from == master || master == "" && (applied > v.applied || applied == v.applied && winsTie) {
+		v.replicas, v.applied, v.source = report.Replicas, applied, from
 	}
 	if report.ProxyList != nil && (from == master || master == "") {
 		v.proxies = report.ProxyList.Proxies

@@ -234,6 +234,21 @@ func TestMembersAreLearnedWithoutAMaster(t *testing.T) {
 	}
 }
 
+// In a cell that is partly moved, replicas that have applied as much list different addresses.
+// Each change of the list is sent to every client, and has the proxy dial again.
+func TestMembersDoNotFlapBetweenEqualReports(t *testing.T) {
+	w := newRecorder(0)
+	report := func(from, addr string) string {
+		members := []*pb.Address{{Name: "r1", Addr: addr}}
+		w.FromReplica(from, &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Applied: 9}, Replicas: members}})
+		return w.Replicas()[0].Addr
+	}
+	got := []string{report("r2", "new"), report("r3", "old"), report("r2", "newer")}
+	if !slices.Equal(got, []string{"new", "new", "newer"}) {
+		t.Errorf("r1 was at %v in turn", got)
+	}
+}
+
 // Two masters may both answer one call. A client that used its id again in
 // between could have the second answer taken for that of another read.
 func TestClientCannotPoisonTheContentCacheAcrossAFailover(t *testing.T) {

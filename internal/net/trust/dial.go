@@ -87,16 +87,27 @@ func (b *bundle) verifyServer(shown []*x509.Certificate) (chain, error) {
 		err = fmt.Errorf("%v may not serve", id)
 	}
 	if err != nil {
-		return nil, pb.Errorf(pb.Code_PERMISSION, "it is not a proxy or replica of cell %s that we can trust: %v", b.self.Cell, err)
+		return nil, untrustedError{pb.Errorf(pb.Code_PERMISSION, "it is not a proxy or replica of cell %s that we can trust: %v", b.self.Cell, err)}
 	}
 	return peer, nil
+}
+
+// An untrustedError says that a server has not shown itself to be one of the cell's.
+type untrustedError struct{ error }
+
+func (e untrustedError) Unwrap() error { return e.error }
+
+// IsUntrusted reports whether we refused a server, and not the server us. The fault may then be that one server's.
+func IsUntrusted(err error) bool {
+	_, ok := errors.AsType[untrustedError](err)
+	return ok
 }
 
 // Explain says what to do about an error from the start of a connection. In TLS
 // 1.3 a caller hears that its certificate was refused only when it first reads.
 func Explain(err error) error {
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
-		return pb.Errorf(pb.Code_PERMISSION, "it does not speak TLS, and we do; give both ends credentials (--certs), or neither")
+		return untrustedError{pb.Errorf(pb.Code_PERMISSION, "it does not speak TLS, and we do; give both ends credentials (--certs), or neither")}
 	}
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate") {
 		return pb.Errorf(pb.Code_PERMISSION, "it refused our certificate (%v); its log says why", alert.Err)

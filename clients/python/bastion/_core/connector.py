@@ -28,6 +28,10 @@ RECONNECT_JITTER = 50 * MILLISECOND  # spreads out the clients of a dead proxy, 
 MOVE_COOLDOWN = 30 * SECOND  # how long a client that could not move stays where it is
 
 
+class Untrusted(errors.PermissionDenied):
+    """We refused a server, and not the server us. The fault may be that one server's."""
+
+
 class Connector:
     def __init__(self, book: AddressBook, rand: random.Random) -> None:
         self.book, self._rand = book, rand
@@ -37,6 +41,7 @@ class Connector:
         self.refusal: errors.Error | None = None
         self._refusal: errors.Error | None = None  # so far in this round
         self._other_cell: set[str] = set()  # the given addresses that led to another cell when last tried
+        self._untrusted: set[str] = set()  # the given addresses that led to a server that we cannot trust
 
         self._present: tuple[str, ...] = ()  # the connection's address, as dialled and as resolved; empty if there is none
         self._dialling: set[str] = set()
@@ -127,6 +132,7 @@ class Connector:
         self.book.learn(welcome, address, remote)
         self.refusal = self._refusal = None
         self._other_cell.clear()
+        self._untrusted.clear()
         if error or not welcome.cell_id:
             self.last_failure = f"{address}: {error or 'this server has yet to join a cell, which takes a master'}"
             return False
@@ -153,10 +159,14 @@ class Connector:
             self._other_cell.add(address)
         else:
             self._other_cell.discard(address)
-        # A minority that lead to another cell is no reason to give up: ours may only be down, and they reused.
+        if isinstance(error, Untrusted):
+            self._untrusted.add(address)
+        else:
+            self._untrusted.discard(address)
+        # A minority that lead to another cell, or to servers that we cannot trust, is no reason to give up: ours may only be down.
         if other_cell and 2 * len(self._other_cell) > len(self.book.given):
             self._refusal = errors.Invalid(self.last_failure)
-        elif isinstance(error, errors.PermissionDenied):
+        elif isinstance(error, errors.PermissionDenied) and (address not in self._untrusted or 2 * len(self._untrusted) > len(self.book.given)):
             self._refusal = errors.PermissionDenied(self.last_failure)
 
     def _suits(self, address: str, remote: str, welcome: messages.Welcome) -> bool:
