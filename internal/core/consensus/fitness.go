@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -25,6 +26,9 @@ const (
 	// a complaint, the next master is left alone for probation, or until it has been well for healthyFor.
 	probation  = time.Minute
 	healthyFor = 2 * time.Second
+
+	// cutOffAfter is for how long a voter must be silent before the others can complain on its behalf.
+	cutOffAfter = time.Second
 )
 
 const probeReason = "calls of real size were not getting through to it, or back: check its link's MTU and speed, and that its port is open"
@@ -107,10 +111,27 @@ func (ld *leader) resignReason(now clock.Instant) string {
 	case ld.commitsStalled(ld.cfg.commitTimeout()):
 		return stallReason
 	case now < ld.busyUntil:
-	case ld.tracker.majoritySays(now, func(f *progress) bool { return f.complains }):
+	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.complains }):
 		return "it answers much more slowly than the other replicas: its network is slow, or its process is short of CPU"
-	case ld.tracker.majoritySays(now, func(f *progress) bool { return f.probesFail }):
+	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.probesFail }):
 		return probeReason
 	}
 	return ""
+}
+
+// majorityComplains reports whether a majority of the voters would do better without this master. A voter that is cut
+// off from it cannot say so, and counts if the probes of a follower that does complain get through to it.
+func (t *progressTracker) majorityComplains(now clock.Instant, complains func(*progress) bool) bool {
+	members := t.log.position.members
+	isHeard := func(f *progress) bool {
+		return complains(f) && t.answers(now, f) && members.isVoter(f.name) && t.counts(f)
+	}
+	count := 0
+	for _, f := range t.followers {
+		speaksFor := func(other *progress) bool { return isHeard(other) && slices.Contains(other.reaches, f.name) }
+		if isHeard(f) || now.Sub(f.heard) >= cutOffAfter && members.isVoter(f.name) && slices.ContainsFunc(t.sorted(), speaksFor) {
+			count++
+		}
+	}
+	return count >= members.majority()
 }

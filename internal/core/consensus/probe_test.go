@@ -108,6 +108,28 @@ func TestSecondMasterThatCallsCannotReachHandsOverToo(t *testing.T) {
 	c.wantNoElection(5 * time.Second)
 }
 
+// In TLS a handshake needs large packets, so followers that have lost their connections to such a master cannot even complain.
+func TestMasterThatCallsCannotReachHandsOverThoughItHearsOnlyABareMajority(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5, 7} {
+		c, master, rest := quietCell(t, size)
+		c.cut(master, rest[:size/2])
+		c.run(2 * time.Second)
+		c.dropLarge(rest, []*replica{master})
+		c.wantSuccessor(master, 3*time.Second, "calls of real size")
+		c.wantNoElection(10 * time.Second)
+	}
+}
+
+func TestOneFollowersComplaintDeposesNobodyWhileOthersAreDown(t *testing.T) {
+	t.Parallel()
+	c, master, rest := quietCell(t, 5)
+	c.cut(rest[0], c.except(rest[0]))
+	c.run(2 * time.Second)
+	c.dropLarge(rest[1:2], []*replica{master})
+	c.wantNoElection(10 * time.Second)
+}
+
 func TestLargePacketsThatAreLostElsewhereDeposeNobody(t *testing.T) {
 	t.Parallel()
 	for name, bad := range map[string]func(*cell, []*replica) []*replica{
