@@ -62,7 +62,11 @@ func (d *disk) recoverWitnessed(cfg Config) (found consensus.Disk, st *state.Sta
 func (d *disk) recover() (consensus.Disk, *state.State, error) {
 	defer d.warnOfQuarantine()
 	found, st, err := d.load()
-	if !errors.Is(err, storage.ErrDamaged) {
+	if storage.IsBadRead(err) && !errors.Is(err, storage.ErrDamaged) { // in the store, which tries only once
+		_ = d.unload() // it has failed already
+		found, st, err = d.load()
+	}
+	if !errors.Is(err, storage.ErrDamaged) && !storage.IsBadRead(err) {
 		return found, st, err
 	}
 	if err := d.setAside(err); err != nil {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -244,5 +245,38 @@ func TestRebootedCellServesThoughOneWitnessMarkIsDamaged(t *testing.T) {
 	awaitWhole(t, cell)
 	if file, err := c.Fetch(t.Context(), "/file"); err != nil || file.Data != "kept" {
 		t.Errorf("the file is %v, %v", file, err)
+	}
+}
+
+// badBlocks fails the reads of files whose paths have this in them: once, or until the data in dir has been set aside.
+func badBlocks(dir, part string, lasting bool) vfs.FS {
+	var failed atomic.Bool
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		isRead := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+		_, err := os.Stat(filepath.Join(dir, "quarantine"))
+		if isRead && strings.Contains(op.Path, part) && err != nil && (!failed.Swap(true) || lasting) {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+}
+
+func TestFileThatCannotBeReadTwiceIsDamage(t *testing.T) {
+	cell := startUnused(t)
+	cfg := cell.Configs[0]
+	for _, file := range []string{"raft-log", "MANIFEST", "BASTION", "WITNESS"} {
+		for _, lasting := range []bool{false, true} {
+			must(t, cell.Replicas[0].Abort())
+			must(t, os.RemoveAll(filepath.Join(cfg.Dir, "quarantine")))
+			r, err := replica.Start(replica.OnDisk(cfg, badBlocks(cfg.Dir, file, lasting)))
+			if err != nil {
+				t.Fatalf("%s, lasting %v: %v", file, lasting, err)
+			}
+			cell.Replicas[0] = r
+			if copies, _ := storage.QuarantinedCopies(cfg.Dir, storage.Options{}); len(copies) > 0 != lasting {
+				t.Errorf("%s, lasting %v: it has set aside %v", file, lasting, copies)
+			}
+			awaitWhole(t, cell)
+		}
 	}
 }

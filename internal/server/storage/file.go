@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -93,8 +94,25 @@ func (f folder) write(name string, data []byte) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+// IsBadRead reports whether the disk has failed to read. If it does so twice, the data is taken to be damaged.
+func IsBadRead(err error) bool {
+	failed, ok := errors.AsType[*os.PathError](err)
+	return ok && failed.Op == "read" && errors.Is(failed.Err, syscall.EIO)
+}
+
 // read returns the contents of a file that must exist.
 func (f folder) read(name string) ([]byte, error) {
+	data, err := f.readOnce(name)
+	if IsBadRead(err) {
+		data, err = f.readOnce(name)
+	}
+	if IsBadRead(err) {
+		err = damaged("%w", err)
+	}
+	return data, err
+}
+
+func (f folder) readOnce(name string) ([]byte, error) {
 	file, err := f.fs.Open(f.join(name))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, damaged("%s is missing", f.join(name))

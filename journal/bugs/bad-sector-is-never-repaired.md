@@ -1,0 +1,23 @@
+# A replica with a file that could not be read failed at every start
+
+## How it showed
+
+Found by independent testing of the real programs. Reads of one replica's oldest log segment failed with EIO. It exited at each start, and so a cell that had
+rebooted waited for it. Had the block read back as zeros, the replica would have repaired itself.
+
+## Cause
+
+Every error that the system reported was passed on, in case the data was sound.
+
+## Fix
+
+At a start, a file whose reading fails twice with EIO is damaged, and the data is set aside. That needs a disk which can still be written and synced, so a
+device that has gone away costs no data. A running replica whose store cannot be read still only exits, and decides at its next start.
+
+## Test
+
+`TestFileThatCannotBeReadTwiceIsDamage`.
+
+## Cost
+
+If a passing fault makes reads fail on most replicas as they start, while their writes succeed, the cell needs a salvage from `quarantine/`. It used to wait for the fault to pass.
