@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -163,6 +164,26 @@ func TestNewClientIsNotLedToAnotherCell(t *testing.T) {
 	start(b.replicas[1:]...)
 	generation := (<-write).ok(t)
 	equal(t, "the file's generation", read(ctx, b.dial().Fetch, "/b").ok(t).Generation, generation)
+}
+
+// An operator gives only an address of the right cell. The replica there has an empty disk, so it
+// passes on what it hears at the other members' addresses, one of which is now another cell's.
+func TestOperatorIsNotLedToAnotherCell(t *testing.T) {
+	parallel(t)
+	a, b := planTwins(t)
+	b.found()
+	b.command("handover", "r3").exits(t, 0)
+	empty := a.replicas[0]
+	empty.start()
+	eventually(t, "the empty replica tells of the other cell's master", func() bool { return status(empty).Master != "" })
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	for _, args := range [][]string{{"member", "remove", "r2"}, {"backup", backup}} {
+		out := command(t, append(args, "--cell", empty.addr, "--timeout", "2s")...)
+		equal(t, "the number of the other cell's members", len(status(b.replicas[2]).Replicas), 3)
+		out.refuses(t)
+		equal(t, "whether it says why: "+out.stderr, strings.Contains(out.stderr, "yet to join a cell"), true)
+	}
 }
 
 func create(ctx context.Context, client *bastion.Client, path string) <-chan answer[uint64] {

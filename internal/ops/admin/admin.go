@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -24,7 +25,10 @@ const (
 	replyDeadline = 7 * time.Second       // above the longest that a replica takes to say no
 )
 
-var errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
+var (
+	errNoMaster = pb.Errorf(pb.Code_OVERLOADED, "the cell has no master")
+	errNoCell   = pb.Errorf(pb.Code_OVERLOADED, "the server that answered has yet to join a cell; give --cell the addresses of the members")
+)
 
 // A Cell is one to operate. Its methods try, through failovers, until they are done or ctx ends.
 type Cell struct {
@@ -119,11 +123,24 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 			}
 			break
 		}
+		if !c.mayActOn(status) {
+			last = errNoCell
+			continue
+		}
 		if last = attempt(status); !isTransient(last) {
 			return last
 		}
 	}
 	return fmt.Errorf("%w: %w (last attempt: %v)", bastion.ErrUnknownOutcome, ctx.Err(), last) //nolint:errorlint // only the first gives the kind
+}
+
+// mayActOn reports whether a status is known to describe the cell that the operator means (P13). A server that has
+// yet to join a cell passes on what it hears at its members' addresses, and one of those may now be another cell's.
+// Its status has no id to call with, so it counts only if the operator has given every address in it.
+func (c Cell) mayActOn(status bastion.Status) bool {
+	given := strings.Split(strings.ReplaceAll(c.Addrs, " ", ""), ",")
+	isUnknown := func(r bastion.ReplicaStatus) bool { return !slices.Contains(given, r.Addr) }
+	return status.CellID != "" || !slices.ContainsFunc(status.Replicas, isUnknown)
 }
 
 // isTransient reports whether another attempt may not meet the same error.
