@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -123,6 +124,30 @@ func TestSharedBetweenGoroutines(t *testing.T) {
 		})
 	}
 	wg.Wait()
+}
+
+// A write waits only for sessions that have an interest in its name.
+func TestFetchCachesNothingAndSoDelaysNoWriter(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	ctx, reader, writer := cell.Context(), cell.Dial(bastion.WithPrincipal("reader", false)), cell.Dial()
+	interests := func() uint64 {
+		usage, err := writer.Usage(ctx, "reader")
+		is(t, err, nil)
+		return usage[0].Interests
+	}
+	changed(t, nil)(writer.Write(ctx, "/file", nil))
+	changed(t, nil)(writer.SetACL(ctx, "/", bastion.ACL{Read: bastion.Everyone}))
+	changed(t, nil)(writer.SetACL(ctx, "/file", bastion.ACL{Read: bastion.Everyone}))
+	for range 2 {
+		is(t, errOf(reader.Fetch(ctx, "/file")), nil)
+		is(t, errOf(reader.Fetch(ctx, "/absent")), bastion.ErrNotFound)
+	}
+	equal(t, reader.Stats().Hits, 0)
+	equal(t, interests(), 0)
+
+	is(t, errOf(reader.Read(ctx, "/file")), nil)
+	equal(t, interests(), 1)
 }
 
 func TestSmallCacheEvictsAndStaysFresh(t *testing.T) {

@@ -65,6 +65,14 @@ func TestTypes(t *testing.T) {
 	run(t, "", nil, python, "-m", "mypy", "--cache-dir", os.DevNull, "bastion", "examples")
 }
 
+// Few machines have the oldest Python that the package allows. But mypy knows the syntax and the standard library of each.
+func TestPackageNeedsOnlyPython310(t *testing.T) {
+	python := findPython(t, "mypy", "mypy")
+	run(t, "", nil, python, "-m", "mypy", "--cache-dir", os.DevNull, "--python-version", "3.10", "bastion", "examples")
+	// With -S nothing that has been installed can be imported.
+	run(t, "", nil, python, "-S", "-c", "import bastion")
+}
+
 // TestTooz installs the package, which registers its driver, and runs tooz's own tests as they are.
 func TestTooz(t *testing.T) {
 	python := findPython(t, "pip, wheel, tooz.tests", "python3-pip python3-wheel python3-tooz python3-testtools python3-fixtures")

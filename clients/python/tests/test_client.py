@@ -214,6 +214,26 @@ class TLSTest(unittest.TestCase):
             eventually(lambda: client._driver.link._connection is None)
             (own / "revoked").write_text("")  # so that it can close its session
 
+    def test_a_session_goes_on_with_renewed_files_once_its_first_certificate_is_revoked(self):
+        own = self.issue("renewed")
+        first = bastion._tls._serial(ssl.PEM_cert_to_DER_cert((own / "tls.crt").read_text()))
+        stale = shutil.copytree(own, self.cell.dir / "stale")
+
+        def is_refused(certs):
+            try:
+                self.cell.connect(certs=certs)._driver.abandon()
+            except bastion.PermissionDenied:
+                return True
+            return False
+
+        with self.cell.connect(certs=own) as client:
+            connection = client._driver.link._connection
+            self.issue("renewed")
+            self.cell.command("certs", "revoke", f"{first:x}", f"--dir={self.certs}")
+            eventually(lambda: is_refused(stale))
+            eventually(lambda: client._driver.link._connection is not connection)
+            self.assertRaises(bastion.NotFound, client.fetch, "/absent")
+
     def test_a_server_is_refused_if_it_is_revoked_or_of_another_cell_or_a_client(self):
         def der(name):
             return ssl.PEM_cert_to_DER_cert((self.certs / name / "tls.crt").read_text())
