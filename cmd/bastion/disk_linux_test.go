@@ -124,10 +124,14 @@ func (c *smallCell) awaitStates(states string, replicas ...int) (status bastion.
 }
 
 // handOver waits until the replica, or any if the name is empty, has caught up and so can be made master.
+// Any other refusal fails the test.
 func (c *smallCell) handOver(to string) {
 	c.t.Helper()
 	eventually(c.t, "the master hands over", func() bool {
 		_, err := admin.Cell{Addrs: c.addrs}.HandOver(c.ctx, to)
+		if err != nil && !strings.Contains(err.Error(), "let it catch up") {
+			c.t.Fatal(err)
+		}
 		return err == nil
 	})
 }
@@ -215,7 +219,7 @@ func TestFullCellRefusesGrowthAndDoesAllElse(t *testing.T) {
 		t.Errorf("status says:\n%s", status)
 	}
 
-	c.overwrite(files, disk<<20)
+	c.overwrite(files, 2*disk<<20)
 	term, err := election.Campaign(c.ctx, c.client, "/service/leader")
 	succeed(t, err)
 	succeed(t, term.Publish(c.ctx, "10.0.0.1:80"))

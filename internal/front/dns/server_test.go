@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,11 +31,19 @@ type fixture struct {
 	ctx      context.Context
 	cell     *bastiontest.Cell
 	sessions chan *bastion.Client // for the server to take
+	timeouts atomic.Int32         // how often a question has had to be asked again
 }
+
+// maxTimeouts is how many questions a test may have to ask again. TestAnswers asks more than that many.
+const maxTimeouts = 10
 
 // start gives every session a lease that no stall of the test will outlast. opts are for the server's first.
 func start(t *testing.T, opts ...bastion.Option) *fixture {
 	t.Parallel()
+	return newFixture(t, opts...)
+}
+
+func newFixture(t *testing.T, opts ...bastion.Option) *fixture {
 	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Second))
 	f := &fixture{t: t, cell: cell, sessions: make(chan *bastion.Client, 1)}
 	f.ctx = f.cell.Context()
@@ -80,6 +89,9 @@ func (f *fixture) exchange(network string, query *dns.Msg) *dns.Msg {
 		if reply.Rcode != dns.RcodeServerFailure || time.Since(asked) < timeout || f.ctx.Err() != nil {
 			return reply
 		}
+		if f.timeouts.Add(1) > maxTimeouts {
+			f.t.Fatalf("the server has given up on more than %d questions", maxTimeouts)
+		}
 	}
 }
 
@@ -110,6 +122,23 @@ func (f *fixture) ask(text string) string {
 		data = append(data, "SOA")
 	}
 	return strings.Join(append([]string{dns.RcodeToString[reply.Rcode]}, data...), ", ")
+}
+
+// A slow machine can make any question time out, but not the first of every new server.
+func TestFirstQuestionsNeedNoSecondTry(t *testing.T) {
+	t.Parallel()
+	for range maxTimeouts {
+		f := newFixture(t)
+		f.join("/services/svc", "10.0.0.1:80")
+		expect.Equal(t, f.ask("A svc.cell.test"), "NOERROR, 10.0.0.1")
+		expect.Equal(t, f.ask("A absent.cell.test"), "NXDOMAIN, SOA")
+		f.join("/services/svc", "10.0.0.2:80")
+		expect.Equal(t, f.ask("A svc.cell.test"), "NOERROR, 10.0.0.1, 10.0.0.2")
+		if f.timeouts.Load() == 0 {
+			return
+		}
+	}
+	t.Errorf("each of %d servers gave up on a question", maxTimeouts)
 }
 
 func TestADirectoryIsNotMistakenForAService(t *testing.T) {
