@@ -36,6 +36,7 @@ type ledger struct {
 	results       map[request]result
 	large         map[request]*largeChange // that have been sent, and have no result yet
 	needRoom      map[request]bool         // the changes that full disks may refuse
+	disksHaveRoom bool                     // for good, and for long enough that the master must know it
 	barredThrough map[uint64]uint64        // by token, the last request that the log has denied a new lane
 	diskCap       int                      // that the last entry carried
 	endBegan      map[uint64]uint64        // by token, the term of the first step in the end of a session

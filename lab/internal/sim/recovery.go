@@ -46,6 +46,7 @@ func newRecoveryCheck(w *world) *recoveryCheck {
 // run waits for the cell to recover, and then checks what only a recovered cell can show.
 func (rc *recoveryCheck) run() {
 	rc.awaitRecovery()
+	rc.checkRoom()
 	rc.checkRestarts()
 	if rc.world.settings.replicaFaultsOnly && !rc.pastRepair {
 		rc.checkDeadHolder()

@@ -60,6 +60,14 @@ func TestSeedsWithTwoCellsOfOneName(t *testing.T) {
 	}
 }
 
+// Each of these once failed, through a wrong oracle or a wait that has since been mended or explained.
+// A change to the simulator or the cores gives a seed another history, so they need not meet the same faults today.
+func TestSeedsThatHaveFailed(t *testing.T) {
+	for _, seed := range []uint64{948, 4530, 42665, 205625, 7011719, 7018220, 7025379, 7103443} {
+		Sweep(t.Context(), seed, seed, 1, func(v *Violation) { t.Error(v) })
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	seen := map[uint64]bool{}
 	for seed := range uint64(8) {

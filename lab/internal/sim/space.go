@@ -8,8 +8,11 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -28,6 +31,27 @@ func (r *replica) measureSpace() {
 	r.node.SetSpace(s)
 }
 
+// roomKnownWithin is time for several audits, which is how the master learns of the replicas' room.
+const roomKnownWithin = 2 * time.Second
+
+// checkRoom needs a cell that has recovered. Its disks all have room, so no new write may be refused for want of it.
+func (rc *recoveryCheck) checkRoom() {
+	if !rc.world.settings.lowSpace || rc.pastRepair {
+		return
+	}
+	rc.pass(roomKnownWithin)
+	rc.world.ledger.disksHaveRoom = true
+	for _, c := range rc.world.clients {
+		c.act(func(now clock.Instant) {
+			if c.state == session.Safe {
+				c.write(now)
+			}
+		})
+	}
+	rc.pass(recoveryPoll)
+	rc.recoverWithin(recoveryLimit)
+}
+
 // A largeChange is one that the master may replace with its failure.
 type largeChange struct {
 	txn   *pb.Txn
@@ -38,7 +62,7 @@ type largeChange struct {
 func (l *ledger) follow(by request, txn *pb.Txn) {
 	isLarge := func(op *pb.Op) bool { return len(op.Contents) >= largeBytes }
 	needsRoom := func(op *pb.Op) bool { return isLarge(op) || len(op.Contents) > 0 && !op.Ephemeral }
-	if l.settings.lowSpace && slices.ContainsFunc(txn.GetOps(), needsRoom) {
+	if l.settings.lowSpace && !l.disksHaveRoom && slices.ContainsFunc(txn.GetOps(), needsRoom) {
 		l.needRoom[by] = true
 	}
 	if l.large[by] == nil && slices.ContainsFunc(txn.GetOps(), isLarge) {
@@ -65,7 +89,7 @@ func (l *ledger) refuse(by request, refusal *pb.Error) result {
 	case strings.Contains(refusal.Message, "disks have no room"):
 		l.reach(DisksFull)
 		if !l.needRoom[by] {
-			l.fail("B2", "request %d is refused for full disks, though none fills or it needs no room", by.id)
+			l.fail("B2", "request %d is refused for full disks, though they have room or it needs none", by.id)
 		}
 		return result{code: pb.Code_LIMIT}
 	case l.isForSmallPool(refusal):
