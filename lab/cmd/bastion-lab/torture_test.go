@@ -97,26 +97,37 @@ func TestTrialsCatchAnOutageAndAnImpatientMaster(t *testing.T) {
 	} {
 		t.Run(c.trial, func(t *testing.T) {
 			t.Parallel()
-			program, file := sabotaged(t, c.file, c.line, c.instead), filepath.Join(t.TempDir(), "result.json")
-			out, status := lab(t, "torture", "--trials", c.trial, "--duration", "12s", "--bastion", program, "--dir", t.TempDir(), "--json", file)
-			if status == trouble && strings.Contains(out, "this machine does not permit") {
-				t.Skip(out)
-			}
-			if status == trouble {
-				t.Fatal(out)
-			}
-			r := readJSON[torture.Result](t, file)
-			caught := slices.ContainsFunc(r.ViolationList, func(v record.Violation) bool {
-				return v.Promise == c.promise && strings.HasPrefix(v.What, "under "+c.trial)
-			})
-			if !caught && r.Excused > 0 {
-				t.Skipf("the machine stalled, which excused what the weakness did:\n%s", out)
-			}
-			if !caught || status != broken {
-				t.Errorf("exit status %d, and no trial broke %s:\n%s", status, c.promise, out)
-			}
+			trialCatches(t, sabotaged(t, c.file, c.line, c.instead), c.trial, c.promise)
 		})
 	}
+}
+
+// trialCatches requires a trial to show that a program breaks a promise. A run in which the
+// machine's stalls excused what the program did shows nothing, so it is made again.
+func trialCatches(t *testing.T, program, trial, promise string) {
+	const attempts = 4
+	for range attempts {
+		file := filepath.Join(t.TempDir(), "result.json")
+		out, status := lab(t, "torture", "--trials", trial, "--duration", "12s", "--bastion", program, "--dir", t.TempDir(), "--json", file)
+		if status == trouble && strings.Contains(out, "this machine does not permit") {
+			t.Skip(out)
+		}
+		if status == trouble {
+			t.Fatal(out)
+		}
+		r := readJSON[torture.Result](t, file)
+		caught := slices.ContainsFunc(r.ViolationList, func(v record.Violation) bool {
+			return v.Promise == promise && strings.HasPrefix(v.What, "under "+trial)
+		})
+		if caught && status == broken {
+			return
+		}
+		if caught || r.Excused == 0 {
+			t.Fatalf("exit status %d, and no trial broke %s:\n%s", status, promise, out)
+		}
+		t.Log(out)
+	}
+	t.Errorf("in each of %d runs, stalls excused what the program did", attempts)
 }
 
 var briefLeases = []string{"--session-lease", "3s", "--cache-lease", "1s", "--grace", "1s"}

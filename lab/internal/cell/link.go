@@ -18,6 +18,8 @@ type Link struct {
 	// Calls narrows it to the connections that From has dialled. TCP cannot work
 	// one way, so this is what leaves To able to send to From, and not to hear it.
 	Calls bool
+	// LargerThan, unless it is zero, narrows it to the packets of more than so many bytes, as a wrong MTU does.
+	LargerThan uint16
 }
 
 // observer is the address that the lab itself dials from, to ask who is master.
@@ -82,12 +84,18 @@ func dropMatches(matches [][]expr.Any) (heal func() error, err error) {
 
 // Offsets in the IPv4 header, and in the TCP header.
 const (
+	lengthOffset                    = 2
 	sourceOffset, destinationOffset = 12, 16
 	destinationPortOffset           = 2
 )
 
 func (l Link) match() []expr.Any {
 	match := slices.Concat(matchAddress(sourceOffset, expr.CmpOpEq, l.From), matchAddress(destinationOffset, expr.CmpOpEq, l.To))
+	if l.LargerThan != 0 {
+		match = append(match,
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: lengthOffset, Len: 2},
+			&expr.Cmp{Register: 1, Op: expr.CmpOpGt, Data: binary.BigEndian.AppendUint16(nil, l.LargerThan)})
+	}
 	if !l.Calls {
 		return match
 	}

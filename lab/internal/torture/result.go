@@ -33,6 +33,7 @@ type Result struct {
 
 	// These are of the trials of P10: see judge.Liveness.
 	Trials            int            `json:"trials"`
+	TrialsNotJudged   int            `json:"trials_not_judged"`
 	LongestWaitMillis map[string]int `json:"longest_wait_ms_by_trial"`
 	StalledSeconds    float64        `json:"machine_stalled_in_trials_s"`
 	Excused           int            `json:"excused_by_stalls"`
@@ -61,7 +62,7 @@ func (r *Result) violate(violations ...record.Violation) {
 func (r *Result) add(found nemesis.Findings) {
 	r.violate(found.Violations...)
 	r.Faults, r.RecoverySeconds = len(found.Faults), found.SlowestRecovery.Seconds()
-	r.Trials = len(found.Trials)
+	r.Trials, r.TrialsNotJudged = len(found.Trials), found.TrialsNotJudged
 	for _, f := range found.Faults {
 		r.FaultsByKind[f.Kind]++
 	}
@@ -116,6 +117,9 @@ func (r *Result) String() string {
 	if r.Trials > 0 {
 		fmt.Fprintf(&text, "%d trials, in which the machine stalled for %.1f s and that excused %d waits or losses; longest waits in ms: %s\n",
 			r.Trials, r.StalledSeconds, r.Excused, breakdown(r.LongestWaitMillis))
+	}
+	if r.TrialsNotJudged > 0 {
+		fmt.Fprintf(&text, "%d more trials were not judged, since a replica found its disk damaged\n", r.TrialsNotJudged)
 	}
 	fmt.Fprintf(&text, "operations checked: %s\n", breakdown(r.CheckedByKind))
 	if r.TwinOps > 0 {

@@ -10,7 +10,7 @@ import (
 // Liveness is what the trials showed.
 type Liveness struct {
 	Violations []record.Violation
-	// LongestWait is by the kind of fault, and leaves out the machine's stalls.
+	// LongestWait is by the kind of fault, and leaves out the machine's stalls and the probes' allowances.
 	LongestWait map[string]time.Duration
 	// Stalled is for how long the machine stalled while faults were in force.
 	Stalled time.Duration
@@ -43,7 +43,7 @@ func (l *Liveness) checkWaits(t *record.Trial, p record.Probe) {
 	}
 	for _, wait := range p.Waits {
 		wait.From = max(wait.From, owedFrom)
-		waited, stalled := wait.To.Sub(wait.From), t.Stalls.Within(wait)
+		waited, stalled := wait.To.Sub(wait.From)-p.Allowance, t.Stalls.Within(wait)
 		l.LongestWait[t.Kind] = max(l.LongestWait[t.Kind], waited-stalled)
 		if waited-stalled > record.ServeWithin {
 			l.violate("P10", t, p, fmt.Sprintf("was not served from %v to %v, of which the machine stalled for %v", wait.From, wait.To, stalled))
@@ -58,7 +58,7 @@ func (l *Liveness) checkSession(t *record.Trial, p record.Probe, grace time.Dura
 	lastLease := record.Span{From: p.SafeUntil.Add(-p.Lease), To: p.SafeUntil}
 	switch {
 	case p.Lost == 0, p.Stranded && p.Lost >= notBefore:
-	case p.Lost >= p.SafeUntil && t.Stalls.Within(lastLease) >= p.Lease/4:
+	case p.Lost >= p.SafeUntil && t.Stalls.Within(lastLease) >= p.Lease/4 && !wasStrandedInTime(t, p):
 		// A quarter is what the shortest lease has to spare when its client must leave a hung proxy.
 		l.Excused++
 	case p.Stranded:
@@ -66,6 +66,14 @@ func (l *Liveness) checkSession(t *record.Trial, p record.Probe, grace time.Dura
 	default:
 		l.violate("P10", t, p, fmt.Sprintf("had lost its session by %v, and was last safe until %v", p.Lost, p.SafeUntil))
 	}
+}
+
+// wasStrandedInTime reports whether a probe's proxy was surely lost before its lease had ended. It is
+// then owed a grace period, whatever KeepAlives a stall had kept it from sending.
+func wasStrandedInTime(t *record.Trial, p record.Probe) bool {
+	const strikeWithin = time.Second // of the start of a trial, not counting stalls
+	early := record.Span{From: t.Begin, To: p.SafeUntil}
+	return p.Stranded && early.To.Sub(early.From)-t.Stalls.Within(early) >= strikeWithin
 }
 
 func (l *Liveness) violate(promise string, t *record.Trial, p record.Probe, what string) {

@@ -32,6 +32,8 @@ func TestTrials(t *testing.T) {
 		{name: "overlapping stalls count once", probe: record.Probe{Waits: spans(10, 19)}, stalls: spans(11, 14, 12, 13, 12, 14), broken: "P10"},
 		{name: "a stranded client waits out the fault", probe: record.Probe{Stranded: true, Waits: spans(10, 35)}},
 		{name: "and for too long after it", probe: record.Probe{Stranded: true, Waits: spans(10, 36)}, broken: "P10"},
+		{name: "a wait behind a silent cacher", probe: record.Probe{Allowance: 2 * time.Second, Waits: spans(10, 17)}},
+		{name: "and one that is too long", probe: record.Probe{Allowance: 2 * time.Second, Waits: spans(10, 18)}, broken: "P10"},
 
 		{name: "a lost session", probe: record.Probe{SafeUntil: at(18), Lost: at(29)}, broken: "P10"},
 		{name: "one lost to a stall", probe: record.Probe{SafeUntil: at(18), Lost: at(19)}, stalls: spans(12, 14), excused: 1},
@@ -39,6 +41,8 @@ func TestTrials(t *testing.T) {
 		{name: "no stall shortens a lease", probe: record.Probe{SafeUntil: at(18), Lost: at(17)}, stalls: spans(10, 17), broken: "P10"},
 		{name: "a stranded holder has its grace period", probe: record.Probe{Stranded: true, SafeUntil: at(18), Lost: at(28)}},
 		{name: "or has it cut short", probe: record.Probe{Stranded: true, SafeUntil: at(18), Lost: at(27)}, broken: "P6"},
+		{name: "no stall shortens that", probe: record.Probe{Stranded: true, SafeUntil: at(18), Lost: at(19)}, stalls: spans(12, 16), broken: "P6"},
+		{name: "unless it put off the fault", probe: record.Probe{Stranded: true, SafeUntil: at(18), Lost: at(19)}, stalls: spans(10, 18), excused: 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			c.probe.Lease = 8 * time.Second

@@ -97,7 +97,7 @@ func runSessions(working, living context.Context, cfg Config, clients library, s
 		}
 		s := &session{Config: cfg, reader: reader{cfg.Layout, client, log}, suite: suite, lease: lease}
 		if !s.inOwnCell(working) {
-			s.crash()
+			crash(s.client)
 			sleep(working, 100*time.Millisecond)
 			continue
 		}

@@ -31,6 +31,10 @@ type ProbeConfig struct {
 	Pace      time.Duration // between its calls, on average
 	// Newcomer makes each of its calls in a session that is opened for that call.
 	Newcomer bool
+	// SilentCacher has another session cache its file and then crash, before each write.
+	SilentCacher bool
+	// Size is that of what it writes, in bytes.
+	Size int
 }
 
 // Probes are the clients of one trial. They run in the caller's process, so
@@ -152,15 +156,34 @@ func (p *probe) open(ctx context.Context) (err error) {
 func (p *probe) work(working, living context.Context) {
 	for n, more := 0, true; more && p.client.Err() == nil; n++ {
 		more = sleep(working, rand.N(2*p.Pace))
-		began := history.Now()
-		for p.call(living, n) != nil && p.client.Err() == nil && sleep(living, retryPace) {
-			continue
+		if p.SilentCacher && n%2 == 0 {
+			p.timeUntilDone(living, func() error { return p.cacheAndCrash(living) })
 		}
-		p.waits = append(p.waits, record.Span{From: began, To: history.Now()})
+		p.timeUntilDone(living, func() error { return p.call(living, n) })
 	}
 }
 
-// call writes and reads by turns. Nobody caches the file, so only the cell can make it wait.
+// timeUntilDone repeats a call until it succeeds, and records the wait.
+func (p *probe) timeUntilDone(ctx context.Context, call func() error) {
+	began := history.Now()
+	for call() != nil && p.client.Err() == nil && sleep(ctx, retryPace) {
+		continue
+	}
+	p.waits = append(p.waits, record.Span{From: began, To: history.Now()})
+}
+
+// cacheAndCrash leaves a session that has the file in its cache, and will never acknowledge an invalidation.
+func (p *probe) cacheAndCrash(ctx context.Context) error {
+	cacher, err := p.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer crash(cacher)
+	_, err = cacher.read(ctx, record.Read, p.path)
+	return err
+}
+
+// call writes and reads by turns. Only a silent cacher ever caches the file, so otherwise only the cell can make it wait.
 func (p *probe) call(ctx context.Context, n int) (err error) {
 	client := p.client
 	if p.Newcomer {
@@ -170,7 +193,7 @@ func (p *probe) call(ctx context.Context, n int) (err error) {
 		defer func() { go closeClient(client) }()
 	}
 	if n%2 == 0 {
-		_, err = client.commit(ctx, step{Verb: record.Write, Path: p.path})
+		_, err = client.commit(ctx, step{Verb: record.Write, Path: p.path, Data: make([]byte, p.Size)})
 	} else {
 		_, err = client.read(ctx, record.Fetch, p.path)
 	}

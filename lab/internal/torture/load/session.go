@@ -57,7 +57,7 @@ func (s *session) live(working, living context.Context, seeds *rand.Rand) {
 	}
 	var following sync.WaitGroup
 	following.Go(func() { life.SafeUntil, life.Expired = followLease(s.client) })
-	crash := seeds.IntN(2) == 0
+	crashes := seeds.IntN(2) == 0
 
 	ctx, stop := context.WithCancel(working)
 	var workers sync.WaitGroup
@@ -71,8 +71,8 @@ func (s *session) live(working, living context.Context, seeds *rand.Rand) {
 		workers.Wait()
 		<-living.Done()
 		s.catchUp()
-	} else if crash {
-		s.crash()
+	} else if crashes {
+		crash(s.client)
 	}
 	if s.client.Err() == nil {
 		life.Closing = history.Now()
@@ -81,7 +81,7 @@ func (s *session) live(working, living context.Context, seeds *rand.Rand) {
 		}
 	}
 	stop()
-	s.crash()
+	crash(s.client)
 	workers.Wait()
 	s.watching.Wait()
 	following.Wait()
@@ -100,11 +100,11 @@ func (s *session) timeUp(id uint64) <-chan time.Time {
 	return time.After(about(rand.New(rand.NewPCG(s.Seed, id)), sessionLife))
 }
 
-// crash stops the client without a word to the cell.
-func (s *session) crash() {
+// crash stops a client without a word to the cell.
+func crash(client client) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	_ = s.client.Shutdown(ctx) // it can only say that nothing was sent
+	_ = client.Shutdown(ctx) // it can only say that nothing was sent
 }
 
 // followLease notes what the client is promised, until the session ends.

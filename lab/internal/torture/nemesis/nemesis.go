@@ -96,6 +96,7 @@ type Nemesis struct {
 type Findings struct {
 	Faults          []record.Fault
 	Trials          []record.Trial
+	TrialsNotJudged int // since a replica came upon a damaged disk meanwhile
 	Violations      []record.Violation
 	SlowestRecovery time.Duration
 }
@@ -260,7 +261,11 @@ func (n *Nemesis) Findings() Findings {
 	crashes := panics(n.Cell.Servers())
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return Findings{slices.Clone(n.found.Faults), slices.Clone(n.found.Trials), slices.Concat(n.found.Violations, crashes), n.found.SlowestRecovery}
+	found := n.found
+	found.Faults = slices.Clone(found.Faults)
+	found.Trials = slices.Clone(found.Trials)
+	found.Violations = slices.Concat(found.Violations, crashes)
+	return found
 }
 
 func (n *Nemesis) violate(promise string, what error) {

@@ -15,7 +15,7 @@ import (
 )
 
 // In a storm faults overlap, and nobody can say whether P10 applies. So it is
-// checked in trials: one fault at a time, done to a cell that is well.
+// checked in trials: one fault at a time, or two, done to a cell that is well.
 
 // A trial's fault lasts for one of these, not counting the machine's stalls. The
 // first outlasts ServeWithin and the shortest lease, and the second the default lease too.
@@ -25,8 +25,9 @@ var trialLengths = []time.Duration{8 * time.Second, 8 * time.Second, 15 * time.S
 func (n *Nemesis) trialFaults() []fault {
 	faults := slices.Concat(n.grayFailures(), only(processFaults, "kill_master", "kill_minority", "kill_proxy", "pause_master", "pause_proxy"))
 	if n.Network {
-		faults = slices.Concat(faults, only(networkFaults, "isolate", "partition", "one_way_partition"))
+		faults = slices.Concat(faults, only(networkFaults, "isolate", "partition", "one_way_partition"), trialNetworkFaults)
 	}
+	faults = append(faults, n.doubleFaults(faults)...)
 	if len(n.Trials) == 0 || slices.Contains(n.Trials, AllTrials) {
 		return faults
 	}
@@ -69,10 +70,13 @@ func (s *scheduler) nextTrial() error {
 	}
 	trial.Stalls = meter.measured()
 	// Replicas may come upon damage that a storm left hidden, and then P7 comes first.
-	if s.disksAreSound() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	sound := s.disksAreSound()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sound {
 		s.found.Trials = append(s.found.Trials, *trial)
+	} else {
+		s.found.TrialsNotJudged++
 	}
 	return nil
 }
@@ -103,6 +107,9 @@ func (s *scheduler) injectUnderProbes(f fault) (*record.Trial, error) {
 		return nil, err
 	}
 	for i, cfg := range configs {
+		if cfg.SilentCacher {
+			trial.Probes[i].Allowance = s.Leases.Cache
+		}
 		isItsProxy := func(v *cell.Server) bool { return v.Addr.String() == cfg.Cell }
 		trial.Probes[i].Stranded = cfg.Placement == bastion.Pinned && slices.ContainsFunc(s.injector.victims, isItsProxy)
 	}
@@ -113,6 +120,7 @@ func (s *scheduler) injectUnderProbes(f fault) (*record.Trial, error) {
 // proxy, at the master and at a follower. Those pinned to a proxy can go nowhere else.
 func (s *scheduler) probeConfigs() (configs []load.ProbeConfig) {
 	const busy, idle = 50 * time.Millisecond, 2 * time.Second
+	const largeFile = 4 << 10 // several packets
 	add := func(name string, cfg load.ProbeConfig) {
 		for _, cfg.Lease = range []time.Duration{record.ShortestLease, bastion.DefaultSessionLease} {
 			cfg.Name = name
@@ -122,10 +130,13 @@ func (s *scheduler) probeConfigs() (configs []load.ProbeConfig) {
 	for _, at := range slices.Concat(s.Cell.Proxies, s.injector.masterFirst()[:2]) {
 		add("a busy client of "+at.Name, load.ProbeConfig{Cell: at.Addr.String(), Placement: bastion.Sticky, Pace: busy})
 		add("an idle client of "+at.Name, load.ProbeConfig{Cell: at.Addr.String(), Placement: bastion.Sticky, Pace: idle})
+		add("a client of "+at.Name+" with a large file", load.ProbeConfig{Cell: at.Addr.String(), Placement: bastion.Sticky, Pace: time.Second, Size: largeFile})
 	}
 	for _, at := range s.Cell.Proxies {
 		add("a client pinned to "+at.Name, load.ProbeConfig{Cell: at.Addr.String(), Placement: bastion.Pinned, Pace: busy})
 	}
-	add("a new client", load.ProbeConfig{Cell: Addresses(slices.Concat(s.Cell.Proxies, s.Members())), Pace: time.Second, Newcomer: true})
+	everywhere := Addresses(slices.Concat(s.Cell.Proxies, s.Members()))
+	add("a new client", load.ProbeConfig{Cell: everywhere, Pace: time.Second, Newcomer: true})
+	add("a writer behind a silent cacher", load.ProbeConfig{Cell: everywhere, Pace: busy, SilentCacher: true})
 	return configs
 }

@@ -13,7 +13,7 @@ const (
 	ShortestLease = 3 * time.Second
 )
 
-// A Trial is one fault, done to a cell that was well, and leaving a majority of
+// A Trial is one fault or two, done to a cell that was well, and leaving a majority of
 // its replicas well and connected. So P10 applies all through it.
 type Trial struct {
 	Fault
@@ -27,6 +27,8 @@ type Probe struct {
 	Lease time.Duration // as granted
 	// Stranded says that the fault struck the only proxy that it may use.
 	Stranded bool
+	// Allowance is how long its calls may wait with no fault at all: a cache lease, behind a silent cacher.
+	Allowance time.Duration
 	// Waits run from the first try of each call until its answer, or until the probe stopped.
 	Waits []Span
 	// SafeUntil is the latest time up to which it was told that it was safe.
