@@ -1,4 +1,4 @@
-.PHONY: build test upgrade-test mutants model demo fencing-demo lint generate fixtures refixtures clean
+.PHONY: build test upgrade-test power-test serving-test torture-test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -14,6 +14,20 @@ test:
 PREVIOUS_RELEASE = a02c09d3b05942b463c011fe8abcac9d53259b77
 upgrade-test:
 	lab/promises/upgrade-from.sh $(PREVIOUS_RELEASE)
+
+# Power cuts need root and loop devices. The private mount namespace takes the mounts with it, however the test ends.
+power-test:
+	if unshare --mount true; then \
+		go test -C lab -count=1 -v -exec 'unshare --mount' ./promises -run PowerCuts -power.rounds 3; \
+	else echo "Skipping the power cuts: this machine does not permit a mount namespace."; fi
+
+# The next two hold every wait to P10's 5 s, so together they need 16 cores that are otherwise idle.
+serving-test:
+	go test -C lab -count=1 -timeout=30m ./promises -run TestLoadAsShipped -serving.long
+
+# This seed once found a bug. A minute is long enough to reach a trial.
+torture-test: build
+	bin/bastion-lab torture --seed 9000000 --duration 1m
 
 mutants:
 	cd lab && go test -count=1 -timeout=1h ./mutants -mutants $(MUTANTFLAGS)

@@ -31,7 +31,7 @@ import (
 var (
 	combinedCells  = flag.Int("combined.cells", 1, "how many cells TestLoadThroughCombinedFaults runs with each length of lease")
 	combinedRounds = flag.Int("combined.rounds", 1, "how many times each of them goes through every scenario")
-	combinedHold   = flag.Duration("combined.hold", electionTime/2, "how long a partition is held without other faults, for a second master to show")
+	combinedHold   = flag.Duration("combined.hold", electionTime, "how long a partition is held without other faults, for a second master to show")
 	combinedSeed   = flag.Uint64("combined.seed", 0, "fixes the choice of faults, though not their timing; 0 picks a seed")
 )
 

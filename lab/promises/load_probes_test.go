@@ -45,6 +45,9 @@ type probes struct {
 func (l *load) probe(granted time.Duration) *probes {
 	ps := &probes{load: l}
 	ps.add(granted)
+	for _, door := range l.doors {
+		ps.startOverHTTP(door)
+	}
 	l.judge("P10 serving", ps.judgeWaits)
 	l.judge("P11 bounded", func(_ context.Context, t *testing.T, _ *bastion.Client) {
 		for _, d := range ps.depositions {
@@ -105,6 +108,27 @@ func (ps *probes) start(p *probe, how string, door *process, opts ...bastion.Opt
 	p.worker = l.workers[len(l.workers)-1]
 	ps.all = append(ps.all, p)
 	return e
+}
+
+// startOverHTTP starts a probe that has no session. It creates files at one server, and times each from its first try.
+func (ps *probes) startOverHTTP(door *process) {
+	l, p := ps.load, &probe{only: door}
+	browser, scheme := l.cell.browser()
+	serial := 0
+	l.repeat("the probe over HTTP at "+door.name, 400*time.Millisecond, func(ctx context.Context) error {
+		for began := l.now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			serial++
+			r, err := put(ctx, browser, scheme+door.http+"/v1/files", fmt.Sprint("/ledger/probe-", door.name, "-", serial))
+			l.receipts.add(r)
+			if err != nil || r.err == nil {
+				p.waits.add(span{began, l.now()})
+				return err
+			}
+		}
+		return fmt.Errorf("P10: %w", ctx.Err())
+	})
+	p.worker = l.workers[len(l.workers)-1]
+	ps.all = append(ps.all, p)
 }
 
 // advance waits for a whole new round of each probe that can reach some server other than those given.

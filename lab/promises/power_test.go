@@ -1,0 +1,164 @@
+//go:build linux
+
+package promises
+
+// A process that is killed loses nothing that it has written, so no other test here shows that a write was synced.
+// In this one each replica has an ext4 file system of its own, in an image file. To cut its power is to kill
+// it, and then to shut the file system down without flushing anything. The next mount finds only what was synced.
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var powerRounds = flag.Int("power.rounds", 0, "how many rounds of five power cuts TestLoadThroughPowerCuts makes; it needs root and loop devices")
+
+func TestLoadThroughPowerCuts(t *testing.T) {
+	if *powerRounds == 0 {
+		t.Skip("this mounts file systems: run make power-test")
+	}
+	t.Parallel() // it does not queue behind the cells of TestLoadAsShipped
+	c := planCell(t, setup{lease: minuteLeases.lease, grace: minuteLeases.grace})
+	supply := newPowerSupply(c)
+	c.found()
+	supply.cut(c.replicas...) // for what init wrote
+	c.settle()
+
+	l := startLoad(c)
+	for range *powerRounds {
+		for _, strike := range []func(){
+			func() { supply.cut(c.master()) },
+			func() { supply.cut(c.replicas...) },
+			func() {
+				master := c.master()
+				supply.cut(master, c.except(master)[rand.N(4)])
+			},
+			func() { supply.cutAfterCrash(c.replicas...) },
+			func() { supply.cut(c.replicas...) },
+		} {
+			time.Sleep(rand.N(500 * time.Millisecond))
+			strike()
+			c.settle()
+			l.advance()
+		}
+	}
+	l.finish()
+
+	for _, r := range c.replicas {
+		if _, err := os.Stat(filepath.Join(r.data, "quarantine")); err == nil {
+			t.Errorf("%s has set its data aside, though its disk kept all that was synced", r.name)
+		}
+	}
+	if supply.losses == 0 {
+		t.Error("no cut lost a write that was not synced, so nothing has been shown")
+	}
+}
+
+// A powerSupply can cut the power of each replica of a cell.
+type powerSupply struct {
+	t      *testing.T
+	disks  map[*process]*disk
+	losses int // how many cuts are known to have lost a write that was not synced
+}
+
+// newPowerSupply moves each replica of a planned cell to a disk of its own.
+func newPowerSupply(c *cell) *powerSupply {
+	s := &powerSupply{t: c.t, disks: map[*process]*disk{}}
+	for _, r := range c.replicas {
+		d := newDisk(c.t, r.data)
+		c.t.Cleanup(r.stop) // before the disk goes
+		s.disks[r] = d
+		r.data = filepath.Join(d.dir, "data")
+		c.configure(r)
+	}
+	return s
+}
+
+// cut cuts the power of some replicas at one moment, and starts them again.
+func (s *powerSupply) cut(replicas ...*process) {
+	reboot(replicas...)
+	for _, r := range replicas {
+		s.disks[r].shutDown()
+	}
+	for _, r := range replicas {
+		if s.disks[r].remount() {
+			s.losses++
+		}
+	}
+	start(replicas...)
+}
+
+// cutAfterCrash first lets new processes begin to build on what the old ones had not synced.
+func (s *powerSupply) cutAfterCrash(replicas ...*process) {
+	kill(replicas...)
+	start(replicas...)
+	time.Sleep(rand.N(time.Second))
+	s.cut(replicas...)
+}
+
+// A disk is an ext4 file system in an image file.
+type disk struct {
+	t          *testing.T
+	image, dir string
+}
+
+// newDisk skips the test if the machine will not mount it.
+func newDisk(t *testing.T, dir string) *disk {
+	d := &disk{t: t, image: dir + ".img", dir: dir}
+	must(t, os.Mkdir(dir, 0o700))
+	must(t, execute("mkfs.ext4", "-q", "-b", "4096", "-m", "0", d.image, "1G"))
+	if err := d.mount(); err != nil {
+		t.Skip("this machine does not permit power cuts:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }) // it fails only if the test has, between two mounts
+	return d
+}
+
+func (d *disk) mount() error { return execute("mount", "-t", "ext4", "-o", "loop", d.image, d.dir) }
+
+func (d *disk) canary() string { return filepath.Join(d.dir, "canary") }
+
+// shutDown makes a last write that it does not sync, and then stops the file system dead.
+func (d *disk) shutDown() {
+	const ext4Shutdown, withoutFlushingTheJournal = 0x8004587d, 2
+	must(d.t, os.WriteFile(d.canary(), []byte("not synced"), 0o600))
+	root := got(os.Open(d.dir)).ok(d.t)
+	defer root.Close()
+	d.requireOwnImage(root)
+	must(d.t, unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, withoutFlushingTheJournal))
+}
+
+// requireOwnImage makes sure that no file system of the machine's own is ever shut down.
+func (d *disk) requireOwnImage(root *os.File) {
+	var stat unix.Stat_t
+	must(d.t, unix.Fstat(int(root.Fd()), &stat))
+	backing := got(os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/loop/backing_file", unix.Major(stat.Dev), unix.Minor(stat.Dev)))).ok(d.t)
+	mounted := got(os.Stat(strings.TrimSpace(string(backing)))).ok(d.t)
+	equal(d.t, "whether "+d.dir+" is in its own image", os.SameFile(mounted, got(os.Stat(d.image)).ok(d.t)), true)
+}
+
+// remount reports whether the last write of shutDown was lost.
+func (d *disk) remount() (lost bool) {
+	// A child that has been forked and has yet to run its program may have a file open here.
+	eventually(d.t, d.dir+" is unmounted", func() bool { return unix.Unmount(d.dir, 0) == nil })
+	must(d.t, d.mount())
+	text, _ := os.ReadFile(d.canary()) // it is usually gone
+	must(d.t, os.RemoveAll(d.canary()))
+	return len(text) == 0
+}
+
+func execute(argv ...string) error {
+	if out, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(argv, " "), err, out)
+	}
+	return nil
+}
