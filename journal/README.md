@@ -110,6 +110,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-the-reviews](runs/review-of-the-reviews.md) | on the fixes that four of those reviews made |
 | [review-of-later-fixes](runs/review-of-later-fixes.md) | on the fixes that four more made |
 | [recorded-check-after-the-fixes](runs/recorded-check-after-the-fixes.md) | the promises, checked again |
+| [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |
 | [power-loss](power-loss.md) | on real machines |
