@@ -14,7 +14,7 @@ New runs were on three cores of a 32-core machine that other work held at load a
 | U6 | One session of 90,000 was lost on separate machines, and two runs with a million put many in jeopardy. | not explained |
 | U7 | Two mutants stopped being caught. | explained: both tests depended on timing |
 | U8 | There was a needless election after a run at three times the main job's size. | not explained |
-| U9 | On two cores, the bystander failed again, and so did `TestOneStrangerKeepsNobodyElseOut`. | the first is U2; see below for the second |
+| U9 | On two cores, the bystander failed again, and so did `TestOneStrangerKeepsNobodyElseOut`. | the first is U2; the second probably has the same cause |
 | U10 | Four of 45,000 seeds of the simulator failed. | explained: three wrong oracles, and one case beyond P13 |
 | U11 | Torture's seed 9000000 failed to recover. | **a bug, now mended** |
 | U12 | Waits of 5.3 and 6.8 s with flapping links; a follower on a small disk was 40 s behind. | not seen again; the second has a likely cause |
@@ -27,7 +27,8 @@ New runs were on three cores of a 32-core machine that other work held at load a
 [Two cores](two-cores.md) has the traces. In U1 the test cut its own client's connections faster than a starved machine could finish a handshake, and it no longer does.
 In U2 the floods, which are paced by the clock, left the master a fraction of a core. `make test` now runs fewer packages at once.
 
-@@U9@@
+`TestOneStrangerKeepsNobodyElseOut` has a stranger finish 300 costly handshakes at once, and then others must get in before their deadline. Its one failure was in a run of 23 minutes with other packages on the same two cores.
+We do not have its output, so that it was short of CPU too is only likely.
 
 ## U3 and U11: a command that reached another cell
 

@@ -114,6 +114,9 @@ type disk struct {
 // newDisk skips the test if the machine will not mount it.
 func newDisk(t *testing.T, dir string) *disk {
 	d := &disk{t: t, image: dir + ".img", dir: dir}
+	if _, err := os.Stat("/sys/dev/block"); err != nil {
+		t.Skip("this machine does not show which file a loop device is in:", err)
+	}
 	must(t, os.Mkdir(dir, 0o700))
 	must(t, execute("mkfs.ext4", "-q", "-b", "4096", "-m", "0", d.image, "1G"))
 	if err := d.mount(); err != nil {
@@ -150,7 +153,8 @@ func (d *disk) requireOwnImage(root *os.File) {
 func (d *disk) remount() (lost bool) {
 	// A child that has been forked and has yet to run its program may have a file open here.
 	eventually(d.t, d.dir+" is unmounted", func() bool { return unix.Unmount(d.dir, 0) == nil })
-	must(d.t, d.mount())
+	// The kernel frees a loop device some time after its file system has gone.
+	eventually(d.t, d.dir+" is mounted again", func() bool { return d.mount() == nil })
 	text, _ := os.ReadFile(d.canary()) // it is usually gone
 	must(d.t, os.RemoveAll(d.canary()))
 	return len(text) == 0
