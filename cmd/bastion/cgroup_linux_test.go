@@ -157,9 +157,11 @@ func TestProcessThatLeavesTheCgroupIsStopped(t *testing.T) {
 	expect.Equal(t, witness.wantExit(0), "T\nT\n")
 }
 
+const continuedEscape = "continued before the guardian looks again"
+
 // hardEscapes are the ways in which a job gets away from signals. Each returns a log that it then writes to.
 var hardEscapes = map[string]func(*cell) (log string){
-	"continued before the guardian looks again": func(c *cell) string {
+	continuedEscape: func(c *cell) string {
 		ticker, log := newTicker(c.t)
 		holder, guardian, pid := c.startWorker("exec " + ticker)
 		holder.signal(syscall.SIGSTOP)
@@ -229,15 +231,10 @@ func TestJobCannotEscapeFromACgroup(t *testing.T) {
 	}
 }
 
-func TestJobCannotEscapeWithoutACgroup(t *testing.T) {
+func TestContinuedJobDoesNotRunWithoutACgroup(t *testing.T) {
 	t.Parallel()
-	for name, escape := range hardEscapes {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCell(t)
-			c.wantEscape(escape(c))
-		})
-	}
+	c := startCell(t)
+	c.wantEscape(hardEscapes[continuedEscape](c))
 }
 
 func TestCgroupIsRemovedWhenHolderAndGuardianAreKilled(t *testing.T) {
@@ -290,42 +287,43 @@ func TestKernelKillsAnotherUsersJobInAContainer(t *testing.T) {
 	fmt.Sscan(stdout.String(), &guardian, &pid)
 	killAtTheEnd(t, pid)
 	eventually(t, "the guardian has noticed the worker's user", func() bool { return tripwires(guardian) >= 2 })
+	killSentry(t, holder.Process.Pid)
 	c.freezeBoth(&process{cmd: holder}, guardian)
 	kill(t, guardian, syscall.SIGKILL)
 	awaitAll(t, dead, pid)
 }
 
-// The cgroup's shell is all that kills what the tripwires spare.
-func TestJobDoesNotOutliveHolderGuardianAndShell(t *testing.T) {
+func removeAtTheEnd(t *testing.T, cgroup string) {
+	t.Cleanup(func() {
+		os.WriteFile(cgroup+"/cgroup.kill", []byte("1"), 0)
+		eventually(t, "the cgroup is removed", func() bool { return syscall.Rmdir(cgroup) == nil || !exists(cgroup) })
+	})
+}
+
+// The sentry is all that kills what the tripwires spare.
+func TestJobDoesNotOutliveHolderGuardianAndSentry(t *testing.T) {
 	t.Parallel()
 	needPIDNamespace(t)
 	c := startCell(t).withCgroup()
 	ticker, log := newTicker(t)
 	holder, guardian, pid := c.startWorker("unshare --pid --fork " + ticker)
-	dir := cgroupOf(pid)
-	t.Cleanup(func() {
-		os.WriteFile(dir+"/cgroup.kill", []byte("1"), 0)
-		eventually(t, "the cgroup is removed", func() bool { return syscall.Rmdir(dir) == nil || !exists(dir) })
-	})
-	for _, child := range childrenOf(holder.cmd.Process.Pid) {
-		if child != guardian {
-			kill(t, child, syscall.SIGKILL)
-			awaitAll(t, dead, child)
-		}
-	}
-	c.freezeBoth(holder, guardian)
-	kill(t, guardian, syscall.SIGKILL)
-	holder.signal(syscall.SIGKILL)
+	removeAtTheEnd(t, cgroupOf(pid))
+	killSentry(t, holder.cmd.Process.Pid)
+	c.killBoth(holder, guardian)
 	c.wantEscape(log)
 }
 
 // When a suspended machine wakes, the lease is over and the watchdog has fired. But the guardian needs a processor
-// even to die, and the job may get one first. The tracer draws that moment out, by holding the guardian in its exit.
+// even to die, as the sentry does to act, and the job may get one first. The test draws that moment out: it stops
+// the sentry, and a tracer holds the guardian in its exit.
 func TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes(t *testing.T) {
 	t.Parallel()
 	c := startCell(t).withCgroup()
 	ticker, log := newTicker(t)
 	holder, guardian, _ := c.startWorker("exec " + ticker)
+	sentry := sentryOf(t, holder.cmd.Process.Pid)
+	kill(t, sentry, syscall.SIGSTOP)
+	awaitAll(t, stopped, sentry)
 	c.freezeBoth(holder, guardian)
 	trace(t, guardian, unix.PTRACE_O_TRACEEXIT)
 	c.bastion("lock", "/l", "--", "true").wantExit(0)

@@ -93,6 +93,7 @@ func TestLockKillsEveryDescendantIfEitherOfItsProcessesDies(t *testing.T) {
 	forEachEscape(t, func(t *testing.T, script string) {
 		for _, victim := range []string{"holder", "guardian"} {
 			holder, guardian, pid := startCell(t, "--session-lease=1m").startWorker(script)
+			killSentry(t, holder.cmd.Process.Pid)
 			kill(t, map[string]int{"holder": holder.cmd.Process.Pid, "guardian": guardian}[victim], syscall.SIGKILL)
 			awaitAll(t, dead, pid)
 		}
@@ -104,7 +105,8 @@ func TestKernelKillsEveryDescendantIfHolderAndGuardianAreFrozen(t *testing.T) {
 		c := startCell(t)
 		holder, guardian, pid := c.startWorker(script)
 		witness := c.startWitness([]int{pid, pid})
-		groups := 2 + strings.Count(script, "bastion lock") // the command's, the worker's, and that of a nested guardian
+		killSentry(t, holder.cmd.Process.Pid)
+		groups := 2 + 2*strings.Count(script, "bastion lock") // the command's, the worker's, and those of a nested guardian and sentry
 		eventually(t, "the guardian has noticed the worker's group", func() bool { return tripwires(guardian) >= groups })
 		holder.signal(syscall.SIGSTOP)
 		awaitAll(t, stopped, holder.cmd.Process.Pid)
@@ -268,6 +270,7 @@ func TestJobDoesNotOutliveTheLeaseOfAFrozenGuardian(t *testing.T) {
 	c := startCell(t)
 	holder, guardian, pid := c.startWorker(escapes["a daemon"])
 	witness := c.startWitness([]int{pid, pid})
+	killSentry(t, holder.cmd.Process.Pid)
 	trace(t, guardian, 0)
 	if states := witness.wantExit(0); strings.Trim(states, "ZX\n") != "" {
 		t.Errorf("the next holder saw the worker in states %q, want it dead", states)
@@ -280,6 +283,7 @@ func TestHolderStopsTheJobOfAGuardianThatCannotDie(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--grace=5m")
 	holder, guardian, pid := c.startWorker(escapes["a daemon"])
+	killSentry(t, holder.cmd.Process.Pid)
 	trace(t, guardian, unix.PTRACE_O_TRACEEXIT)
 	kill(t, c.Processes[0].PID, syscall.SIGKILL)
 	eventually(t, "the worker no longer runs", func() bool { return livenessOf(pid) != running })

@@ -58,11 +58,13 @@ func TestLockCatchesAChainOfProcessesInALargeJob(t *testing.T) {
 	t.Run("the holder is frozen", func(t *testing.T) {
 		c := startCell(t)
 		holder, _, log := c.startChain()
+		killSentry(t, holder.cmd.Process.Pid)
 		holder.signal(syscall.SIGSTOP)
 		c.wantNoWrites(log)
 	})
 	t.Run("the guardian is killed", func(t *testing.T) {
 		holder, guardian, log := startCell(t).startChain()
+		killSentry(t, holder.cmd.Process.Pid)
 		kill(t, guardian, syscall.SIGKILL)
 		holder.wantFailure(exitLockLost, "guardian")
 		if text, _ := os.ReadFile(log); len(text) == chainLength {
@@ -182,6 +184,7 @@ func TestLockKillsAJobThatItCannotSee(t *testing.T) {
 	t.Run("the guardian is killed", func(t *testing.T) {
 		t.Parallel()
 		holder, guardian, pid := startCell(t).startHiddenJob()
+		killSentry(t, holder.cmd.Process.Pid)
 		kill(t, guardian, syscall.SIGKILL)
 		holder.wantFailure(exitLockLost, "guardian")
 		awaitAll(t, dead, pid)
@@ -263,6 +266,7 @@ func TestJobThatCannotBeReadIsNotTakenForStopped(t *testing.T) {
 	c := startCell(t)
 	holder, guardian, pid := c.startWorker(worker)
 	witness := c.startWitness([]int{pid, pid})
+	killSentry(t, holder.cmd.Process.Pid)
 	if err := unix.Prlimit(guardian, unix.RLIMIT_NOFILE, &unix.Rlimit{}, nil); err != nil {
 		t.Fatal(err)
 	}

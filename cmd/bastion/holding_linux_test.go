@@ -80,9 +80,10 @@ func TestGuardianIgnoresSettingsThatFlagsOverrode(t *testing.T) {
 
 // startBesideAScript runs a job from a script whose background subshell, when orphan is
 // called, starts a daemon and exits. That daemon is no part of the job, but the holder adopts it.
-func (c *cell) startBesideAScript() (holder *process, guardian int, orphan func() (daemon int)) {
+// The daemon is run through prefix.
+func (c *cell) startBesideAScript(prefix string) (holder *process, guardian int, orphan func() (daemon int)) {
 	t := c.t
-	const script = `exec 3<&0; (read line <&3; sleep 300 >&- 2>&- & echo $!) & exec "$@"`
+	script := `exec 3<&0; (read line <&3; ` + prefix + `sh -c 'echo $$; exec sleep 300 >&- 2>&-' &) & exec "$@"`
 	c.launcher = []string{"sh", "-c", script, "sh"}
 	holder, guardian, _ = c.startWorker(worker)
 	c.launcher = nil
@@ -98,24 +99,37 @@ func (c *cell) startBesideAScript() (holder *process, guardian int, orphan func(
 
 func TestLostLockSparesAnAdoptedBystander(t *testing.T) {
 	t.Parallel()
+	needDropMarks(t)
 	c := startCell(t)
-	holder, _, orphan := c.startBesideAScript()
+	holder, _, orphan := c.startBesideAScript(dropMarks) // so that only the time of its adoption spares it
 	daemon := orphan()
 	kill(t, c.Processes[0].PID, syscall.SIGKILL)
 	holder.wantFailure(exitLockLost, "lock lost")
 	expect.Equal(t, livenessOf(daemon), running)
 }
 
-func TestBystanderAdoptedJustBeforeTheGuardianDiesIsSpared(t *testing.T) {
-	t.Parallel()
-	holder, guardian, orphan := startCell(t, "--session-lease=1m").startBesideAScript()
+// adoptJustBeforeTheGuardianDies returns a daemon that the holder adopted while it was frozen, once the holder has exited.
+func adoptJustBeforeTheGuardianDies(t *testing.T, prefix string) (daemon int) {
+	holder, guardian, orphan := startCell(t, "--session-lease=1m").startBesideAScript(prefix)
 	holder.signal(syscall.SIGSTOP)
 	awaitAll(t, stopped, holder.cmd.Process.Pid)
-	daemon := orphan()
+	daemon = orphan()
 	kill(t, guardian, syscall.SIGKILL)
 	awaitAll(t, dead, guardian)
 	holder.signal(syscall.SIGCONT)
 	holder.wantFailure(exitLockLost, "guardian")
+	return daemon
+}
+
+func TestBystanderAdoptedJustBeforeTheGuardianDiesIsSpared(t *testing.T) {
+	t.Parallel()
+	expect.Equal(t, livenessOf(adoptJustBeforeTheGuardianDies(t, "")), running)
+}
+
+func TestBystanderThatDropsItsMarkIsSpared(t *testing.T) {
+	t.Parallel()
+	needDropMarks(t)
+	daemon := adoptJustBeforeTheGuardianDies(t, dropMarks)
 	knownbug.Expect(t, func() error {
 		if state := livenessOf(daemon); state != running {
 			return fmt.Errorf("a process that was never part of the job is %s", state)

@@ -147,6 +147,7 @@ func TestLockIsLostWhileTheGuardianStaysFrozen(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	j := c.startJob()
+	killSentry(t, j.cmd.Process.Pid)
 	trace(t, j.guardian, 0)
 	kill(t, c.Processes[0].PID, syscall.SIGKILL)
 	j.wantFailure(5, "lock lost")
@@ -192,6 +193,7 @@ func TestLockCommandDiesWithItsWatchers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			j := startCell(t, "--session-lease=1m").startJob()
+			killSentry(t, j.cmd.Process.Pid)
 			crash(t, j)
 			awaitAll(t, dead, append(j.group, j.guardian)...)
 		})

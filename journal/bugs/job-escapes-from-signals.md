@@ -18,7 +18,7 @@ freeze its own job before its watchdog fires. The walk with signals still follow
 
 Without a cgroup, the tripwires are aimed as each user that the job has, and the command's process group is searched for orphans in other PID namespaces.
 
-The rest stays open where there is no cgroup; see the README. A session of its own would give the guardian more of a busy machine, but would break ^Z. Tracing the job
+The rest stayed open where there is no cgroup, until [the sentry and the mark](job-outlives-holder-and-guardian.md). A session of its own would give the guardian more of a busy machine, but would break ^Z. Tracing the job
 would have the kernel kill it, but would shut out debuggers. A helper that kills process groups by number could hit a stranger that has been given the number since.
 
 An independent review then tried the guardian in a session of its own, which would be possible where there is no terminal. The chain was caught in 15 runs of 15, but a worse
@@ -29,15 +29,14 @@ left the session only once a stop was overdue lost the chain in both runs. None 
 A job that was continued at once, while the guardian was still making sure of its stop, could be continued hundreds of times before it was killed. On a starved machine that took
 over 45 s. Later attempts now make five walks, not a hundred (`TestLockDoesNotStopTheSameJobHundredsOfTimes`).
 
-Two fixes are left to try. A process in its own session, and nobody's parent, could kill the holder's descendants when the guardian is late or dead. And a seccomp filter could make
-`setsid` and `setpgid` wait until the guardian has a tripwire for the new group, although a process can have only one such listener, which nested locks would have to share.
+The review also found that a cgroup does not help as a suspended machine wakes, or once its shell is dead too.
 
-The review also found that a cgroup does not help as a suspended machine wakes, or once its shell is dead too. The README now says so.
+Two fixes were left to try: a process in a session of its own that kills the job, and a seccomp filter. [The first was kept, and the second failed](job-outlives-holder-and-guardian.md).
 
 ## Test
 
 In `cmd/bastion`, `TestJobCannotEscapeFromACgroup` and the others in its file, among them `TestOrphanInAnothersPIDNamespaceIsPartOfTheJob` and
-`TestKernelKillsAnotherUsersJobInAContainer`. `TestJobCannotEscapeWithoutACgroup` is expected to fail. The older tests there run with `BASTION_CGROUP=off`, and so still test the signals.
+`TestKernelKillsAnotherUsersJobInAContainer`. The older tests there run with `BASTION_CGROUP=off`, and so still test the signals.
 `TestLockBehavesTheSameWithACgroup` repeats those of statuses, signals and terminals with a cgroup.
 
 ## Cost

@@ -12,13 +12,16 @@ The holder is a subreaper, so that it can kill what a dead guardian leaves. It t
 
 While the guardian lives it adopts all of the job's orphans, so whatever the holder adopts in that time is not the job's. The holder notes those at each renewal, and before it kills the guardian.
 
-One that it adopts between its last look and the guardian's sudden death is still killed; see the README. A mark that the job inherits, in its environment or its limits, would tell the two
-apart, but a process that cleared the mark would then run without the lock.
+One that it adopted between its last look and the guardian's sudden death was still killed. A mark on the job would tell the two apart, but a process that cleared the mark would then run without the lock.
+So the holder puts a [mark](job-outlives-holder-and-guardian.md) on the other side: on the children that it inherited, and their descendants. It spares an orphan that has this mark.
+
+A bystander that has lost the mark, as under `su`, or that the holder was not permitted to mark, is still killed in that short time; see the README. A further subreaper between holder and guardian
+would tell the two apart without marks. It was not built: it is one more process whose death or stop every rule must allow for, and this bug gives no wrong answer.
 
 ## Test
 
-`TestLostLockSparesAnAdoptedBystander` in `cmd/bastion`. `TestBystanderAdoptedJustBeforeTheGuardianDiesIsSpared` is expected to fail.
+`TestLostLockSparesAnAdoptedBystander` and `TestBystanderAdoptedJustBeforeTheGuardianDiesIsSpared` in `cmd/bastion`. `TestBystanderThatDropsItsMarkIsSpared` is expected to fail.
 
 ## Cost
 
-None.
+The holder's inherited children show a huge number in place of an unlimited `ulimit -x`.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -120,37 +119,4 @@ func (c cgroup) remove() {
 		}
 	}
 	_ = syscall.Rmdir(string(c))
-}
-
-// sentryScript waits for the end of its input, and then kills and removes the cgroup, unless that has gone.
-const sentryScript = `trap "" HUP INT QUIT TERM USR1 USR2
-read line
-for try in 1 2 3 4 5 6 7 8 9 10; do
-	echo 1 >"$DIR/cgroup.kill" || exit
-	find "$DIR" -depth -type d -exec rmdir {} + && exit
-	sleep 1
-done`
-
-// startSentry starts a shell that kills the cgroup when the returned pipe, which is for the guardian, is closed.
-// The kernel cannot be asked to do that. Whatever stops or kills every bastion process misses a shell, and its own
-// session gives it a share of the processors however busy the job is. Without a shell only the tripwires remain.
-func (c cgroup) startSentry() (pipe *os.File, dismiss func()) {
-	cmd := exec.Command("/bin/sh", "-c", sentryScript)
-	cmd.Env = []string{"DIR=" + string(c), "PATH=/usr/bin:/bin"}
-	cmd.Dir = "/"
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	input, pipe, err := os.Pipe()
-	if err != nil {
-		return nil, func() {}
-	}
-	defer input.Close()
-	cmd.Stdin = input
-	if cmd.Start() != nil {
-		_ = pipe.Close()
-		return nil, func() {}
-	}
-	return pipe, func() {
-		group(cmd.Process.Pid).signal(syscall.SIGKILL)
-		_ = cmd.Wait()
-	}
 }

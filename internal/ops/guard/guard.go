@@ -24,7 +24,8 @@
 //   - If the job has not been stopped when the lease ends, because the guardian
 //     is frozen or too slow, the kernel kills the guardian (see watchdog).
 //   - When the guardian dies, the kernel kills the job's process groups, so that
-//     the holder need not be alive or awake (see tripwires). A shell kills its cgroup (see startSentry).
+//     the holder need not be alive or awake (see tripwires). A third process, the sentry,
+//     kills the rest, which it finds by the job's cgroup or by its mark (see startSentry).
 //
 // All that is for Linux. On other systems the job is only the command's process
 // group, and the holder or the guardian must be running to stop it.
@@ -53,6 +54,11 @@ var ErrLost = errors.New("lock lost")
 type cgroup string
 
 const noCgroup cgroup = ""
+
+// A mark is a number that processes inherit, and by which they can be told from all others.
+type mark uint64
+
+const noMark mark = 0
 
 // A StartError means that the command could not be started.
 type StartError struct {
@@ -99,13 +105,10 @@ func Run(client *bastion.Client, cmd Command) (Result, error) {
 	if !cmd.NoCgroup {
 		c = newCgroup()
 	}
-	var sentry *os.File
-	if c != noCgroup {
-		pipe, dismiss := c.startSentry() // before adoptOrphans, so that it is no part of the job
-		defer dismiss()
-		defer c.remove()
-		sentry = pipe
-	}
+	m := newJobMark()
+	sentry, dismiss := startSentry(c, m) // before adoptOrphans, so that it is no part of the job
+	defer dismiss()
+	defer c.remove()
 	below, err := adoptOrphans()
 	if err != nil {
 		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", err)}
@@ -116,7 +119,7 @@ func Run(client *bastion.Client, cmd Command) (Result, error) {
 	}
 	defer link.close()
 	below.setGuardian(guardian.Pid)
-	h := &holder{client: client, cmd: cmd, link: link, guardian: guardian, job: below, cgroup: c, state: bastion.Safe, tty: openTerminal()}
+	h := &holder{client: client, cmd: cmd, link: link, guardian: guardian, job: below, cgroup: c, mark: m, state: bastion.Safe, tty: openTerminal()}
 	defer h.tty.close()
 	h.notices = startNotices(cmd.Notify)
 	defer h.notices.flush()
@@ -124,21 +127,21 @@ func Run(client *bastion.Client, cmd Command) (Result, error) {
 	return h.supervise()
 }
 
-// startGuardian hands over the sentry's pipe, unless that is nil, and closes our copy.
-func startGuardian(cmd Command, sentry *os.File) (*link, *os.Process, error) {
+// startGuardian hands over the sentry's files, and closes our copies.
+func startGuardian(cmd Command, sentry []*os.File) (*link, *os.Process, error) {
 	ours, theirs, err := newLink()
 	if err != nil {
 		return nil, nil, err
 	}
 	defer syscall.Close(theirs)
 	descriptors := strconv.Itoa(theirs)
-	if sentry != nil {
-		defer sentry.Close()
-		if _, err := unix.FcntlInt(sentry.Fd(), unix.F_SETFD, 0); err != nil {
+	for _, file := range sentry {
+		defer file.Close()
+		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFD, 0); err != nil {
 			ours.close()
 			return nil, nil, err
 		}
-		descriptors += fmt.Sprint(",", sentry.Fd())
+		descriptors += fmt.Sprint(",", file.Fd())
 	}
 
 	g := selfCommand(slices.Concat(cmd.Guardian, []string{descriptors}, cmd.Argv))

@@ -30,16 +30,19 @@ func Guardian(args []string) error {
 	if len(args) < 2 {
 		return errors.New("the guardian is started by bastion lock, not by hand")
 	}
-	fd, err := inheritDescriptors(args[0])
+	fds, err := inheritDescriptors(args[0])
 	if err != nil {
 		return fmt.Errorf("the guardian is started by bastion lock, not by hand: %w", err)
 	}
 	if launcher {
-		launch(openLink(fd), args[1:])
+		launch(openLink(fds[0]), args[1:])
 		return nil
 	}
 	CatchSignals() // and drop them: a signal to every bastion process reaches the command through the holder
-	g := &guardian{holder: openLink(fd)}
+	g := &guardian{holder: openLink(fds[0])}
+	if len(fds) == 3 {
+		g.sentry = sentryLink{timer: fds[1], pipe: fds[2]}
+	}
 	if err := g.start(self, args[1:]); err != nil {
 		g.report(report{Outcome: failure(err)})
 		return nil
@@ -49,22 +52,34 @@ func Guardian(args []string) error {
 	return nil
 }
 
-// inheritDescriptors takes a list such as "3,5", and returns the first, which is
-// the link. Any others are only to be held until we die, and kept from the job.
-func inheritDescriptors(list string) (link int, err error) {
-	for _, word := range slices.Backward(strings.Split(list, ",")) {
-		link, err = strconv.Atoi(word)
+// inheritDescriptors takes a list such as "3,5,6", and keeps them from the job.
+// The first is the link. Any others are the sentry's, and must be held until we die.
+func inheritDescriptors(list string) (fds []int, err error) {
+	for word := range strings.SplitSeq(list, ",") {
+		fd, err := strconv.Atoi(word)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		syscall.CloseOnExec(link)
+		syscall.CloseOnExec(fd)
+		fds = append(fds, fd)
 	}
-	return link, nil
+	return fds, nil
+}
+
+// A sentryLink has the guardian's descriptors of the files that startSentry returned. They are zero if there is no sentry.
+type sentryLink struct{ timer, pipe int }
+
+// standDown tells the sentry that the job has ended. The cgroup's shell takes the first line, and leaves the second.
+func (l sentryLink) standDown() {
+	if l.pipe != 0 {
+		_, _ = syscall.Write(l.pipe, []byte("\n\n")) // fails only if the sentry is dead
+	}
 }
 
 type guardian struct {
 	holder    *link
 	launcher  *link
+	sentry    sentryLink
 	job       *tree
 	group     group // the command's
 	cgroup    cgroup
@@ -92,7 +107,7 @@ func (g *guardian) start(self, argv []string) error {
 	if g.job, err = adoptOrphans(); err != nil {
 		return err
 	}
-	if g.watchdog, err = newWatchdog(); err != nil {
+	if g.watchdog, err = newWatchdog(g.sentry); err != nil {
 		return err
 	}
 	ours, theirs, err := newLink()
@@ -169,6 +184,7 @@ func (g *guardian) handle(o directive) {
 	case o.Launch:
 		g.cgroup = o.Cgroup
 		g.job.setCgroup(o.Cgroup)
+		g.job.setMark(o.Mark)
 		go g.tripwires.follow(g.job)
 		_ = g.launcher.send(o) // its death shows when it is reaped
 	case o.Signal == syscall.SIGCONT:
@@ -268,6 +284,7 @@ func (g *guardian) commandEnded(status syscall.WaitStatus) {
 
 func (g *guardian) finish() {
 	g.watchdog.disarm()
+	g.sentry.standDown()
 	g.tripwires.keepOnly(nil)
 	g.outcome.Unprotected = g.whyUnprotected()
 	g.report(report{Outcome: g.outcome})

@@ -21,6 +21,7 @@ type holder struct {
 	guardian *os.Process
 	job      *tree  // includes the guardian
 	cgroup   cgroup // for the job
+	mark     mark   // for the job
 	state    bastion.State
 	notices  notices
 
@@ -82,6 +83,8 @@ func (h *holder) launch(g group) {
 		joined = noCgroup
 	}
 	h.job.setCgroup(joined)
+	h.mark.put(int(g))
+	h.job.setMark(h.mark)
 	if h.tty != noTerminal {
 		h.listener = listenForInterrupt(g)
 	}
@@ -91,7 +94,7 @@ func (h *holder) launch(g group) {
 	if !h.cmd.AllowSetuid && losesSetuid(h.cmd.Argv[0]) {
 		h.notices.post(h.cmd.Argv[0] + " runs without its set-uid privilege, with which it might not be stoppable; see --allow-setuid")
 	}
-	h.send(directive{Launch: true, AllowSetuid: h.cmd.AllowSetuid, Cgroup: joined})
+	h.send(directive{Launch: true, AllowSetuid: h.cmd.AllowSetuid, Cgroup: joined, Mark: h.mark})
 }
 
 // commandEnded may be called more than once.

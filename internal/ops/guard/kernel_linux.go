@@ -21,15 +21,18 @@ import (
 const sharedClock = unix.CLOCK_BOOTTIME
 
 // A watchdog is a kernel timer that sends this process SIGKILL, which ends even a stopped one.
-type watchdog struct{ timer int32 }
+type watchdog struct {
+	timer  int32
+	sentry sentryLink
+}
 
-func newWatchdog() (watchdog, error) {
+func newWatchdog(sentry sentryLink) (watchdog, error) {
 	event := struct { // sigevent(3type)
 		_              uintptr
 		signal, notify int32 // SIGEV_SIGNAL is zero
 		_              [64]byte
 	}{signal: int32(unix.SIGKILL)}
-	var w watchdog
+	w := watchdog{sentry: sentry}
 	_, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, sharedClock, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&w.timer)))
 	if errno != 0 {
 		return w, fmt.Errorf("creating the guardian's watchdog timer: %w", errno)
@@ -40,6 +43,7 @@ func newWatchdog() (watchdog, error) {
 // arm sets the timer to a reading of now, in place of any earlier setting.
 func (w watchdog) arm(at time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(at))}
+	w.sentry.setTimer(&setting) // first, so that it does not fire unless ours does
 	_, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(w.timer), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	if errno != 0 {
 		panic(fmt.Sprintf("guard: cannot set the watchdog: %v", errno))

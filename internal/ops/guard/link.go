@@ -17,6 +17,7 @@ type directive struct {
 	Launch      bool           // the launcher may become the command
 	AllowSetuid bool           // goes with Launch
 	Cgroup      cgroup         // goes with Launch; the launcher is in it
+	Mark        mark           // goes with Launch; the launcher has it, if it could be given one
 }
 
 // A report goes from the guardian to the holder, with one field set.

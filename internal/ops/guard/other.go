@@ -24,6 +24,7 @@ const ownProgram = ""
 
 func adoptOrphans() (*tree, error)      { return &tree{}, nil }
 func (t *tree) setCgroup(cgroup)        {}
+func (t *tree) setMark(mark)            {}
 func (t *tree) setGuardian(int)         {}
 func (t *tree) noteOutsiders()          {}
 func (t *tree) thaw() bool              { return true }
@@ -61,16 +62,20 @@ func (t *tree) resume() bool {
 // lingers reports whether the group has orphans, which are not our children.
 func (t *tree) lingers() bool { return !t.group.empty() }
 
-func newCgroup() cgroup                        { return noCgroup }
-func (cgroup) add(int) error                   { return errors.ErrUnsupported }
-func (cgroup) remove()                         {}
-func (cgroup) startSentry() (*os.File, func()) { return nil, func() {} }
+func newCgroup() cgroup      { return noCgroup }
+func (cgroup) add(int) error { return errors.ErrUnsupported }
+func (cgroup) remove()       {}
+
+func newJobMark() mark { return noMark }
+func (mark) put(int)   {}
+
+func startSentry(cgroup, mark) ([]*os.File, func()) { return nil, func() {} }
 
 type watchdog struct{}
 
-func newWatchdog() (watchdog, error) { return watchdog{}, nil }
-func (watchdog) arm(time.Duration)   {}
-func (watchdog) disarm()             {}
+func newWatchdog(sentryLink) (watchdog, error) { return watchdog{}, nil }
+func (watchdog) arm(time.Duration)             {}
+func (watchdog) disarm()                       {}
 
 type tripwires struct{}
 

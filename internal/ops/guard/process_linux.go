@@ -24,6 +24,7 @@ type process struct {
 	pid int
 	stat
 	refused bool // we are not permitted to signal it, or one of its ancestors
+	nested  bool // it is a stray of a nested lock's job, and so not ours to continue
 	unread  bool // a read of /proc failed for a reason that may pass, so we may have missed a thread or a child
 }
 

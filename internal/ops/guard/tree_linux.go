@@ -40,12 +40,16 @@ const (
 //
 // Where the job has a cgroup that does the work, and the walk finds only the processes that have left it.
 type tree struct {
+	root int // this process, except in the sentry, which walks the holder's tree
 	// outsiders are children that are not ours to signal, with their start times. They are those that this
 	// process had before its exec, such as the tee in `bastion lock ... > >(tee log)`, and their orphans.
 	outsiders map[int]uint64
-	guardian  int // zero in the guardian's own tree
-	cgroup    cgroup
-	group     atomic.Int64 // the command's, until it is seen to be empty
+	// outsiderMark is on the descendants of those first children, so that we know one that we adopt later.
+	outsiderMark mark
+	guardian     int // zero in the guardian's own tree
+	cgroup       cgroup
+	mark         mark         // the job's
+	group        atomic.Int64 // the command's, until it is seen to be empty
 }
 
 // adoptOrphans makes this process a subreaper, and returns the tree of the processes that it starts from now on.
@@ -57,9 +61,10 @@ func adoptOrphans() (*tree, error) {
 	if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%[1]d/children", self)); err != nil {
 		return nil, fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
 	}
-	t := &tree{outsiders: map[int]uint64{}}
+	t := &tree{root: self, outsiders: map[int]uint64{}, outsiderMark: newOutsiderMark()}
 	for _, pid := range readProcess(self).children() {
 		t.outsiders[pid] = readProcess(pid).started
+		t.outsiderMark.putOnFamily(pid)
 	}
 	return t, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 }
@@ -69,11 +74,13 @@ func markAsGuardian() { _ = os.WriteFile("/proc/self/comm", []byte(guardianName)
 
 func (t *tree) setGroup(g group)   { t.group.Store(int64(g)) }
 func (t *tree) setCgroup(c cgroup) { t.cgroup = c }
+func (t *tree) setMark(m mark)     { t.mark = m }
 
 func (t *tree) setGuardian(pid int) { t.guardian = pid }
 
 // isOutsider reports whether a child of ours is no part of the job, and remembers if so. While the guardian lives it adopts
-// all of the job's orphans, so any that the holder adopts are somebody else's. After its death they cannot be told apart.
+// all of the job's orphans, so any that the holder adopts are somebody else's.
+// After its death only the outsiders' mark tells them apart.
 func (t *tree) isOutsider(p *process) bool {
 	if started, ok := t.outsiders[p.pid]; ok && started == p.started {
 		return true
@@ -82,7 +89,7 @@ func (t *tree) isOutsider(p *process) bool {
 		return false
 	}
 	if g := readProcess(t.guardian); g.parent != os.Getpid() || g.exiting || g.dead() {
-		return false
+		return t.outsiderMark.isOn(p.pid)
 	}
 	t.outsiders[p.pid] = p.started
 	return true
@@ -98,7 +105,7 @@ func (t *tree) noteOutsiders() {
 // walk visits the processes, parents before their children. It skips what is below one for
 // which visit returns false. It reports false if it may have missed some because a read failed.
 func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bool) {
-	self := readProcess(os.Getpid())
+	self := readProcess(t.root)
 	seen, queue, unread := map[int]bool{}, []*process{self}, false
 	for ; len(queue) > 0; queue = queue[1:] {
 		for pid := range newestChildren(queue[0], reads) {
@@ -122,39 +129,51 @@ func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bo
 
 // strays returns the job's processes that are not below us. An orphan that has entered an existing
 // PID namespace, as under nsenter, is adopted by the first process there and not by a subreaper.
-// Without a cgroup we find only those that are still in the command's process group.
+// Without a cgroup we find those that have the job's mark, or are still in the command's process group.
 func (t *tree) strays(seen map[int]bool) (strays []*process) {
 	candidates := t.cgroup.members()
 	if t.cgroup == noCgroup {
-		candidates = t.groupMembers()
+		candidates = t.relatives(seen)
 	}
 	for _, pid := range candidates {
 		if seen[pid] {
 			continue
 		}
-		if p := readProcess(pid); p.inInnerNamespace() && p.alive() && !p.descendsFromUs() {
+		if p := readProcess(pid); p.alive() && p.inInnerNamespace() && !p.descendsFromUs() {
+			p.nested = t.cgroup == noCgroup && t.mark.isNestedOn(pid)
 			strays = append(strays, p)
 		}
 	}
 	return strays
 }
 
-// groupMembers looks at every process of the machine, since the kernel has no list of a group's.
-func (t *tree) groupMembers() []int {
+// relatives looks at every process of the machine, since the kernel has no list of a group's or a mark's.
+// The mark counts only on our own user's processes. Another user could copy it, and so keep the lock held.
+func (t *tree) relatives(except map[int]bool) []int {
 	g := group(t.group.Load())
-	if g == 0 || g.empty() {
+	if g != 0 && g.empty() {
 		t.group.CompareAndSwap(int64(g), 0) // its number may be given to another
+		g = 0
+	}
+	if g == 0 && t.mark == noMark {
 		return nil
 	}
-	session, _ := unix.Getsid(0)
 	all, _ := numberedEntries("/proc")
 	return slices.DeleteFunc(all, func(pid int) bool {
-		if theirs, _ := syscall.Getpgid(pid); group(theirs) != g {
-			return true
-		}
-		theirs, _ := unix.Getsid(pid)
-		return theirs != session
+		return except[pid] || (!isInOurSessionsGroup(pid, g) && !t.mark.isOnOwn(pid))
 	})
+}
+
+func isInOurSessionsGroup(pid int, g group) bool {
+	if g == 0 {
+		return false
+	}
+	if theirs, _ := syscall.Getpgid(pid); group(theirs) != g {
+		return false
+	}
+	ours, _ := unix.Getsid(0)
+	theirs, _ := unix.Getsid(pid)
+	return theirs == ours
 }
 
 // lingers reports whether any of the job is left, once we have no children.
@@ -255,6 +274,9 @@ func (t *tree) stop(passes int) (result stopResult) {
 func (t *tree) resume() (complete bool) {
 	var pids []int
 	complete = t.walk(quickReads, func(p, _ *process) bool {
+		if p.nested {
+			return false
+		}
 		pids = append(pids, p.pid)
 		return p.name != guardianName
 	})
@@ -282,22 +304,24 @@ func (t *tree) kill() (survivors []int) {
 	for done := false; !done; {
 		t.cgroup.kill()
 		wasEmpty := !t.cgroup.populated() // or a survivor may be one that is dying
-		done, survivors = t.converge(stopPasses, func(p, _ *process) (bool, error) {
-			if !p.alive() {
-				return false, nil
-			}
-			return true, syscall.Kill(p.pid, syscall.SIGKILL)
-		})
+		done, survivors = t.converge(stopPasses, killIfAlive)
 		done = done && wasEmpty
 	}
 	return survivors
+}
+
+func killIfAlive(p, _ *process) (acted bool, err error) {
+	if !p.alive() {
+		return false, nil
+	}
+	return true, syscall.Kill(p.pid, syscall.SIGKILL)
 }
 
 // signal sends sig once to each process outside the given group. The job of a nested lock gets it from its own holder.
 func (t *tree) signal(sig syscall.Signal, except group) {
 	var pids []int
 	t.walk(quickReads, func(p, _ *process) bool {
-		if p.group != except {
+		if p.group != except && !p.nested {
 			pids = append(pids, p.pid)
 		}
 		return p.name != guardianName

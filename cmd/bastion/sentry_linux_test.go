@@ -1,0 +1,277 @@
+package main
+
+// These are tests of the sentry, and of the mark by which it finds a job that has no cgroup.
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/testcell"
+)
+
+// dropMarks resets the limits that carry a mark, as sudo may, and runs its arguments.
+const dropMarks = "prlimit --locks=unlimited --rttime=unlimited --rss=unlimited "
+
+func needDropMarks(t *testing.T) {
+	if exec.Command("sh", "-c", dropMarks+"true").Run() != nil {
+		t.Skip("needs prlimit, and no hard limit on locks, real time or resident memory")
+	}
+}
+
+// sentriesOf returns the holder's children that have sessions of their own: the sentry, and a cgroup's shell.
+func sentriesOf(t *testing.T, holder int) []int {
+	t.Helper()
+	sentries := slices.DeleteFunc(childrenOf(holder), func(pid int) bool {
+		session, _ := unix.Getsid(pid)
+		return session != pid
+	})
+	if len(sentries) == 0 {
+		t.Fatal("the holder has no sentry")
+	}
+	return sentries
+}
+
+// sentryOf returns the one that runs the holder's own program.
+func sentryOf(t *testing.T, holder int) int {
+	t.Helper()
+	program := func(pid int) string { return expect.That(os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))).OK(t) }
+	for _, pid := range sentriesOf(t, holder) {
+		if program(pid) == program(holder) {
+			return pid
+		}
+	}
+	t.Fatal("the holder has no sentry but a shell")
+	return 0
+}
+
+// killSentry kills a cgroup's shell too. It is for the tests of the other defences, whose failure these would hide.
+func killSentry(t *testing.T, holder int) {
+	t.Helper()
+	for _, pid := range sentriesOf(t, holder) {
+		kill(t, pid, syscall.SIGKILL)
+		awaitAll(t, dead, pid)
+	}
+}
+
+func (c *cell) killBoth(holder *process, guardian int) {
+	c.freezeBoth(holder, guardian)
+	kill(c.t, guardian, syscall.SIGKILL)
+	holder.signal(syscall.SIGKILL)
+}
+
+func TestJobCannotEscapeWithoutACgroup(t *testing.T) {
+	t.Parallel()
+	for name, escape := range hardEscapes {
+		if name == continuedEscape {
+			continue // see TestContinuedJobDoesNotRunWithoutACgroup
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCell(t)
+			c.wantNoWrites(escape(c))
+		})
+	}
+}
+
+func TestSentryKillsAChainOfProcesses(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder, guardian, log := c.startChain()
+	sentry := sentryOf(t, holder.cmd.Process.Pid)
+	c.killBoth(holder, guardian)
+	c.wantNoWrites(log)
+	awaitAll(t, dead, sentry)
+	if sizeOf(t, log) == chainLength {
+		t.Error("the chain ran to its end")
+	}
+}
+
+// The tracer holds the guardian at the start of its exit, with its files still open, as a lack of processor time would.
+func TestSentryDoesNotWaitForTheGuardianToDie(t *testing.T) {
+	t.Parallel()
+	for _, setting := range []string{"without a cgroup", "with a cgroup"} {
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			c := startCell(t)
+			if setting == "with a cgroup" {
+				c.withCgroup()
+			}
+			ticker, log := newTicker(t)
+			holder, guardian, _ := c.startWorker("exec " + ticker)
+			c.freezeBoth(holder, guardian)
+			trace(t, guardian, unix.PTRACE_O_TRACEEXIT)
+			c.wantNoWrites(log)
+		})
+	}
+}
+
+func TestShellKillsTheCgroupWhenAllThatRunOurProgramAreKilled(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	c := startCell(t, "--session-lease=1m").withCgroup()
+	ticker, _ := newTicker(t)
+	holder, guardian, pid := c.startWorker("unshare --pid --fork " + ticker)
+	dir := cgroupOf(pid)
+	removeAtTheEnd(t, dir)
+	sentry := sentryOf(t, holder.cmd.Process.Pid)
+	kill(t, sentry, syscall.SIGKILL)
+	awaitAll(t, dead, sentry)
+	c.killBoth(holder, guardian)
+	eventually(t, "the cgroup is removed", func() bool { return !exists(dir) })
+}
+
+// The inner lock's own processes are all killed, so only the outer sentry is left.
+func TestSentryKillsTheJobOfANestedLock(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	c := startCell(t, "--session-lease=1m")
+	ticker, _ := newTicker(t)
+	holder, guardian, pid := c.startWorker("bastion lock /inner -- unshare --pid --fork " + ticker)
+	innerGuardian := parentOf(t, parentOf(t, pid))
+	innerHolder := parentOf(t, innerGuardian)
+	killSentry(t, innerHolder)
+	kill(t, innerHolder, syscall.SIGSTOP)
+	awaitAll(t, stopped, innerHolder)
+	for _, watcher := range []int{innerGuardian, innerHolder} {
+		kill(t, watcher, syscall.SIGKILL)
+		awaitAll(t, dead, watcher)
+	}
+	expect.Equal(t, livenessOf(pid), running)
+	c.killBoth(holder, guardian)
+	awaitAll(t, dead, pid)
+}
+
+func TestSentrySparesTheJobAroundItsLock(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	holder, _, pid := c.startWorker("bastion lock /inner -- " + worker + "; echo status $?; read line")
+	innerGuardian := parentOf(t, pid)
+	innerHolder := parentOf(t, innerGuardian)
+	sentry := sentryOf(t, innerHolder)
+	kill(t, innerHolder, syscall.SIGSTOP)
+	awaitAll(t, stopped, innerHolder)
+	kill(t, innerGuardian, syscall.SIGKILL)
+	awaitAll(t, dead, pid, sentry)
+	kill(t, innerHolder, syscall.SIGCONT)
+	holder.stdout.await(t, "status 5")
+	io.WriteString(holder.stdin, "\n")
+	holder.wantExit(0)
+}
+
+func TestSentryIsNotNamedAfterTheProgram(t *testing.T) {
+	t.Parallel()
+	sentry := sentryOf(t, startCell(t).startJob().cmd.Process.Pid)
+	for _, file := range []string{"comm", "cmdline"} {
+		name := expect.That(os.ReadFile(fmt.Sprintf("/proc/%d/%s", sentry, file))).OK(t)
+		if strings.Contains(string(name), "bastion") {
+			t.Errorf("pkill would find the sentry by its %s, %q", file, name)
+		}
+	}
+}
+
+func TestCgroupIsKilledAndRemovedWithoutAShell(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	needDropMarks(t)
+	c := startCell(t).withCgroup()
+	const hideShell = `cp /bin/sh $0/sh && mount --bind /dev/null /bin/sh && PATH=$0:$PATH exec "$@"`
+	if exec.Command("unshare", "--mount", "sh", "-c", hideShell, t.TempDir(), "env", "true").Run() != nil {
+		t.Skip("needs permission to mount")
+	}
+	c.launcher = append(c.launcher, "unshare", "--mount", "sh", "-c", hideShell, t.TempDir())
+	ticker, log := newTicker(t)
+	holder, guardian, pid := c.startWorker(dropMarks + "unshare --pid --fork " + ticker)
+	c.launcher = nil
+	dir := cgroupOf(pid)
+	removeAtTheEnd(t, dir)
+	c.killBoth(holder, guardian)
+	c.wantNoWrites(log)
+	eventually(t, "the cgroup is removed", func() bool { return !exists(dir) })
+}
+
+// The outer lock finds the orphan by its mark, and not below the inner guardian.
+func TestNestedJobsOrphanIsNotWokenWhileItsOwnLockIsInDoubt(t *testing.T) {
+	t.Parallel()
+	outer, inner := startCell(t, "--grace=5m"), startCell(t, "--grace=5m")
+	const orphan = `setsid -f sh -c 'read self rest </proc/self/stat; echo $self; exec sleep 300'`
+	holder, _, pid := outer.startWorker(fmt.Sprintf(`bastion --cell %s lock /l -- %s %s`, inner.Cell, enterPIDNamespace(t), orphan))
+	kill(t, inner.Processes[0].PID, syscall.SIGSTOP)
+	holder.stderr.await(t, "jeopardy")
+	kill(t, outer.Processes[0].PID, syscall.SIGSTOP)
+	eventually(t, "both are in jeopardy", func() bool { return strings.Count(holder.stderr.String(), "jeopardy") == 2 })
+	awaitAll(t, stopped, pid)
+	before := contextSwitches(t, pid)
+
+	kill(t, outer.Processes[0].PID, syscall.SIGCONT)
+	holder.stderr.await(t, "safe again")
+	outer.bastion("lock", "-w", "1s", "/l", "--", "true").wantExit(exitNo) // which gives the outer guardian time to continue its job
+	if after := contextSwitches(t, pid); after != before {
+		t.Fatalf("the orphan was continued without its lock: it had left a processor %d times, and then %d", before, after)
+	}
+	kill(t, inner.Processes[0].PID, syscall.SIGCONT)
+	awaitAll(t, running, pid)
+}
+
+// Anybody can read a mark, and put it on a process of their own.
+func TestAnotherUsersCopyOfTheMarkDoesNotKeepTheLock(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	testcell.Tool(t, "prlimit")
+	if exec.Command("setpriv", "--reuid=65534", "true").Run() != nil {
+		t.Skip("needs setpriv and root")
+	}
+	j := startCell(t).startJob()
+	var limit unix.Rlimit
+	expect.Is(t, unix.Prlimit(j.group[0], unix.RLIMIT_LOCKS, nil, &limit), nil)
+	stranger := start(t, "unshare", "--pid", "--fork", "prlimit", fmt.Sprintf("--locks=%d:", limit.Cur), "setpriv", "--reuid=65534", "sh", "-c", "echo copied; read line")
+	defer stranger.stdin.Close()
+	stranger.stdout.await(t, "copied")
+	j.finish()
+}
+
+func TestSentryKillsAFrozenHoldersJobThatDropsItsMark(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	needDropMarks(t)
+	c := startCell(t)
+	ticker, log := newTicker(t)
+	holder, guardian, _ := c.startWorker(dropMarks + "unshare --pid --fork " + ticker)
+	c.freezeBoth(holder, guardian)
+	c.wantNoWrites(log)
+}
+
+// Two locks' jobs run side by side, and the script that became the first one's holder has left a child.
+func TestSentrySparesWhatIsNotItsJob(t *testing.T) {
+	t.Parallel()
+	needDropMarks(t)
+	other := startCell(t, "--session-lease=1m").startJob()
+	c := startCell(t, "--session-lease=1m")
+	holder, guardian, orphan := c.startBesideAScript(dropMarks)
+	sentry := sentryOf(t, holder.cmd.Process.Pid)
+	daemon := orphan()
+	c.freezeBoth(holder, guardian)
+	kill(t, guardian, syscall.SIGKILL)
+	awaitAll(t, dead, sentry)
+	expect.Equal(t, livenessOf(daemon), running)
+	other.finish()
+}
+
+func TestJobThatDropsItsMarkCannotEscapeWithoutACgroup(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	needDropMarks(t)
+	c := startCell(t)
+	ticker, log := newTicker(t)
+	holder, guardian, _ := c.startWorker(dropMarks + "unshare --pid --fork " + ticker)
+	c.killBoth(holder, guardian)
+	c.wantEscape(log)
+}

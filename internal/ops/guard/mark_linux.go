@@ -1,0 +1,112 @@
+package guard
+
+// A process's place in the tree is lost when its parents die, or if it is orphaned in another's PID namespace.
+// Its resource limits stay with it through fork and exec, and anybody may read them. So a mark is a random
+// number, too large ever to be reached, in place of a soft limit that was unlimited.
+//
+// A process can drop its mark, as sudo does when it resets the limits. So the lack of one never spares a process.
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// markLimits has room for the marks of three nested locks. Linux enforces only the second, for real-time threads.
+var markLimits = []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RTTIME, unix.RLIMIT_RSS}
+
+// A mark's highest bit tells its kind. None is as high as 2^63, since some programs take a limit for a signed number.
+const (
+	jobMarkBit      = 1 << 62
+	outsiderMarkBit = 1 << 61
+)
+
+func newJobMark() mark      { return mark(jobMarkBit | rand.Uint64N(jobMarkBit)) }
+func newOutsiderMark() mark { return mark(outsiderMarkBit | rand.Uint64N(outsiderMarkBit)) }
+
+// put marks a process, and so its future descendants, if we are permitted to and it has a limit to spare.
+func (m mark) put(pid int) {
+	for _, resource := range markLimits {
+		var limit unix.Rlimit
+		if unix.Prlimit(pid, resource, nil, &limit) != nil || limit.Cur == uint64(m) {
+			return
+		}
+		if limit.Cur == unix.RLIM_INFINITY {
+			limit.Cur = uint64(m)
+			_ = unix.Prlimit(pid, resource, &limit, nil)
+			return
+		}
+	}
+}
+
+// putOnFamily marks a process and its present descendants. Parents come first, so that no new child is missed.
+func (m mark) putOnFamily(pid int) {
+	m.put(pid)
+	for _, child := range readProcess(pid).children() {
+		m.putOnFamily(child)
+	}
+}
+
+// isOn reports whether a process has the mark. It reports false for one that has gone, or that we may not signal.
+func (m mark) isOn(pid int) bool {
+	if m == noMark {
+		return false
+	}
+	for _, resource := range markLimits {
+		var limit unix.Rlimit
+		err := unix.Prlimit(pid, resource, nil, &limit)
+		switch {
+		case errors.Is(err, syscall.ESRCH):
+			return false
+		case err != nil:
+			return syscall.Kill(pid, 0) == nil && m.isListedFor(pid)
+		case limit.Cur == uint64(m):
+			return true
+		}
+	}
+	return false
+}
+
+// isOnOwn is for our own user's processes. It is asked about every process of the machine while the
+// lease runs out, so it makes one call for most of them, and relies on put's using the first free limit.
+func (m mark) isOnOwn(pid int) bool {
+	for _, resource := range markLimits {
+		var limit unix.Rlimit
+		if m == noMark || unix.Prlimit(pid, resource, nil, &limit) != nil || limit.Cur == unix.RLIM_INFINITY {
+			return false
+		}
+		if limit.Cur == uint64(m) {
+			p := process{pid: pid}
+			return p.owner() == os.Geteuid()
+		}
+	}
+	return false
+}
+
+// isNestedOn reports whether a process has another job's mark after this one, and so belongs to a nested lock.
+func (m mark) isNestedOn(pid int) bool {
+	found := false
+	for _, resource := range markLimits {
+		var limit unix.Rlimit
+		if unix.Prlimit(pid, resource, nil, &limit) != nil {
+			return false
+		}
+		if found && limit.Cur/jobMarkBit == 1 {
+			return true
+		}
+		found = found || (m != noMark && limit.Cur == uint64(m))
+	}
+	return false
+}
+
+// isListedFor is slower than prlimit(2), but needs no privilege for another user's process.
+func (m mark) isListedFor(pid int) bool {
+	p := process{pid: pid}
+	return slices.Contains(strings.Fields(p.file("limits")), strconv.FormatUint(uint64(m), 10))
+}
