@@ -546,6 +546,7 @@ type CellRecord struct {
 	AuditCursor   string                 `protobuf:"bytes,4,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
 	WritesBlocked bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
+	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"` // from cell version 3: the cap of the last entry that had one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +621,13 @@ func (x *CellRecord) GetWritesBlocked() bool {
 		return x.WritesBlocked
 	}
 	return false
+}
+
+func (x *CellRecord) GetLastCap() *Footprint {
+	if x != nil {
+		return x.LastCap
+	}
+	return nil
 }
 
 // From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
@@ -1453,7 +1461,7 @@ const file_log_proto_rawDesc = "" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\xdd\x01\n" +
+	"briefError\"\x8f\x02\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1461,7 +1469,8 @@ const file_log_proto_rawDesc = "" +
 	"\rlocks_blocked\x18\x03 \x01(\bR\flocksBlocked\x12!\n" +
 	"\faudit_cursor\x18\x04 \x01(\tR\vauditCursor\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12%\n" +
-	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\"\x89\x03\n" +
+	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\x120\n" +
+	"\blast_cap\x18\x1f \x01(\v2\x15.bastion.v1.FootprintR\alastCap\"\x89\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
@@ -1579,17 +1588,18 @@ var file_log_proto_depIdxs = []int32{
 	21, // 12: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
 	22, // 13: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
 	22, // 14: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	23, // 15: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	24, // 16: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 17: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	25, // 18: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	12, // 19: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	12, // 20: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 15: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
+	23, // 16: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	24, // 17: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 18: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	25, // 19: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	12, // 20: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	12, // 21: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

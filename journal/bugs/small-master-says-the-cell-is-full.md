@@ -11,14 +11,19 @@ Replicas report their room with each audit, and the reports are kept only in mem
 
 ## Fix
 
-Until a majority have reported, the master's figures are provisional. It then refuses nothing for want of room, and has the client ask again instead.
-That includes every change that frees nothing, if the files take over half of the provisional cap. A voter that has still not been heard is taken to have
-the median cap of those that have, whoever is master. To set no cap meanwhile would have let a tenant pass the real one at each restart.
+The state remembers the cap of the last entry, and a voter that has not been heard is taken to have that one. So the cap does not move unless the reports show that it must.
+
+Until a majority have reported, the master's figures are also provisional. It then refuses no change or new session for want of room, and has the client ask again instead.
+That includes every change that frees nothing, if the files take over half of the provisional cap. To set no cap meanwhile would have let a tenant pass the real one at each restart.
+
+Our first fix gave an unheard voter the median cap of the others. Independent testing broke it both ways: a tenant wrote twice the cap and filled two small disks,
+and a cell whose large disks were away refused writes. No guess from the reports alone is right in both cases.
 
 ## Test
 
-`TestOneSmallDiskDoesNotLowerTheCapThoughOthersHaveYetToReport` and `TestNothingIsRefusedForWantOfRoomUntilAMajorityHaveReported`.
+`TestCapDoesNotMoveWhileVotersHaveYetToReport`, `TestLastCapIsSaved` and `TestNothingIsRefusedForWantOfRoomUntilAMajorityHaveReported`.
 
 ## Cost
 
+The cell's record has a new field, from cell version 3. At version 2 a replica knows the last cap only if it has applied an entry since it started, and otherwise goes by its own, as before.
 In a cell that is over half full, changes wait for two audits after a restart of the whole cell. Audits are 0.2 s apart; the wait was not measured.

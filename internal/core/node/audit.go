@@ -42,7 +42,7 @@ func (n *Node) audit(now clock.Instant, e consensus.Entry, a *pb.Audit) {
 	n.broadcast(digest)
 	n.spaces.audits++
 	n.spaces.record(n.cfg.Consensus.Name, digest)
-	n.spaces.share(n.consensus, n.master)
+	n.spaces.share(n.consensus, n.state, n.master)
 	n.actOnAudit(now, n.audits.addOwn(n.consensus.MemberID(), digest, e.Voters(), a, n.state))
 }
 

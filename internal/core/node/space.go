@@ -64,7 +64,7 @@ func (n *Node) SetSpace(s Space) {
 // NeedsRoom reports whether this replica's store should make room at any price: the cell
 // has none for writes as it is, or the store is so far behind that the log will soon have none.
 func (n *Node) NeedsRoom() bool {
-	cell := n.spaces.ofCell(n.consensus)
+	cell := n.spaces.ofCell(n.consensus, n.state)
 	return cell.Limited && cell.Writable == 0 || n.consensus.LogIsFilling()
 }
 
@@ -89,11 +89,11 @@ func (s *spaceTracker) record(from string, d *pb.PeerDigest) {
 }
 
 // ofMajority returns the room that a majority of the voters have. One that runs a release which does not say is taken to
-// be like this one. One that has not been heard at all is taken to have the median cap of those that have.
+// be like this one. While some have not been heard at all, the cap stays as near to the last one as the others' reports allow.
 //
 // A voter that is away counts toward the cap, so that this does not move as replicas come and go. But entries
 // must be committed without it, so only those that have lately been heard count toward what can be written.
-func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int) master.Space {
+func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int, lastCap state.Footprint) master.Space {
 	own := s.report(logRoom)
 	if own == nil {
 		return master.Space{}
@@ -122,7 +122,10 @@ func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int) maste
 	}
 	majority := voters/2 + 1
 	return master.Space{
-		Cap:         state.Footprint{Disk: capOfMajority(voters, disk, own.DiskCap), Memory: capOfMajority(voters, memory, own.MemoryCap)},
+		Cap: state.Footprint{
+			Disk:   capOfMajority(voters, disk, cmp.Or(uint64(lastCap.Disk), own.DiskCap)),
+			Memory: capOfMajority(voters, memory, cmp.Or(uint64(lastCap.Memory), own.MemoryCap)),
+		},
 		Provisional: len(disk) < majority,
 		Limited:     true,
 		// The master's own log must have room whatever the others have, or it could propose nothing.
@@ -131,14 +134,10 @@ func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int) maste
 	}
 }
 
-// capOfMajority returns the cap that suits a majority of so many voters, given the caps that have been reported.
-func capOfMajority(voters int, caps []uint64, own uint64) int {
-	median := noLimitIfZero(own)
-	if len(caps) > 0 {
-		median = uint64(reachedBy((len(caps)+1)/2, caps))
-	}
+// capOfMajority returns the cap that suits a majority of so many voters, if those that have not reported have the assumed one.
+func capOfMajority(voters int, caps []uint64, assumed uint64) int {
 	for len(caps) < voters {
-		caps = append(caps, median)
+		caps = append(caps, noLimitIfZero(assumed))
 	}
 	return zeroIfNoLimit(reachedBy(voters/2+1, caps))
 }
@@ -171,15 +170,15 @@ func (s *spaceTracker) forgetAllBut(members []consensus.Member) {
 }
 
 // ofCell is ofMajority for the present members.
-func (s *spaceTracker) ofCell(c *consensus.Node) master.Space {
-	return s.ofMajority(c.Position().Members(), c.LogRoom())
+func (s *spaceTracker) ofCell(c *consensus.Node, st *state.State) master.Space {
+	return s.ofMajority(c.Position().Members(), c.LogRoom(), st.LastCap())
 }
 
 // share tells m, unless it is nil, how much room the cell has.
-func (s *spaceTracker) share(c *consensus.Node, m *master.Master) {
+func (s *spaceTracker) share(c *consensus.Node, st *state.State, m *master.Master) {
 	s.forgetAllBut(c.Position().Members())
 	if m != nil {
-		m.SetSpace(s.ofCell(c))
+		m.SetSpace(s.ofCell(c, st))
 	}
 }
 

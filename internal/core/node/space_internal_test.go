@@ -40,22 +40,38 @@ func TestCellHasTheRoomThatAMajorityHave(t *testing.T) {
 				s.record(name, &pb.PeerDigest{Index: 1, Space: report})
 			}
 		}
-		if got := s.ofMajority(members, logRoom); got != c.want {
+		if got := s.ofMajority(members, logRoom, state.Footprint{Disk: 5, Memory: 5}); got != c.want {
 			t.Errorf("%s: %+v, want %+v", what, got, c.want)
 		}
 	}
 }
 
-// Reports are kept only in memory, so after a restart of the cell the master has none but its own.
-func TestOneSmallDiskDoesNotLowerTheCapThoughOthersHaveYetToReport(t *testing.T) {
-	s := spaceTracker{own: &Space{Cap: state.Footprint{Disk: 7}}}
-	members := []consensus.Member{{Name: "small"}, {Name: "large"}, {Name: "down"}}
-	s.record("small", &pb.PeerDigest{Index: 1, Space: s.report(0)})
-	if got := s.ofMajority(members, 0); !got.Provisional {
-		t.Errorf("with its own report alone: %+v", got)
-	}
-	s.record("large", &pb.PeerDigest{Index: 1, Space: &pb.PeerSpace{DiskCap: 100}})
-	if got := s.ofMajority(members, 0); got.Provisional || got.Cap.Disk != 100 {
-		t.Errorf("with those of a majority: %+v", got)
+// Reports are kept only in memory, so after a restart of the cell the master has none but its own, and some may stay away.
+func TestCapDoesNotMoveWhileVotersHaveYetToReport(t *testing.T) {
+	for what, c := range map[string]struct {
+		voters     int
+		heard      []int // the master's first
+		last, want int
+	}{
+		"only a small master":       {3, []int{7}, 100, 100},
+		"a large one is away":       {3, []int{7, 100}, 100, 100},
+		"a small one is away":       {3, []int{100, 7}, 7, 7},
+		"two large ones are away":   {5, []int{100, 7, 7}, 100, 100},
+		"a majority have grown":     {3, []int{100, 100}, 7, 100},
+		"a majority have shrunk":    {3, []int{7, 7}, 100, 7},
+		"the last cap is not known": {3, []int{7, 100}, 0, 7},
+	} {
+		s := spaceTracker{own: &Space{Cap: state.Footprint{Disk: c.heard[0]}}}
+		var members []consensus.Member
+		for i := range c.voters {
+			members = append(members, consensus.Member{Name: fmt.Sprint(i)})
+		}
+		for i, limit := range c.heard {
+			s.record(fmt.Sprint(i), &pb.PeerDigest{Index: 1, Space: &pb.PeerSpace{DiskCap: uint64(limit)}})
+		}
+		got := s.ofMajority(members, 0, state.Footprint{Disk: c.last})
+		if got.Cap.Disk != c.want || got.Provisional != (len(c.heard) <= c.voters/2) {
+			t.Errorf("%s: %+v", what, got)
+		}
 	}
 }

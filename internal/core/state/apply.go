@@ -33,6 +33,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.meta.raiseVersion(b.Version)
 	s.Locks.beginEntry()
 	s.cap = capOf(b)
+	s.meta.noteCap(s.cap)
 	logged := s.Interests.log.bytes
 	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
 	outcomes := make([]Outcome, len(b.Commands))

@@ -111,6 +111,9 @@ func (f *footprints) growth() (most Footprint) {
 	return most
 }
 
+// LastCap returns the cap of the last entry that had one, or the zero Footprint if that is not known.
+func (s *State) LastCap() Footprint { return s.meta.lastCap }
+
 func capOf(b *pb.Batch) Footprint {
 	if b.Version < CapVersion {
 		return Footprint{}

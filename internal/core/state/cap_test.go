@@ -285,3 +285,12 @@ func TestAQuotaAllowsShrinkingAnothersFileAtVersionTwo(t *testing.T) {
 	c.accepts(bob, writeOf("/f", 5000))
 	knownbug.Expect(t, func() error { return c.apply(c.command(alice, writeOf("/f", 100))).Reply.Error.Err() })
 }
+
+func TestLastCapIsSaved(t *testing.T) {
+	saved, restored := New(), New()
+	saved.Apply(0, &pb.Batch{Version: savedCapVersion, Cap: &pb.Footprint{Disk: 100, Memory: 200}})
+	saved.Apply(0, &pb.Batch{Version: savedCapVersion})
+	if err := restored.meta.restore(pb.Encode(saved.meta.record())); err != nil || restored.LastCap() != (Footprint{100, 200}) {
+		t.Errorf("the last cap is %v, %v", restored.LastCap(), err)
+	}
+}

@@ -9,6 +9,9 @@ import (
 	"github.com/tallowmere/bastion/internal/version"
 )
 
+// savedCapVersion is the first cell version whose record has the last cap.
+const savedCapVersion = 3
+
 // cellMeta is what the state knows of the cell as a whole. All of it but steps is
 // saved in one record, which each method that changes it marks as dirty.
 type cellMeta struct {
@@ -18,6 +21,7 @@ type cellMeta struct {
 	revision    uint64     // the highest number drawn so far
 	leases      *pb.Leases // the longest that any master may have granted
 	auditCursor string     // the path at which the next audit begins
+	lastCap     Footprint  // of the last entry that had a cap; it is saved only from savedCapVersion
 
 	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
 	locksBlocked, writesBlocked bool
@@ -39,6 +43,7 @@ func (m *cellMeta) nextRevision() uint64 {
 func (m *cellMeta) raiseVersion(to uint32) {
 	if to > m.version {
 		m.version = to
+		m.lastCap = Footprint{} // replicas that have restarted may not have had it, and now it may be saved
 		m.changes.mark(cellKey)
 	}
 }
@@ -46,6 +51,16 @@ func (m *cellMeta) raiseVersion(to uint32) {
 func (m *cellMeta) setLeases(leases *pb.Leases) {
 	m.leases = leases
 	m.changes.mark(cellKey)
+}
+
+func (m *cellMeta) noteCap(limit Footprint) {
+	if limit == (Footprint{}) || limit == m.lastCap {
+		return
+	}
+	m.lastCap = limit
+	if m.version >= savedCapVersion {
+		m.changes.mark(cellKey)
+	}
 }
 
 func (m *cellMeta) setAuditCursor(path string) {
@@ -87,7 +102,11 @@ func (m *cellMeta) stepLimit(limit int) int {
 }
 
 func (m *cellMeta) record() *pb.CellRecord {
-	return &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
+	r := &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
+	if m.version >= savedCapVersion && m.lastCap != (Footprint{}) {
+		r.LastCap = &pb.Footprint{Disk: uint64(m.lastCap.Disk), Memory: uint64(m.lastCap.Memory)}
+	}
+	return r
 }
 
 // restore takes the cell's record. That comes first, so no other record is read unless its version is supported (V2).
@@ -96,5 +115,6 @@ func (m *cellMeta) restore(value []byte) error {
 	err := decode(&r, value)
 	m.version, m.revision, m.leases, m.auditCursor = r.Version, r.Revision, r.Leases, r.AuditCursor
 	m.locksBlocked, m.writesBlocked = r.LocksBlocked, r.WritesBlocked
+	m.lastCap = Footprint{int(r.LastCap.GetDisk()), int(r.LastCap.GetMemory())}
 	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)
 }
