@@ -37,14 +37,14 @@ func (g *globals) newHost(cmd *cobra.Command) *host {
 	h := &host{globals: g}
 	// --http gains monitoring, and callers in any language; neither gain is one that we measured. It is off because it
 	// opens a second port to callers, at an address that only the operator can choose. Turn it on in production, for
-	// the metrics and probes at least. See journal/questions.md, journal/gateway.md and journal/ports.md.
+	// the metrics and probes at least. See journal/gateway.md for the callers, and journal/ports.md for the port's risks.
 	cmd.Flags().StringVar(&h.http, "http", "", "`HOST:PORT` for the status page, probes, metrics, /v1/files and gRPC")
 	// --pprof gains profiles of a server that runs in the clear; in TLS administrators always have them. There is no gain
 	// in speed to measure. It is off because any caller could then take one. Turn it on while you profile a cell on a
 	// trusted network. See "Administration that went unlogged, or unasked" in journal/bugs.md.
 	cmd.Flags().BoolVar(&h.pprof, "pprof", false, "serve Go's profiles at /debug/pprof/ on the --http address even in the clear")
-	// --insecure gains a cell on several machines without certificates, and saves what TLS costs: about 140 MiB of memory
-	// for 15,000 clients, and a steady p99 of 6.9 ms against 6.8 to 9.9. It is off because whoever can connect is then an
+	// --insecure gains a cell on several machines without certificates, and saves what TLS costs: about 290 MiB in a proxy
+	// of 15,000 clients, and a steady p99 of 6.9 ms against 6.8 to 9.9. It is off because whoever can connect is then an
 	// administrator. Turn it on only if every machine that can reach the server is trusted. See journal/tls.md.
 	cmd.Flags().BoolVar(&h.insecure, "insecure", false, "run without --certs beyond loopback, where anybody who can connect is an administrator")
 	return h

@@ -63,7 +63,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	flags.BoolVar(&g.conn.pin, "pin", false, "dial no address but those of --cell")
 	// TLS gains principals that cannot be forged, on which ACLs and fair shares depend; that is not a gain that we measured.
 	// It is off because it needs an authority that only the operator can make. Turn it on for any cell beyond loopback.
-	// It costs about 140 MiB for 15,000 clients, and the steady p99 was 6.8 to 9.9 ms against 6.9. See journal/tls.md.
+	// It costs a proxy of 15,000 clients about 290 MiB, and the steady p99 was 6.8 to 9.9 ms against 6.9. See journal/tls.md.
 	flags.StringVar(&g.conn.certsDir, "certs", "", "use mutual TLS, with the credentials in this `directory` (see 'bastion certs')")
 	flags.StringVar(&g.conn.as, "as", "", "act as this `principal`, and no administrator, in a cell that runs in the clear")
 	flags.StringVar(&g.config, "config", "", "a YAML `file` of flags that are not otherwise given")

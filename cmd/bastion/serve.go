@@ -158,7 +158,8 @@ func (g *globals) proxy() *cobra.Command {
 	cmd.Flags().StringVar(&listen, "listen", "", "`HOST:PORT` for clients")
 	// With 'none', no client is sent to this proxy or away from it, so a load balancer's choice stands. The gain was
 	// not measured. It is off because the proxies then cannot even out their clients: a restarted one came back to
-	// within 4.6% of the mean that way. Use it if clients reach proxies only through a balancer. See journal/proxies.md.
+	// within 4.6% of the mean that way. Use it if clients reach proxies only through a balancer.
+	// journal/proxies.md has the balancing and that figure; no entry is about this setting itself.
 	cmd.Flags().StringVar(&advertise, "advertise", "", "the `HOST:PORT` at which clients are told to find it, or 'none' behind a load balancer (default: where it listens)")
 	require(cmd, "listen")
 	host := g.newHost(cmd)

@@ -20,6 +20,8 @@ var (
 	// -mutants gains proof that the tests catch each broken rule; there is no gain in speed to measure. It is off because it runs
 	// tests again for every mutant. 'make mutants' and CI turn it on. See journal/test-review.md.
 	build = flag.Bool("mutants", false, "build and test every mutant")
+	// -seeds gains a measure of what the simulator catches unaided. It is off because 1,000 seeds took 6 minutes on 4 cores, and a
+	// seed's history shifts with any change. Turn it on after changing the simulator's faults or oracles. See journal/test-review.md.
 	seeds = flag.Uint64("seeds", 0, "try the simulator on every mutant, for at most so many seeds")
 )
 

@@ -22,6 +22,8 @@ var (
 	servingLong = flag.Bool("serving.long", false, "try every fault beside every activity, and hold each wait to P10's 5 s")
 	servingHold = flag.Duration("serving.hold", 7*time.Second, "how long each fault lasts at least, in the long form")
 	servingOnly = flag.String("serving.faults", "", "a regular expression that chooses among the faults, in the long form")
+	// -serving.from gains an upgrade from a real program of cell version 1; there is no gain in speed to measure. It is off because
+	// that program must be built first. Turn it on after changing what version 1 does. See journal/runs/outside-check-failover.md.
 	servingFrom = flag.String("serving.from", "", "a program of cell version 1, for TestLoadThroughUpgradeFromVersionOne")
 )
 

@@ -22,6 +22,8 @@ import (
 	shipped "github.com/tallowmere/bastion/internal/version"
 )
 
+// -upgrade.from gains an upgrade from the real previous release; there is no gain in speed to measure. It is off because that
+// program must be built first. 'make upgrade-test' and CI turn it on. See journal/runs/review-upgrade-and-edges-fixes.md.
 var previousProgram = flag.String("upgrade.from", "", "the previous release's program, for TestLoadThroughUpgradeFromThePreviousRelease")
 
 // The leases outlast every step, and the faults are ones that the previous release survives.

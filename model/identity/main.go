@@ -45,6 +45,9 @@ func parseFlags() *options {
 	flag.IntVar(&o.maxChanges, "changes", 0, "changes of membership in all")
 	flag.IntVar(&o.minVoters, "fewest", 2, "the fewest voters that a change may leave")
 	flag.IntVar(&o.maxBad, "bad", maxMembers, "voters that may be bad at once, if that is fewer than a majority")
+	// Each switch below that is off gains one more fault or assumption for the search. They are off because most multiply its states.
+	// Turn one on to check the rule that it bears on, as model/check.sh does. journal/runs/identity-model.md has the searches'
+	// sizes; no other gain was measured.
 	flag.BoolVar(&o.minority, "minority", false, "fewer than half of the voters may be bad: one of four, and not two")
 	flag.BoolVar(&o.restarts, "restarts", true, "replicas may restart with sound disks")
 	flag.BoolVar(&o.rollbacks, "rollbacks", true, "disks may be rolled back or copied")

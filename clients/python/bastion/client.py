@@ -258,6 +258,8 @@ class Client:
         wait        If false, raise Busy rather than wait.
         lock_delay  Keep others out for so many seconds, at most 60, if this session expires while it holds the
                     lock. That protects servers that cannot check sequencers from requests still on their way.
+                    That gain was not measured. It is off because every successor of a dead holder waits so much longer,
+                    and a checked sequencer protects better. Turn it on for such a server. See journal/locks.md.
         """
         instance = op._revision("if_instance", if_instance)
         lock = self._new_lock(messages.Acquire(path, shared, wait, int(lock_delay * SECOND), instance, create))
@@ -273,6 +275,7 @@ class Client:
 
     def claim(self, path: str, *, shared: bool = False, create: bool = False, lock_delay: float = 0.0) -> Lock:
         """Join the queue for a lock, and return at once. Call wait on the result, and in any case release."""
+        # lock_delay is off by default: see lock for what it gains and costs, and journal/locks.md.
         lock = self._new_lock(messages.Acquire(path, shared, True, int(lock_delay * SECOND), create=create))
         lock._start()
         return lock

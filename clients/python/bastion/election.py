@@ -156,6 +156,7 @@ class Term:
             self.resign(timeout=EXIT_TIMEOUT)
 
 
+# lock_delay is off by default, here and in Candidate: see Client.lock for what it gains and costs, and journal/locks.md.
 def campaign(
     client: Client, path: str, address: str | None = None, *, wait: bool = True, lock_delay: float = 0.0, timeout: float | None = None
 ) -> Term:

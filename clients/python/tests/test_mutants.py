@@ -99,6 +99,7 @@ class MutantTest(unittest.TestCase):
         for rule, _, file, text, _ in MUTANTS:
             self.assertEqual((ROOT / "bastion" / file).read_text().count(text), 1, f"{rule}: {text!r} in {file}")
 
+    # This is off by default: see the flag -mutants in python_test.go, which sets it, and journal/test-review.md.
     @unittest.skipUnless(os.environ.get("BASTION_MUTANTS"), "set BASTION_MUTANTS=1, or run make mutants")
     def test_every_mutant_is_caught(self):
         with futures.ThreadPoolExecutor(4) as pool:

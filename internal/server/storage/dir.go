@@ -53,7 +53,7 @@ type Options struct {
 	// InlineMaintenance makes Log.Sync itself prepare and remove segments, so that
 	// the Log starts no goroutine and a test meets its disk in a fixed order.
 	// That gains repeatable tests, and no speed that was measured. It is off because commits would
-	// then wait for that work. Turn it on only in tests. See journal/storage.md.
+	// then wait for that work. Turn it on only in tests. journal/storage.md says why that work is done beside the log.
 	InlineMaintenance bool
 
 	readOnly bool // for a Salvage

@@ -37,6 +37,8 @@ func (f *runFlags) registerProcesses(cmd *cobra.Command) {
 	flags.BoolVar(&f.Keep, "keep", false, "keep the servers' logs and the drivers' histories")
 	flags.IntVar(&f.Proxies, "proxies", local.Enough, "proxy processes; 0 puts the clients on the replicas, -1 is as many as needed")
 	flags.IntVar(&f.Shards, "shards", local.Enough, "driver processes; -1 is as many as needed")
+	// --server-cores gains drivers that can offer more than the servers' peak; there is no gain in speed to measure. It is off
+	// because it takes cores from the servers. Turn it on to study an overload. See journal/overload.md.
 	flags.IntVar(&f.ServerCores, "server-cores", 0, "hold the servers to this many cores, and the drivers to the others (default: all share all)")
 }
 

@@ -39,8 +39,9 @@ type System struct {
 	peer.Base
 	// Server is a command that passes its further arguments to Serve.
 	Server []string
-	// Tuned gives etcd Bastion's election timeout, which took its worst second from 1,627 ms to 429. It is off because
-	// etcd does not ship so. Turn it on to compare designs and not defaults. See journal/peers.md.
+	// Tuned gives etcd Bastion's election timeout, which took its worst second's p99 from 1,627 ms to 429. It is off because
+	// etcd does not ship so. Turn it on to compare designs and not defaults. See journal/peers.md,
+	// and docs/performance.md for those figures.
 	Tuned bool
 }
 
