@@ -109,6 +109,9 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-upgrade-and-edges-fixes](runs/review-upgrade-and-edges-fixes.md) | on those to compaction, dialling and logging; and the upgrade from `a02c09d` |
 | [review-of-the-reviews](runs/review-of-the-reviews.md) | on the fixes that four of those reviews made |
 | [review-of-later-fixes](runs/review-of-later-fixes.md) | on the fixes that four more made |
+| [recorded-check-11bb407](runs/recorded-check-11bb407.md) | the promises, checked on forty seeds and with more requests and faults: no wrong answer, and four long waits |
+| [testing-replicas](runs/testing-replicas.md), [testing-clients](runs/testing-clients.md), [testing-operators-tools](runs/testing-operators-tools.md) | independent testing of the real programs at `11bb407`; what became of each find is in [bugs/](bugs) |
+| [testing-five-fixes](runs/testing-five-fixes.md) | an attempt to break the first fixes of those finds, which broke two |
 | [recorded-check-after-the-fixes](runs/recorded-check-after-the-fixes.md) | the promises, checked again |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |

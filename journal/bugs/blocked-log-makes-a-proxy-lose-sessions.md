@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Whatever read a proxy's standard error stopped reading. At its next log line the proxy stopped passing on KeepAlives, though it still answered pings and the master's heartbeats. Its sessions expired with no grace period.
 
 ## Cause

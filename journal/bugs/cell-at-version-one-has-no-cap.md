@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by earlier work on the project, which listed it as a limit.
+
 The documents admitted it. Until an upgraded or restored cell was raised to version 2, one tenant's small files could fill every replica's memory.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the simulator.
+
 In the simulator, with a pool for sessions of 8 to 40 KB, 46 seeds of 1,715 never recovered. They were not examined, and seeds with a small pool were not kept.
 
 ## Cause

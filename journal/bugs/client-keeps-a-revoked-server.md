@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by earlier work on the project, which listed it as a limit.
+
 By reading, and then in tests. A client that was given a new `revoked` stayed with a server on that list for as long as the server liked. And a thief of a proxy's keys
 who had once answered a client's ticket could give it a new ticket each time, and so pose as a server after its certificate had expired.
 

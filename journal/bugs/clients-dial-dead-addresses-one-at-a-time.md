@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The machines of six proxies vanished beside five healthy replicas. Writes waited for up to 57 s, and 45 of 120 sessions were lost. A client machine that was cut off from three proxies lost 33 of 48 sessions.
 
 ## Cause

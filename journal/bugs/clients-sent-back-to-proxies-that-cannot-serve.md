@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The links of all three proxies began to drop large packets, beside five healthy replicas. Writes waited for up to 41 s, and between 18 and 133 of 630 sessions were lost.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 At `a02c09d`, closing a client whose cache was at its bound, while its watches were busy, ended the application with a nil pointer.
 
 ## Cause

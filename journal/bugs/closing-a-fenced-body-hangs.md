@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Over HTTP/2, a handler that closed its request's body to end a waiting Read never answered.
 
 ## Cause

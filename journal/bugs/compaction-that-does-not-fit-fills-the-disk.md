@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Another program took 43% of each disk. Under overwrites a store began to rewrite itself, ran out of room, and waited for ever. A restart did not help.
 
 ## Cause

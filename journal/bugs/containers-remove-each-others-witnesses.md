@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by earlier work on the project, which listed it as a limit.
+
 From reading, and then in a test. While one container's replica was stopped, the start of another removed its witness, so that its own restart could need a vouch.
 
 ## Cause

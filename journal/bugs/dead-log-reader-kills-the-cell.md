@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The programs that collected three replicas' logs ended. One handover then killed two of the replicas.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A replica's witness file was deleted while it ran, as systemd's `RemoveIPC` does. `bastion_replica_has_witness` stayed at 1. With another replica down, a restart of the process then needed a vouch.
 
 ## Cause

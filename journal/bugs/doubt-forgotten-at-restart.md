@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 With two of five down, an audit outnumbered a replica whose state was wrong. After a restart it served that state. Without one,
 7 of 12 backups were taken from it, and passed `bastion verify`. Status counted it as spare.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the simulator.
+
 In about 3 seeds of 10,000 of the simulator. A member was removed, and an empty disk was started under its name. A heartbeat from before the removal reached it, and it took the old id.
 Once the name was added again it was refused, until an operator emptied it once more.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A session with a lease of a minute owned an ephemeral file, and the cell was restored from a backup. After 8 s another session created the
 same file, while the first one's lease had 49 s to run.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by earlier work on the project, which listed it as a limit.
+
 A replica's sync failed while it opened its log, and it exited. The next start inherited the proof, though the kernel may show bytes that it could not write.
 
 ## Cause

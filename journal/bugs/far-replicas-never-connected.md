@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A cell with round trips of 400 ms served on the connections that it had. Once its replicas had been restarted, it never served again.
 
 ## Cause

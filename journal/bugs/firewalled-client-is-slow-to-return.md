@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by earlier work on the project, which listed it as a limit.
+
 A client that a firewall kept from the replicas took about 9 s to be served after an outage had ended.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 600 sessions each showed 8,192 interests and forgot them. They held 167 MiB at every replica, and weighed 0.2 MiB.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A `Durable` guard on a full disk refused all of a new holder's requests, even those that would have made room, and went on serving the former holder.
 
 ## Cause

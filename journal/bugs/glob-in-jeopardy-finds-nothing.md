@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 `fs.Glob` over `cellfs` returned no matches and a nil error while the session was in jeopardy.
 
 ## Cause

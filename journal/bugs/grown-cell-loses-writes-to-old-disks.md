@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 In a cell that had grown from three to five, two disks went back to the time of three. With a third member, which had missed the growth, they elected a
 master of their own: acknowledged writes were lost and sequencers repeated. One disk was enough in a cell that had grown from one. A cell that shrank to three
 and grew again under the same names did the same, though every `--members` was right.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 For 56 s the link to two followers dropped large packets. It was mended, and 3 s later the other two followers died. Writes waited for 49 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 It sent 400 calls of 500 KB, all but the last byte of each, and then the last bytes together. The master was replaced in 3 tries of 3, and grew to 3.3 GiB.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 400 requests of 60 bytes, for a directory of 60,000 files, took a proxy from 35 MiB to over 5 GiB in 9 s.
 
 ## Cause

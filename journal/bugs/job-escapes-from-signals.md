@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 These wrote beside the lock's next holder: a chain of processes that fork and exit, on a busy machine; a job that somebody continued; an orphan under `nsenter`; and, once
 holder and guardian were both frozen or killed, a new process group, the first process of a PID namespace, and another user's process in an unprivileged container.
 

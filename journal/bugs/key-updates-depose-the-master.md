@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 With no certificate, a caller made 300 connections to the master's HTTP port, and sent 14 KB of key updates on each at once. The master
 was replaced in 5 tries of 5. A client that sent them and read nothing grew a proxy by 239 MiB with 8 connections, and was charged 0.2 MiB.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A client with a lease of 3 s and an uplink of 3 Mbit/s committed 1 MB. It hung up and sent it all again, for ever. With eight writes of 250 kB at 1 Mbit/s it sometimes lost its session.
 With the usual lease the same happens on a link that is four times slower.
 

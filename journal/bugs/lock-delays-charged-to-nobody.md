@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A tenant filled its share with locks, let its sessions expire, and had a whole share again. After a few rounds another tenant could open no session.
 
 ## Cause

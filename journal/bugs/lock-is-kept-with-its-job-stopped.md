@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 With standard error full, a passing jeopardy left the job stopped and the lock held, and SIGTERM did nothing. A standby whose program was upgraded while it waited won the election and never ran
 its command. A bad `BASTION_TIMEOUT` gave exit 5 even though a flag overrode it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 While a token was moved between the two ends of a large directory, `GET` and `bastion ls` showed two tokens or none in 26 and 46 tries of 100, and `GET`
 gave that an ETag. `List` was right, but a group of 40,000 in which 100 members restarted each second could never be listed.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a benchmark.
+
 A benchmark's longest step was 38 ms, and a tick with 78,848 open invalidations took 29 ms. Followers suspect a master that is silent for 50 ms.
 The journal also said that loading a session is quadratic for some orders of names. No election was ever seen to follow from either.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A script started a subshell and then replaced itself with `bastion lock`. The subshell later left a daemon behind, which was killed when the lock was lost.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A holder's proxy hung, and the mastership was handed to a replica with `--grace 5s`. The lock moved after 19 s, though the holder had been promised 57 s.
 
 ## Cause

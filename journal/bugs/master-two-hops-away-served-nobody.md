@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The master was cut off from two followers and their site's proxy, and stayed in office with the other two. The proxy could reach only the first two.
 The four followers were well and reached one another, but the proxy's clients waited for as long as the cut lasted.
 

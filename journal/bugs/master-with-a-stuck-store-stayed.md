@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The master's store stopped flushing. Writes failed for 66 s, until the test ended, while four replicas were well.
 From reading: at `--election-timeout 500ms` a master also bore with a read that hung for 5 s, which left no time for a handover.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The master's link dropped packets of over 1,400 bytes. Writes waited for 57 s, 49 of 630 sessions were lost, and status said that all was well.
 A master stayed too if its port had been closed before it was elected, or if its link was narrow and let small packets go first.
 

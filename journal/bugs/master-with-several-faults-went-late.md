@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the random histories of the consensus tests.
+
 Two of 16,000 [random histories](../several-faults.md) had a change that waited for over 5 s. In one the master had lost entries, late heartbeats, a slow disk and too little CPU.
 In the other, three replicas of seven could not send entries, and each became master in turn.
 

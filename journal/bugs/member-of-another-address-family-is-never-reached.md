@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A cell at IPv4 addresses could not add a member at an IPv6 address, though every machine had both.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Three replicas of five were started at new addresses, as the documentation allows. The other two had the longest logs, and the cell had no master for good.
 Also, while one moved replica was down the new addresses were not logged, and a member that was added then learned the old ones.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Every link between replicas carried 60 KB/s. A write of 260 KB had not succeeded after 46 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by CI.
+
 CI failed now and then. On busy cores, `TestNestedJobIsNotContinuedAfterItsOwnLockHasMoved` passed 23 times in 40 with the
 mutant in which an outer lock continues the job of an inner one.
 

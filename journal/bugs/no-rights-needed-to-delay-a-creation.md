@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A session that could read nothing asked for a name in a private directory while it was absent, and never acknowledged. Each creation of that
 file, as by each new leader, then waited a whole cache lease.
 

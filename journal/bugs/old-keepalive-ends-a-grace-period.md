@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A holder's proxy hung, and the holder moved to another, which hung too. The first woke and delivered a KeepAlive that it had been holding.
 The lock moved 15 s later, though the holder had been promised 57 s. One proxy was enough, if it woke while its clients were waiting to dial again.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A caller with no rights and no session sent each server one frame, and stayed connected. No read or write of any
 other client was answered for as long as it stayed.
 

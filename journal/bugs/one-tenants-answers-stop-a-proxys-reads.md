@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A tenant had 2,000 connections waiting for a file of 128 KiB, on a machine that dropped large packets. After one write, no other client of that proxy had a read answered for 24 s.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 With three replicas of five down, each idle client dialled 2.9 times a second. For 90,000 clients that is 260,000 dials a second, many of them handshakes with the proxies.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Under `http.MaxBytesHandler`, the race detector reported two writers of an overtaken request's header. Go ends a process that does that to a map.
 
 ## Cause

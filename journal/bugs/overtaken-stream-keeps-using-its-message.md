@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Behind `grpcfence.Stream`, a server that reuses its messages stored a former holder's records with its successor's. A server that sends
 a table under a mutex died of concurrent use of a map, even if the holder only cancelled its call.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Lock holders that cached thousands of files lost their sessions while those files were rewritten, with no other fault. And one
 tenant whose sessions never acknowledged could cause an election every few seconds.
 

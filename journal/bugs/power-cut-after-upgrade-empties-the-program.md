@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Five seconds after the runbook's upgrade, all five machines lost power. On each the program was an empty file, and the cell did not come back.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 `bastion certs revoke` reported success, the operator's machine lost power, and the next renewal sent the old list to the servers. After `certs init`
 or `certs issue`, a cut could leave an empty key, or an empty record with which no certificate could be revoked.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 After an outage of 20 s `leader.py` took most of a minute to lead again. Given SIGTERM in an outage it ran on for ever, and its last word was "leading".
 `cache.py`, if started in a long outage, gave its session up as soon as that was opened.
 

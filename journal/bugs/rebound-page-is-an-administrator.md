@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A request with the headers of a page whose host name had come to resolve to loopback read and overwrote files.
 
 ## Cause

@@ -26,3 +26,4 @@ The tests that a search stops early now have the replicas answer, where they had
 
 While three replicas' processes are down, an idle client dials 0.75 times a second and not 0.33, as it did already if their machines were down.
 The added dials are refused by the kernels of those machines, so none is a handshake and none reaches a running server.
+The reproduction of [the earlier bug](outage-set-every-client-dialling.md) allows 0.4 dials a second. It measured 0.84, and so fails again. We keep this fix, because a lost session is the worse of the two.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by the simulator.
+
 In the simulator, with a small pool for sessions, a client with a hundred changes in flight still had no answer 45 s after the last fault.
 
 ## Cause

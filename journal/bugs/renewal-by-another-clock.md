@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The call `KeepAlive` was made for a session that also used frames, and timed out before a slow master answered. The client of frames then
 stayed safe for 17 s after its lock had moved.
 

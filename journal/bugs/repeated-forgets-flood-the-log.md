@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A principal with no rights, and a quota of one write a second, forgot one interest 1,900 times in each frame. A follower wrote 105 MiB a second.
 
 ## Cause

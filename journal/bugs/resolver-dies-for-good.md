@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A channel whose client lost the right to read for 200 ms, or was over its quota of interests for a moment, failed every call from then on. Under TLS no call ever worked.
 A channel that had gone idle had no addresses during an outage of the cell. `Observe` and `config.Value.Watch`, if begun in an outage, yielded nothing until it ended.
 

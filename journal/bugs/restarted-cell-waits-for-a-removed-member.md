@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 `member remove` succeeded, and the replica was taken away for good. Just then the other five lost power. They came back, and all waited for the removed one.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 After about one clean restart in three, a store's tables only grew in number. On disks of 400 MiB, rolling restarts and 12 s of overwrites stopped all writes, and a further restart did not help.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 1. An `Acquire` whose context ended said that it had had no effect. Its claim was granted later, and the next claimant waited out its lock-delay.
 2. A `PUT` that created a file answered 204, if the file was deleted between its look and its write. Only 739 of 1,805 creations got 201.
 3. `put --json` made its change and exited 2, bad usage, when its output could not be written.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A second salvage found the first one's folder, saved nothing, and restored the old copies, losing every write since. Finishing an upgrade raised the version though
 its backup had failed, and typed twice it replaced the only backup of the old version. A salvage passed over a machine that did not answer.
 

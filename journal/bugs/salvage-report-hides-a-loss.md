@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The newest file of a log was lost. The backup lacked an acknowledged write, but its report had no `MISSING` line. Also, when a disputed directory
 was set aside, `DISPUTED` stayed behind, so the report on that copy did not mention it.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A client of frames gave its session up in an outage, and opened the next on the connection that it still had, as `docs/protocol.md` allowed.
 Its first write was acknowledged and never made, and its lock moved while it was safe. The Go and Python clients never do this.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 On disks of 400 MiB, a principal with no rights read the same long names in 218 sessions. In 10 s every disk was full. The cell
 was still down after the client had left, and after a restart. Errors remembered for request 0, and remembered grants, did the same.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A client that cached a file died, and the master was replaced every second or so. A write to the file waited until that stopped.
 
 ## Cause

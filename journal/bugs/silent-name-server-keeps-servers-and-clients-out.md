@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 Members were given by host name, and the first of two name servers had died, so that each look-up took 5 s. A restarted proxy never served. When a follower died, its clients' jobs were stopped for 9 s.
 
 ## Cause

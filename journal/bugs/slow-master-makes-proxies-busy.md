@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by earlier work on the project, which listed it as a limit.
+
 It was suspected from reading, and then shown with the cores alone: if the master stalled for a second and a proxy hung just afterwards,
 its clients left it after 6.2 s, where P10 allows 5.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 On small disks, one follower took a snapshot over a narrow link while clients overwrote files. No write succeeded for a minute.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The master's link began to drop large packets while it was sending a snapshot. It was still in office after 70 s, and every session was lost.
 A master that was cut off from two followers, while a third caught up, kept a write waiting for 28 s.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a fault test.
+
 `TestLoadThroughCombinedFaults` with seed 404 sometimes gave up waiting until every replica had caught up. A member had been replaced under its name, at a new address.
 A copy of the new member's directory was then started on the old machine, and the cell logged that the member had moved there. Once the copy was stopped, nobody called the original again.
 

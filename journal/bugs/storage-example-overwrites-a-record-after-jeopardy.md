@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 In `examples/storage` a write to the disk was held up, and the cell had a short outage. The leader gave that write's slot to another record and
 acknowledged it, and then the old write arrived. Separately, one client that stalled in a request kept the leader from ever serving again, with the lock held.
 

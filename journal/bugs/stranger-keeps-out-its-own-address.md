@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by earlier work on the project, which listed it as a limit.
+
 Silent connections from one address filled the places for strangers for 10 s each. Behind a load balancer, that refused every new client.
 
 ## Cause

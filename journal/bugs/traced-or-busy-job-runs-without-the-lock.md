@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 A job under `strace -p` went on writing after its lock had moved, while `bastion lock` said that it was stopped. A job with 2,000 threads that kept starting
 processes was killed with no fault at all, and if its holder was frozen its newest steps ran on. A guardian that could open no file took its job for stopped.
 So did one whose job had given itself the guardian's name.

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 One principal filled the cell. Another borrowed from the reserve, the first overwrote her files, and she borrowed again. A third could then make no file, not even an empty one for a lock.
 
 ## Cause

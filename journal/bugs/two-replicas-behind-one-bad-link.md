@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 The master and one follower shared a link that dropped large packets. Writes waited for up to 57 s. The limits on
 [a sick master's successor](../several-faults.md) had since brought that down to 3.3 s, with three changes of master.
 

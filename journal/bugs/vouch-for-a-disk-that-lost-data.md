@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 From reading, and then in a test. An emptied replica that had been sent a snapshot, but not the entries after it, could be vouched for. It then counted as sure without writes that it had acknowledged.
 
 ## Cause

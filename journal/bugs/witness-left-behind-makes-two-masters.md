@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by a model.
+
 In the model only. A replica starts on its own machine without its witness, as under another `--witness-dir`. With a copy of a second member it helps a quorum of every voter.
 Its disk is then rolled back to what the old witness remembers, inherits the proof, and votes again in the same term. The guarantees had excused this by calling such a start a bad disk.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 An entry was altered on its way into one replica's log, as bad memory would alter it. That replica became master, and two others caught up from its log.
 The three outvoted the two that were right, and all five then served a value that nobody had written.
 

@@ -2,6 +2,8 @@
 
 ## How it showed
 
+Found by an independent review.
+
 One replica of five had one wrong file. It was master when two others needed snapshots. At the audit of that file the three
 outvoted the two that were right, which set their data aside and took the wrong state too.
 
