@@ -20,10 +20,7 @@ import (
 	"github.com/tallowmere/bastion/internal/recipe"
 )
 
-const (
-	separator = "@"
-	suffixLen = 10 // of five random bits each
-)
+const suffixLen = 10 // of five random bits each
 
 // A Membership lasts until Leave or the end of the session, and outlasts failovers of the cell.
 type Membership struct{ file *recipe.EphemeralFile }
@@ -34,7 +31,7 @@ func Join(ctx context.Context, c *bastion.Client, dir, address string) (*Members
 	if address == "" || strings.Contains(address, "/") {
 		return nil, fmt.Errorf("%w: address %q must not be empty or hold a slash; give HOST:PORT", bastion.ErrInvalid, address)
 	}
-	name := address + separator + rand.Text()[:suffixLen]
+	name := address + recipe.MemberSeparator + rand.Text()[:suffixLen]
 	m := &Membership{recipe.NewEphemeralFile(c, strings.TrimSuffix(dir, "/")+"/"+name)}
 	if err := m.file.Write(ctx, ""); err != nil {
 		_ = m.Leave(ctx) // which goes on, if ctx is why we failed
@@ -54,14 +51,7 @@ func Members(ctx context.Context, c *bastion.Client, dir string) ([]string, erro
 	if err != nil && !errors.Is(err, bastion.ErrNotFound) {
 		return nil, err
 	}
-	var addresses []string
-	for e := range listing.All() {
-		if at := strings.LastIndex(e.Name, separator); e.Ephemeral && at > 0 {
-			addresses = append(addresses, e.Name[:at])
-		}
-	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses), nil
+	return recipe.MembersIn(listing), nil
 }
 
 // Watch yields what Members returns, now and whenever that changes, until ctx

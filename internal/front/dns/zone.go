@@ -18,9 +18,11 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/miekg/dns"
+
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
-	"github.com/tallowmere/bastion/group"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 var errNoSuchName = errors.New("no such name")
@@ -68,6 +70,8 @@ func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (
 	found, err := endpointsAt(ctx, c, dir)
 	n := node{name: strings.Join(append(slices.Clip(labels), s.cfg.Zone), ".")}
 	switch {
+	case errors.Is(err, errNoSuchName) && len(labels) == 0:
+		return n, nil // the zone exists even if its root does not
 	case err != nil:
 		return n, err
 	case len(rest) == 1: // the target of an SRV record
@@ -85,40 +89,61 @@ func (s *Server) find(ctx context.Context, c *bastion.Client, labels []string) (
 // descend follows labels, from the last, for as long as they name directories.
 func descend(ctx context.Context, c *bastion.Client, dir string, labels []string) (reached string, rest []string, err error) {
 	for ; len(labels) > 0; labels = labels[:len(labels)-1] {
-		e, err := child(ctx, c, dir, labels[len(labels)-1])
-		if err != nil || !e.Dir {
+		listing, err := c.List(ctx, dir)
+		if err != nil && !notDirectory(err) {
 			return dir, labels, err
+		}
+		e := child(listing, unescape(labels[len(labels)-1]))
+		if !e.Dir {
+			return dir, labels, nil
 		}
 		dir = path.Join(dir, e.Name)
 	}
 	return dir, nil, nil
 }
 
+// unescape returns the bytes of a label that is written as in a zone file, where a dot is \. and é is \195\169.
+func unescape(label string) string {
+	if !strings.Contains(label, `\`) {
+		return label
+	}
+	packed := make([]byte, len(label)+2) // its length, its bytes, and the root
+	if _, err := dns.PackDomainName(label+".", packed, 0, nil, false); err != nil {
+		return "" // which names nothing
+	}
+	return string(packed[1 : 1+packed[0]])
+}
+
+func notDirectory(err error) bool {
+	return errors.Is(err, bastion.ErrNotFound) || errors.Is(err, bastion.ErrNotDir)
+}
+
 // child returns the zero Entry if there is none of that name.
-func child(ctx context.Context, c *bastion.Client, dir, name string) (bastion.Entry, error) {
-	l, err := c.List(ctx, dir)
-	if errors.Is(err, bastion.ErrNotFound) {
-		return bastion.Entry{}, nil
-	}
+func child(l bastion.Listing, name string) bastion.Entry {
 	if i, ok := sort.Find(l.Len(), func(i int) int { return strings.Compare(name, l.At(i).Name) }); ok {
-		return l.At(i), nil
+		return l.At(i)
 	}
-	return bastion.Entry{}, err
+	return bastion.Entry{}
 }
 
 // endpointsAt returns the leader of the election at dir, or else the members of the group.
+//
+// Each answer rests on a single read, so it is a state that existed (P4): a listing
+// with no leader in it, or the leader's file. It looks again only if the leader goes
+// between the two reads, so members that come and go cannot keep it from finishing.
 func endpointsAt(ctx context.Context, c *bastion.Client, dir string) ([]endpoint, error) {
-	e, err := child(ctx, c, dir, election.LeaderFile)
-	if err != nil {
-		return nil, err
+	for ctx.Err() == nil {
+		listing, err := c.List(ctx, dir)
+		if notDirectory(err) {
+			return nil, errNoSuchName
+		}
+		if err != nil || !child(listing, election.LeaderFile).Ephemeral {
+			return parseEndpoints(recipe.MembersIn(listing)...), err
+		}
+		leader, err := election.Current(ctx, c, dir)
+		if !errors.Is(err, election.ErrNoLeader) && !errors.Is(err, bastion.ErrIsDir) {
+			return parseEndpoints(leader.Address), err
+		}
 	}
-	if !e.Ephemeral {
-		members, err := group.Members(ctx, c, dir)
-		return parseEndpoints(members...), err
-	}
-	leader, err := election.Current(ctx, c, dir)
-	if errors.Is(err, election.ErrNoLeader) {
-		return nil, nil
-	}
-	return parseEndpoints(leader.Address), err
+	return nil, ctx.Err()
 }
