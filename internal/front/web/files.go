@@ -153,7 +153,8 @@ func change(ctx context.Context, c *bastion.Client, req request, op *pb.Op) (rev
 }
 
 // guardsFor tests the preconditions on the node as it is, and returns an operation that is guarded by that very generation.
-// Without preconditions it guards only the node's presence or absence, so that a request is told truly whether it created a file.
+// If there are none, or no write can undo them, it guards only the node's presence or absence. So a request
+// is told truly whether it created a file, and does not starve while others write.
 func guardsFor(ctx context.Context, c *bastion.Client, req request) (op *pb.Op, existed bool, err error) {
 	op = &pb.Op{Path: req.path, IfHeld: req.sequencer}
 	node, err := stat(ctx, c, req.path)
@@ -166,6 +167,8 @@ func guardsFor(ctx context.Context, c *bastion.Client, req request) (op *pb.Op, 
 		return nil, false, err
 	case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
 		return nil, false, refusal(ctx, c, req.path, node)
+	case existed && !node.Dir && req.holdAfter(node.Generation):
+		op.IfInstance = node.Instance
 	default:
 		op.IfGeneration = new(node.GetGeneration())
 	}

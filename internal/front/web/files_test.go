@@ -169,3 +169,34 @@ func TestAPutThatCreatesAFileSaysSo(t *testing.T) {
 		})
 	}
 }
+
+func TestAConditionThatNoWriteCanUndoDoesNotStarve(t *testing.T) {
+	s := startSite(t, 1<<30)
+	c := expect.That(bastion.Dial(s.ctx, s.Addr(), bastion.WithDialer(s.dial), bastion.WithPlacement(bastion.Pinned))).OK(t)
+	defer c.Close()
+	write := func() uint64 { return expect.That(s.direct.Write(s.ctx, "/f", nil)).OK(t) }
+	old := fileTag(write())
+	for _, serve := range []method{put, remove} {
+		for _, p := range []preconditions{{match: []string{"*"}}, {noneMatch: []string{old, `W/"other"`}}} {
+			write()
+			var tries atomic.Int32
+			s.before.Store(new(func(r *pb.Request) {
+				if isChange(r) && tries.Add(1) < 10 {
+					_, _ = s.direct.Write(s.ctx, "/f", nil)
+				}
+			}))
+			expect.Is(t, serve(s.ctx, c, httptest.NewRecorder(), request{path: "/f", preconditions: p}), nil)
+			expect.Equal(t, tries.Load(), 1)
+		}
+	}
+
+	// The conditions that a change can undo are still tested at the moment of the write.
+	next := preconditions{}
+	for generation, i := write(), uint64(1); i < 100; i++ {
+		next.noneMatch = append(next.noneMatch, fileTag(generation+i))
+	}
+	s.once(isChange, bastion.OpWrite("/f", nil))
+	expect.Is(t, put(s.ctx, c, httptest.NewRecorder(), request{path: "/f", preconditions: next}), bastion.ErrConflict)
+	s.once(isChange, bastion.OpDelete("/f"))
+	expect.Is(t, put(s.ctx, c, httptest.NewRecorder(), request{path: "/f", preconditions: preconditions{match: []string{"*"}}}), bastion.ErrConflict)
+}

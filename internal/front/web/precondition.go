@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // absent stands for the ETag of a name that does not exist. Nothing matches it.
@@ -30,6 +32,15 @@ func (p preconditions) matchHolds(etag string) bool {
 // noneMatchHolds compares weakly, as the RFC requires of this header alone.
 func (p preconditions) noneMatchHolds(etag string) bool {
 	return etag == absent || !listed(p.noneMatch, etag) && !listed(p.noneMatch, "W/"+etag)
+}
+
+// holdAfter reports whether the preconditions hold for every generation of a file that is later than this one.
+func (p preconditions) holdAfter(generation uint64) bool {
+	matchesLater := func(tag string) bool {
+		number, err := strconv.ParseUint(strings.Trim(tag, `W/"`), 10, 64)
+		return tag == "*" || err == nil && number > generation
+	}
+	return (p.match == nil || slices.Contains(p.match, "*")) && !slices.ContainsFunc(p.noneMatch, matchesLater)
 }
 
 func listed(tags []string, etag string) bool {
