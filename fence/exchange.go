@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -30,6 +31,11 @@ type exchange struct {
 	header, published http.Header
 	// responding is set once w has been given a final status or any of a body.
 	responding bool
+	// A response of known length is whole as soon as its last byte is sent, and the server may send
+	// what it has been given at any time. So that byte is withheld until the handler has returned.
+	// unwritten counts the bytes that the handler has yet to write, and is negative if the length is unknown.
+	unwritten int64
+	withheld  []byte
 	// disarm, if the connection was hijacked, cancels its closing for a successor.
 	disarm func() bool
 }
@@ -61,6 +67,13 @@ func (x *exchange) serve(next http.Handler, r *http.Request, overtaken context.C
 	}
 	x.publishHeader() // for trailers, and for a handler that wrote nothing
 	return nil
+}
+
+// finish completes the response of a handler that was not overtaken. It may wait for the peer.
+func (x *exchange) finish() {
+	if x.withheld != nil {
+		_, _ = x.w.Write(x.withheld) // it fails only if the peer has gone
+	}
 }
 
 // awaitTransfers waits for those that an overtaken handler left running, since
@@ -129,6 +142,7 @@ func (x *exchange) respond(op func() error) error {
 	}
 	if !x.responding {
 		x.publishHeader()
+		x.unwritten = declaredLength(x.header)
 	}
 	x.responding = true
 	var opErr error
@@ -136,6 +150,15 @@ func (x *exchange) respond(op func() error) error {
 		return err
 	}
 	return opErr
+}
+
+// declaredLength returns -1 if the header declares no length.
+func declaredLength(header http.Header) int64 {
+	length, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64)
+	if err != nil {
+		return -1
+	}
+	return length
 }
 
 // Header implements http.ResponseWriter.
@@ -160,7 +183,11 @@ func (x *exchange) publishHeader() {
 // WriteHeader implements http.ResponseWriter.
 func (x *exchange) WriteHeader(status int) {
 	informational := !x.responding && status >= 100 && status < 200 && status != http.StatusSwitchingProtocols
+	bodiless := !x.responding && (status == http.StatusNoContent || status == http.StatusNotModified)
 	err := x.respond(func() error {
+		if bodiless {
+			x.unwritten = 0
+		}
 		x.w.WriteHeader(status)
 		return nil
 	})
@@ -174,10 +201,7 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 	for x.overtaken.Err() == nil { // or a transfer that was left may still be using the buffer
 		chunk := x.out.chunk(len(p) - written)
 		copy(chunk, p[written:])
-		err := x.respond(func() error {
-			_, err := x.w.Write(chunk)
-			return err
-		})
+		err := x.respond(func() error { return x.writeChunk(chunk) })
 		if err != nil {
 			return written, err
 		}
@@ -189,11 +213,35 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 	return written, context.Cause(x.overtaken)
 }
 
+// writeChunk passes on all of a chunk but the last byte of the response. Only a transfer calls it.
+func (x *exchange) writeChunk(chunk []byte) error {
+	size := int64(len(chunk))
+	if size > 0 && x.withheld != nil {
+		return http.ErrContentLength
+	}
+	var last []byte
+	if size > 0 && size == x.unwritten {
+		chunk, last = chunk[:size-1], []byte{chunk[size-1]}
+	}
+	if _, err := x.w.Write(chunk); err != nil || size == 0 {
+		return err
+	}
+	x.unwritten, x.withheld = x.unwritten-size, last
+	return nil
+}
+
 // Flush implements http.Flusher.
 func (x *exchange) Flush() { _ = x.FlushError() }
 
 // FlushError is what http.ResponseController calls to flush.
-func (x *exchange) FlushError() error { return x.respond(http.NewResponseController(x.w).Flush) }
+func (x *exchange) FlushError() error {
+	return x.respond(func() error {
+		if x.unwritten == 0 && x.withheld == nil {
+			return nil // there is no body, so the header would be the whole response
+		}
+		return http.NewResponseController(x.w).Flush()
+	})
+}
 
 // Hijack implements http.Hijacker. The connection is closed if a successor comes before the handler returns.
 func (x *exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {

@@ -29,6 +29,7 @@ func Attach(r *http.Request, s bastion.Sequencer) { r.Header.Set(Header, s.Strin
 // and is answered 409, whatever next says. If next had already begun a response,
 // the connection is broken instead, by a panic with http.ErrAbortHandler. If middleware
 // hides the connection, the request's goroutine then ends even if the panic is recovered.
+// So that it can be broken off, a response of known length is completed only when next has returned.
 func (g *Guard) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(Header) == "" {
@@ -60,6 +61,7 @@ func (g *Guard) serve(w http.ResponseWriter, r *http.Request, s bastion.Sequence
 		return x.serve(next, r.WithContext(ctx), overtakenSignal(ctx))
 	})
 	if !errors.Is(err, errOvertaken) {
+		x.finish()
 		return err
 	}
 	if x.responding {

@@ -226,3 +226,51 @@ func TestResponseThatIsCutShortDoesNotLookWholeOverHTTP2(t *testing.T) {
 		expect.Equal(t, <-result != nil, true)
 	})
 }
+
+// A response whose length is declared needs nothing more to look whole, once all of it has left the server's buffers.
+func TestResponseOfKnownLengthIsNotWholeUntilItsHandlerReturns(t *testing.T) {
+	behindEach(t, []string{"none", "wrapped writer", "recovery"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		for _, response := range []struct {
+			status, size int
+			flush        bool
+		}{{200, 3000, false}, {200, 100_000, false}, {200, 1, true}, {200, 0, true}, {204, 0, true}} {
+			written := make(chan struct{})
+			r := startRace(t, wrap, wholeBody, func(w http.ResponseWriter, req *http.Request) {
+				if response.status == http.StatusOK {
+					w.Header().Set("Content-Length", fmt.Sprint(response.size))
+				}
+				w.WriteHeader(response.status)
+				w.Write(make([]byte, response.size))
+				if response.flush {
+					w.(http.Flusher).Flush()
+				}
+				close(written)
+				<-req.Context().Done()
+			})
+			answered := make(chan error)
+			go func() {
+				_, err := r.answer()
+				answered <- err
+			}()
+			<-written
+			r.admitSuccessor()
+			if <-answered == nil {
+				t.Errorf("the former holder got the whole of the response %+v", response)
+			}
+		}
+	})
+}
+
+func TestResponseOfKnownLengthArrivesWholeIfItIsNotOvertaken(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{0, 1, 3000, 32 << 10, 100_000} {
+		r := startRace(t, middleware["none"], wholeBody, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", fmt.Sprint(size))
+			if n, err := w.Write(make([]byte, size)); n != size || err != nil {
+				t.Errorf("it wrote %d of %d bytes: %v", n, size, err)
+			}
+			w.(http.Flusher).Flush()
+		})
+		expect.Equal(t, expect.That(r.answer()).OK(t), http.StatusOK)
+	}
+}
