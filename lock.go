@@ -53,7 +53,8 @@ type Lock struct {
 // If ctx ends first, it fails with ErrUnavailable and withdraws the claim. If
 // the claim had been sent, the error is ErrUnknownOutcome too: the lock may be
 // granted before the cell hears of the withdrawal, and if the session expires
-// first, others wait for its lock-delay.
+// first, others wait for its lock-delay. For the same reason ErrExpired and
+// ErrClosed are ErrUnknownOutcome too, if the claim had been sent.
 func (c *Client) Acquire(ctx context.Context, path string, opts ...LockOption) (*Lock, error) {
 	return c.acquire(ctx, &pb.Acquire{Path: path, Wait: true}, opts)
 }
@@ -71,7 +72,7 @@ func (c *Client) acquire(ctx context.Context, a *pb.Acquire, opts []LockOption) 
 	a.Shared, a.LockDelay = o.shared, int64(o.delay)
 	for created := false; ; created = true {
 		l, err := c.claim(ctx, a)
-		if created && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknownOutcome) {
+		if created && unanswered(err) && !errors.Is(err, ErrUnknownOutcome) {
 			return nil, fmt.Errorf("%w; %w", err, kind(pb.Code_UNKNOWN_OUTCOME, "the file may have been created"))
 		}
 		if !o.create || !errors.Is(err, ErrNotFound) {
@@ -94,6 +95,9 @@ func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
 	var err error
 	select {
 	case grant := <-grants:
+		if unanswered(grant.err) {
+			return nil, l.withdraw(grant.err)
+		}
 		if grant.err != nil {
 			return nil, grant.err
 		}
@@ -106,6 +110,11 @@ func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
 		err = unavailable(ctx)
 	}
 	return nil, l.withdraw(err)
+}
+
+// unanswered reports whether a claim failed because its context or its session ended, and not because the cell refused it.
+func unanswered(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrExpired) || errors.Is(err, ErrClosed)
 }
 
 // withdraw gives up a claim for the given reason, and adds to that if the cell may yet grant it (P8).

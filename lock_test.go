@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
 )
 
 func TestAnAcquireThatGivesUpSaysWhetherItsClaimWasSent(t *testing.T) {
@@ -28,4 +29,37 @@ func TestAnAcquireThatGivesUpSaysWhetherItsClaimWasSent(t *testing.T) {
 	_, err = c.Acquire(waiting, dir)
 	is(t, err, bastion.ErrUnavailable)
 	equal(t, errors.Is(err, bastion.ErrUnknownOutcome), false)
+}
+
+// The cell may have granted the claim meanwhile, and then its lock-delay keeps others out.
+func TestAnAcquireThatEndsWithItsSessionSaysWhetherItsClaimWasSent(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	ctx, holder := cell.Context(), cell.Dial()
+	for path, ending := range map[string]struct {
+		end  func(*bastion.Client)
+		want error
+	}{
+		"/expired": {cell.Expire, bastion.ErrExpired},
+		"/closed":  {func(c *bastion.Client) { _ = c.Close() }, bastion.ErrClosed},
+	} {
+		_, err := holder.Acquire(ctx, path, bastion.CreateIfAbsent())
+		is(t, err, nil)
+		waiter, result := cell.Dial(bastion.WithLease(5*time.Second)), make(chan error)
+		go func() {
+			_, err := waiter.Acquire(ctx, path)
+			result <- err
+		}()
+		for info, err := holder.LockInfo(ctx, path); err == nil && len(info.Waiters) == 0; info, err = holder.LockInfo(ctx, path) {
+			time.Sleep(time.Millisecond)
+		}
+		ending.end(waiter)
+		err = <-result
+		is(t, err, ending.want)
+		is(t, err, bastion.ErrUnknownOutcome)
+
+		_, err = waiter.Acquire(ctx, path)
+		is(t, err, ending.want)
+		equal(t, errors.Is(err, bastion.ErrUnknownOutcome), false)
+	}
 }
