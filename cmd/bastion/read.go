@@ -147,13 +147,5 @@ func (conn *connector) list(path string) (*web.Directory, error) {
 	defer closeSession(c)
 	timeout := time.AfterFunc(conn.timeout, cancel)
 	defer timeout.Stop()
-	dir := web.NewDirectory(path)
-	for e, err := range web.Children(ctx, c, path) {
-		if err != nil {
-			return nil, err
-		}
-		dir.Add(e)
-		timeout.Reset(conn.timeout)
-	}
-	return dir, nil
+	return web.ReadDirectory(ctx, c, path, func() { timeout.Reset(conn.timeout) })
 }

@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/tallowmere/bastion"
@@ -30,6 +31,33 @@ type Entry struct {
 	Name      string `json:"name"`
 	Dir       bool   `json:"dir"`
 	Ephemeral bool   `json:"ephemeral"`
+}
+
+// readAttempts is how often ReadDirectory begins, as Client.List does.
+const readAttempts = 8
+
+// ReadDirectory is Client.Entries for a caller that must know that pages are still coming: it calls progress for each child.
+// It starts again if the master no longer has the version of the first page, as after a failover.
+func ReadDirectory(ctx context.Context, c *bastion.Client, path string, progress func()) (dir *Directory, err error) {
+	for range readAttempts {
+		dir, err = readDirectoryOnce(ctx, c, path, progress)
+		if !errors.Is(err, bastion.ErrConflict) {
+			break
+		}
+	}
+	return dir, err
+}
+
+func readDirectoryOnce(ctx context.Context, c *bastion.Client, path string, progress func()) (*Directory, error) {
+	dir := NewDirectory(path)
+	for e, err := range Children(ctx, c, path) {
+		if err != nil {
+			return nil, err
+		}
+		dir.Add(e)
+		progress()
+	}
+	return dir, nil
 }
 
 // Children is Client.Entries for a caller that must act on each page as it comes. It cannot

@@ -200,3 +200,13 @@ func TestAConditionThatNoWriteCanUndoDoesNotStarve(t *testing.T) {
 	s.once(isChange, bastion.OpDelete("/f"))
 	expect.Is(t, put(s.ctx, c, httptest.NewRecorder(), request{path: "/f", preconditions: preconditions{match: []string{"*"}}}), bastion.ErrConflict)
 }
+
+func TestReadDirectoryStartsAgainIfTheMasterLosesItsVersion(t *testing.T) {
+	s := startSite(t, 1<<30)
+	s.fill(1100)
+	c := expect.That(bastion.Dial(s.ctx, s.Addr(), bastion.WithDialer(s.dial), bastion.WithPlacement(bastion.Pinned))).OK(t)
+	defer c.Close()
+	s.once(isLaterPage, bastion.OpWrite("/d/a", nil), bastion.OpSetACL("/d", bastion.ACL{Read: "others"})) // as a new master would have lost it
+	dir := expect.That(ReadDirectory(s.ctx, c, "/d", func() {})).OK(t)
+	expect.Equal(t, len(dir.Entries), 1101)
+}
