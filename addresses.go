@@ -44,6 +44,9 @@ type addressBook struct {
 	proxies         []string // a few, from the latest Welcome; never the whole list of proxies
 	members         []string // the replicas as last heard, less those that may not be dialled
 	direct          bool     // it has reached a proxy at the address that the proxy advertises
+
+	// lookUpAhead, unless it is nil, is told of every address that may have to be dialled.
+	lookUpAhead func(addrs []string)
 }
 
 func newAddressBook(cell string, placement Placement) (addressBook, error) {
@@ -106,6 +109,13 @@ func (b *addressBook) learn(w *pb.Welcome, reachedBy ...string) {
 		b.proxies = w.Proxies
 	}
 	b.direct = b.direct || slices.Contains(reachedBy, w.Addr)
+	b.prepareToDial(w.Proxies)
+}
+
+func (b *addressBook) prepareToDial(addrs []string) {
+	if b.lookUpAhead != nil {
+		b.lookUpAhead(addrs)
+	}
 }
 
 func (b *addressBook) learnReplicas(replicas []*pb.Address) {
@@ -120,6 +130,7 @@ func (b *addressBook) learnReplicas(replicas []*pb.Address) {
 			b.replicas = slices.Insert(b.replicas, rand.N(len(b.replicas)+1), r.Addr)
 		}
 	}
+	b.prepareToDial(slices.Concat(b.given, b.members))
 }
 
 // destinations returns where to go when a proxy asks, best first.

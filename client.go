@@ -33,6 +33,7 @@ type Option func(*options)
 
 type options struct {
 	dial        wire.Dialer
+	lookUpAhead func(addrs []string) // nil if the dialer is the application's, and so has its own idea of names
 	cacheBytes  int
 	principal   *pb.Principal
 	credentials *trust.Credentials
@@ -44,7 +45,7 @@ type options struct {
 // WithDialer makes connections with dial instead of plain TCP. TLS, if any, goes on top.
 // Several goroutines may call dial at once.
 func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) Option {
-	return func(o *options) { o.dial = dial }
+	return func(o *options) { o.dial, o.lookUpAhead = dial, nil }
 }
 
 // WithPrincipal says who the client is, to a cell that runs in the clear and
@@ -81,7 +82,7 @@ func WithIdlePing() Option { return func(o *options) { o.idlePing = true } }
 func WithVigilance() Option { return WithIdlePing() }
 
 func newOptions(opts []Option) options {
-	o := options{dial: wire.DialerFrom(nil), cacheBytes: 64 << 20}
+	o := options{dial: wire.DialerFrom(nil), lookUpAhead: wire.LookUpAhead, cacheBytes: 64 << 20}
 	for _, opt := range opts {
 		opt(&o)
 	}

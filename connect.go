@@ -66,6 +66,7 @@ type dialResult struct {
 
 func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
+	book.lookUpAhead = o.lookUpAhead
 	return &connector{dialer: dialer{transport: o.dial, principal: o.principal}, book: book, otherCell: map[string]bool{}, untrusted: map[string]bool{}}, err
 }
 

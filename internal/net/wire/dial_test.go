@@ -76,3 +76,26 @@ func TestDialTriesEveryAddressOfAHostInEitherFamily(t *testing.T) {
 		}
 	}
 }
+
+func TestANameThatWasLookedUpAheadIsDialledAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lookups atomic.Int32
+		c := newHostCache(func(context.Context, string) ([]netip.Addr, error) {
+			lookups.Add(1)
+			time.Sleep(5 * time.Second)
+			return []netip.Addr{netip.MustParseAddr("127.0.0.1")}, nil
+		})
+		for range 2 {
+			c.lookUpAhead([]string{"replica.test:1", "replica.test:2", "127.0.0.1:1", "[::1]:1", ":1", "garbage"})
+			time.Sleep(6 * time.Second)
+		}
+		if lookups.Load() != 1 {
+			t.Errorf("it made %d look-ups for one name", lookups.Load())
+		}
+		began := time.Now()
+		if _, err := c.resolve(t.Context(), "replica.test"); err != nil || time.Since(began) > freshAnswerWait {
+			t.Errorf("the first dial waited %v, and had the error %v", time.Since(began), err)
+		}
+		time.Sleep(6 * time.Second)
+	})
+}

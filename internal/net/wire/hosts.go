@@ -25,6 +25,25 @@ var hosts = newHostCache(func(ctx context.Context, host string) ([]netip.Addr, e
 	return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 })
 
+// LookUpAhead begins to look up those of the addresses' hosts that have no answer yet, for DialerFrom.
+// Otherwise the first dial of a spare server, at the moment when it is needed, would have nothing to fall back on.
+func LookUpAhead(addrs []string) { hosts.lookUpAhead(addrs) }
+
+func (c *hostCache) lookUpAhead(addrs []string) {
+	for _, addr := range addrs {
+		host, _, _ := net.SplitHostPort(addr)
+		if _, err := netip.ParseAddr(host); err == nil || host == "" {
+			continue
+		}
+		c.mu.Lock()
+		_, known := c.known[host]
+		c.mu.Unlock()
+		if !known {
+			c.begin(host)
+		}
+	}
+}
+
 // A hostCache remembers the latest addresses of each host name.
 type hostCache struct {
 	lookUp func(ctx context.Context, host string) ([]netip.Addr, error)
