@@ -20,4 +20,4 @@ In `wire/hosts.go` a look-up outlives its dial. Every dial still asks, so a name
 
 ## Cost
 
-Where look-ups are slow, the first dial after a name has moved goes to its old address. The first dial of a name still waits for its look-up.
+Where look-ups are slow, the first dial after a name has moved goes to its old address. The first dial of a name still waited for its look-up, until clients were made to [look names up ahead](host-names-held-clients-up.md).

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import _tls
+from . import _hosts, _tls
 from ._connection import Attempt, Connection, Dialer
 from ._core import codec, messages
 from ._core.connector import Connector
@@ -64,7 +64,9 @@ class Link:
             self._connector.book.keep_to(self._connection.welcome)
         if frame.renewal:
             self._connector.renewed()
-        self._connector.book.learn_replicas(frame.replicas)
+        if frame.replicas:
+            self._connector.book.learn_replicas(frame.replicas)
+            self._look_up_ahead()
         self._asked, self._unreachable = frame.move or self._asked, frame.unreachable
 
     def flush(self) -> None:
@@ -137,7 +139,12 @@ class Link:
         self._selector.register(connection.sock, selectors.EVENT_READ)
         self.reconnects += self._session.secret != 0
         self._session.connected(connection.welcome.takes_fragments)
+        self._look_up_ahead()
         log.info("connected to %s", connection.address)
+
+    def _look_up_ahead(self) -> None:
+        if self._transport.dialer is _hosts.dial:  # the application's dialer has its own idea of names
+            _hosts.look_up_ahead(self._connector.book.round())
 
     def hang_up(self, reason: str) -> None:
         if self._connection:

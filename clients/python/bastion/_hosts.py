@@ -1,0 +1,156 @@
+"""The default dialer, which neither a silent name server nor a silent address holds up for long (P10).
+
+When the first of a machine's name servers is silent, every look-up takes 5 s. So each host's latest answer is kept, and
+is used if a new one is slow. Every dial still asks again, so a name that moves is followed. An old answer is safe to
+use, because a connection is checked for who has answered, and not for where.
+"""
+
+import contextlib
+import errno
+import ipaddress
+import os
+import selectors
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Iterable
+from typing import Any
+
+from . import errors
+from ._core.addresses import split_address
+
+# In seconds.
+FRESH_ANSWER_WAIT = 0.05  # for a look-up, if there is an earlier answer to fall back on
+NEXT_ADDRESS_AFTER = 0.3  # how long one of a host's addresses may be silent before the next is dialled beside it
+
+MAX_HOSTS = 4096
+
+Target = tuple[str, int]
+Address = tuple[socket.AddressFamily, Any]  # the second is what connect takes
+
+# No mutex guards these, since a fork might copy it locked. Each use is a single operation on a dict.
+_known: dict[Target, list[Address]] = {}
+_pending: dict[tuple[int, Target], "_Lookup"] = {}  # by process too, since a forked child lacks its parent's threads
+
+
+def dial(target: Target, timeout: float) -> socket.socket:
+    """Return the first connection to be made to any of a host's addresses. The timeout begins once they are known."""
+    addresses = _get_addresses(target) if _is_ip(target[0]) else _resolve(target)
+    return _connect_any(deque(addresses), timeout)
+
+
+def look_up_ahead(addresses: Iterable[str]) -> None:
+    """Begin to look up the hosts that have no answer yet, so that a spare server's first dial has one to fall back on."""
+    for address in addresses:
+        with contextlib.suppress(errors.Invalid, RuntimeError):  # a bad address, or no more threads; its dial will say so
+            target = split_address(address)
+            if target not in _known and not _is_ip(target[0]):
+                _Lookup.of(target)
+
+
+def _is_ip(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+def _get_addresses(target: Target) -> list[Address]:
+    return [(family, address) for family, _, _, _, address in socket.getaddrinfo(*target, type=socket.SOCK_STREAM)]
+
+
+def _resolve(target: Target) -> list[Address]:
+    earlier = _known.get(target)
+    lookup = _Lookup.of(target)
+    lookup.done.wait(FRESH_ANSWER_WAIT if earlier else None)
+    addresses = _known.get(target)
+    if not addresses:
+        raise lookup.error or OSError(f"{target[0]} has no address")
+    return addresses
+
+
+class _Lookup:
+    """One question to the name servers, which outlives the dial that began it. Its answer goes into _known."""
+
+    def __init__(self, target: Target) -> None:
+        self._target, self._key = target, (os.getpid(), target)
+        self.done = threading.Event()
+        self.error: Exception | None = None
+
+    @classmethod
+    def of(cls, target: Target) -> "_Lookup":
+        """Return the look-up that is under way, which is started if need be."""
+        new = cls(target)
+        lookup = _pending.setdefault(new._key, new)
+        if lookup is new:
+            try:
+                threading.Thread(target=new._run, name="bastion-lookup", daemon=True).start()
+            except RuntimeError:
+                new._end()
+                raise
+        return lookup
+
+    def _run(self) -> None:
+        try:
+            addresses = _get_addresses(self._target)
+            if len(_known) >= MAX_HOSTS:
+                _known.clear()
+            _known[self._target] = addresses
+        except Exception as e:
+            self.error = e
+            if isinstance(e, socket.gaierror) and e.errno == socket.EAI_NONAME:  # an answer, unlike silence
+                _known.pop(self._target, None)
+        finally:
+            self._end()
+
+    def _end(self) -> None:
+        _pending.pop(self._key, None)
+        self.done.set()
+
+
+def _connect_any(untried: deque[Address], timeout: float) -> socket.socket:
+    """Dial the addresses in turn, each beside those that are still silent. The timeout runs from the start of the last."""
+    dialling: list[socket.socket] = []
+    failure: OSError | None = None
+    give_up_at = 0.0
+    with selectors.DefaultSelector() as selector:
+        try:
+            while untried or dialling:
+                if untried:
+                    try:
+                        dialling.append(_begin_connecting(*untried.popleft()))
+                    except OSError as e:
+                        failure = failure or e
+                        continue
+                    selector.register(dialling[-1], selectors.EVENT_WRITE, dialling[-1])
+                    give_up_at = time.monotonic() + timeout
+                ready = selector.select(NEXT_ADDRESS_AFTER if untried else max(give_up_at - time.monotonic(), 0))
+                if not ready and not untried:
+                    break
+                for key, _ in ready:
+                    sock: socket.socket = key.data
+                    selector.unregister(sock)
+                    dialling.remove(sock)
+                    code = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+                    if code == 0:
+                        sock.settimeout(timeout)
+                        return sock
+                    sock.close()
+                    failure = failure or OSError(code, os.strerror(code))
+        finally:
+            for sock in dialling:
+                selector.unregister(sock)
+                sock.close()
+    raise failure or TimeoutError("timed out")
+
+
+def _begin_connecting(family: socket.AddressFamily, address: Any) -> socket.socket:
+    sock = socket.socket(family, socket.SOCK_STREAM)
+    sock.setblocking(False)
+    code = sock.connect_ex(address)
+    if code not in (0, errno.EINPROGRESS, errno.EWOULDBLOCK):
+        sock.close()
+        raise OSError(code, os.strerror(code))
+    return sock

@@ -1,0 +1,81 @@
+"""Host names whose name servers or addresses are silent."""
+
+import socket
+import sys
+import threading
+import unittest
+from unittest import mock
+
+import bastion
+from bastion import _connection
+from bastion._core import messages as m
+
+from .cell import PATIENCE, eventually
+from .test_driver import FakeCell
+
+
+class HostsTest(unittest.TestCase):
+    def setUp(self):
+        self.names, self.asked, self.answering = {}, [], threading.Event()
+        self.answering.set()
+        self.addCleanup(self.answering.set)
+        self.patch(socket, "getaddrinfo", self.getaddrinfo)
+
+    def patch(self, *args):
+        patcher = mock.patch.object(*args)
+        patcher.start()
+        self.addCleanup(patcher.stop)
+
+    def getaddrinfo(self, host, *args, **kwargs):
+        self.answering.wait()
+        answer = self.names.get(host, socket.gaierror(socket.EAI_NONAME, "no such host"))
+        self.asked.append(host)
+        if isinstance(answer, Exception):
+            raise answer
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", address) for address in answer]
+
+    def host(self, name, *addresses):
+        """Return an address whose host no other test has looked up."""
+        host = f"{name}.{self.id()}"
+        self.names[host] = list(addresses)
+        return f"{host}:1"
+
+    def cell(self):
+        cell = FakeCell()
+        self.addCleanup(cell.listener.close)
+        return cell
+
+    def connect(self, address):
+        client = bastion.connect(address, timeout=PATIENCE)
+        self.addCleanup(client._driver.abandon)
+        return client
+
+    @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
+    def test_silent_addresses_of_a_name_do_not_hide_one_that_answers(self):
+        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
+        with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.socket() as filler, socket.socket() as refusing:
+            filler.connect(full.getsockname())
+            refusing.bind(("127.0.0.1", 0))
+            self.connect(self.host("all", full.getsockname(), refusing.getsockname(), self.cell().listener.getsockname()))
+
+    def test_a_spare_replica_is_reached_while_the_name_servers_are_silent(self):
+        first, spare = self.cell(), self.cell()
+        self.connect(self.host("first", first.listener.getsockname()))
+        address = self.host("spare", spare.listener.getsockname())
+        first.send(replicas=[m.Address(addr=address)])
+        eventually(lambda: address.removesuffix(":1") in self.asked)
+        self.answering.clear()
+        first.listener.shutdown(socket.SHUT_RDWR)
+        first.sock.shutdown(socket.SHUT_RDWR)
+        spare.hellos.get(timeout=PATIENCE)
+
+    def test_a_name_outlasts_a_failure_to_look_it_up_and_is_followed_when_it_moves(self):
+        old, new = self.cell(), self.cell()
+        address = self.host("cell", old.listener.getsockname())
+        self.connect(address)
+        self.names[address.removesuffix(":1")] = socket.gaierror(socket.EAI_AGAIN, "no name server answers")
+        self.connect(address)
+        self.host("cell", new.listener.getsockname())
+        old.listener.shutdown(socket.SHUT_RDWR)
+        self.connect(address)
+        self.assertFalse(new.hellos.empty())
