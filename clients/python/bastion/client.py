@@ -3,17 +3,16 @@
 import functools
 import os
 import random
-import socket
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
-from . import _clock, _tls, errors, op
+from . import _clock, _hosts, _tls, errors, op
 from ._connection import Dialer
 from ._core import codec, messages
 from ._core.addresses import AddressBook, Placement
 from ._core.cache import Answer
 from ._core.lease import State
-from ._core.protocol import MAX_REQUEST, NEVER, SECOND, check_path, listing_name
+from ._core.protocol import MAX_OPS, MAX_REQUEST, NEVER, SECOND, check_path, listing_name
 from ._driver import Driver, Outcome
 from ._link import Transport
 from .lock import Lock
@@ -32,7 +31,7 @@ def connect(
     lease: float | None = None,
     cache_bytes: int = 64 << 20,
     placement: Placement = Placement.SPREAD,
-    dialer: Dialer = socket.create_connection,
+    dialer: Dialer = _hosts.dial,
     timeout: float | None = 10.0,
 ) -> "Client":
     """Open a session, or raise Unavailable after the timeout, or PermissionDenied if credentials are the trouble.
@@ -178,8 +177,8 @@ class Client:
         size = len(codec.encode(txn))  # which also raises here, and not in the driver, if an argument has the wrong type
         if size > MAX_REQUEST:
             raise errors.TooLarge(f"a commit of {size} bytes is over the limit of {MAX_REQUEST}; split it")
-        if not ops:
-            raise errors.Invalid("a commit needs at least one step")
+        if not 1 <= len(ops) <= MAX_OPS:
+            raise errors.Invalid(f"a commit must have 1 to {MAX_OPS} steps, and this has {len(ops)}")
         outcome: Outcome[messages.Reply] = Outcome()
         return self._driver.call(outcome, lambda: self._session.commit(txn, outcome.set, deadline), deadline).revision
 
@@ -251,7 +250,7 @@ class Client:
 
         Each call is a claimant of its own, even within one session. If the timeout passes or the wait is
         interrupted, the claim is withdrawn. The cell may grant it before it hears of that, so the error for a
-        timeout is both Unavailable and UnknownOutcome.
+        timeout is both Unavailable and UnknownOutcome. Expired and Closed are UnknownOutcome too, if the claim was sent.
 
         shared      Take it beside any other shared holders, instead of alone.
         create      First make an empty file, and its parents, if there is no node.

@@ -10,7 +10,6 @@ should check its sequencer.
 """
 
 import contextlib
-import functools
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -18,18 +17,20 @@ from concurrent import futures
 from types import TracebackType
 from typing import NamedTuple, TypeVar
 
-from . import errors
+from . import _clock, errors
 from ._core.lease import State
+from ._core.protocol import check_path
 from .client import Client
 from .lock import EXIT_TIMEOUT, Guard, Lock
 from .values import Sequencer
+from .watch import Watcher
 
 __all__ = ["Candidate", "Leader", "Term", "campaign", "current", "observe"]
 
 T = TypeVar("T")
 
 # In seconds.
-_POLL = 0.25  # between an observer's looks at its lease, and between tries of a write that a quota refused
+_POLL = 0.25  # between an observer's looks at its lease, a candidate's at whether it is stopped, and tries of a write that a quota refused
 _QUOTA_TIMEOUT = 30.0
 
 
@@ -60,8 +61,11 @@ def observe(client: Client, path: str) -> Iterator[Leader | None]:
     It ends when the client is closed, and raises Expired if the session is lost.
     """
     last: Leader | None = Leader("", 0)  # which no leader is
+    file = _leader_file(path)
+    check_path(file)
     try:
-        with client.watch(_leader_file(path)) as watcher:
+        with Watcher(client._driver, file, file) as watcher:
+            watcher._begin()  # client.watch would wait in silence for an outage to end
             while True:
                 # An event is only a prompt to read: it may have waited for as long as our caller was busy.
                 try:
@@ -131,19 +135,13 @@ class Term:
         if self._client.state.final:
             change()  # which fails at once. In a forked child the turn may never come.
             return
-        done: futures.Future[None] = futures.Future()
 
         def run() -> None:
-            try:
-                with self._turn:
-                    change()
-                done.set_result(None)
-            except Exception as e:
-                done.set_exception(e)
+            with self._turn:
+                change()
 
-        threading.Thread(target=run, name="bastion-election", daemon=True).start()
         try:
-            done.result(timeout)
+            _in_background(run).result(timeout)
         except futures.TimeoutError:
             raise errors.UnknownOutcome("the cell has yet to confirm the change, which goes on") from None
 
@@ -163,13 +161,17 @@ def campaign(
     """Wait to be leader of the election at path, which is made if need be, and then publish the address, if there is one.
 
     Candidates win in the order in which they came. If wait is false it raises Busy when another leads. The timeout is
-    for each step. A program that is to lead for long should use Candidate, which also survives jeopardy and expiry.
+    for the whole call. A program that is to lead for long should use Candidate, which also survives jeopardy and expiry.
     """
-    _make_dir(client, path, timeout)
-    term = Term(client, path, client.lock(path, wait=wait, lock_delay=lock_delay, timeout=timeout))
+    deadline, lock = _clock.deadline(timeout), None
+    while lock is None:
+        _make_dir(client, path, _clock.remaining(deadline))
+        with contextlib.suppress(errors.NotFound):  # somebody has deleted the directory in between
+            lock = client.lock(path, wait=wait, lock_delay=lock_delay, timeout=_clock.remaining(deadline))
+    term = Term(client, path, lock)
     try:
         if address is not None:
-            term.publish(address, timeout=timeout)
+            term.publish(address, timeout=_clock.remaining(deadline))
     except BaseException:
         with contextlib.suppress(errors.Error):
             term.resign(timeout=0)
@@ -210,11 +212,13 @@ class Candidate:
                 client = self._reopen(client)
         finally:
             if client is not self._first:
-                with contextlib.suppress(errors.Unavailable):
-                    client.close()
+                _close(client)
 
     def stop(self) -> None:
-        """End serve's guard or the wait for the lock, and have run resign and return. Any thread or signal handler may call it."""
+        """End serve's guard or any wait, and have run resign and return. Any thread or signal handler may call it.
+
+        In an outage, run waits 10 s at most for the cell to confirm a resignation, and as long to close a session that it opened.
+        """
         self._stopped = True
         lock, guard = self._lock, self._guard
         if lock:
@@ -224,13 +228,16 @@ class Candidate:
             guard.end()
 
     def _run_session(self, client: Client, serve: Callable[[Client, Guard], T]) -> T:
-        _retry_over_quota(lambda: _make_dir(client, self._path, None))
-        lock = _retry_over_quota(lambda: self._await_turn(client))
-        term = Term(client, self._path, lock)
+        lock = None
+        while lock is None:
+            _retry_over_quota(lambda: self._unless_stopped(lambda: _make_dir(client, self._path, None)))
+            with contextlib.suppress(errors.NotFound):  # somebody has deleted the directory in between
+                lock = _retry_over_quota(lambda: self._await_turn(client))
+        term, address = Term(client, self._path, lock), self._address
         try:
             self._check_stopped()  # or stop might release the lock from under the leader's file
-            if self._address is not None:
-                _retry_over_quota(functools.partial(term.publish, self._address))
+            if address is not None:
+                _retry_over_quota(lambda: self._unless_stopped(lambda: term.publish(address)))
             while True:
                 self._check_stopped()
                 try:
@@ -269,16 +276,46 @@ class Candidate:
         """Return a new session, or the expired one after stop."""
         while not self._stopped:
             try:
-                return expired.reopen()
-            except errors.Unavailable:
+                return self._unless_stopped(expired.reopen, undo=_close)
+            except (errors.Unavailable, errors.Released):
                 pass
             except errors.LimitExceeded:
                 time.sleep(1)  # the cell may still count the expired session against the quota
         return expired
 
+    def _unless_stopped(self, call: Callable[[], T], undo: Callable[[T], None] = lambda result: None) -> T:
+        """Make a call that may wait for as long as an outage lasts. After stop it is left to finish alone, and then undone."""
+        self._check_stopped()
+        outcome = _in_background(call)
+        try:
+            while not futures.wait([outcome], _POLL).done:
+                self._check_stopped()
+        except BaseException:
+            outcome.add_done_callback(lambda _: outcome.exception() or undo(outcome.result()))
+            raise
+        return outcome.result()
+
     def _check_stopped(self) -> None:
         if self._stopped:
             raise errors.Released("the candidate has been stopped")
+
+
+def _in_background(call: Callable[[], T]) -> futures.Future[T]:
+    outcome: futures.Future[T] = futures.Future()
+
+    def run() -> None:
+        try:
+            outcome.set_result(call())
+        except Exception as e:
+            outcome.set_exception(e)
+
+    threading.Thread(target=run, name="bastion-election", daemon=True).start()
+    return outcome
+
+
+def _close(client: Client) -> None:
+    with contextlib.suppress(errors.Unavailable):  # the lease will end the session
+        client.close()
 
 
 def _retry_over_quota(write: Callable[[], T]) -> T:

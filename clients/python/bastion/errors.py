@@ -102,6 +102,14 @@ class Closed(Error):
     """The client, or the watcher, has been closed."""
 
 
+class ExpiredInDoubt(Expired, UnknownOutcome):
+    """The session expired after a claim was sent. It may have been granted, and others then wait for its lock-delay."""
+
+
+class ClosedInDoubt(Closed, UnknownOutcome):
+    """The client was closed after a claim was sent. If the cell does not hear of the close, that is the same as ExpiredInDoubt."""
+
+
 class Forked(Closed):
     """The client belongs to the process that this one was forked from."""
 

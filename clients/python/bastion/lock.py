@@ -20,8 +20,8 @@ class Lock:
     Once granted it lasts until it is released or the session ends, whatever becomes of the master or of
     the node. It belongs to no thread: any may use or release it. It is not reentrant, and cannot be used again.
 
-    Leaving a with block releases it. That raises Expired or Jeopardy if the lock may have been lost during
-    the block. If the cell is only slow to confirm the release, that goes on in the background.
+    Leaving a with block releases it. That raises Expired, Closed or Jeopardy if the lock may have been lost
+    during the block. If the cell is only slow to confirm the release, that goes on in the background.
     """
 
     def __init__(self, driver: Driver, acquire: messages.Acquire) -> None:
@@ -38,8 +38,20 @@ class Lock:
         self._driver.post(start)
 
     def wait(self, timeout: float | None = None) -> None:
-        """Wait until the lock is held. After Unavailable, which says that the timeout passed, the claim keeps its place."""
-        deadline = _clock.deadline(timeout)
+        """Wait until the lock is held. After Unavailable, which says that the timeout passed, the claim keeps its place.
+
+        If the session ends after the claim was sent, Expired or Closed is an UnknownOutcome too.
+        """
+        try:
+            self._wait(_clock.deadline(timeout))
+        except (errors.Expired, errors.Closed) as e:
+            claim = self._claim  # which no longer changes, now that the session has ended
+            if isinstance(e, errors.Forked) or not claim or claim.refused or not claim.acquire.sends:
+                raise
+            kind = errors.ExpiredInDoubt if isinstance(e, errors.Expired) else errors.ClosedInDoubt
+            raise kind(f"{e}; the claim may have been granted first") from None
+
+    def _wait(self, deadline: int) -> None:
         self._driver.result(self._grant, deadline)
         # The grant may have been long on its way, and the lease have run out since.
         error = self._error()
@@ -119,7 +131,8 @@ class Lock:
         try:
             yield
         except errors.Error:
-            if raising is None and isinstance(doubt, (errors.Jeopardy, errors.Expired)):
+            lost = isinstance(doubt, (errors.Jeopardy, errors.Expired, errors.Closed))
+            if raising is None and doubt and lost and not self._driver.forked:
                 raise doubt from None
 
 

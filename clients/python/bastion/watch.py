@@ -35,12 +35,17 @@ class Watcher:
         self._signal = Signal()
         self._watch: Watch | None = None  # it belongs to the driver's thread
 
-    def _start(self, deadline: int) -> None:
-        def start() -> None:
+    def _begin(self) -> None:
+        """Begin to watch, without waiting for the first event."""
+
+        def begin() -> None:
             self._watch = self._driver.session.reader.watch(self._name, self._notify)
 
+        self._driver.post(begin)
+
+    def _start(self, deadline: int) -> None:
         try:
-            self._driver.post(start)
+            self._begin()
             self._wait(deadline)
         except BaseException:
             self.close()

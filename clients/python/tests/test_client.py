@@ -7,6 +7,7 @@ import sys
 import threading
 import unittest
 from concurrent import futures
+from unittest import mock
 
 import bastion
 from bastion import election, op
@@ -168,6 +169,21 @@ class ClientTest(unittest.TestCase):
         self.assertIsNone(running.result(PATIENCE))
         self.assertEqual(election.Candidate(self.a, self.dir).run(lambda client, guard: election.current(client, self.dir) or 7), 7)
         self.assertEqual(self.a.lock_info(self.dir).holders, ())
+
+    def test_an_election_outlasts_the_deletion_of_its_directory(self):
+        mkdir, deletions = self.a.mkdir, []
+
+        def mkdir_and_lose_it(path, **options):
+            mkdir(path, **options)
+            if deletions:
+                self.b.delete(deletions.pop())
+
+        with mock.patch.object(self.a, "mkdir", mkdir_and_lose_it):
+            deletions += [self.dir] * 2
+            with election.campaign(self.a, self.dir, "a:80") as term:
+                self.assertTrue(term.leading)
+            deletions += [self.dir] * 2
+            self.assertEqual(election.Candidate(self.a, self.dir).run(lambda client, guard: 7), 7)
 
     def test_a_wrong_address_is_explained(self):
         with self.assertRaisesRegex(bastion.Unavailable, "refused"):

@@ -17,7 +17,7 @@ from concurrent import futures
 from unittest import mock
 
 import bastion
-from bastion import _clock
+from bastion import _clock, election, op
 from bastion._connection import Connection, _framed, _read_exactly, _size
 from bastion._core import codec
 from bastion._core import messages as m
@@ -167,6 +167,64 @@ class DriverTest(unittest.TestCase):
         with self.assertRaises(bastion.Expired), self.lock:
             self.cell.send(ended=True)
             self.client._driver.join(_clock.deadline(PATIENCE))
+
+    def test_a_block_reports_that_its_client_was_closed(self):
+        with self.assertRaises(bastion.Closed), self.lock:
+            self.client._driver.abandon()
+
+    def background(self, call, *args, **kwargs):
+        threads = futures.ThreadPoolExecutor(1)
+        self.addCleanup(threads.shutdown, wait=False)
+        return threads.submit(call, *args, **kwargs)
+
+    def test_a_claim_that_ends_with_its_session_is_in_doubt_if_it_was_sent(self):
+        waiting = self.background(self.client.lock, "/busy")
+        self.cell.changes.get(timeout=PATIENCE)
+        self.cell.send(ended=True)
+        self.assertIsInstance(waiting.exception(PATIENCE), bastion.Expired)
+        self.assertIsInstance(waiting.exception(), bastion.UnknownOutcome)
+        unsent = self.background(self.client.lock, "/busy").exception(PATIENCE)
+        self.assertIs(type(unsent), bastion.Expired)
+
+    def test_a_claim_that_ends_with_a_close_is_in_doubt(self):
+        claim = self.client.claim("/busy")
+        self.cell.changes.get(timeout=PATIENCE)
+        self.client._driver.abandon()
+        for kind in bastion.Closed, bastion.UnknownOutcome:
+            self.assertRaises(kind, claim.wait)
+
+    def test_a_commit_of_too_many_steps_is_not_sent(self):
+        self.assertRaisesRegex(bastion.Invalid, "128", self.client.commit, *[op.write("/f", b"")] * 129, timeout=0)
+        self.assertRaises((bastion.Unavailable, bastion.UnknownOutcome), self.client.commit, *[op.write("/f", b"")] * 128, timeout=0)
+
+    def test_an_observer_that_begins_in_jeopardy_says_that_it_knows_no_leader(self):
+        self.patch(self.cell, "reply", lambda request: None)
+        self.slept = 1200
+        self.assertIsNone(self.background(next, election.observe(self.client, "/election")).result(PATIENCE))
+
+    def check_stop(self, await_the_wait):
+        self.patch(election, "EXIT_TIMEOUT", 0)
+        candidate = election.Candidate(self.client, "/election", "a:80")
+        running = self.background(candidate.run, lambda client, guard: 1)
+        await_the_wait()
+        candidate.stop()
+        self.assertIsNone(running.result(PATIENCE))
+
+    def test_a_candidate_stops_while_it_makes_its_directory(self):
+        self.check_stop(lambda: self.cell.changes.get(timeout=PATIENCE))
+
+    def test_a_candidate_stops_while_it_publishes(self):
+        self.patch(self.client, "mkdir", mock.Mock())
+        self.check_stop(lambda: eventually(lambda: self.cell.changes.get(timeout=PATIENCE).txn))
+
+    def test_a_candidate_stops_while_it_reopens_and_closes_the_late_session(self):
+        reopening, go_on, late = threading.Event(), threading.Event(), mock.Mock()
+        self.addCleanup(go_on.set)
+        self.patch(self.client, "reopen", lambda: (reopening.set(), go_on.wait(), late)[-1])
+        self.cell.send(ended=True)
+        self.check_stop(lambda: reopening.wait(PATIENCE))
+        go_on.set()
+        eventually(lambda: late.close.called)
 
     def test_a_new_connection_names_the_session_and_its_cell(self):
         self.cell.hellos.get()

@@ -23,8 +23,10 @@ var pythonErrors = map[string]error{
 	"NotFound": bastion.ErrNotFound, "Exists": bastion.ErrExists, "Conflict": bastion.ErrConflict,
 	"Stale": bastion.ErrStale, "PermissionDenied": bastion.ErrPermission, "Busy": bastion.ErrBusy,
 	"Unavailable": bastion.ErrUnavailable, "Overloaded": bastion.ErrOverloaded, "UnknownOutcome": bastion.ErrUnknownOutcome,
-	"ClaimInDoubt": errors.Join(bastion.ErrUnavailable, bastion.ErrUnknownOutcome),
-	"Jeopardy":     bastion.ErrJeopardy, "Expired": bastion.ErrExpired, "Closed": bastion.ErrClosed,
+	"ClaimInDoubt":   errors.Join(bastion.ErrUnavailable, bastion.ErrUnknownOutcome),
+	"ExpiredInDoubt": errors.Join(bastion.ErrExpired, bastion.ErrUnknownOutcome),
+	"ClosedInDoubt":  errors.Join(bastion.ErrClosed, bastion.ErrUnknownOutcome),
+	"Jeopardy":       bastion.ErrJeopardy, "Expired": bastion.ErrExpired, "Closed": bastion.ErrClosed,
 }
 
 // A bridge is a Python process that runs bridge.py, which makes calls of the Python client for us, many
