@@ -11,13 +11,14 @@ import os
 import threading
 from collections.abc import Callable, Iterator
 from concurrent import futures
-from typing import Any
+from typing import Any, NamedTuple
 from urllib import parse
 
 import tooz
 from tooz import coordination, locking, utils
 
-from . import election, errors
+from . import _clock, election, errors
+from ._clock import remaining
 from .client import Client, connect
 from .lock import Lock
 from .values import File, Sequencer
@@ -40,10 +41,10 @@ def _key(group_id: Name) -> bytes:
 def _tooz_errors() -> Iterator[None]:
     try:
         yield
-    except (errors.Unavailable, errors.UnknownOutcome, errors.Overloaded) as e:
-        raise coordination.OperationTimedOut(str(e)) from e
     except (errors.Jeopardy, errors.Expired, errors.Closed) as e:
         raise coordination.ToozConnectionError(str(e)) from e
+    except (errors.Unavailable, errors.UnknownOutcome, errors.Overloaded) as e:
+        raise coordination.OperationTimedOut(str(e)) from e
     except errors.Error as e:
         raise tooz.ToozError(str(e)) from e
 
@@ -64,6 +65,34 @@ def _as_result(method: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+@contextlib.contextmanager
+def _in_turn(mutex: threading.Lock, deadline: int) -> Iterator[None]:
+    """Hold a mutex. In an outage each holder uses up a whole timeout, so nobody waits for all who are ahead."""
+    if not mutex.acquire(timeout=min(remaining(deadline) or 0, threading.TIMEOUT_MAX)):
+        raise errors.Unavailable("no answer from the cell within the timeout")
+    try:
+        yield
+    finally:
+        mutex.release()
+
+
+def _await_deletion(client: Client, path: str, deadline: int) -> None:
+    with client.watch(path, timeout=remaining(deadline)) as watcher:
+        instance = None
+        while event := watcher.get(remaining(deadline)):
+            if event.file is None or instance not in (None, event.file.stat.instance):
+                return
+            instance = event.file.stat.instance
+    raise errors.UnknownOutcome("the member is listed until the cell ends its lost session; the leave goes on")
+
+
+class _Membership(NamedTuple):
+    """A group that the coordinator means to be in."""
+
+    capabilities: bytes
+    client: Client  # with whose session it joined. If that has been replaced, the next heartbeat joins again.
+
+
 class BastionLock(locking.Lock):
     """A tooz lock. Each acquire is a claimant of its own, so it is not reentrant, and threads may share one."""
 
@@ -77,18 +106,20 @@ class BastionLock(locking.Lock):
         """Return the grants that this thread asked for or, if there are none, those of all threads.
 
         A thread whose grant was lost with a session must not take for its own one that another has had since.
+        Nor must a forked worker take its parent's.
         """
-        grants = self._grants.copy()
+        grants = {lock: thread for lock, thread in self._grants.copy().items() if not lock._driver.forked}
         return [lock for lock, thread in grants.items() if thread is threading.current_thread()] or list(grants)
 
     def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
         wait, limit = utils.convert_blocking(blocking)
         limit = timeout if limit is None else limit
         wait = wait and limit != 0
+        deadline = _clock.deadline(limit if wait else self._driver.timeout)
         with _tooz_errors():
-            client = self._driver.client()
+            client = self._driver.client()  # which has the driver's timeout, since a short limit might never be enough
             try:
-                lock = client.lock(self._path, shared=shared, create=True, wait=wait, timeout=limit if wait else self._driver.timeout)
+                lock = client.lock(self._path, shared=shared, create=True, wait=wait, timeout=remaining(deadline))
             except (errors.Busy, errors.Unavailable) as e:
                 if wait or isinstance(e, errors.Busy):
                     return False
@@ -104,15 +135,16 @@ class BastionLock(locking.Lock):
         return False
 
     def _release(self, lock: Lock) -> bool:
+        deadline = self._driver._deadline()
         with _tooz_errors():
             try:
-                lock.release(self._driver.timeout)
+                lock.release(remaining(deadline))
             except (errors.Expired, errors.Closed):
                 return False
         # Services make a lock for each object that they manage, and the files would pile
         # up. A lock goes by its path, so one that another has taken outlasts its file.
         with contextlib.suppress(errors.Error, tooz.ToozError):
-            self._driver.client().delete(self._path, timeout=self._driver.timeout)
+            self._driver._client_by(deadline).delete(self._path, timeout=remaining(deadline))
         return True
 
     def is_still_owner(self) -> bool:
@@ -156,9 +188,11 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         )
         self._client: Client | None = None
         self._pid, self._reopening = os.getpid(), threading.Lock()
-        self._membership = threading.Lock()  # keeps a heartbeat from undoing a leave
-        self._capabilities: dict[bytes, bytes] = {}  # by the groups that it means to be in
-        self._rejoin: set[bytes] = set()  # those of them that it lost with a session
+        self._memberships: dict[bytes, _Membership] = {}
+        # A group's membership is changed, in the cell and here together, under its mutex. Otherwise
+        # a heartbeat could undo a leave, or write capabilities that have since been replaced.
+        self._mutexes: dict[bytes, threading.Lock] = {}
+        self._leaving: set[bytes] = set()  # groups whose leave has yet to be confirmed
         self._terms: dict[bytes, election.Term] = {}
 
     def _start(self) -> None:
@@ -169,59 +203,74 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     def _stop(self) -> None:
         client, self._client = self._client, None
-        self._capabilities, self._rejoin, self._terms = {}, set(), {}
+        self._memberships, self._leaving, self._terms = {}, set(), {}
         if client:
             with contextlib.suppress(errors.Unavailable):  # the lease will end the session
                 client.close(timeout=self.timeout)
 
+    def _deadline(self) -> int:
+        """Return when a call that begins now must end. All of its steps share that."""
+        return _clock.deadline(self.timeout)
+
     def client(self) -> Client:
         """Return the client. One that has expired, or is the parent's of a forked process, is first replaced."""
-        if self._pid != os.getpid():  # the groups and terms are the parent's, and its threads may have held the mutexes
-            self._pid, self._reopening, self._membership = os.getpid(), threading.Lock(), threading.Lock()
-            self._capabilities, self._rejoin, self._terms = {}, set(), {}
-        with self._in_turn(self._reopening):
+        return self._client_by(self._deadline())
+
+    def _client_by(self, deadline: int) -> Client:
+        self._forget_parent()
+        with _in_turn(self._reopening, deadline):
             lost = self._client
             if lost and lost.state.final:
-                self._replace(lost)
+                self._replace(lost, deadline)
             client = self._client
         if client is None:
             raise tooz.ToozError("the coordinator has not been started")
         return client
 
-    def _replace(self, lost: Client) -> None:
-        client = lost.reopen(timeout=self.timeout)
+    def _forget_parent(self) -> None:
+        if self._pid != os.getpid():  # the groups and terms are the parent's, and its threads may have held the mutexes
+            self._pid, self._reopening, self._mutexes = os.getpid(), threading.Lock(), {}
+            self._memberships, self._leaving, self._terms = {}, set(), {}
+
+    def _replace(self, lost: Client, deadline: int) -> None:
+        client = lost.reopen(timeout=remaining(deadline))
         if self._client is lost:
-            self._client, self._rejoin, self._terms = client, set(self._capabilities), {}
+            self._client, self._terms = client, {}
         else:  # the coordinator was stopped meanwhile
-            client.close(timeout=self.timeout)
+            client.close(timeout=remaining(deadline))
 
     @contextlib.contextmanager
-    def _in_turn(self, mutex: threading.Lock) -> Iterator[None]:
-        """Hold a mutex. In an outage each holder uses up a whole timeout, so nobody waits for all who are ahead."""
-        if not mutex.acquire(timeout=self.timeout):
-            raise errors.Unavailable("no answer from the cell within the timeout")
-        try:
-            yield
-        finally:
-            mutex.release()
+    def _changing_membership(self, group_id: Name, deadline: int) -> Iterator[Client]:
+        self._forget_parent()
+        with _in_turn(self._mutexes.setdefault(_key(group_id), threading.Lock()), deadline):
+            yield self._client_by(deadline)
 
     def heartbeat(self) -> float:
         """Replace a session that has expired, and join its groups again. Its locks and terms are lost for good."""
+        deadline = self._deadline()
         with _tooz_errors():
-            client = self.client()
-            for group_id in self._rejoin.copy():
-                with self._in_turn(self._membership):
-                    self._join_again(group_id)
+            client = self._client_by(deadline)
+            for group_id, membership in self._memberships.copy().items():
+                if membership.client is not client:
+                    self._join_again(group_id, deadline)
         return client.lease().granted
 
-    def _join_again(self, group_id: bytes) -> None:
-        try:
-            self._write_member(group_id, self._capabilities[group_id])
-        except errors.PermissionDenied:
-            return  # the cell has yet to end the old session
-        except (errors.NotFound, KeyError):
-            self._capabilities.pop(group_id, None)  # the group has been deleted, or left
-        self._rejoin.discard(group_id)
+    def _join_again(self, group_id: bytes, deadline: int) -> None:
+        path = self._member(group_id, self._member_id)
+        with self._changing_membership(group_id, deadline) as client:
+            membership = self._memberships.get(group_id)
+            if membership is None or membership.client is client:
+                return
+            generation = 0  # the write is guarded, since if it times out it may still land after a later one
+            with contextlib.suppress(errors.NotFound):
+                generation = client.fetch(path, timeout=remaining(deadline)).stat.generation
+            try:
+                client.write(path, membership.capabilities, ephemeral=True, if_generation=generation, timeout=remaining(deadline))
+                self._memberships[group_id] = membership._replace(client=client)
+            except (errors.PermissionDenied, errors.Conflict):
+                pass  # the cell has yet to end the old session, or has just done so
+            except errors.NotFound:
+                self._memberships.pop(group_id, None)  # the group has been deleted
 
     # Groups.
 
@@ -231,32 +280,31 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def _member(self, group_id: Name, member_id: Name) -> str:
         return f"{self._group(group_id)}/{_quote(member_id)}"
 
-    def _write_member(self, group_id: Name, capabilities: bytes, if_instance: int | None = None) -> None:
-        path = self._member(group_id, self._member_id)
-        self.client().write(path, capabilities, ephemeral=True, if_instance=if_instance, timeout=self.timeout)
-
-    def _read_member(self, group_id: Name, member_id: Name) -> File:
+    def _read_member(self, group_id: Name, member_id: Name, deadline: int) -> File:
         try:
-            return self.client().read(self._member(group_id, member_id), timeout=self.timeout)
+            return self._client_by(deadline).read(self._member(group_id, member_id), timeout=remaining(deadline))
         except errors.NotFound:
             raise coordination.MemberNotJoined(group_id, member_id) from None
 
     def _names(self, path: str) -> set[bytes]:
-        return {parse.unquote_to_bytes(name) for name in self.client().list(path, timeout=self.timeout).names}
+        deadline = self._deadline()
+        return {parse.unquote_to_bytes(name) for name in self._client_by(deadline).list(path, timeout=remaining(deadline)).names}
 
     @_as_result
     def create_group(self, group_id: Name) -> None:
-        client = self.client()
-        client.mkdir(f"{self._prefix}/groups", parents=True, timeout=self.timeout)
+        deadline = self._deadline()
+        client = self._client_by(deadline)
+        client.mkdir(f"{self._prefix}/groups", parents=True, timeout=remaining(deadline))
         try:
-            client.mkdir(self._group(group_id), timeout=self.timeout)
+            client.mkdir(self._group(group_id), timeout=remaining(deadline))
         except errors.Exists:
             raise coordination.GroupAlreadyExist(group_id) from None
 
     @_as_result
     def delete_group(self, group_id: Name) -> None:
+        deadline = self._deadline()
         try:
-            self.client().delete(self._group(group_id), timeout=self.timeout)
+            self._client_by(deadline).delete(self._group(group_id), timeout=remaining(deadline))
         except errors.NotFound:
             raise coordination.GroupNotCreated(group_id) from None
         except errors.NotEmpty:
@@ -271,30 +319,42 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     @_as_result
     def join_group(self, group_id: Name, capabilities: object = b"") -> None:
-        data = utils.dumps(capabilities)
-        try:
-            self.client().create(self._member(group_id, self._member_id), data, ephemeral=True, timeout=self.timeout)
-        except errors.NotFound:
-            raise coordination.GroupNotCreated(group_id) from None
-        except errors.Exists:
-            raise coordination.MemberAlreadyExist(group_id, self._member_id) from None
-        except errors.UnknownOutcome:
-            self._capabilities.setdefault(_key(group_id), data)  # it may be a member, and a second try would only say so
-            raise
-        self._capabilities[_key(group_id)] = data
+        deadline, key, data = self._deadline(), _key(group_id), utils.dumps(capabilities)
+        with self._changing_membership(group_id, deadline) as client:
+            try:
+                client.create(self._member(group_id, self._member_id), data, ephemeral=True, timeout=remaining(deadline))
+            except errors.NotFound:
+                raise coordination.GroupNotCreated(group_id) from None
+            except errors.Exists:
+                raise coordination.MemberAlreadyExist(group_id, self._member_id) from None
+            except errors.UnknownOutcome:  # it may be a member, and a second try would only say so
+                earlier = self._memberships.get(key)
+                if earlier is None or earlier.client is not client:  # or else the file was there, and the join has failed
+                    self._note_unconfirmed(key, data, client)
+                raise
+            self._memberships[key] = _Membership(data, client)
+
+    def _note_unconfirmed(self, key: bytes, capabilities: bytes, client: Client) -> None:
+        """Note capabilities that others may have seen, so that older ones never come back. A join that was due is still due."""
+        earlier = self._memberships.get(key)
+        self._memberships[key] = _Membership(capabilities, earlier.client if earlier else client)
 
     @_as_result
     def leave_group(self, group_id: Name) -> None:
-        client = self.client()
-        with self._in_turn(self._membership):
-            joined = self._capabilities.pop(_key(group_id), None) is not None
-        try:
-            client.delete(self._member(group_id, self._member_id), timeout=self.timeout)
-        except errors.NotFound:
-            raise coordination.MemberNotJoined(group_id, self._member_id) from None
-        except errors.PermissionDenied as e:
-            if not joined:  # or else the file is that of our expired session, and will go with it
-                raise tooz.NotImplemented(f"a coordinator cannot remove another's membership: {e}") from e
+        deadline, key, path = self._deadline(), _key(group_id), self._member(group_id, self._member_id)
+        with self._changing_membership(group_id, deadline) as client:
+            if self._memberships.pop(key, None):
+                self._leaving.add(key)
+            try:
+                client.delete(path, timeout=remaining(deadline))
+            except errors.NotFound:
+                self._leaving.discard(key)
+                raise coordination.MemberNotJoined(group_id, self._member_id) from None
+            except errors.PermissionDenied as e:
+                if key not in self._leaving:
+                    raise tooz.NotImplemented(f"a coordinator cannot remove another's membership: {e}") from e
+                _await_deletion(client, path, deadline)  # the file is that of our lost session, and will go with it
+            self._leaving.discard(key)
 
     @_as_result
     def get_members(self, group_id: Name) -> set[bytes]:
@@ -305,21 +365,28 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     @_as_result
     def get_member_capabilities(self, group_id: Name, member_id: Name) -> Any:
-        return utils.loads(self._read_member(group_id, member_id).data)
+        return utils.loads(self._read_member(group_id, member_id, self._deadline()).data)
 
     @_as_result
     def get_member_info(self, group_id: Name, member_id: Name) -> dict[str, Any]:
         """A cell keeps no times, so created_at and updated_at are None."""
-        return {"capabilities": utils.loads(self._read_member(group_id, member_id).data), "created_at": None, "updated_at": None}
+        capabilities = utils.loads(self._read_member(group_id, member_id, self._deadline()).data)
+        return {"capabilities": capabilities, "created_at": None, "updated_at": None}
 
     @_as_result
     def update_capabilities(self, group_id: Name, capabilities: object) -> None:
-        data = utils.dumps(capabilities)
-        try:
-            self._write_member(group_id, data, self._read_member(group_id, self._member_id).stat.instance)
-        except errors.Gone:
-            raise coordination.MemberNotJoined(group_id, self._member_id) from None
-        self._capabilities[_key(group_id)] = data
+        deadline, key, data = self._deadline(), _key(group_id), utils.dumps(capabilities)
+        with self._changing_membership(group_id, deadline) as client:
+            instance = self._read_member(group_id, self._member_id, deadline).stat.instance
+            try:
+                client.write(self._member(group_id, self._member_id), data, ephemeral=True, if_instance=instance, timeout=remaining(deadline))
+            except errors.Gone:
+                raise coordination.MemberNotJoined(group_id, self._member_id) from None
+            except errors.UnknownOutcome:
+                if key in self._memberships:
+                    self._note_unconfirmed(key, data, client)
+                raise
+            self._memberships[key] = _Membership(data, client)
 
     # Elections and locks.
 
@@ -332,20 +399,24 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         return results
 
     def run_elect_coordinator(self) -> None:
+        deadline = self._deadline()
         for group_id, hooks in list(self._hooks_elected_leader.items()):
             with _tooz_errors():
-                client, path = self.client(), self._election(group_id)
+                client, path = self._client_by(deadline), self._election(group_id)
                 # The leader's file is cached, so a candidate that is not needed costs the cell nothing.
-                if _key(group_id) in self._terms or election.current(client, path, timeout=self.timeout):
+                if _key(group_id) in self._terms or election.current(client, path, timeout=remaining(deadline)):
                     continue
                 try:
-                    term = election.campaign(client, path, _quote(self._member_id), wait=False, timeout=self.timeout)
+                    term = election.campaign(client, path, _quote(self._member_id), wait=False, timeout=remaining(deadline))
                 except errors.Busy:
                     continue
                 self._terms[_key(group_id)] = term
+            began = _clock.now()
             hooks.run(coordination.LeaderElected(group_id, self._member_id))
+            deadline += _clock.now() - began  # the application's time is its own
 
     def stand_down_group_leader(self, group_id: Name) -> bool:
+        self._forget_parent()
         term = self._terms.pop(_key(group_id), None)
         if term:
             with _tooz_errors(), contextlib.suppress(errors.Expired, errors.Closed):
@@ -354,7 +425,8 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     @_as_result
     def get_leader(self, group_id: Name) -> bytes | None:
-        leader = election.current(self.client(), self._election(group_id), timeout=self.timeout)
+        deadline = self._deadline()
+        leader = election.current(self._client_by(deadline), self._election(group_id), timeout=remaining(deadline))
         return parse.unquote_to_bytes(leader.address) if leader else None
 
     def get_lock(self, name: Name) -> BastionLock:

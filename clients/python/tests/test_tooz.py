@@ -1,5 +1,6 @@
 """What tooz's own tests do not try: the loss of a session, and a fork. python_test.go runs those."""
 
+import contextlib
 import importlib.util
 import os
 import threading
@@ -9,6 +10,8 @@ from unittest import mock
 from urllib import parse
 
 import bastion
+from bastion import _clock
+from bastion._core.protocol import SECOND
 
 from .cell import PATIENCE, Cell, eventually, needs_cell
 
@@ -20,10 +23,10 @@ class ToozTest(unittest.TestCase):
     def setUpClass(cls):
         cls.cell = Cell(cls.addClassCleanup, "--replicas=1")
 
-    def start(self, member):
+    def start(self, member, **options):
         from bastion.tooz import BastionDriver
 
-        driver = BastionDriver(member, parse.urlsplit(f"bastion://{self.cell.addresses}/{self.id()}"), {})
+        driver = BastionDriver(member, parse.urlsplit(f"bastion://{self.cell.addresses}/{self.id()}"), options)
         driver.start()
         self.addCleanup(driver.stop)
         return driver
@@ -95,6 +98,102 @@ class ToozTest(unittest.TestCase):
             beat.result()
         self.assertEqual(driver.get_members(b"group").get(), set())
 
+    def test_a_leave_is_not_acknowledged_while_a_lost_session_keeps_the_member_listed(self):
+        from tooz import coordination
+
+        driver = self.start(b"a", lease=[60])
+        driver.join_group_create(b"group")
+        lost = driver.client()
+        lost._driver.abandon()  # the cell keeps the session, as a new master does
+        driver.client()
+        driver.timeout = 0.5
+        for _ in range(2):
+            self.assertRaises(coordination.OperationTimedOut, driver.leave_group(b"group").get)
+        driver.timeout, watch = PATIENCE, driver.client().watch
+
+        def watch_and_evict(*args, **kwargs):
+            watcher = watch(*args, **kwargs)
+            self.cell.command("evict", str(lost.session_id))
+            return watcher
+
+        with mock.patch.object(driver.client(), "watch", watch_and_evict):
+            driver.leave_group(b"group").get()
+        driver.heartbeat()
+        self.assertEqual(driver.get_members(b"group").get(), set())
+
+    def test_a_heartbeat_does_not_write_old_capabilities_over_new(self):
+        import tooz
+
+        driver = self.start(b"a")
+        driver.join_group_create(b"group", "old")
+        self.lose_session(driver)
+        write, writing, go_on = driver.client().write, threading.Event(), threading.Event()
+
+        def slow_first_write(*args, **kwargs):
+            if not writing.is_set():
+                writing.set()
+                go_on.wait(PATIENCE)
+            return write(*args, **kwargs)
+
+        def join_and_update():
+            with contextlib.suppress(tooz.ToozError):
+                driver.join_group(b"group", "new").get()
+            driver.update_capabilities(b"group", "new").get()
+
+        with mock.patch.object(driver.client(), "write", slow_first_write), futures.ThreadPoolExecutor(2) as threads:
+            beat = threads.submit(driver.heartbeat)
+            self.assertTrue(writing.wait(PATIENCE))
+            update = threads.submit(join_and_update)
+            futures.wait([update], timeout=0.5)  # it may rightly wait for the heartbeat
+            go_on.set()
+            beat.result(), update.result()
+        self.assertEqual(driver.get_member_capabilities(b"group", b"a").get(), "new")
+
+    def test_an_update_that_timed_out_but_took_effect_outlasts_its_session(self):
+        from tooz import coordination
+
+        driver = self.start(b"a")
+        driver.join_group_create(b"group", "old")
+        write = driver.client().write
+
+        def lose_the_answer(*args, **kwargs):
+            write(*args, **kwargs)
+            raise bastion.UnknownOutcome("no answer")
+
+        with mock.patch.object(driver.client(), "write", lose_the_answer):
+            self.assertRaises(coordination.OperationTimedOut, driver.update_capabilities(b"group", "new").get)
+        self.lose_session(driver)
+        driver.heartbeat()
+        self.assertEqual(driver.get_member_capabilities(b"group", b"a").get(), "new")
+
+    def test_the_steps_of_a_call_share_its_timeout(self):
+        driver = self.start(b"a")
+        real, timeouts = driver._client, []
+
+        class SlowClient:
+            """Each call takes a second, by a clock that only this thread sees."""
+
+            state = bastion.State.EXPIRED
+
+            def __getattr__(self, name):
+                def call(*args, timeout, **kwargs):
+                    timeouts.append(timeout)
+                    return working if name == "reopen" else mock.Mock()
+
+                return call
+
+        working = SlowClient()
+        working.state = bastion.State.SAFE
+        now, thread = _clock.now, threading.get_ident()
+        self.addCleanup(setattr, driver, "_client", real)
+        with mock.patch.object(_clock, "now", lambda: len(timeouts) * SECOND if threading.get_ident() == thread else now()):
+            for call in driver.create_group, driver.delete_group, driver.join_group, lambda group: driver.update_capabilities(group, ""):
+                driver._client = SlowClient()
+                timeouts.clear()
+                call(b"group").get()
+                self.assertEqual(timeouts, [driver.timeout - step for step in range(len(timeouts))])
+                self.assertGreater(len(timeouts), 1)
+
     def test_a_stop_during_the_replacement_of_a_session_leaves_none_open(self):
         import tooz
 
@@ -149,6 +248,7 @@ class ToozTest(unittest.TestCase):
             pid = os.fork()
             if pid == 0:
                 try:
+                    self.assertIsNone(lock.sequencer)
                     self.assertFalse(lock.is_still_owner() or lock.release() or driver.get_lock(b"parent").acquire(blocking=False))
                     with driver.get_lock(b"child"):
                         pass
