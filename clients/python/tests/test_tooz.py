@@ -23,10 +23,10 @@ class ToozTest(unittest.TestCase):
     def setUpClass(cls):
         cls.cell = Cell(cls.addClassCleanup, "--replicas=1")
 
-    def start(self, member, **options):
+    def start(self, member):
         from bastion.tooz import BastionDriver
 
-        driver = BastionDriver(member, parse.urlsplit(f"bastion://{self.cell.addresses}/{self.id()}"), options)
+        driver = BastionDriver(member, parse.urlsplit(f"bastion://{self.cell.addresses}/{self.id()}"), {})
         driver.start()
         self.addCleanup(driver.stop)
         return driver
@@ -101,22 +101,22 @@ class ToozTest(unittest.TestCase):
     def test_a_leave_is_not_acknowledged_while_a_lost_session_keeps_the_member_listed(self):
         from tooz import coordination
 
-        driver = self.start(b"a", lease=[60])
+        driver = self.start(b"a")
         driver.join_group_create(b"group")
         lost = driver.client()
-        lost._driver.abandon()  # the cell keeps the session, as a new master does
-        driver.client()
+        self.addCleanup(lost.close)
+        driver._client = self.cell.connect()  # and the cell keeps the old session, as a new master does
         driver.timeout = 0.5
         for _ in range(2):
             self.assertRaises(coordination.OperationTimedOut, driver.leave_group(b"group").get)
         driver.timeout, watch = PATIENCE, driver.client().watch
 
-        def watch_and_evict(*args, **kwargs):
+        def watch_and_end_the_session(*args, **kwargs):
             watcher = watch(*args, **kwargs)
-            self.cell.command("evict", str(lost.session_id))
+            lost.close()
             return watcher
 
-        with mock.patch.object(driver.client(), "watch", watch_and_evict):
+        with mock.patch.object(driver.client(), "watch", watch_and_end_the_session):
             driver.leave_group(b"group").get()
         driver.heartbeat()
         self.assertEqual(driver.get_members(b"group").get(), set())
