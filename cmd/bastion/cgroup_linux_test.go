@@ -322,6 +322,7 @@ func TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes(t *testing.T) {
 	ticker, log := newTicker(t)
 	holder, guardian, _ := c.startWorker("exec " + ticker)
 	sentry := sentryOf(t, holder.cmd.Process.Pid)
+	killAtTheEnd(t, sentry)
 	kill(t, sentry, syscall.SIGSTOP)
 	awaitAll(t, stopped, sentry)
 	c.freezeBoth(holder, guardian)

@@ -193,6 +193,9 @@ func TestLockCommandDiesWithItsWatchers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			j := startCell(t, "--session-lease=1m").startJob()
+			if dir := cgroupOf(j.group[0]); dir != "" && dir != cgroupOf(j.guardian) {
+				removeAtTheEnd(t, dir) // since nobody else may be left to
+			}
 			killSentry(t, j.cmd.Process.Pid)
 			crash(t, j)
 			awaitAll(t, dead, append(j.group, j.guardian)...)
