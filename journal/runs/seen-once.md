@@ -28,7 +28,7 @@ New runs were on three cores of a 32-core machine that other work held at load a
 In U2 the floods, which are paced by the clock, left the master a fraction of a core. `make test` now runs fewer packages at once.
 
 `TestOneStrangerKeepsNobodyElseOut` has a stranger finish 300 costly handshakes at once, and then others must get in before their deadline. Its one failure was in a run of 23 minutes with other packages on the same two cores.
-We do not have its output, so that it was short of CPU too is only likely.
+Alone on two cores it passed five runs of five, under the race detector. We do not have the failure's output, so that it was short of CPU too is only likely.
 
 ## U3 and U11: a command that reached another cell
 
@@ -120,6 +120,6 @@ The same review found these tests weakened or blind.
 | power cuts | CI had none. | `make power-test` | a log that is not synced: all five replicas found theirs damaged |
 | `TestLoadAsShipped` | CI skipped its long form, and no caller used HTTP. | `make serving-test` | |
 
-The long form's five cells were run one at a time, once each. They took 130 to 300 s, and no wait was over 3.2 s.
+The long form's five cells were run one at a time, seven runs in all. They took 130 to 300 s, and no wait was over 3.2 s. The slowest is that in which large sessions end.
 Torture still makes 45 to 70 faults a minute, where it once made 90, because trials take time. Its documented run is twice as long as it was.
 Torture and the combined faults still miss two mutants of identity and a master whose lease never ends, which directed tests catch. Torture still has only two proxies.

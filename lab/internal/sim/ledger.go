@@ -139,7 +139,7 @@ func (l *ledger) apply(r *replica, e *raftpb.Entry, batch *pb.Batch) {
 	l.model.promotionsLeft = l.model.steps.Promotions
 	l.diskCap = int(batch.Cap.GetDisk())
 	for i, outcome := range l.state.Apply(e.GetTerm(), batch) {
-		l.model.version = uint32(l.state.Version())
+		l.model.version = l.state.Version()
 		l.command(r, batch.Commands[i], outcome)
 		l.noteFailures()
 	}
