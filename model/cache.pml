@@ -86,7 +86,7 @@ mtype = {
 	CacheWhileInherited,/* F5: the successor lets the name be cached before its change comes again */
 	WaitOutlivesChange, /* F5: a declared wait is believed though a change follows it in the log */
 	WaitOutlivesEpoch,  /* F5: a third master believes the first */
-	DeclareInherited,   /* F5: an inherited wait is declared though no change has joined it */
+	LetInWhileDeclared, /* F5: an inherited name is let into caches before the log has its wait withdrawn */
 	RestOutlivesWait,   /* F5: what was left of an inherited wait is declared after the name has been let into caches */
 	DeclareRevocation   /* F5: a revocation's wait is declared to a successor that lets the principal cache meanwhile */
 };
@@ -367,7 +367,7 @@ inline tick() {
 #define mayApply (changes > 0 && (!open || broken(ProposeFirst) || broken(LaterChangeFirst) && (changes > 1 || inherited)))
 #define mayBeBusy (!REVOCATION || broken(BusyRevocation))
 /* The model declares a wait at any moment before the change, and a replica hears at once, which gives the shortest wait. */
-#define mayDeclare (WAITS && !declared && (changes > 0 || inherited && broken(DeclareInherited)))
+#define mayDeclare (WAITS && !declared && (changes > 0 || inherited))
 
 active proctype master() {
 	do
@@ -378,7 +378,7 @@ active proctype master() {
 	:: d_step { mayApply -> write(); end() }
 	:: d_step { mayApply -> end() } /* it fails, and changes nothing */
 	:: d_step { /* invalidator.review and invalidator.noteAnswer */
-		changes == 0 && (busy || inherited) ->
+		changes == 0 && (busy || inherited) && (!declared || broken(LetInWhileDeclared)) ->
 		busy = false; inherited = false; rest = (broken(RestOutlivesWait) -> rest : LEASE);
 		if
 		:: !broken(NoWakeWhenLetIn) -> wake()
@@ -386,6 +386,7 @@ active proctype master() {
 		fi
 	}
 	:: d_step { mayDeclare -> declared = true; declaredLeft = rest }
+	:: d_step { declared && inherited -> declared = false; declaredLeft = 0 } /* invalidator.withdrawWait */
 	:: d_step { failOver(true) }
 	:: d_step { declared -> failOver(false) }
 	:: d_step { tick() }

@@ -83,7 +83,7 @@ type Batch struct {
 	Audit            *Audit                 `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
 	Waiting          []string               `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"` // names with changes that wait for cachers (F5); the state ignores it
 	// For each of those, from the first, the nanoseconds until all copies will have expired. Where that
-	// is zero or missing, it is a whole cache lease. From cell version 3; the state ignores it too.
+	// is zero or missing, it is a whole cache lease. A negative number withdraws the wait. From cell version 3; the state ignores it too.
 	WaitingLeft []int64 `protobuf:"varint,17,rep,packed,name=waiting_left,json=waitingLeft,proto3" json:"waiting_left,omitempty"`
 	// The cell version under which this entry and all later ones are applied (V1).
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`

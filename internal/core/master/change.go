@@ -149,6 +149,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 	if len(outcomes) != len(p.changes) {
 		panic("master: the entry that was applied is not the one that was proposed")
 	}
+	m.invalidator.noteWithdrawals(&p.batch)
 	for i, ch := range p.changes {
 		m.batcher.add(m.scheduler.applied(now, ch))
 		if out := &outcomes[i]; out.Redo { // it would have touched a name that was not invalidated for it (C2)

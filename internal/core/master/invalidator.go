@@ -60,6 +60,8 @@ type pendingWrite struct {
 	hasHistory bool // and so it is among the invalidator's reviews
 	history    changeHistory
 	inherited  bool // from the last master, and no change has been applied since (F5)
+
+	redeclared redeclaration // it stays inherited until this is notInLog
 }
 
 // blocksCaching reports whether the name, of which w may be nil, is being kept out of caches.
@@ -196,7 +198,7 @@ func (iv *invalidator) tick(now clock.Instant) *ready {
 func (iv *invalidator) end(now clock.Instant, name string) {
 	w := iv.pending[name]
 	w.changes--
-	w.inherited = false
+	w.inherited, w.redeclared = false, notInLog
 	// A revocation starts no history, since blocker would not find it once its list had no pending write (A2).
 	hadCachers := w.invalidation != nil && !w.invalidation.message.All
 	if hadCachers && !w.hasHistory && len(iv.reviews) < maxHistories {
@@ -221,7 +223,11 @@ func (iv *invalidator) review(now clock.Instant) {
 	for len(iv.reviews) > 0 && iv.reviews[0].at <= now {
 		w := iv.reviews[0].write
 		iv.reviews[0], iv.reviews = review{}, iv.reviews[1:]
-		if w.changes > 0 || now < w.history.changedAt.Add(quietAfter) {
+		quietAt := w.history.changedAt.Add(quietAfter)
+		if w.changes == 0 && now.Add(reviewEvery) >= quietAt {
+			iv.withdrawWait(w) // in time for the next review
+		}
+		if w.changes > 0 || now < quietAt || w.redeclared != notInLog {
 			iv.keepHistory(now, w)
 			continue
 		}

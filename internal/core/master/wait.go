@@ -9,10 +9,12 @@ package master
 // heard. Unless a change to the name follows in the log, every copy is gone a
 // cache lease after that. The next master keeps it so, by giving the name a pending write
 // before it answers anything, and waits only for the rest of that lease (F5).
-// It declares that rest in its turn, so that the wait goes on through any number of masters.
+// It declares that rest in its first entry, so that the wait goes on through any number of masters, however brief.
+// If the change does not come again, it withdraws the wait in the log before it lets the name into caches.
 // journal/lapse.md has the argument in full.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -33,10 +35,22 @@ const (
 	waitLeftVersion = 3
 )
 
+// withdrawn, in place of what is left of a wait, says that the name may be cached again.
+const withdrawn time.Duration = -1
+
+// A redeclaration is what the log says, in this epoch, of a wait that was inherited.
+type redeclaration int
+
+const (
+	notInLog redeclaration = iota
+	inLog                  // or on its way there
+	beingWithdrawn
+)
+
 // A longWait is what is declared of an invalidation.
 type longWait struct {
 	name string
-	left time.Duration // until all copies will have expired; zero for a whole cache lease
+	left time.Duration // until all copies will have expired; zero for a whole cache lease; or withdrawn
 }
 
 // A WaitHistory is what a replica has learned from the log of changes that wait for
@@ -65,11 +79,10 @@ func (w *WaitHistory) Observe(now clock.Instant, index, term uint64, b *pb.Batch
 	}
 	w.index = index
 	for i, name := range b.GetWaiting() {
-		left := time.Duration(st.Leases().GetCache())
-		if i < len(b.WaitingLeft) && b.WaitingLeft[i] > 0 {
-			left = time.Duration(b.WaitingLeft[i])
-		}
-		if b.Epoch == w.epoch && len(w.current) < maxWaits {
+		switch left := cmp.Or(leftOfWait(b, i), time.Duration(st.Leases().GetCache())); {
+		case left == withdrawn:
+			delete(w.current, name)
+		case b.Epoch == w.epoch && len(w.current) < maxWaits:
 			w.current[name] = now.Add(left)
 		}
 	}
@@ -78,6 +91,14 @@ func (w *WaitHistory) Observe(now clock.Instant, index, term uint64, b *pb.Batch
 			delete(w.current, name)
 		}
 	}
+}
+
+// leftOfWait returns longWait.left for one of the waits in a batch.
+func leftOfWait(b *pb.Batch, i int) time.Duration {
+	if i >= len(b.WaitingLeft) {
+		return 0
+	}
+	return max(time.Duration(b.WaitingLeft[i]), withdrawn)
 }
 
 // takePrevious returns the waits that the last master declared, which only one successor may use.
@@ -89,7 +110,8 @@ func (w *WaitHistory) takePrevious() map[string]clock.Instant {
 
 // inherit takes over the last master's waits: by name, when all copies will have expired.
 // Each name stays out of caches until its change has come again, or it is found to be quiet.
-func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant) {
+// The caller must log the waits that it returns before any change.
+func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant, version uint32) (declare []longWait) {
 	for _, name := range slices.Sorted(maps.Keys(waits)) {
 		w := iv.pendingWrite(name)
 		w.inherited, w.history.changedAt = true, now
@@ -97,10 +119,40 @@ func (iv *invalidator) inherit(now clock.Instant, waits map[string]clock.Instant
 			iv.inheritedRevocations++
 		}
 		w.invalidation = iv.start(now, name, waits[name])
+		if version >= waitLeftVersion {
+			w.redeclared = inLog
+			declare = append(declare, longWait{name, restOf(now, waits[name])})
+		}
 		if w.invalidation != nil {
 			w.invalidation.inheritedUntil = waits[name]
+			w.invalidation.declared = w.redeclared == inLog
 		}
 		iv.keepHistory(now, w)
+	}
+	return declare
+}
+
+// restOf returns what is left of a wait, as it is declared: zero would mean a whole cache lease.
+func restOf(now, until clock.Instant) time.Duration { return max(until.Sub(now), 1) }
+
+// withdrawWait has the log told that an inherited name, whose change has not come again, is about to be let into caches.
+func (iv *invalidator) withdrawWait(w *pendingWrite) {
+	if w.redeclared != inLog {
+		return
+	}
+	w.redeclared = beingWithdrawn
+	if w.invalidation != nil {
+		w.invalidation.declared = false // the change may yet come
+	}
+	iv.ready.longWaits = append(iv.ready.longWaits, longWait{w.name, withdrawn})
+}
+
+// noteWithdrawals takes each of this master's batches once it is applied.
+func (iv *invalidator) noteWithdrawals(b *pb.Batch) {
+	for i, name := range b.Waiting {
+		if leftOfWait(b, i) == withdrawn {
+			iv.pending[name].redeclared = notInLog
+		}
 	}
 }
 
@@ -111,7 +163,7 @@ func (iv *invalidator) declareWait(now clock.Instant, inv *invalidation) {
 	}
 	wait := longWait{name: inv.message.Name}
 	if inv.inheritedUntil != 0 {
-		wait.left = max(inv.inheritedUntil.Sub(now), 1)
+		wait.left = restOf(now, inv.inheritedUntil)
 	} else if now.Sub(inv.began) < time.Duration(iv.sessions.granted.Cache)/declareAfter {
 		return
 	}
