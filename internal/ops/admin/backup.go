@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/storage"
 )
 
 // A backup file is a line that names the cell, and then a snapshot of its store.
@@ -58,7 +59,29 @@ func (c Cell) Backup(ctx, start context.Context, file string) (Summary, error) {
 	}
 	defer source.Close()
 	defer context.AfterFunc(ctx, func() { _ = source.Close() })()
-	return save(file, cell, c.Progress.count("receiving", wire.WithIdleTimeout(source), 0), c.Progress)
+	return receive(file, cell, wire.WithIdleTimeout(source), c.Progress)
+}
+
+// receive is save for a snapshot that a replica sends. If that fails or ends early, the cell is at fault, and not the caller's input.
+func receive(file, cell string, source io.Reader, progress Progress) (Summary, error) {
+	stream := &watchedReader{Reader: source}
+	summary, err := save(file, cell, progress.count("receiving", stream, 0), progress)
+	if err != nil && (stream.failed || errors.Is(err, storage.ErrBadSnapshot)) {
+		return Summary{}, fmt.Errorf("%w: %w", bastion.ErrUnavailable, err)
+	}
+	return summary, err
+}
+
+// A watchedReader notes whether a read has failed.
+type watchedReader struct {
+	io.Reader
+	failed bool
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.failed = r.failed || err != nil && !errors.Is(err, io.EOF)
+	return n, err
 }
 
 // backupSource prefers a follower: the master's outgoing bytes are scarce. A follower may be behind
