@@ -25,6 +25,9 @@ var (
 	ErrBusy = errors.New("the master is busy with an earlier change: try again shortly")
 )
 
+// HandoverReason is the Succession.Reason of a master whose predecessor was asked to hand over.
+const HandoverReason = "it was asked to hand over"
+
 // sickFor is how long a replica that has resigned as sick is the last choice of successor.
 // It is long enough for the mastership to pass through a whole minority of sick ones.
 const sickFor = 10 * time.Second
@@ -55,11 +58,18 @@ func (n *Node) HandOver(now clock.Instant, to string, note []byte) error {
 		return err
 	}
 	n.leader.handover = &handover{
-		departure: departure{reason: "it was asked to hand over", released: true, note: note},
+		departure: departure{reason: HandoverReason, released: true, note: note},
 		successor: successor, deadline: now.Add(n.cfg.ElectionTimeout + n.peers.exchangeTime()),
 	}
 	n.finishHandover(now)
 	return nil
+}
+
+// IsUnconfirmedSuccessor reports whether HandOver would accept the replica named, though it
+// has not been heard from since a given time, or has said that it could not serve.
+func (n *Node) IsUnconfirmedSuccessor(now clock.Instant, name string, since clock.Instant) bool {
+	successor, err := n.leader.chooseSuccessor(now, name)
+	return err == nil && (successor.heard <= since || successor.inDoubt)
 }
 
 // Resign is HandOver for a master that is unfit to go on. It waits for nothing, so

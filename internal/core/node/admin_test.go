@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,5 +76,24 @@ func TestNoMemberIsAddedUntilAMoveIsLogged(t *testing.T) {
 	c.run(time.Second)
 	if err := master.node.AddMember(c.now, "f", "f:1"); err != nil {
 		t.Errorf("once it has, the answer is %v", err)
+	}
+}
+
+func TestHandoverToAReplicaThatHasJustDiedLeavesTheMasterInPlace(t *testing.T) {
+	c := newCell(t)
+	master := c.awaitMaster()
+	c.run(2 * time.Second)
+	epoch := master.epoch()
+	others := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return r == master })
+	dead, live := others[0], others[1]
+	dead.paused = true
+	c.run(5 * time.Millisecond)
+	if reply := master.administer(&pb.AdminRequest{HandOver: &dead.name}); reply.Error.GetCode() != pb.Code_CONFLICT || master.epoch() != epoch {
+		t.Fatalf("the answer is %v, and the epoch has gone from %d to %d", reply, epoch, master.epoch())
+	}
+	reply := master.administer(&pb.AdminRequest{HandOver: &live.name})
+	c.run(time.Second)
+	if reply.Error != nil || c.awaitMaster() != live {
+		t.Errorf("for a replica that lives, the answer is %v", reply)
 	}
 }

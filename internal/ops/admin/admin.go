@@ -39,21 +39,6 @@ type Cell struct {
 
 func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
 
-// HandOver moves the mastership to the replica named, or to any other if that
-// is empty, and returns the new master's name.
-func (c Cell) HandOver(ctx context.Context, to string) (master string, err error) {
-	var first string
-	err = c.retry(ctx, func(status bastion.Status) error {
-		master, first = status.Master, cmp.Or(first, status.Master)
-		if master != "" && (master == to || to == "" && master != first) {
-			return nil
-		}
-		_, err := c.ask(ctx, status, master, &pb.AdminRequest{HandOver: &to})
-		return cmp.Or(err, error(errNoMaster))
-	})
-	return master, err
-}
-
 // AddMember adds a replica, which must be running on an empty disk, and
 // returns once it has caught up and votes.
 func (c Cell) AddMember(ctx context.Context, name, addr string) error {
