@@ -138,8 +138,8 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
 	case n.halted != nil:
 	case len(m.Addresses) > 0:
-		if n.consensus.FromMember(m) {
-			n.lists.record(now, m.From, m.FromId, m.Addresses)
+		if isEmpty := m.Cell == 0 && m.FromId == 0; isEmpty || n.consensus.FromMember(m) {
+			n.lists.hear(now, n.consensus.Position().Members(), m.From, m.FromId, m.Addresses)
 		}
 	case m.Digest == nil:
 		n.consensus.Step(now, m)

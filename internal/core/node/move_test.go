@@ -1,0 +1,105 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+var (
+	foundersList = []*pb.Address{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:1"}}
+	listMovingC  = []*pb.Address{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:2"}}
+)
+
+// startC runs a replica called c, on an empty disk if the position is zero. It is sent nothing until it is put in the third's place.
+func (c *cell) startC(seeds []*pb.Address, at consensus.Position) *replica {
+	r := &replica{cell: c, name: "c", state: state.NewWith(state.ContentsLimits{}), store: map[string][]byte{}}
+	cfg := node.Config{Consensus: consensus.Config{Name: r.name, Seed: uint64(10 + len(c.replicas))}, Seeds: seeds}
+	var err error
+	if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: at}, r.state, r); err != nil {
+		c.t.Fatal(err)
+	}
+	c.replicas = append(c.replicas, r)
+	return r
+}
+
+func (r *replica) addressOfC() string { return pb.FindAddress(r.node.Replicas(), "c").GetAddr() }
+
+// silenceLists loses the lists that c sends.
+func silenceLists(m *pb.PeerMessage) *pb.PeerMessage {
+	if m.From == "c" && m.Addresses != nil {
+		return nil
+	}
+	return m
+}
+
+func TestEmptyReplicaIsCalledAtItsNewAddress(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		others []*pb.Address
+		want   string
+	}{
+		{"the others list it", listMovingC, "c:2"},
+		{"they do not", foundersList, "c:1"},
+	} {
+		c := newCellWith(t, 3, 0, test.others...)
+		c.network = silenceLists
+		c.awaitMaster()
+		c.run(time.Second)
+		c.replicas[2].paused, c.network = true, nil
+		c.startC(listMovingC, consensus.Position{})
+		c.run(4 * time.Second)
+		if got := c.awaitMaster().addressOfC(); got != test.want {
+			t.Errorf("if %s, the master calls %s", test.name, got)
+		}
+	}
+}
+
+// Two voters of three have been started with a list that is out of date, and so has a second process that calls itself c.
+func TestStaleListsDoNotMoveAMemberThatStillRuns(t *testing.T) {
+	for _, second := range []string{"an empty replica", "a copy"} {
+		c := newCellWith(t, 3, 0, listMovingC...)
+		founding, err := consensus.Found([]consensus.Member{{Name: "a", Addr: "a:1"}, {Name: "b", Addr: "b:1"}, {Name: "c", Addr: "c:1"}}, "c", 2, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		original := c.startC(foundersList, founding)
+		c.replicas = slices.Delete(c.replicas, 2, 3)
+		var copysList *pb.PeerMessage
+		c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+			if m.From == "c" && m.FromId != 0 {
+				copysList = &pb.PeerMessage{Cell: m.Cell, From: m.From, FromId: m.FromId, Addresses: listMovingC}
+			}
+			return m
+		}
+		master := c.awaitMaster()
+		c.run(time.Second)
+		if second == "an empty replica" {
+			c.startC(listMovingC, consensus.Position{})
+		}
+		run := func() {
+			for range 100 {
+				for _, r := range c.replicas[:2] {
+					if second == "a copy" {
+						r.node.FromPeer(c.now, copysList)
+					}
+				}
+				c.run(50 * time.Millisecond)
+			}
+		}
+		run()
+		if got := master.addressOfC(); got != "c:1" {
+			t.Errorf("the master leaves the original for %s at %s", second, got)
+		}
+		original.paused = true
+		run()
+		if got := c.awaitMaster().addressOfC(); got != "c:2" {
+			t.Errorf("once the original has stopped, the master does not call %s, but %s", second, got)
+		}
+	}
+}
