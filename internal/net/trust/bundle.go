@@ -19,7 +19,7 @@ import (
 const (
 	AuthorityFile   = "ca.crt"     // the authorities to trust, in PEM
 	CertificateFile = "tls.crt"    // the holder's certificate, and any intermediates
-	KeyFile         = "tls.key"    // its private key
+	KeyFile         = "tls.key"    // its private key, and perhaps the certificate again: see ownCertificate
 	RevokedFile     = "revoked"    // a serial number in hex at the start of each line
 	TicketFile      = "ticket.key" // a server's TicketSecret
 )
@@ -76,15 +76,40 @@ func parseBundle(f files) (b *bundle, err error) {
 	return b, nil
 }
 
+// ownCertificate returns the holder's certificate, in PEM. A renewal replaces two files, and may be cut short between them.
+// So if the CertificateFile does not match the key, a certificate of the same holder in the KeyFile stands in for it.
+func (f files) ownCertificate() string {
+	given, key := f[CertificateFile], f[KeyFile]
+	if _, err := tls.X509KeyPair([]byte(given), []byte(key)); err == nil {
+		return given
+	}
+	certs, err := ParseCertificates(given)
+	spare, spareErr := tls.X509KeyPair([]byte(key), []byte(key))
+	if err != nil || spareErr != nil {
+		return given
+	}
+	holder, err := IdentityOf(certs[0])
+	spareHolder, spareErr := IdentityOf(spare.Leaf)
+	if err != nil || spareErr != nil || holder != spareHolder {
+		return given
+	}
+	var text []byte
+	for _, der := range spare.Certificate {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return string(text)
+}
+
 // parseOwn holds our own certificate to the rules that others will.
 func (b *bundle) parseOwn() (err error) {
-	if b.certificate, err = tls.X509KeyPair([]byte(b.files[CertificateFile]), []byte(b.files[KeyFile])); err != nil {
+	own := b.files.ownCertificate()
+	if b.certificate, err = tls.X509KeyPair([]byte(own), []byte(b.files[KeyFile])); err != nil {
 		return err
 	}
 	if b.self, err = IdentityOf(b.certificate.Leaf); err != nil {
 		return err
 	}
-	shown, err := ParseCertificates(b.files[CertificateFile])
+	shown, err := ParseCertificates(own)
 	if err != nil {
 		return err
 	}

@@ -136,7 +136,8 @@ func (a *Authority) Issue(r Request) (Issued, error) {
 	if err != nil {
 		return Issued{}, err
 	}
-	pair := []file{{trust.KeyFile, key}, {trust.CertificateFile, cert}}
+	// The key's file has the certificate too, so that an interruption between the two leaves a pair that matches.
+	pair := []file{{trust.KeyFile, append(key, cert...)}, {trust.CertificateFile, cert}}
 	return issued, errors.Join(a.shareLists(id.Name), a.shareSecret(issued), write(a.Dir(id.Name), pair...))
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
@@ -118,4 +119,16 @@ func TestUnfinishedRecordDoesNotPreventARevocation(t *testing.T) {
 	expect.That(a.Issue(Request{Name: "intern", Lifetime: DefaultLifetime})).OK(t)
 	expect.Is(t, os.WriteFile(filepath.Join(a.own(issuedDir), "intern", "1f.new"), nil, 0o600), nil)
 	expect.Equal(t, len(expect.That(a.Revoke("intern")).OK(t)), 1)
+}
+
+func TestCredentialsLoadWhereverARenewalIsCutShort(t *testing.T) {
+	d := newDisk(t)
+	a := expect.That(Create(filepath.Join(d.root, certsDir), "prod")).OK(t)
+	request := Request{Role: "replica", Name: "r1", Lifetime: DefaultLifetime}
+	expect.That(a.Issue(request)).OK(t)
+	d.cuts = nil
+	expect.That(a.Issue(request)).OK(t)
+	d.afterEachCut(func(dir string) {
+		expect.That(trust.Load(filepath.Join(dir, "r1"))).OK(t)
+	})
 }
