@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -26,9 +29,7 @@ func (out *printer) print(v any, text string) error { return out.printTo(os.Stdo
 func (out *printer) printTo(w io.Writer, v any, text string) (err error) {
 	switch {
 	case out.json:
-		enc := json.NewEncoder(w)
-		enc.SetEscapeHTML(false)
-		err = enc.Encode(v)
+		err = writeJSON(w, v)
 	case text != "":
 		_, err = io.WriteString(w, text)
 	}
@@ -36,6 +37,27 @@ func (out *printer) printTo(w io.Writer, v any, text string) (err error) {
 		return exitError{exitUnreachable, fmt.Errorf("the result cannot be printed, but any change that it tells of was made: %w", err)}
 	}
 	return nil
+}
+
+// jsonScalar matches a string or a number. It must match strings, so as to pass over the digits in them.
+var jsonScalar = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?[0-9][-+.0-9eE]*`)
+
+// writeJSON writes one line. An integer of 2^53 or more is written as a string, since jq and JavaScript would
+// round it (RFC 7493). Generations, sequencers' numbers and epochs are that large from incarnation 32 on.
+func writeJSON(w io.Writer, v any) error {
+	var line bytes.Buffer
+	enc := json.NewEncoder(&line)
+	enc.SetEscapeHTML(false)
+	if err := enc.Encode(v); err != nil {
+		return err
+	}
+	_, err := w.Write(jsonScalar.ReplaceAllFunc(line.Bytes(), func(scalar []byte) []byte {
+		if n, err := strconv.ParseUint(string(scalar), 10, 64); err == nil && n >= 1<<53 {
+			return strconv.AppendQuote(nil, string(scalar))
+		}
+		return scalar
+	}))
+	return err
 }
 
 // table aligns rows whose cells are separated by tabs.
