@@ -152,8 +152,12 @@ func (d *Downlink) Shed(backlog, links int) {
 	if backlog < limit {
 		return
 	}
+	largest := largeOnLink
+	if backlog >= limit+limit/2 { // enough small answers would fill it too
+		largest = replyLinkBehind.SizeVT()
+	}
 	for _, r := range d.Replies {
-		if r.Reply.GetAnswer() != nil && r.Reply.SizeVT() > largeOnLink {
+		if r.Reply.GetAnswer() != nil && r.Reply.SizeVT() > largest {
 			r.Reply = replyLinkBehind
 		}
 	}

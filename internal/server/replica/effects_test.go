@@ -101,3 +101,26 @@ func TestFloodsOfAnswersOnManyLinksCloseNone(t *testing.T) {
 		t.Errorf("%d MiB wait on the links, and with their peers' they are closed at %d", queued>>20, memory>>20)
 	}
 }
+
+// Each watcher of a directory can ask for a page of its own, so answers that are not large can also be many.
+func TestAFloodOfSmallAnswersDoesNotFillALink(t *testing.T) {
+	const watchers = 300_000
+	small := &pb.Reply{Answer: &pb.Answer{Contents: make([]byte, 4000)}}
+	var batches []*pb.Downlink
+	for range watchers / 100 {
+		batch := &pb.Downlink{Bulk: true}
+		for range 100 {
+			batch.Replies = append(batch.Replies, &pb.Replies{Reply: small})
+		}
+		batches = append(batches, batch)
+	}
+	outcomes := map[pb.Code]int{}
+	toSlowProxy(t, batches, func(d *pb.Downlink) {
+		for _, r := range d.Replies {
+			outcomes[r.Reply.Error.GetCode()]++
+		}
+	})
+	if answered := outcomes[pb.Code_UNSPECIFIED]; answered < 20_000 || answered+outcomes[pb.Code_OVERLOADED] != watchers {
+		t.Errorf("got %v; want some answers, and the rest told to ask again", outcomes)
+	}
+}
