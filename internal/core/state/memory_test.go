@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A filler makes one kind of session state, as large as a client can.
@@ -342,4 +343,39 @@ func TestAClaimInItsLockDelayIsChargedToItsPrincipal(t *testing.T) {
 			t.Errorf("after the lock-delay the weights are %+v", used)
 		}
 	}
+}
+
+func TestAClaimInItsLockDelayIsChargedToItsPrincipalAfterARestart(t *testing.T) {
+	f := newFiller(New().VersionToPropose())
+	token := f.open()
+	f.claimThenDelete(token, 0)
+	f.expire(token)
+	restarted := f.reload(t)
+	knownbug.Expect(t, func() error {
+		if used := restarted.Memory(longestPrincipal.Name); used.Principal != claimWeight {
+			return fmt.Errorf("with one such claim the weights are %+v", used)
+		}
+		return nil
+	})
+}
+
+func TestFootprintsCoverTheRecordsOfLocks(t *testing.T) {
+	f := newFiller(New().VersionToPropose())
+	token := f.open()
+	for i := range 100 {
+		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: longestPath(i), Contents: make([]byte, inlineBytes+1), Parents: true}))
+		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: longestPath(i)}})})
+	}
+	f.expire(token)
+	f.save()
+	stored := 0
+	for key, value := range f.disk {
+		stored += len(key) + len(value)
+	}
+	knownbug.Expect(t, func() error {
+		if footprint := f.Size().Footprint.Disk; stored > footprint {
+			return fmt.Errorf("files that have been locked are stored in %d bytes, and their footprint is %d", stored, footprint)
+		}
+		return nil
+	})
 }
