@@ -13,7 +13,8 @@ A declared wait (F5) serves only the next master. That one declared it afresh, w
 ## Fix
 
 A master that has inherited a wait declares how much is left of it, as soon as the change has come again (`master/wait.go`). It must not do so
-before, since until then it may let the name into caches without a word in the log. `model/cache.pml` checks both.
+before, since until then it may let the name into caches without a word in the log. `model/cache.pml` checked both.
+[A later fix](brief-master-restarts-the-wait-for-a-cacher.md) has it declare the rest at once.
 
 An independent review then carried over the wait of a revocation too. A successor looked for a pending revocation only while the list itself
 had a pending write, so it would have let the principal cache during the wait. It now also looks while it has any that it inherited.

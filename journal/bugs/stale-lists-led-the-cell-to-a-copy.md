@@ -16,6 +16,7 @@ still had the old member's address under that name, and the copy's list agreed w
 
 A replica that has seen a member at its listed address drops that entry from its list when the name passes to another member elsewhere.
 A replica that is started with the out-of-date list after the replacement still counts, since that is just how an operator would move the member back.
+Since [a later fix](empty-replica-cannot-move.md), it counts only while the member is not running at its logged address.
 
 ## Test
 

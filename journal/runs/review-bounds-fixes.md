@@ -33,6 +33,8 @@ From cell version 3 the master no longer takes such a principal's changes one at
 
 ## Read, and not reproduced
 
+These [were tried later](leads.md).
+
 - Claims that were in their lock-delay when a replica restarted are charged to no principal there, until that delay ends.
 - The records of locks are in no footprint, so files with the longest paths can be stored in a third more than the cap.
 - Reading and forgetting ever new names is bounded by the disks' allowance, and not by a quota of writes.

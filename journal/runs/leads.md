@@ -1,0 +1,31 @@
+# Leads that had no test
+
+Reviews had noted each of these, from reading or from one sighting. Each was then tried.
+
+| lead | outcome |
+|---|---|
+| A replica crashes before its doubt is synced. | No bug of its own: see below. |
+| Out-of-date lists support a copy of a member at its old address. | [Fixed](../bugs/empty-replica-cannot-move.md), for a member that still runs. |
+| A key and its certificate are renamed separately. | [Fixed](../bugs/interrupted-renewal-leaves-no-usable-key.md). |
+| From incarnation 32, numbers in JSON pass 2^53. | [Fixed](../bugs/json-numbers-are-rounded.md). |
+| After a restart or a snapshot, claims in their lock-delay are charged to nobody. | Real, and open: see the README. |
+| Footprints leave out the records of locks. | Real, and open: see the README. |
+| Reading and forgetting new names escapes a quota of writes. | No bug: see below. |
+| Answers of up to 4 KiB are never shed. | [Fixed](../bugs/small-answers-fill-a-link.md). |
+| A backup whose source fails exits 2. | [Fixed](../bugs/broken-backup-blames-the-input.md). |
+
+## A crash before a doubt is synced
+
+All that a replica does about a doubt is to refuse, so nobody relies on one that is not yet on its disk. A crash before the sync leaves the cell
+just as a crash before the other replica's digest arrived would have, and no order of writes can close that.
+
+Usually the doubt comes straight back. The store is flushed long after an entry is applied, so the restart replays the audit, and the other replicas
+repeat their digests of every recent audit that differed. `TestDoubtThatACrashForgetsComesBackWithTheReplay` shows that.
+If the store was already durable past the audit, then by reading the code the fault is found when the audits next come round to it. That is the README's open bug of a wrong state that is served until an audit reaches it.
+
+## Reads of new names, and a quota of writes
+
+It is so. In the master's scripted cell, a principal with a quota of one write a second read 1,000 new names at one instant, and the log took their interests.
+But `writes` counts [changes and lock requests](../../docs/access.md), and no quota is promised for reads. To count them would stop the caches of an honest
+fleet from filling. What P11 needs is bounded by [other limits](../../docs/limits.md): the interests that a principal holds by its share of session memory, and
+the rate at which they are logged by the disks' allowance, past half of which it is 1 MiB of names a second.
