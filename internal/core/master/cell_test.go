@@ -151,7 +151,9 @@ func (c *cell) runStore() (busy bool) {
 
 // elect starts a master on a state read back from its records, so that every
 // failover also shows that nothing was left unsaved.
-func (c *cell) elect(handover *pb.HandoverState) {
+func (c *cell) elect(handover *pb.HandoverState) { c.electWith(handover, &c.waits) }
+
+func (c *cell) electWith(handover *pb.HandoverState, waits *master.WaitHistory) {
 	c.save()
 	c.state = state.NewWith(state.ContentsLimits{})
 	for _, key := range slices.Sorted(maps.Keys(c.disk)) {
@@ -163,7 +165,7 @@ func (c *cell) elect(handover *pb.HandoverState) {
 	c.note(nil)
 	bounds := master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease}
 	cfg := master.Config{Leases: c.leases, LeaseBounds: bounds, CacherScanStep: c.scanStep, SessionMemory: c.sessionMemory}
-	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, cfg, handover, &c.waits)
+	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, cfg, handover, waits)
 	c.linkUp()
 }
 

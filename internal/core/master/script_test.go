@@ -77,6 +77,9 @@ func (c *cell) run(words []string) {
 		c.depose()
 		c.waits = master.WaitHistory{}
 		c.elect(nil)
+	case "failover-unaware": // to a replica that has just started, while the one after it has heard everything
+		c.depose()
+		c.electWith(nil, &master.WaitHistory{})
 	case "restore-status":
 		fmt.Fprintf(&c.out, "status: %q\n", c.master.RestoreStatus(c.now))
 	case "cache-lease": // for the next master
