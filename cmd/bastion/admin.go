@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -50,7 +51,9 @@ func (g *globals) member() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "member",
 		Short: "Add or remove a replica",
-		Long: `Add or remove a replica, one at a time. To replace one, add the new and then remove the old.
+		Long: `Add or remove a replica. A cell keeps an odd number of voters.
+To replace one, add the new and then remove the old: the new one votes from then on.
+To grow, add two, one after the other. To shrink, remove two in one command.
 A replica that has only lost its disk needs neither: start it again as it was.`,
 		Example: `  bastion member add r6=10.0.0.6:7400 --timeout 5m
   bastion member remove r3`,
@@ -64,10 +67,12 @@ A replica that has only lost its disk needs neither: start it again as it was.`,
 func (g *globals) memberAdd() *cobra.Command {
 	return &cobra.Command{
 		Use:   "add NAME=HOST:PORT",
-		Short: "Add a replica, and wait until it has caught up and votes",
-		Long: `Add a replica, and wait until it has caught up and votes.
+		Short: "Add a replica, and wait until it has caught up",
+		Long: `Add a replica, and wait until it has caught up.
 
 Start it first, with 'bastion serve' on an empty directory and itself among the --members.
+It votes once 'bastion member remove' gives it a voter's place, or a second new replica has
+caught up. In a cell below version 3, or one with an even number of voters, it votes at once.
 It may have the name of a member that was removed, but never that member's data.
 A cell has room for one member more than the size that it was founded for: see 'bastion init'.
 If --timeout passes, the catching up goes on; run this again to wait for it.`,
@@ -79,14 +84,18 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 				return usageError(cmd, fmt.Sprintf("%q is not NAME=HOST:PORT", args[0]))
 			}
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
-				_, err := withProgress(func(p admin.Progress) (any, error) {
+				votes, err := withProgress(func(p admin.Progress) (bool, error) {
 					cell.Progress = p
-					return nil, cell.AddMember(ctx, m[0].Name, m[0].Addr)
+					return cell.AddMember(ctx, m[0].Name, m[0].Addr)
 				})
 				if err != nil {
 					return err
 				}
-				return g.out.print(map[string]string{"added": m[0].Name}, m[0].Name+" is a voting member; add it to --members on the others\n")
+				outcome := " is a voting member"
+				if !votes {
+					outcome = " has caught up, and will vote once you remove the member that it replaces, or add a second"
+				}
+				return g.out.print(map[string]any{"added": m[0].Name, "votes": votes}, m[0].Name+outcome+"; add it to --members on the others\n")
 			})
 		},
 	}
@@ -94,16 +103,24 @@ If --timeout passes, the catching up goes on; run this again to wait for it.`,
 
 func (g *globals) memberRemove() *cobra.Command {
 	return &cobra.Command{
-		Use:     "remove NAME",
-		Short:   "Remove a replica; then stop it, and delete its data",
+		Use:   "remove NAME [NAME]",
+		Short: "Remove a replica, or two together; then stop them, and delete their data",
+		Long: `Remove a replica, or two together; then stop them, and delete their data.
+
+From cell version 3, a removal that would leave an even number of voters is refused. Either add
+the replica that is to take the voter's place first, or name two voters to shrink the cell.`,
 		Example: "  bastion member remove r3",
-		Args:    argCount(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		Args:    argCount(1, 2),
+		RunE: func(_ *cobra.Command, names []string) error {
 			return g.conn.operate(func(ctx context.Context, cell admin.Cell) error {
-				if err := cell.RemoveMember(ctx, args[0]); err != nil {
+				if err := cell.RemoveMember(ctx, names...); err != nil {
 					return err
 				}
-				return g.out.print(map[string]string{"removed": args[0]}, args[0]+" has been removed; stop it, and take it out of --members on the others\n")
+				var text strings.Builder
+				for _, name := range names {
+					text.WriteString(name + " has been removed; stop it, and take it out of --members on the others\n")
+				}
+				return g.out.print(map[string]string{"removed": strings.Join(names, ",")}, text.String())
 			})
 		},
 	}

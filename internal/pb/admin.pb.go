@@ -27,12 +27,13 @@ const (
 type AdminRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the master.
-	HandOver     *string       `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
-	Add          *Address      `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
-	Remove       string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
-	Locate       bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"` // asks how far the log has been applied, under the lease
-	Evict        uint64        `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`   // a session's public id; answered once no master will renew it
-	RaiseVersion *RaiseVersion `protobuf:"bytes,30,opt,name=raise_version,json=raiseVersion,proto3" json:"raise_version,omitempty"`
+	HandOver       *string       `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
+	Add            *Address      `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
+	Remove         string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	RemoveTogether []string      `protobuf:"bytes,8,rep,name=remove_together,json=removeTogether,proto3" json:"remove_together,omitempty"` // two members, in one entry
+	Locate         bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                      // asks how far the log has been applied, under the lease
+	Evict          uint64        `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`                                        // a session's public id; answered once no master will renew it
+	RaiseVersion   *RaiseVersion `protobuf:"bytes,30,opt,name=raise_version,json=raiseVersion,proto3" json:"raise_version,omitempty"`
 	// For any replica.
 	Vouch         bool   `protobuf:"varint,5,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"` // a snapshot that reaches this index follows the reply
@@ -89,6 +90,13 @@ func (x *AdminRequest) GetRemove() string {
 		return x.Remove
 	}
 	return ""
+}
+
+func (x *AdminRequest) GetRemoveTogether() []string {
+	if x != nil {
+		return x.RemoveTogether
+	}
+	return nil
 }
 
 func (x *AdminRequest) GetLocate() bool {
@@ -185,6 +193,7 @@ type AdminReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"` // OVERLOADED: ask again, of whoever is master by then
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Learner       bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"` // the member that was added has caught up, but has no vote yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,16 +242,24 @@ func (x *AdminReply) GetIndex() uint64 {
 	return 0
 }
 
+func (x *AdminReply) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x98\x02\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc1\x02\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x16\n" +
+	"\x06remove\x18\x03 \x01(\tR\x06remove\x12'\n" +
+	"\x0fremove_together\x18\b \x03(\tR\x0eremoveTogether\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x14\n" +
 	"\x05evict\x18\a \x01(\x04R\x05evict\x12=\n" +
 	"\rraise_version\x18\x1e \x01(\v2\x18.bastion.v1.RaiseVersionR\fraiseVersion\x12\x14\n" +
@@ -252,11 +269,12 @@ const file_admin_proto_rawDesc = "" +
 	"_hand_over\">\n" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"K\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"e\n" +
 	"\n" +
 	"AdminReply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05indexB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
+	"\alearner\x18\x03 \x01(\bR\alearnerB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once

@@ -60,6 +60,15 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.RemoveTogether) > 0 {
+		for iNdEx := len(m.RemoveTogether) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemoveTogether[iNdEx])
+			copy(dAtA[i:], m.RemoveTogether[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemoveTogether[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.Evict != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Evict))
 		i--
@@ -190,6 +199,16 @@ func (m *AdminReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Learner {
+		i--
+		if m.Learner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -238,6 +257,12 @@ func (m *AdminRequest) SizeVT() (n int) {
 	if m.Evict != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Evict))
 	}
+	if len(m.RemoveTogether) > 0 {
+		for _, s := range m.RemoveTogether {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.RaiseVersion != nil {
 		l = m.RaiseVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -274,6 +299,9 @@ func (m *AdminReply) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.Learner {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -487,6 +515,38 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveTogether", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemoveTogether = append(m.RemoveTogether, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaiseVersion", wireType)
@@ -718,6 +778,26 @@ func (m *AdminReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Learner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Learner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

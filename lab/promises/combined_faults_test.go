@@ -75,15 +75,21 @@ func (o *operator) copyDirectory(r []*process) {
 // reuseName replaces r[2] while it is cut off, and then leaves it and its successor with two members each.
 func (o *operator) reuseName(r []*process) {
 	old, successor := r[2], o.spare
-	o.partition([]*process{r[0], r[1], r[3], r[4], successor}, r[2:3])
+	o.partition([]*process{r[0], r[1], r[3], r[4], successor, o.standIn}, r[2:3])
 	place := slices.Index(o.replicas, old)
 	o.replicas[place], o.spare = successor, old
 	successor.name, successor.program = old.name, old.program
 	delete(o.copies, old.name)
 	must(o.t, os.RemoveAll(successor.data))
+	o.standIn.program = old.program
+	must(o.t, os.RemoveAll(o.standIn.data))
+	o.launch(o.standIn)
+	o.retryUntilDone("", "member", "add", o.standIn.name+"="+o.standIn.addr)
 	o.retryUntilDone("no member", "member", "remove", old.name)
 	o.launch(successor)
 	o.retryUntilDone("", "member", "add", old.name+"="+successor.addr)
+	o.retryUntilDone("no member", "member", "remove", o.standIn.name)
+	o.halt(o.standIn)
 	o.partition([]*process{r[0], r[1], successor}, r[2:])
 	o.trySplitBrain([]*process{r[0], r[1], successor}, r[2:])
 }

@@ -17,16 +17,17 @@ import (
 // An operator makes the faults of TestLoadThroughCombinedFaults, all from the test's goroutine.
 type operator struct {
 	*cell
-	rand   *rand.Rand
-	next   string              // the program of the next release
-	spare  *process            // a machine that is no member's
-	gate   *gate               // in front of one witness
-	wanted map[*process]bool   // the servers that should be running, but for transient faults
-	copies map[string][]string // earlier copies of each present member's directory, by its name
-	undo   []func()            // ends each transient fault that is under way
-	notes  []string            // what was done, and when
-	probes record[receipt]     // its own writes, which try each side of a partition
-	probed atomic.Int64
+	rand    *rand.Rand
+	next    string              // the program of the next release
+	spare   *process            // a machine that is no member's
+	standIn *process            // another, which has a member's vote until its name is free to be used again
+	gate    *gate               // in front of one witness
+	wanted  map[*process]bool   // the servers that should be running, but for transient faults
+	copies  map[string][]string // earlier copies of each present member's directory, by its name
+	undo    []func()            // ends each transient fault that is under way
+	notes   []string            // what was done, and when
+	probes  record[receipt]     // its own writes, which try each side of a partition
+	probed  atomic.Int64
 
 	// secondDamages are the ways in which a transient fault may still corrupt a disk in this episode.
 	secondDamages []string
@@ -36,10 +37,11 @@ func newOperator(c *cell, next string) *operator {
 	seed := cmp.Or(*combinedSeed, 1+rand.Uint64N(1e6))
 	c.t.Logf("-combined.seed=%d", seed)
 	o := &operator{
-		cell: c, rand: rand.New(rand.NewPCG(seed, 0)), next: next, spare: c.newProcess("r"),
+		cell: c, rand: rand.New(rand.NewPCG(seed, 0)), next: next, spare: c.newProcess("r"), standIn: c.newProcess("r"),
 		gate: newGate(c.t), wanted: map[*process]bool{}, copies: map[string][]string{},
 	}
 	c.configure(o.spare)
+	c.configure(o.standIn)
 	for _, p := range slices.Concat(c.replicas, c.proxies) {
 		o.wanted[p] = true
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -76,18 +77,43 @@ func TestLoadThroughReplacementOfEveryReplica(t *testing.T) {
 	l.finish()
 }
 
+// The newcomer's disk is lost before it has taken the dead member's place, and again afterwards.
+func TestDeadMemberIsReplacedThoughTheNewcomerLosesItsDisk(t *testing.T) {
+	ctx := parallel(t)
+	c := startCell(t, three)
+	dead := c.except(c.master())[0]
+	kill(dead)
+	newcomer := c.addReplica()
+	c.replicas = c.except(dead)
+	loseDisk := func() {
+		kill(newcomer)
+		must(t, os.RemoveAll(newcomer.data))
+		got(c.dial().Write(ctx, "/file", nil)).ok(t)
+		newcomer.start()
+	}
+	loseDisk()
+	c.command("member", "remove", dead.name).exits(t, 0)
+	c.settle()
+	loseDisk()
+	c.settle()
+	c.command("handover", newcomer.name).exits(t, 0)
+}
+
 // The restarts use the command lines of the founding, which name five.
 func TestLoadThroughShrinkingAndRestart(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)
 	l := startLoad(c)
-	for range 2 {
-		old := c.master()
-		c.command("member", "remove", old.name).exits(t, 0)
-		c.replicas = c.except(old)
-		old.stop()
-		c.settle()
+	old := []*process{c.master(), c.except(c.master())[0]}
+	if alone := c.command("member", "remove", old[0].name).exits(t, 1); !strings.Contains(alone.stderr, "odd number") {
+		t.Fatalf("member remove complained %q", alone.stderr)
 	}
+	c.command("member", "remove", old[0].name, old[1].name).exits(t, 0)
+	c.replicas = c.except(old...)
+	for _, r := range old {
+		r.stop()
+	}
+	c.settle()
 	reboot(c.replicas...)
 	start(c.replicas...)
 	c.vouchForSmallCell()

@@ -80,7 +80,8 @@ func TestAdministrationIsForAdministratorsAndIsLogged(t *testing.T) {
 	ctx, file := within(t), t.TempDir()+"/backup"
 	for _, c := range []caller{mallory, holder("p1")} {
 		wantForbidden(t, "handover", errOf(operator(c).HandOver(ctx, "")))
-		wantForbidden(t, "add", operator(c).AddMember(ctx, "r9", "127.0.0.1:1"))
+		_, addErr := operator(c).AddMember(ctx, "r9", "127.0.0.1:1")
+		wantForbidden(t, "add", addErr)
 		wantForbidden(t, "remove", operator(c).RemoveMember(ctx, "r1"))
 		wantForbidden(t, "vouch", operator(c).Vouch(ctx, "r1"))
 		wantForbidden(t, "backup", errOf(operator(c).Backup(ctx, ctx, file)))

@@ -10,9 +10,9 @@ func (m *model) allowsDoubt(voters memberSet) bool {
 	return voters.count()/2+1 > m.limit || m.weakened == smallPastsInDoubt
 }
 
-// hasRoomBeside reports whether the cell may have one more voter.
-func (m *model) hasRoomBeside(voters memberSet) bool {
-	return !m.hasLimit() || voters.count() < 2*m.limit+2 || m.weakened == growsPastLimit
+// hasRoomFor reports whether the cell may have these voters.
+func (m *model) hasRoomFor(voters memberSet) bool {
+	return !m.hasLimit() || voters.count() <= 2*m.limit+2 || m.weakened == growsPastLimit
 }
 
 // toleratesNow reports whether the bad disks are fewer than half of the committed voters, and of those

@@ -113,7 +113,7 @@ func (m *model) forgetEcho(mem *member, term uint8) {
 	}
 }
 
-// proposeChanges makes a voter of a learner, or removes a voter for good. The
+// proposeChanges makes voters of learners, or removes voters for good, or both. The
 // master must have committed an entry of its own, and every earlier change.
 func (x *expansion) proposeChanges(p proposal) {
 	record, changes := x.from.terms[p.term], x.changes(x.from)
@@ -122,21 +122,21 @@ func (x *expansion) proposeChanges(p proposal) {
 		return
 	}
 	voters := x.votersAfter(x.from, record.log)
-	for i := range x.size {
-		isLearner := x.from.members[i].changedBy&record.log == 0
-		if !isLearner && (!voters.has(i) || voters.count() <= x.minVoters) {
-			continue
-		}
-		if isLearner && !x.hasRoomBeside(voters) {
-			continue
-		}
+	x.eachChange(voters, record.log, func(changed memberSet) {
 		s := x.begin()
 		s.terms[p.term].log |= only(p.entry)
-		s.members[i].changedBy |= only(p.entry)
-		if x.tolerates(s, 0) {
-			x.finish(step{kind: change, member: i, term: p.term, entry: p.entry})
+		for i := range x.size {
+			if changed.has(i) {
+				s.members[i].changedBy |= only(p.entry)
+			}
 		}
-	}
+		if x.oddVoters && x.canBeStopped(s) {
+			s.violation = stoppedByMinority
+		}
+		if x.tolerates(s, 0) {
+			x.finish(step{kind: change, term: p.term, entry: p.entry})
+		}
+	})
 }
 
 // hearEchoes gives a master the reply to its current round from each run that it

@@ -18,6 +18,7 @@ type bounds struct {
 	maxAdmissions    int
 	maxChanges       int
 	minVoters        int
+	oddVoters        bool
 	minority         bool
 	maxBad           int
 

@@ -25,6 +25,8 @@ type cell struct {
 	events   map[time.Duration][]func()
 	replicas []*replica
 	plan     Plan // of the founders that are prepared from now on
+	// oddVoters is for the replicas that are started from now on. Without it, members change as below cell version 3.
+	oddVoters bool
 
 	blocked map[[2]string]bool
 	delays  map[string]time.Duration // what each sender's messages take, beyond a millisecond

@@ -54,7 +54,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	n.leader.renewLease(now)
 	n.admitRuns(now)
 	n.leader.requestSnapshots(now)
-	if n.leader.promoteLearner(now) {
+	if n.leader.promoteLearners(now) {
 		n.drain(now)
 	}
 	n.leader.watchDisk(now, elapsed)

@@ -79,7 +79,7 @@ func (p Position) checkRoomForMember() error {
 	if len(p.members) < most {
 		return nil
 	}
-	return fmt.Errorf("this cell has %d members, and may never have more, or old disks could lose its writes: to replace one, remove it first; "+
+	return fmt.Errorf("this cell has %d members, and may never have more, or old disks could lose its writes: finish the last replacement with 'bastion member remove' first; "+
 		"for a larger cell, restore a backup into one that is founded with more members, or with --grow-to", most)
 }
 

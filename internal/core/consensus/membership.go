@@ -88,6 +88,22 @@ func (ms membership) voters() int {
 
 func (ms membership) majority() int { return ms.voters()/2 + 1 }
 
+func (ms membership) hasOddVoters() bool { return ms.voters()%2 == 1 }
+
+// without returns the members other than those named.
+func (ms membership) without(names ...string) membership {
+	return slices.DeleteFunc(slices.Clone(ms), func(m Member) bool { return slices.Contains(names, m.Name) })
+}
+
+// promote returns the membership in which those named are voters.
+func (ms membership) promote(names ...string) membership {
+	promoted := slices.Clone(ms)
+	for i, m := range promoted {
+		promoted[i].Learner = m.Learner && !slices.Contains(names, m.Name)
+	}
+	return promoted
+}
+
 // votersBetween counts the voters after one name and before another, going
 // round from the last to the first.
 func (ms membership) votersBetween(after, before string) int {

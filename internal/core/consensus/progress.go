@@ -231,7 +231,10 @@ func (t *progressTracker) supportedUntil(now clock.Instant, timeout time.Duratio
 // spare returns how many more of some members' voters could fail before commits stop. It
 // is negative if too few keep up as it is.
 func (t *progressTracker) spare(now clock.Instant, members membership) int {
-	count := 1
+	count := 0
+	if members.isVoter(t.cfg.Name) {
+		count++
+	}
 	for _, f := range t.sorted() {
 		if members.isVoter(f.name) && t.keepsUp(now, f) {
 			count++

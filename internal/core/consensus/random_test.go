@@ -60,6 +60,7 @@ func runStorm(t *testing.T, seed uint64) *cell { return runStormWith(t, seed, 0)
 func runStormWith(t *testing.T, seed uint64, spared float64) *cell {
 	size := []int{5, 5, 5, 5, 5, 3, 3, 1}[seed%8]
 	s := &storm{cell: newCell(t, seed, size), size: size, backups: map[*replica][]image{}, copied: map[*replica]bool{}, spared: spared}
+	s.oddVoters = seed%3 != 0
 	if size == 5 {
 		s.addReplica()
 	}
@@ -100,14 +101,14 @@ func runStormWith(t *testing.T, seed uint64, spared float64) *cell {
 	return s.cell
 }
 
-// awaitMembers waits until every member is a proven voter, on the machine that the
-// operator means. To settle, a cell need only wait for machines that have the right ids.
+// awaitMembers waits until every member is proven, on the machine that the operator means, and is a voter unless it
+// awaits a swap. To settle, a cell need only wait for machines that have the right ids.
 func (s *storm) awaitMembers() {
 	s.await("every member is a proven voter", func() bool {
 		m := s.master()
 		return m != nil && !slices.ContainsFunc(s.machines, func(r *replica) bool {
 			members := m.node.log.position.members
-			return members.find(r.as) >= 0 && !(members.isVoter(r.as) && members.has(r.as, r.node.self.identity.member) && r.proven())
+			return members.find(r.as) >= 0 && !((members.isVoter(r.as) || s.oddVoters) && members.has(r.as, r.node.self.identity.member) && r.proven())
 		})
 	})
 }
@@ -281,7 +282,7 @@ func (s *storm) handOver() {
 	}
 }
 
-// changeMembers moves between five members and six, both of which allow for two
+// changeMembers moves between five members and six, by swaps or one voter at a time. Both allow for two
 // bad disks. A replica that is removed keeps running, and its name is used again.
 func (s *storm) changeMembers() {
 	m, r := s.master(), pick(s, s.machines...)
@@ -289,7 +290,7 @@ func (s *storm) changeMembers() {
 		return
 	}
 	members := m.node.log.position.members
-	if members.voters() == 6 || members.find(r.as) >= 0 && !members.isVoter(r.as) {
+	if len(members) == 6 && (s.oddVoters || members.voters() == 6) || members.find(r.as) >= 0 && !members.isVoter(r.as) {
 		s.note("removing %s: %v", r.as, m.node.RemoveMember(m.clock(), r.as))
 		return
 	}

@@ -13,7 +13,7 @@ import (
 // AddMember proposes a new replica, which should be started with an empty disk.
 // It gets an id of its own, even if its name has been used before.
 // It is refused if the cell would then be larger than its limit allows (limit.go).
-// It joins as a learner, and the master makes it a voter once it has caught up.
+// It joins as a learner: voters.go says when it becomes a voter.
 // A nil error means only that the change is proposed, or already made: it shows
 // in Members when it commits, and may be asked for again if the master changes.
 func (n *Node) AddMember(now clock.Instant, name, addr string) error {
@@ -35,22 +35,32 @@ func (n *Node) AddMember(now clock.Instant, name, addr string) error {
 	return n.proposeMembers(now, members)
 }
 
-// RemoveMember proposes that a replica leave the cell. A nil error means what
-// it does for AddMember. It refuses a change that would stop the cell.
-func (n *Node) RemoveMember(now clock.Instant, name string) error {
+// ErrMasterLeaves is returned for a removal that the next master must propose: hand over to a voter that stays.
+var ErrMasterLeaves = errors.New("the master is to be removed: hand the mastership over first")
+
+// RemoveMember proposes that a replica leave the cell, or two together. A learner takes
+// a voter's place if the odd-voters rule calls for that (voters.go). A nil error means
+// what it does for AddMember. It refuses a change that would stop the cell.
+func (n *Node) RemoveMember(now clock.Instant, names ...string) error {
 	if err := n.leader.mayChangeMembers(now); err != nil {
 		return err
 	}
-	if name == n.cfg.Name {
-		return fmt.Errorf("%q is the master: hand the mastership over first", name)
-	}
-	i := n.log.position.members.find(name)
-	if i < 0 {
+	present := n.log.position.members
+	if len(present.without(names...)) == len(present) {
 		return nil
 	}
-	members := slices.Delete(slices.Clone(n.log.position.members), i, i+1)
-	if n.leader.tracker.spare(now, members) < 0 {
-		return fmt.Errorf("without %q too few replicas would be up and proven: bring the others back first", name)
+	members, err := n.leader.membersAfterRemoval(now, names)
+	if err != nil {
+		return err
+	}
+	tooFew := n.leader.tracker.spare(now, members) < 0
+	switch {
+	case tooFew && now.Sub(n.leader.began) < n.cfg.ElectionTimeout:
+		return ErrBusy // it may not have heard from them all yet
+	case tooFew:
+		return fmt.Errorf("without %s too few replicas would be up and proven: bring the others back first", strings.Join(names, " and "))
+	case slices.Contains(names, n.cfg.Name) && present.voters() > 1:
+		return ErrMasterLeaves // a sole voter has nobody to hand over to, so it steps down once it has been swapped out
 	}
 	return n.proposeMembers(now, members)
 }
@@ -110,8 +120,8 @@ func (n *Node) adoptMembers(now clock.Instant) {
 	}
 }
 
-// mayChangeMembers allows one change at a time, so that the majorities of any
-// two memberships in use overlap. A nil leader allows none.
+// mayChangeMembers allows one change at a time, so that whoever counts in a membership without
+// the one before it knows that a quorum of that one has the change. A nil leader allows none.
 func (ld *leader) mayChangeMembers(now clock.Instant) error {
 	switch {
 	case !ld.serving(now):
@@ -136,20 +146,12 @@ func (ld *leader) proposeMembers(now clock.Instant, members membership) error {
 	return nil
 }
 
-// promoteLearner makes a voter of a learner that is ready. Until its disk says
-// that it is no longer lost, a crash would leave us with a voter that cannot vote.
-// If it reports true, the caller must drain raft, as after proposeMembers.
-func (ld *leader) promoteLearner(now clock.Instant) (proposed bool) {
-	for i, m := range ld.log.position.members {
-		f := ld.tracker.followers[m.Name]
-		if !m.Learner || f == nil || f.state != proven || ld.mayChangeMembers(now) != nil || !ld.tracker.keepsUp(now, f) {
-			continue
-		}
-		members := slices.Clone(ld.log.position.members)
-		members[i].Learner = false
-		if ld.proposeMembers(now, members) == nil { // if the leader is busy, a later tick tries again
-			return true
-		}
+// promoteLearners makes voters of the learners whose time has come. If the leader is busy, a later
+// tick tries again. If it reports true, the caller must drain raft, as after proposeMembers.
+func (ld *leader) promoteLearners(now clock.Instant) (proposed bool) {
+	names := ld.learnersToPromote(now)
+	if len(names) == 0 || ld.mayChangeMembers(now) != nil {
+		return false
 	}
-	return false
+	return ld.proposeMembers(now, ld.log.position.members.promote(names...)) == nil
 }

@@ -207,13 +207,13 @@ func TestStatusWhenADiskIsLostDuringARemoval(t *testing.T) {
 }
 
 // Two of the three members are sound, and the removal was never committed.
-func TestCellSurvivesADiskThatIsLostDuringARemoval(t *testing.T) {
+func TestCellSurvivesADiskThatIsLostDuringARemovalAtVersionTwo(t *testing.T) {
 	c, _, _ := cellThatLostADiskDuringARemoval(t, func(*cell, *replica) {})
 	knownbug.Expect(t, c.checkServes)
 }
 
 // Two of the three members that the cell is to have are sound, but for the moment it has four.
-func TestCellSurvivesTheLossOfANewcomerThatReplacesADeadMember(t *testing.T) {
+func TestCellSurvivesTheLossOfANewcomerAtVersionTwo(t *testing.T) {
 	c, master, rest := servingCell(t, 3)
 	rest[0].crash()
 	c.join(master).restartWith(image{})

@@ -120,6 +120,7 @@ func (r *replica) start() {
 	disk.Witness = r.witness
 	r.node, err = New(cfg, disk, r.clock())
 	r.check(err)
+	r.node.KeepVotersOdd(r.oddVoters)
 	r.beats, r.repeatAt = map[string]*pb.PeerMessage{}, map[string]time.Duration{}
 	r.store, r.more = r.disk.store, true
 	if r.node.self.state != proven {

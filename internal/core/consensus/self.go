@@ -16,6 +16,8 @@ type localReplica struct {
 	repaired bool // it was lost, and the Write that says otherwise is under way or done
 	inDoubt  bool // see Node.SetInDoubt
 
+	keepsVotersOdd bool // see Node.KeepVotersOdd
+
 	// These are raft's, as of the last call to Node.observe.
 	term    uint64
 	leading bool // exactly while Node.leader is not nil

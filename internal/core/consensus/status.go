@@ -119,6 +119,10 @@ func (f *follower) describe(now clock.Instant, r *rejoin) string {
 			"if most disks are so, see 'bastion backup --data'"
 	case f.self.identity.member != 0 && !members.has(f.cfg.Name, f.self.identity.member):
 		return "not a member of the cell: stop this replica, or start it on an empty directory and add it"
+	case !members.isVoter(f.cfg.Name) && f.waitReason != "" && f.log.electorate.isVoter(f.self.identity.member):
+		return f.waitReason // its log makes it a voter, and it may be the only one left to say what the cell waits for
+	case !members.isVoter(f.cfg.Name) && f.self.keepsVotersOdd && members.hasOddVoters():
+		return "joining: not yet a voter, until 'bastion member remove' gives it a voter's place, or the cell grows by two"
 	case !members.isVoter(f.cfg.Name):
 		return "joining: not yet a voter"
 	case f.self.state == lost:

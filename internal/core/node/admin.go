@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// AddMember starts to add a replica. It is a voter once it has caught up.
+// AddMember starts to add a replica, as a learner.
 func (n *Node) AddMember(now clock.Instant, name, addr string) error {
 	if len(n.lists.unlogged) > 0 {
 		return errMoving
@@ -19,9 +19,23 @@ func (n *Node) AddMember(now clock.Instant, name, addr string) error {
 	return n.consensus.AddMember(now, name, addr)
 }
 
-// RemoveMember starts to remove a replica other than the master.
-func (n *Node) RemoveMember(now clock.Instant, name string) error {
-	return n.consensus.RemoveMember(now, name)
+// RemoveMember starts to remove a replica, or two together. If this master is among them it may
+// only hand over, and then returns errPending: the next master must be asked again.
+func (n *Node) RemoveMember(now clock.Instant, names ...string) error {
+	err := n.consensus.RemoveMember(now, names...)
+	if !errors.Is(err, consensus.ErrMasterLeaves) {
+		return err
+	}
+	if len(names) == 1 {
+		return cmp.Or(n.HandOver(now, ""), errPending)
+	}
+	// The best placed successor might be the other one that is leaving, which would hand back.
+	for _, m := range n.consensus.Position().Members() {
+		if !slices.Contains(names, m.Name) && n.HandOver(now, m.Name) == nil {
+			break
+		}
+	}
+	return errPending
 }
 
 // Vouch takes an operator's word that this replica's disk has forgotten nothing.
@@ -32,7 +46,7 @@ var errPending = errors.New("the change has begun: it is complete when the repli
 
 // errMoving keeps a new member from learning addresses that are out of date, which it would then never get past.
 var errMoving = errors.New("the cell has been moved, and its new addresses are not yet in the log: " +
-	"start every replica with the same --members and this release, or remove those that will not return")
+	"start every replica with the same --members and this release, and leave out of that list any that will not return")
 
 var errUncommitted = errors.New("the eviction is on its way to the log")
 
@@ -57,9 +71,11 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 	}
 	reply := &pb.AdminReply{Index: n.consensus.Position().Index}
 	switch err := n.administer(now, r); {
+	case err == nil && r.Add != nil:
+		reply.Learner = slices.ContainsFunc(n.consensus.Position().Members(), func(m consensus.Member) bool { return m.Name == r.Add.Name && m.Learner })
 	case err == nil:
 	case errors.Is(err, errPending), errors.Is(err, errMoving), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
-		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy):
+		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy), errors.Is(err, consensus.ErrLearnerNotReady):
 		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
 	default:
 		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)
@@ -94,19 +110,29 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 	case r.HandOver != nil:
 		return n.HandOver(now, *r.HandOver)
 	case r.Add != nil:
-		if slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Add.Name && m.Addr == r.Add.Addr && !m.Learner }) {
-			return n.awaitDurableMembers()
-		}
-		return cmp.Or(n.AddMember(now, r.Add.Name, r.Add.Addr), errPending)
-	case r.Remove == n.cfg.Consensus.Name:
-		return cmp.Or(n.HandOver(now, ""), errPending)
+		return n.administerAddition(now, r.Add)
 	case r.Remove != "":
-		if !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == r.Remove }) {
-			return n.awaitDurableMembers()
-		}
-		return cmp.Or(n.RemoveMember(now, r.Remove), errPending)
+		return n.administerRemoval(now, r.Remove)
+	case len(r.RemoveTogether) > 0:
+		return n.administerRemoval(now, r.RemoveTogether...)
 	}
 	return errors.New("this replica does not know that request; upgrade it")
+}
+
+func (n *Node) administerAddition(now clock.Instant, added *pb.Address) error {
+	isAdded := func(m consensus.Member) bool { return m.Name == added.Name && m.Addr == added.Addr }
+	if slices.ContainsFunc(n.consensus.Position().Members(), isAdded) && n.consensus.HasJoined(now, added.Name) {
+		return n.awaitDurableMembers()
+	}
+	return cmp.Or(n.AddMember(now, added.Name, added.Addr), errPending)
+}
+
+func (n *Node) administerRemoval(now clock.Instant, names ...string) error {
+	isLeaving := func(m consensus.Member) bool { return slices.Contains(names, m.Name) }
+	if !slices.ContainsFunc(n.consensus.Position().Members(), isLeaving) {
+		return n.awaitDurableMembers()
+	}
+	return cmp.Or(n.RemoveMember(now, names...), errPending)
 }
 
 // awaitDurableMembers returns errPending while a restart of the cell could still need the members that it had before.

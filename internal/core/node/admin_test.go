@@ -13,13 +13,10 @@ func TestRemovalIsNotAcknowledgedBeforeItIsFlushed(t *testing.T) {
 	c := newCellOf(t, 5)
 	master := c.awaitMaster()
 	c.run(time.Second)
-	request := &pb.AdminRequest{Remove: "e"}
-	if master.name == "e" {
-		request.Remove = "d"
-	}
+	request := &pb.AdminRequest{RemoveTogether: c.namesExcept(master)[:2]}
 	master.administer(request)
 	c.run(time.Second)
-	if members, reply := master.node.Replicas(), master.administer(request); len(members) != 4 || reply.Error.GetCode() != pb.Code_OVERLOADED {
+	if members, reply := master.node.Replicas(), master.administer(request); len(members) != 3 || reply.Error.GetCode() != pb.Code_OVERLOADED {
 		t.Fatalf("with members %v and no flush, the answer is %v", members, reply)
 	}
 	for _, r := range c.replicas {
@@ -28,6 +25,76 @@ func TestRemovalIsNotAcknowledgedBeforeItIsFlushed(t *testing.T) {
 	c.run(time.Second)
 	if reply := master.administer(request); reply.Error != nil {
 		t.Errorf("after the flush the answer is %v", reply)
+	}
+}
+
+func (c *cell) namesExcept(other *replica) (names []string) {
+	for _, r := range c.replicas {
+		if r != other {
+			names = append(names, r.name)
+		}
+	}
+	return names
+}
+
+// atVersion sets the version of a cell that has yet to run.
+func (c *cell) atVersion(cellVersion uint32) *cell {
+	for _, r := range c.replicas {
+		r.state.Apply(0, &pb.Batch{Version: cellVersion})
+	}
+	return c
+}
+
+// An older release would promote a learner as soon as it was master.
+func TestVotersAreKeptOddFromVersionThree(t *testing.T) {
+	for cellVersion, want := range map[uint32]int{2: 2, 3: 3} {
+		c := newCell(t).atVersion(cellVersion)
+		master := c.awaitMaster()
+		c.run(time.Second)
+		reply := master.administer(&pb.AdminRequest{Remove: c.namesExcept(master)[0]})
+		c.run(time.Second)
+		if members := master.node.Replicas(); len(members) != want {
+			t.Errorf("at version %d the answer is %v, and the members are %v", cellVersion, reply, members)
+		}
+	}
+}
+
+func TestMasterDoesNotHandOverForARemovalThatIsRefused(t *testing.T) {
+	c := newCell(t)
+	master := c.awaitMaster()
+	c.run(time.Second)
+	reply := master.administer(&pb.AdminRequest{Remove: master.name})
+	c.run(time.Second)
+	if reply.Error.GetCode() != pb.Code_CONFLICT || master.epoch() == 0 {
+		t.Errorf("the answer is %v, and its epoch is %d", reply, master.epoch())
+	}
+}
+
+func TestMasterThatLeavesWithAnotherHandsOverToOneThatStays(t *testing.T) {
+	c := newCellOf(t, 5)
+	master := c.awaitMaster()
+	c.run(time.Second)
+	leaving := []string{master.name, c.namesExcept(master)[0]} // the first is the best placed among equals
+	master.administer(&pb.AdminRequest{RemoveTogether: leaving})
+	c.run(time.Second)
+	if next := c.awaitMaster(); slices.Contains(leaving, next.name) {
+		t.Errorf("%s is master", next.name)
+	}
+}
+
+// A voter that will not return can be removed only once another has been added, which a move that is not logged holds up.
+func TestMoveIsLoggedWithoutAMemberThatIsLeftOutOfTheLists(t *testing.T) {
+	c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "b:2"})
+	master := c.awaitMaster()
+	for master.name == "c" {
+		master.administer(&pb.AdminRequest{HandOver: new("a")})
+		c.run(time.Second)
+		master = c.awaitMaster()
+	}
+	c.replicas[2].paused = true
+	c.run(2 * time.Second)
+	if err := master.node.AddMember(c.now, "d", "d:1"); err != nil {
+		t.Error(err)
 	}
 }
 

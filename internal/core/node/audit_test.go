@@ -193,7 +193,7 @@ func TestDoubtEndsThoughDigestsWereLost(t *testing.T) {
 // A replica that lags applies an audit together with a later removal. Three of the five
 // voters of that audit agree, though only two of the four that are left do.
 func TestAuditIsJudgedByTheVotersOfItsTime(t *testing.T) {
-	c, rs := settledCell(t, 5)
+	c, rs := newCellOf(t, 5).atVersion(2).settle() // at which one voter may leave
 	master, leaving, laggard := rs[0], rs[1], rs[2]
 	wrongHashes := map[string]uint64{rs[3].name: 1, rs[4].name: 2}
 	unseen := master.node.Status(c.now).Applied + 5 // past all that is on its way to the laggard

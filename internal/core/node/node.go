@@ -230,6 +230,7 @@ func (n *Node) handleReady(now clock.Instant) (more bool) {
 			n.apply(now, e)
 		}
 	}
+	n.consensus.KeepVotersOdd(n.state.VersionToPropose() >= oddVotersVersion)
 	for _, s := range rd.Snapshots {
 		n.sendSnapshot(now, s)
 	}

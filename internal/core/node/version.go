@@ -13,6 +13,9 @@ import (
 // checksumVersion is the first cell version whose entries have checksums: see consensus/checksum.go.
 const checksumVersion = 3
 
+// oddVotersVersion is the first cell version that keeps its voters odd in number: see consensus/voters.go.
+const oddVotersVersion = 3
+
 var errNotRaised = errors.New("the cell's version has not been raised yet")
 
 func thisProgram(release string) *pb.Program {

@@ -39,18 +39,20 @@ type Cell struct {
 
 func (c Cell) dialer() wire.Dialer { return c.Credentials.ServerDialer(wire.DialerFrom(nil)) }
 
-// AddMember adds a replica, which must be running on an empty disk, and
-// returns once it has caught up and votes.
-func (c Cell) AddMember(ctx context.Context, name, addr string) error {
-	return c.retry(ctx, func(status bastion.Status) error {
+// AddMember adds a replica, which must be running on an empty disk, and returns once it has caught up.
+// If it does not vote yet, it will when a voter is removed, or when a second new replica has caught up.
+func (c Cell) AddMember(ctx context.Context, name, addr string) (votes bool, err error) {
+	err = c.retry(ctx, func(status bastion.Status) error {
 		joiner := statusOf(status, name)
 		if joiner.State == node.StateHalted && joiner.Addr == addr {
 			return pb.Errorf(pb.Code_CONFLICT, "%s has halted: %s; put that right and add it again, or remove it", name, joiner.Detail)
 		}
 		c.Progress.report("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
-		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
+		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
+		votes = err == nil && !reply.Learner
 		return err
 	})
+	return votes, err
 }
 
 // statusOf returns the zero value for a replica that the cell does not have.
@@ -61,16 +63,20 @@ func statusOf(status bastion.Status, name string) bastion.ReplicaStatus {
 	return bastion.ReplicaStatus{}
 }
 
-// RemoveMember removes a replica. If that is the master, it hands over first.
+// RemoveMember removes a replica, or two together. If one is the master, it hands over first.
 // It is an error if the cell has no such member to begin with.
-func (c Cell) RemoveMember(ctx context.Context, name string) error {
+func (c Cell) RemoveMember(ctx context.Context, names ...string) error {
+	request := &pb.AdminRequest{RemoveTogether: names}
+	if len(names) == 1 {
+		request = &pb.AdminRequest{Remove: names[0]} // which every release knows
+	}
 	known := false
 	return c.retry(ctx, func(status bastion.Status) error {
-		known = known || statusOf(status, name).Name != ""
+		known = known || statusOf(status, names[0]).Name != ""
 		// The master is asked in any case: an earlier command may have begun the removal, which is not yet durable.
-		_, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Remove: name})
+		_, err := c.ask(ctx, status, status.Master, request)
 		if err == nil && !known {
-			return pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no member %q; 'bastion status' lists its members", status.Cell, name)
+			return pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no member %q; 'bastion status' lists its members", status.Cell, names[0])
 		}
 		return err
 	})

@@ -25,7 +25,7 @@ func TestAddingAReplicaThatHaltsFailsWithItsReason(t *testing.T) {
 	must(t, err)
 	t.Cleanup(func() { must(t, joiner.Close()) })
 
-	err = Cell{Addrs: cell.Addrs()}.AddMember(withLongTimeout(t), cfg.Name, addr)
+	_, err = Cell{Addrs: cell.Addrs()}.AddMember(withLongTimeout(t), cfg.Name, addr)
 	if err == nil || !strings.Contains(err.Error(), "its reason") {
 		t.Errorf("got %v", err)
 	}

@@ -85,13 +85,15 @@ func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
 	joined, err := replica.Start(cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, joined.Close()) })
-	must(t, admin.Cell{Addrs: cell.Addrs()}.AddMember(ctx, newcomer.Name, newcomer.Addr))
+	_, err = admin.Cell{Addrs: cell.Addrs()}.AddMember(ctx, newcomer.Name, newcomer.Addr)
+	must(t, err)
+	must(t, admin.Cell{Addrs: cell.Addrs()}.RemoveMember(ctx, "r0"))
 	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, newcomer.Name)
 	must(t, err)
 
 	must(t, cell.Restart(2))
 	_, err = cell.Await(func(s bastion.Status) bool {
-		return len(s.Replicas) == 4 && s.Master == newcomer.Name && s.Replicas[2].State == "follower"
+		return len(s.Replicas) == 3 && s.Master == newcomer.Name && s.Replicas[1].State == "follower"
 	})
 	must(t, err)
 }

@@ -9,7 +9,7 @@ import (
 
 // P7 and P13 assume that fewer than half of the present voters are bad at once, and count
 // a former member's bad disk as one of them. The faults go up to that limit and somewhat
-// beyond: to fewer than a majority in each membership that the cell has had. This file keeps them there.
+// beyond: to fewer than half in each membership that the cell has had. This file keeps them there.
 //
 // A member is bad from when a run starts on a rolled-back, copied or empty disk
 // under its name, until isRepaired. A removed member's own sound disk is never
@@ -17,7 +17,7 @@ import (
 // a new id. A removed member's bad disk counts until it is stopped.
 //
 // Any number may be bad in a membership that the cell has outgrown, so that
-// its majority is among the bad disks that are now allowed for.
+// its majority is among the bad disks that are now allowed for. That ends if the cell shrinks.
 
 // A diskOwner is what a directory says of whose it is.
 type diskOwner struct {
@@ -92,7 +92,7 @@ func (w *world) soundDisk(m consensus.Member) *replica {
 func (w *world) isBad(m consensus.Member) bool { return w.isBadAmong(m, w.settings.replicas) }
 
 func (w *world) isBadAmong(m consensus.Member, voters int) bool {
-	if outgrown := voters/2+1 <= (min(w.memberHistory.largest, w.settings.replicas)-1)/2; outgrown {
+	if outgrown := voters/2+1 <= (min(w.memberHistory.largest, w.settings.replicas)-1)/2; outgrown && !w.memberHistory.shrunk {
 		return false
 	}
 	if slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.disk.bad && r.mayActAs(m.Name, m.ID) }) {
@@ -107,20 +107,22 @@ func (w *world) isBadAmong(m consensus.Member, voters int) bool {
 	return gone || now.ID == m.ID && w.soundDisk(now) == nil
 }
 
-// allows reports whether few enough of the members are bad, now and once a learner has become a voter.
+// allows reports whether few enough of the members are bad, now and once two learners have become voters.
+// The operator checks a swap when he asks for it.
 func (w *world) allows(members membership) bool {
 	voters := members.voters()
 	bad := members.count(func(m consensus.Member) bool { return w.isBadAmong(m, voters) })
 	if bad >= members.majority() {
 		return false
 	}
-	i := slices.IndexFunc(members, func(m consensus.Member) bool { return m.Learner })
-	if i < 0 || !w.mayBePromotedBad(members[i]) {
+	learners := members.learners()
+	if len(learners) < 2 {
 		return true
 	}
-	promoted := slices.Clone(members)
-	promoted[i].Learner = false
-	return w.allows(promoted)
+	grown := members.promote(learners...)
+	return grown.count(func(m consensus.Member) bool {
+		return w.isBadAmong(m, grown.voters()) && (!members.find(m.Name).Learner || w.mayBePromotedBad(m))
+	}) < grown.majority()
 }
 
 // mayBePromotedBad is false for a learner that has only one directory, which has yet to take its id.
@@ -138,5 +140,10 @@ func (w *world) allowsImage(r *replica, i image) bool {
 		r.disk.diskOwner, r.disk.bad, r.inUse = before.disk.diskOwner, before.disk.bad, before.inUse
 	}()
 	r.disk.diskOwner, r.disk.bad, r.inUse = w.ownerOf(r.member, i), true, true
+	return w.allowsPast()
+}
+
+// allowsPast reports whether few enough are bad in every membership that has been proposed.
+func (w *world) allowsPast() bool {
 	return !slices.ContainsFunc(w.memberHistory.past, func(members membership) bool { return !w.allows(members) })
 }

@@ -68,7 +68,7 @@ func (s *storm) replicaFaults() []fault {
 		{"proxies cut off", s.network.cutOffProxies},
 		{"longest lease cut off", s.network.cutOffLongestLease},
 		{"longest lease cut off", s.network.cutOffLongestLease},
-		{"membership", s.operator.addMember},
+		{"membership", s.operator.changeMembers},
 		{"membership", s.operator.removeMember},
 		{"vouch", s.operator.vouch},
 	}

@@ -132,11 +132,16 @@ func (l *ledger) checkChange(members membership) {
 	if members.count(l.isBad) > 0 {
 		l.reach(ChangedWithBadDisk)
 	}
+	before := l.memberHistory.members
 	switch voters := members.voters(); {
-	case voters > l.settings.replicas:
-		l.reach(AddedFirst)
-	case voters < l.memberHistory.members.voters() && voters < l.settings.replicas:
-		l.reach(RemovedFirst)
+	case voters%2 == 0:
+		l.fail("P10", "the cell has %d voters, so one failure fewer stops it: %v", voters, members)
+	case voters > before.voters():
+		l.reach(GrewByTwo)
+	case voters < before.voters():
+		l.reach(ShrankByTwo)
+	case members.count(func(m consensus.Member) bool { return before.find(m.Name).Learner }) > 0:
+		l.reach(Swapped)
 	}
 }
 

@@ -16,6 +16,7 @@ type memberHistory struct {
 	removed map[string]consensus.Member // the last of each name
 	past    []membership                // all that were ever proposed
 	largest int                         // the most voters that a committed one has had
+	shrunk  bool                        // one with two voters fewer has been proposed
 
 	last     position               // of the last committed entry
 	admitted map[uint64]admission   // each member's last that was committed, by id
@@ -131,8 +132,27 @@ func (ms membership) find(name string) consensus.Member {
 
 func (ms membership) has(name string) bool { return ms.find(name).ID != 0 }
 
-func (ms membership) without(name string) membership {
-	return slices.DeleteFunc(slices.Clone(ms), func(m consensus.Member) bool { return m.Name == name })
+func (ms membership) without(names ...string) membership {
+	return slices.DeleteFunc(slices.Clone(ms), func(m consensus.Member) bool { return slices.Contains(names, m.Name) })
+}
+
+func (ms membership) learners() membership {
+	return slices.DeleteFunc(slices.Clone(ms), func(m consensus.Member) bool { return !m.Learner })
+}
+
+// hasVotersOf reports whether two memberships have the same voters.
+func (ms membership) hasVotersOf(other membership) bool {
+	shared := ms.count(func(m consensus.Member) bool { return other.find(m.Name) == m })
+	return shared == ms.voters() && shared == other.voters()
+}
+
+// promote returns the membership in which some learners are voters.
+func (ms membership) promote(learners ...consensus.Member) membership {
+	promoted := slices.Clone(ms)
+	for i, m := range promoted {
+		promoted[i].Learner = m.Learner && !slices.Contains(learners, m)
+	}
+	return promoted
 }
 
 // count returns how many voters match.

@@ -22,6 +22,7 @@ func (f *mistakes) all() []fault {
 	return []fault{
 		{"replacement", f.replaceMember},
 		{"replacement", f.replaceMember},
+		{"shrinking", f.operator.shrink},
 		{"name reused", f.reuseName},
 		{"removed replica started", f.startRemoved},
 		{"directory copied", f.copyDirectory},
@@ -53,9 +54,9 @@ func (w *world) sometimesUndo(heal func()) {
 	}
 }
 
-// changeMembers takes the next step of a replacement, which may add first or remove first.
+// changeMembers takes the next step of a replacement, or of growing back to the cell's size.
 func (o *operator) changeMembers() {
-	if n := len(o.world.memberHistory.members); n < o.world.settings.replicas || n == o.world.settings.replicas && o.chance(0.5) {
+	if len(o.world.memberHistory.members) <= o.world.settings.replicas {
 		o.addMember()
 	} else {
 		o.removeMember()
@@ -68,13 +69,16 @@ func (f *mistakes) replaceMember() {
 	f.follow(f.upTo(500*ms), f.operator.changeMembers)
 }
 
-// reuseName removes a member that is cut off, and so never hears of it, and adds another of its name.
+// reuseName replaces a member that is cut off, and so never hears of it, and adds another of its name in some voter's place.
 func (f *mistakes) reuseName() {
 	r := f.world.someReplica()
 	f.count("name reused")
 	f.world.cut(f.world.isolate(r))
-	f.operator.remove(r.member)
-	f.follow(f.about(200*ms), f.operator.addMember)
+	f.operator.addMember()
+	f.follow(f.about(300*ms), func() {
+		f.operator.remove(r.member)
+		f.follow(f.about(200*ms), f.replaceMember)
+	})
 }
 
 // isolate returns the ways in both directions between some replicas and the others.
@@ -245,6 +249,15 @@ func (f *mistakes) prepareAgain() {
 // rollBackChange is the hard case of a change of membership. One voter hears
 // nothing of it, and another only the beginning. Then other disks go back to before it.
 func (f *mistakes) rollBackChange() {
+	if len(f.world.memberHistory.members.learners()) == 0 {
+		f.operator.addMember() // the change that matters comes after this one
+		f.follow(f.about(300*ms), f.rollBackNextChange)
+		return
+	}
+	f.rollBackNextChange()
+}
+
+func (f *mistakes) rollBackNextChange() {
 	voters, before := f.world.shuffledVoters(), f.disks.backUp()
 	if len(voters) < 2 {
 		f.operator.changeMembers()

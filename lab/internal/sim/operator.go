@@ -64,10 +64,10 @@ func (f *mistakes) grow() {
 }
 
 // addMember adds the first name that is free, up to one more than the cell's size.
-// Removing one before or after makes a replacement.
+// It stays a learner until it replaces a voter or, while the cell is below its size, until there is a second.
 func (o *operator) addMember() {
 	o.administer(func(now clock.Instant, m *replica, members membership) {
-		if len(members) > o.world.settings.replicas || len(members) > members.voters() {
+		if len(members) > o.world.settings.replicas || len(members.learners()) >= 2 {
 			return
 		}
 		free := slices.DeleteFunc(memberNames(o.world.settings.replicas+1), members.has)
@@ -152,33 +152,45 @@ func (r *replica) retire() {
 	r.crash(false)
 }
 
-// removeMember removes the learner, or else any voter.
+// removeMember removes any member, which for a voter finishes a replacement or else is refused.
 func (o *operator) removeMember() {
-	members := o.world.memberHistory.members
-	leaving := pick(o.rng, members...)
-	if i := slices.IndexFunc(members, func(m consensus.Member) bool { return m.Learner }); i >= 0 {
-		leaving = members[i]
-	}
-	o.remove(leaving.Name)
+	o.remove(pick(o.rng, o.world.memberHistory.members...).Name)
 }
 
-// remove goes down to the cell's size, or if the operator is careless to one
-// fewer. The replica keeps running until he is told to stop it.
-func (o *operator) remove(member string) {
-	least := o.world.settings.replicas
-	if o.world.settings.operatorMistakes {
-		least--
+// shrink removes two voters together.
+func (o *operator) shrink() {
+	if voters := o.world.shuffledVoters(); len(voters) >= 3 && len(voters) == o.world.settings.replicas {
+		o.remove(voters[0].member, voters[1].member)
 	}
+}
+
+// remove asks for a removal, unless too many of the voters that would follow are bad.
+// A replica that is removed keeps running until he is told to stop it.
+func (o *operator) remove(names ...string) {
 	o.administer(func(now clock.Instant, m *replica, members membership) {
-		rest := members.without(member)
-		if o.world.memberHistory.largest < o.world.settings.replicas || rest.voters() < max(least, 1) || !o.world.allows(rest) {
+		history, rest := &o.world.memberHistory, members.without(names...)
+		if history.largest < o.world.settings.replicas {
 			return
 		}
-		err := m.node.RemoveMember(now, member)
-		if o.note("%s removes %s: %v", m.name, member, err); err == nil {
-			o.world.memberHistory.remember(rest)
-			o.world.maybeInjectAt(m)
+		if learners := rest.learners(); rest.voters()%2 == 0 && len(learners) > 0 {
+			if len(learners) > 1 {
+				return // he could not tell which would take the voter's place
+			}
+			rest = rest.promote(learners...)
 		}
+		hadShrunk := history.shrunk
+		history.shrunk = hadShrunk || len(names) > 1
+		if refused := rest.voters()%2 == 0; !refused && (!o.world.allows(rest) || !o.world.allowsPast()) {
+			history.shrunk = hadShrunk
+			return
+		}
+		err := m.node.RemoveMember(now, names...)
+		if o.note("%s removes %v: %v", m.name, names, err); err != nil {
+			history.shrunk = hadShrunk
+			return
+		}
+		history.remember(rest)
+		o.world.maybeInjectAt(m)
 	})
 }
 
@@ -204,9 +216,16 @@ func (o *operator) vouchAsAsked() {
 		}
 		_, names, _ := strings.Cut(asker.status.Detail, "bastion vouch")
 		for _, r := range o.world.replicas {
-			if r.up && mentions(r.member, names) && r == o.world.memberDirectory(r.member) {
+			if r.up && mentions(r.member, names) && (r == o.world.memberDirectory(r.member) || o.isAwaitedFormerMember(r)) {
 				o.vouchFor(r)
 			}
 		}
 	}
+}
+
+// isAwaitedFormerMember reports whether r has the sound disk and the address of a member that was removed.
+// Replicas that do not know of the removal still list it, and status may ask for its vouch.
+func (o *operator) isAwaitedFormerMember(r *replica) bool {
+	history := &o.world.memberHistory
+	return !history.members.has(r.member) && r == o.world.addresses[r.member] && r == o.world.soundDisk(history.removed[r.member])
 }

@@ -238,28 +238,31 @@ func (rp *repairer) reclaimAddresses() {
 }
 
 // needsRestore reports whether the cell is rightly without a master for good, and status says why.
-// Half of an even number of voters may be bad. But if they have lost their data,
-// or one has since been removed and is gone, or those voters need proofs or are stranded, the other half are no majority.
+// No sound disk records that the last change of voters was committed, so the operator cannot have been told
+// that it was done. The voters from before it are then still needed, and a majority of them are bad or gone.
 // Only a replica with all that was revealed is believed: a stray or an old disk waits for former members in any cell.
 func (rp *repairer) needsRestore() bool {
+	present := rp.world.memberHistory.members
 	isSound := func(m consensus.Member) bool {
 		r := rp.world.addresses[m.Name]
 		return r != nil && r == rp.world.soundDisk(m)
 	}
-	stuck := func(r *replica, members membership) bool {
-		awaitsRemoved := slices.ContainsFunc(members, func(m consensus.Member) bool {
-			return rp.world.memberHistory.members.find(m.Name).ID != m.ID && !isSound(m) && mentions(m.Name, r.status.Detail)
-		})
-		lost := strings.Contains(r.status.Detail, "too many disks have lost data")
-		return (lost || awaitsRemoved) && slices.ContainsFunc(r.memberships(), func(each membership) bool { return each.count(isSound) < each.majority() })
+	recordsChange := func(m consensus.Member) bool {
+		return isSound(m) && membership(rp.world.soundDisk(m).disk.saved.at.Members()).hasVotersOf(present)
 	}
-	lacksProofs := func(r *replica, members membership) bool {
-		advised := strings.Contains(r.status.Detail, "if half of the disks may be old ones")
-		return advised && (rp.world.needsProofs(members) || rp.world.hasStranded()) && 2*members.count(isSound) == members.voters()
+	if rp.now-rp.servedAt <= 4*noMasterTimeout || present.count(recordsChange) > 0 {
+		return false
 	}
-	return rp.now-rp.servedAt > 4*noMasterTimeout && rp.anyReplica(func(r *replica) bool {
+	return rp.anyReplica(func(r *replica) bool {
 		current := max(r.log.last(), r.disk.saved.at.Index) >= rp.world.ledger.revealed && r == rp.world.memberDirectory(r.member)
-		return current && slices.ContainsFunc(r.memberships(), func(members membership) bool { return stuck(r, members) || lacksProofs(r, members) })
+		return current && slices.ContainsFunc(r.memberships(), func(members membership) bool {
+			awaitsRemoved := slices.ContainsFunc(members, func(m consensus.Member) bool {
+				return present.find(m.Name).ID != m.ID && !isSound(m) && mentions(m.Name, r.status.Detail)
+			})
+			explained := awaitsRemoved || strings.Contains(r.status.Detail, "too many disks have lost data") ||
+				strings.Contains(r.status.Detail, "if half of the disks may be old ones")
+			return explained && members.count(isSound) < members.majority()
+		})
 	})
 }
 

@@ -16,7 +16,7 @@ var everyPath = []Path{
 	HeartbeatRepeated, PeerHungUp, AlarmRang, ServedThroughGrayFailure, UnhealthyMasterReplaced,
 	NameReused, RemovedStarted, CopyProven, OriginalReadmitted, DirectoriesSwapped, PreparedAgain,
 	EarlierCellRefused, OtherCellRefused, RestoredBeside, ProxyMetOtherCell, ProxyRefused, SessionRefused,
-	AddedFirst, RemovedFirst, ChangedWithBadDisk, MostBadDisks, BackToSmallerCell, StrayShown, MissingShown,
+	Swapped, GrewByTwo, ShrankByTwo, ChangedWithBadDisk, MostBadDisks, BackToSmallerCell, StrayShown, MissingShown,
 	ReadFetched, FetchOvertaken, FetchInInstall, CrashInFetch,
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, RevalidatedGood, RevalidatedBad, InterestDropped, Redone, WatchFired,
 	WaitDeclared, WaitInherited,
@@ -43,8 +43,8 @@ func TestSeeds(t *testing.T) {
 	if few {
 		return
 	}
-	if excused := s.Reached[NeedsRestore].Seeds; excused > s.Seeds/20 {
-		t.Errorf("%d seeds of %d were excused from recovering, where about one in forty is usual", excused, s.Seeds)
+	if excused := s.Reached[NeedsRestore].Seeds; excused > s.Seeds/100 {
+		t.Errorf("%d seeds of %d were excused from recovering, where about one in a thousand is usual", excused, s.Seeds)
 	}
 	for _, path := range everyPath {
 		if s.Reached[path].Times == 0 {
@@ -63,7 +63,7 @@ func TestSeedsWithTwoCellsOfOneName(t *testing.T) {
 // Each of these once failed, through a wrong oracle or a wait that has since been mended or explained.
 // A change to the simulator or the cores gives a seed another history, so they need not meet the same faults today.
 func TestSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{948, 4530, 42665, 205625, 7011719, 7018220, 7025379, 7103443} {
+	for _, seed := range []uint64{206, 948, 4530, 42665, 205625, 7011719, 7018220, 7025379, 7103443, 500000722} {
 		Sweep(t.Context(), seed, seed, 1, func(v *Violation) { t.Error(v) })
 	}
 }

@@ -114,9 +114,9 @@ func (rc *recoveryCheck) checkRestarts() {
 	rc.reach(RestartedMajorityServed)
 }
 
-// isFullyHealthy reports whether the members are all voters, with sound disks, and would be started with the right list.
+// isFullyHealthy reports whether the voters all have sound disks, and would be started with the right list.
 func (rc *recoveryCheck) isFullyHealthy(voters []*replica) bool {
-	return len(voters) == len(rc.world.memberHistory.members) && len(rc.world.strays()) == 0 && !slices.ContainsFunc(voters, func(r *replica) bool {
+	return len(voters) == rc.world.memberHistory.members.voters() && len(rc.world.strays()) == 0 && !slices.ContainsFunc(voters, func(r *replica) bool {
 		return r.disk.bad || len(rc.world.listFor(r.member)) > len(voters)+1
 	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // maxBad is how many disks may be bad at once. It is fewer than a majority of
-// every membership that the cell ever has, which has four, five or six voters.
+// every membership that the cell ever has, which always has five voters.
 const maxBad = 2
 
 // A diskEffect is what a fault does to a member's disk.
@@ -17,15 +17,13 @@ type diskEffect int
 
 const (
 	harmless diskEffect = iota // it only needs the disk to be left alone
-	forgets                    // the disk is rolled back or copied, and cannot tell
-	loses                      // the disk is emptied or damaged, and may not vote until it is repaired
+	harmful                    // the disk is rolled back, copied, emptied or damaged
 )
 
 // A badDisk counts against maxBad until its replica is seen to be mended.
 type badDisk struct {
-	diskEffect diskEffect
-	since      history.Time // when the fault ended, or Never
-	mark       uint64       // what a master had applied after that, or zero if none has been seen
+	since history.Time // when the fault ended, or Never
+	mark  uint64       // what a master had applied after that, or zero if none has been seen
 }
 
 // isRepaired takes in a status sample, and reports whether the member is proven and has
@@ -51,7 +49,7 @@ func (s *injector) reserve(count int, h diskEffect) []*cell.Server {
 	members = slices.DeleteFunc(members, func(r *cell.Server) bool {
 		return s.busy[r] || s.bad[r] != nil || !slices.Contains(s.members, r)
 	})
-	if len(members) < count || h != harmless && len(s.bad)+count > maxBad || h == loses && s.shrunk && s.lost()+count > 1 {
+	if len(members) < count || h != harmless && len(s.bad)+count > maxBad {
 		return nil
 	}
 	for _, r := range members[:count] {
@@ -64,19 +62,8 @@ func (s *injector) reserve(count int, h diskEffect) []*cell.Server {
 func (n *Nemesis) claim(r *cell.Server, h diskEffect) {
 	n.busy[r] = true
 	if h != harmless {
-		n.bad[r] = &badDisk{diskEffect: h, since: history.Never}
+		n.bad[r] = &badDisk{since: history.Never}
 	}
-}
-
-// lost counts the disks that may not vote. It is used under n.mu. Four voters of
-// whom two have lost their data are safe, but can never elect a master again.
-func (n *Nemesis) lost() (count int) {
-	for _, disk := range n.bad {
-		if disk.diskEffect == loses {
-			count++
-		}
-	}
-	return count
 }
 
 // release undoes reserve. A disk that was harmed stays bad until it is mended.

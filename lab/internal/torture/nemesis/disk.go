@@ -9,12 +9,12 @@ import (
 )
 
 var diskFaults = []fault{
-	{"wipe", 2, false, onDisk(loses, (*injector).wipe)},
-	{"rollback", 4, false, onDisk(forgets, (*injector).rollBack)},
-	{"flip_bit_in_log", 2, false, onDisk(loses, damage(logFiles, flipBit))},
-	{"flip_bit_in_store", 2, false, onDisk(loses, damage(storeFiles, flipBit))},
-	{"tear_log", 2, false, onDisk(loses, damage(lastLogFile, tear))},
-	{"tear_store", 1, false, onDisk(loses, damage(storeFiles, tear))},
+	{"wipe", 2, false, onDisk(harmful, (*injector).wipe)},
+	{"rollback", 4, false, onDisk(harmful, (*injector).rollBack)},
+	{"flip_bit_in_log", 2, false, onDisk(harmful, damage(logFiles, flipBit))},
+	{"flip_bit_in_store", 2, false, onDisk(harmful, damage(storeFiles, flipBit))},
+	{"tear_log", 2, false, onDisk(harmful, damage(lastLogFile, tear))},
+	{"tear_store", 1, false, onDisk(harmful, damage(storeFiles, tear))},
 }
 
 // onDisk makes a fault of what is done to the disk of a replica that is down.

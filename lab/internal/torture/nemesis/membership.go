@@ -29,53 +29,70 @@ func changing(do func(*injector) error) func(*injector) error {
 }
 
 // replaceMember replaces any member by one with a name that has not been used.
-func (s *injector) replaceMember(addFirst bool) error {
+func (s *injector) replaceMember() error {
 	leaver := s.reserve(1, harmless)
 	if leaver == nil {
 		return errNotNow
 	}
 	defer s.release(leaver...)
-	if !addFirst && !s.shrink() {
-		return errNotNow
-	}
 	if err := s.emptySpare(); err != nil {
 		return err
 	}
-	s.namesUsed++
-	return s.replace(leaver[0], fmt.Sprint("r", s.namesUsed), addFirst)
+	return s.replace(leaver[0], s.unusedName())
 }
 
-// shrink reports whether the cell may go down to four voters, until the next replace ends.
-func (n *Nemesis) shrink() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.shrunk = n.lost() <= 1
-	return n.shrunk
+func (n *Nemesis) unusedName() string {
+	n.namesUsed++
+	return fmt.Sprint("r", n.namesUsed)
 }
 
 // replace puts a new member on the empty spare machine, in the place of leaver,
 // whose machine becomes the spare. The removed member is left running there, to
 // make what trouble it can until the machine is next needed.
-func (s *injector) replace(leaver *cell.Server, name string, addFirst bool) error {
+func (s *injector) replace(leaver *cell.Server, name string) error {
 	s.note.Victims += fmt.Sprintf(" (%s on %s is replaced by %s on %s)", s.nameOf(leaver), leaver.Name, name, s.spare.Name)
-	first, second := func() error { return s.remove(leaver) }, func() error { return s.add(s.spare, name) }
-	if addFirst {
-		first, second = second, first
-	}
-	if err := first(); err != nil {
+	if err := s.add(s.spare, name); err != nil {
 		return err
 	}
-	if err := second(); err != nil {
+	if err := s.remove(leaver); err != nil {
 		return err
 	}
 	s.spare, s.lingering = leaver, true
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.shrunk = false
 	return nil
 }
 
+// replaceUnderSameName is replace for a new member that is to have the leaver's name. The name is not
+// free until another voter has taken the leaver's place, so one stands in on the machine for copies.
+func (s *injector) replaceUnderSameName(leaver *cell.Server) error {
+	name, standIn := s.nameOf(leaver), s.copyHost
+	s.note.Victims += fmt.Sprintf(" (%s on %s is replaced by %s on %s)", name, leaver.Name, name, s.spare.Name)
+	if err := os.RemoveAll(standIn.Data); err != nil {
+		return err
+	}
+	defer standIn.Kill()
+	if err := s.join(standIn, s.unusedName()); err != nil {
+		return err
+	}
+	if err := s.remove(leaver); err != nil {
+		return err
+	}
+	if err := s.add(s.spare, name); err != nil {
+		return err
+	}
+	s.spare, s.lingering = leaver, true
+	return s.remove(standIn)
+}
+
+// add makes a machine a member, which other faults may then strike.
 func (n *Nemesis) add(joiner *cell.Server, name string) error {
+	err := n.join(joiner, name)
+	if err == nil {
+		n.setMembers(append(n.Members(), joiner))
+	}
+	return err
+}
+
+func (n *Nemesis) join(joiner *cell.Server, name string) error {
 	n.mu.Lock()
 	n.names[joiner] = name
 	n.mu.Unlock()
@@ -83,11 +100,7 @@ func (n *Nemesis) add(joiner *cell.Server, name string) error {
 	if err := joiner.Restart(); err != nil {
 		return err
 	}
-	if err := retry(func() error { return n.operate("member", "add", name+"="+joiner.Addr.String()) }); err != nil {
-		return err
-	}
-	n.setMembers(append(n.Members(), joiner))
-	return nil
+	return retry(func() error { return n.operate("member", "add", name+"="+joiner.Addr.String()) })
 }
 
 func (n *Nemesis) remove(leaver *cell.Server) error {

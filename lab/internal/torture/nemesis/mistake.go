@@ -18,7 +18,7 @@ import (
 var mistakes = slices.Concat(strayScenarios, []fault{
 	{"start_removed_replica", 2, true, changing((*injector).startRemoved)},
 	{"swap_directories", 2, true, changing((*injector).swapDirectories)},
-	{"init_wiped_member", 1, false, onDisk(loses, (*injector).initAgain)},
+	{"init_wiped_member", 1, false, onDisk(harmful, (*injector).initAgain)},
 	{"rollback_across_change", 3, true, changing((*injector).rollBackAcrossChange)},
 })
 
@@ -67,11 +67,15 @@ func (s *injector) reuseName() error {
 	if err := s.emptySpare(); err != nil {
 		return err
 	}
+	if !s.soon(s.copying.TryLock) {
+		return errNotNow
+	}
+	defer s.copying.Unlock()
 	if !s.soon(func() bool { return s.reserveUsedName(joiner) }) {
 		return errNotNow
 	}
 	comeBack := s.takeDown(leaver)
-	err := s.replace(leaver, s.nameOf(leaver), false)
+	err := s.replaceUnderSameName(leaver)
 	s.release(joiner)
 	if err := errors.Join(err, comeBack()); err != nil {
 		return err
@@ -87,8 +91,7 @@ func (n *Nemesis) reserveUsedName(joiner *cell.Server) bool {
 	if len(n.bad) >= maxBad {
 		return false
 	}
-	n.claim(joiner, forgets) // it is no voter of the four, so does not count as lost
-	n.shrunk = true
+	n.claim(joiner, harmful)
 	return true
 }
 
@@ -126,7 +129,11 @@ func (s *injector) startRemoved() error {
 // copyDirectory runs a copy of a member on another machine. The original is at
 // first cut off, so that the others have only the copy to answer.
 func (s *injector) copyDirectory() error {
-	reserved := s.reserveSoon(1, forgets)
+	if !s.soon(s.copying.TryLock) {
+		return errNotNow
+	}
+	defer s.copying.Unlock()
+	reserved := s.reserveSoon(1, harmful)
 	if reserved == nil {
 		return errNotNow
 	}
@@ -220,7 +227,7 @@ func (s *injector) initAgain(r *cell.Server) error {
 // rollBackAcrossChange has two members forget that a third was replaced, and
 // leaves them with only that one. The three are a majority of the membership that they know.
 func (s *injector) rollBackAcrossChange() error {
-	pair := s.reserveSoon(2, forgets)
+	pair := s.reserveSoon(2, harmful)
 	if pair == nil {
 		return errNotNow
 	}
@@ -231,7 +238,7 @@ func (s *injector) rollBackAcrossChange() error {
 			return err
 		}
 	}
-	if err := s.replaceMember(s.rng.IntN(2) == 0); err != nil {
+	if err := s.replaceMember(); err != nil {
 		return err
 	}
 	killAtOnce(pair)

@@ -73,7 +73,8 @@ type Nemesis struct {
 	stormy      sync.RWMutex // held to read while a server is struck, and to write in a quiet period
 	console     sync.RWMutex // held to read by an operator's command, and to write to change lent
 	lent        *cell.Server // the member whose address a restored cell is using, if any
-	copyHost    *cell.Server // the machine on which a copy of a member runs
+	copyHost    *cell.Server // the machine on which a copy of a member runs, or a member that only stands in
+	copying     sync.Mutex   // its holder may use copyHost
 
 	// The holder of changing may change the members, and use the three fields after it.
 	changing  sync.Mutex
@@ -84,7 +85,6 @@ type Nemesis struct {
 	mu       sync.Mutex
 	members  []*cell.Server
 	names    map[*cell.Server]string // of the member on each machine, or the last that was
-	shrunk   bool                    // whether there may be only four voters
 	busy     map[*cell.Server]bool   // a fault has the sole use of its disk
 	bad      map[*cell.Server]*badDisk
 	damaged  map[*cell.Server]bool // its disk may hold damage that it has yet to find

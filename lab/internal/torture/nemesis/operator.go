@@ -19,8 +19,7 @@ const (
 var operatorFaults = []fault{
 	{"handover", 6, false, (*injector).handOver},
 	{"rolling_restart", 1, false, (*injector).rollingRestart},
-	{"add_then_remove_member", 2, false, changing(func(s *injector) error { return s.replaceMember(true) })},
-	{"remove_then_add_member", 1, false, changing(func(s *injector) error { return s.replaceMember(false) })},
+	{"add_then_remove_member", 3, false, changing((*injector).replaceMember)},
 }
 
 // operate runs one of bastion's commands, and keeps it away from any other cell.

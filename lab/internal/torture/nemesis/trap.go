@@ -15,7 +15,7 @@ import (
 // Chance seldom lines faults up as these do. Without them, a cell that
 // ignored the rejoin rule or the grace period got through a minute's run.
 
-var diskAndNetworkFaults = []fault{{"amnesiac_majority", 3, true, onDisk(forgets, (*injector).staleMajority)}}
+var diskAndNetworkFaults = []fault{{"amnesiac_majority", 3, true, onDisk(harmful, (*injector).staleMajority)}}
 
 // staleMajority has writes committed by r and two others, makes r forget
 // them, and then leaves it with only the two that never had them (P7).

@@ -153,7 +153,7 @@ func (n *Nemesis) explainExit(s *cell.Server, failure error) {
 		if disk := n.bad[s]; disk != nil {
 			since = max(since, disk.since)
 		}
-		n.bad[s] = &badDisk{diskEffect: loses, since: since}
+		n.bad[s] = &badDisk{since: since}
 	}
 	n.mu.Unlock()
 	if !excused {

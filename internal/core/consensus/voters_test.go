@@ -1,0 +1,203 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// keepVotersOdd turns the rule on, as raising the cell's version does.
+func (c *cell) keepVotersOdd() {
+	c.oddVoters = true
+	for _, r := range c.replicas {
+		if r.node != nil {
+			r.node.KeepVotersOdd(true)
+		}
+	}
+}
+
+func oddCell(t *testing.T, size int) (*cell, *replica, []*replica) {
+	c, master, rest := servingCell(t, size)
+	c.keepVotersOdd()
+	return c, master, rest
+}
+
+// add adds a replica, and waits for as long as the operator's command would.
+func (c *cell) add(master *replica) *replica {
+	c.t.Helper()
+	r := c.addReplica()
+	r.start()
+	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+	c.await(r.name+" has joined", func() bool { return master.node.HasJoined(master.clock(), r.name) })
+	return r
+}
+
+func (c *cell) wantVoters(master *replica, want int) {
+	c.t.Helper()
+	c.run(2 * timeout)
+	if members := master.store.at.members; members.voters() != want {
+		c.fail("the members are %v, want %d voters", members, want)
+	}
+}
+
+func TestVoterIsNotRemovedWithNobodyInItsPlace(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		c, master, _ := oddCell(t, size)
+		for _, r := range c.replicas {
+			if err := master.node.RemoveMember(master.clock(), r.name); err == nil || !strings.Contains(err.Error(), "add the new replica first") {
+				c.fail("removing %s of %d got %v", r.name, size, err)
+			}
+		}
+		c.wantVoters(master, size)
+	}
+}
+
+// Every replica loses power at some moment of a swap, and a minority lose their disks. Those may be any
+// that stay, the newcomer or the one that leaves.
+func TestCellSurvivesADiskThatIsLostDuringARemoval(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for first := range size + 1 {
+			for delay := time.Duration(0); delay <= 12*time.Millisecond; delay += 2 * time.Millisecond {
+				t.Run(fmt.Sprint(size, first, delay), func(t *testing.T) {
+					c, master, rest := oddCell(t, size)
+					c.add(master)
+					c.check(master.node.RemoveMember(master.clock(), rest[0].name))
+					master.more = true
+					c.run(delay)
+					c.crash(c.replicas...)
+					for i := range size / 2 {
+						c.replicas[(first+i)%(size+1)].restartWith(image{})
+					}
+					c.start(c.replicas...)
+					c.check(c.checkServes())
+				})
+			}
+		}
+	}
+}
+
+// The newcomer's disk is lost before the swap, while that cannot commit, and after it.
+func TestCellSurvivesTheLossOfANewcomerThatReplacesADeadMember(t *testing.T) {
+	for _, when := range []string{"before", "during", "after"} {
+		t.Run(when, func(t *testing.T) {
+			c, master, rest := oddCell(t, 3)
+			rest[0].crash()
+			newcomer := c.add(master)
+			if when == "during" {
+				c.intercept = func(m *pb.PeerMessage) bool { return m.Kind == pb.PeerMessage_APPEND_REPLY }
+			}
+			if when != "before" {
+				c.check(master.node.RemoveMember(master.clock(), rest[0].name))
+				master.more = true
+				c.run(50 * time.Millisecond)
+			}
+			newcomer.restartWith(image{})
+			c.run(10 * timeout)
+			c.intercept = nil
+			c.check(c.checkServes())
+			c.await("the newcomer is repaired", newcomer.proven)
+		})
+	}
+}
+
+func TestVoterIsNotSwappedForALearnerThatIsNotReady(t *testing.T) {
+	c, master, rest := oddCell(t, 3)
+	learner := c.add(master)
+	learner.crash()
+	c.run(2 * timeout)
+	if err := master.node.RemoveMember(master.clock(), rest[0].name); !errors.Is(err, ErrLearnerNotReady) {
+		c.fail("got %v", err)
+	}
+	c.remove(master, learner)
+	c.wantVoters(master, 3)
+}
+
+func TestCellGrowsAndShrinksByTwo(t *testing.T) {
+	c, master, _ := plannedCell(t, 1, Plan{GrowTo: 5})
+	c.keepVotersOdd()
+	for _, voters := range []int{1, 3, 3, 5} {
+		c.add(master)
+		c.wantVoters(master, voters)
+	}
+	rest := c.except(master)
+	for _, names := range [][]string{{"b", "b"}, {"b", "nobody"}, {"b", "c", "d"}} {
+		if master.node.RemoveMember(master.clock(), names...) == nil {
+			c.fail("removed %v", names)
+		}
+	}
+	for i, voters := range []int{3, 1} {
+		c.check(master.node.RemoveMember(master.clock(), rest[2*i].name, rest[2*i+1].name))
+		c.wantVoters(master, voters)
+	}
+}
+
+// The voter that stays with the master is down, so the two that are to leave are needed.
+func TestCellDoesNotShrinkToTooFewThatAreUp(t *testing.T) {
+	c, master, rest := oddCell(t, 5)
+	c.crash(rest[2:]...)
+	c.run(2 * timeout)
+	if err := master.node.RemoveMember(master.clock(), rest[0].name, rest[1].name); err == nil || !strings.Contains(err.Error(), "too few") {
+		c.fail("got %v", err)
+	}
+}
+
+// The newcomer may miss the news that the swap is committed, and must then learn it from the one that has left.
+func TestSoleVoterIsReplacedAndRestarts(t *testing.T) {
+	for _, missesCommit := range []bool{false, true} {
+		c, old, _ := oddCell(t, 1)
+		newcomer := c.add(old)
+		c.check(old.node.RemoveMember(old.clock(), old.name))
+		swap := old.node.leader.changed
+		c.intercept = func(m *pb.PeerMessage) bool { return missesCommit && fromMaster(m) && m.Commit >= swap }
+		old.more = true
+		c.await("the newcomer's term has begun", func() bool { return newcomer.node.leader != nil })
+		c.intercept = nil
+		c.await("the swap is durable", newcomer.node.MembersAreDurable)
+		c.crash(c.replicas...)
+		newcomer.start()
+		c.check(c.checkServes())
+	}
+}
+
+func TestEvenNumberOfVotersBecomesOdd(t *testing.T) {
+	t.Run("an unfinished replacement that added first", func(t *testing.T) {
+		c, master, rest := servingCell(t, 3)
+		c.join(master)
+		c.keepVotersOdd()
+		c.remove(master, rest[0])
+		c.wantVoters(master, 3)
+	})
+	t.Run("one that removed first", func(t *testing.T) {
+		c, master, rest := servingCell(t, 3)
+		c.remove(master, rest[0])
+		c.keepVotersOdd()
+		c.add(master)
+		c.wantVoters(master, 3)
+	})
+	t.Run("a dead member of four founders", func(t *testing.T) {
+		c, master, rest := oddCell(t, 4)
+		rest[0].crash()
+		c.remove(master, rest[0])
+		c.wantVoters(master, 3)
+	})
+}
+
+// The operator stops a sole voter too soon, before its successor has heard that the swap is committed.
+func TestSuccessorOfASoleVoterSaysWhomItAwaits(t *testing.T) {
+	c, old, _ := oddCell(t, 1)
+	newcomer := c.add(old)
+	c.check(old.node.RemoveMember(old.clock(), old.name))
+	swap := old.node.leader.changed
+	c.intercept = func(m *pb.PeerMessage) bool { return fromMaster(m) && m.Commit >= swap }
+	old.more = true
+	c.await("the swap is committed", func() bool { return old.node.log.commit >= swap })
+	old.crash()
+	c.intercept = nil
+	newcomer.awaitDetail("waiting for " + old.name)
+	old.start()
+	c.check(c.checkServes())
+}
