@@ -15,6 +15,7 @@ because until then it might let the name into caches without a word in the log. 
 A master declares every wait that it has inherited in its first entry, which a handover always commits. In return it may no longer let such a name in silently.
 If the change does not come again, it withdraws the wait in the log, and lets the name be cached only once that entry is applied.
 `model/cache.pml` was changed first. It is safe with the rule, and finds a stale cache if the name is let in before the withdrawal (`LetInWhileDeclared`).
+Every search that has waits was run again, but for the two largest, of over 40 million states.
 
 To put the waits in the note of a handover would have done nothing for a crash. To believe a wait through an epoch that says nothing of it is unsafe (`WaitOutlivesEpoch`).
 
