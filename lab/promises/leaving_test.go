@@ -50,9 +50,21 @@ func (c notedConn) Close() error {
 
 // Pings, reports and new connections all pass, so the proxy never lacks a master (P10).
 func TestClientsLeaveAProxyWhoseLinkPassesOnlySmallPackets(t *testing.T) {
+	leaveAProxyWithSmallPackets(t, cuttable, 1500)
+}
+
+// A handshake does not pass either, so the proxy can make no new link.
+func TestClientsLeaveAProxyWhoseLinkPassesOnlySmallPacketsInTLS(t *testing.T) {
+	s := cuttable
+	s.tls = true
+	s.lease = pb.MaxSessionLease // near the end of a shorter one, the client would search unasked
+	leaveAProxyWithSmallPackets(t, s, 1000)
+}
+
+func leaveAProxyWithSmallPackets(t *testing.T, s setup, largest int) {
 	for _, direction := range []string{"to the cell", "from the cell"} {
 		t.Run(direction, func(t *testing.T) {
-			s := cuttable
+			s := s
 			s.size = 3
 			ctx, c := parallel(t), startCell(t, s)
 			sick, well := c.addProxy(), c.addProxy()
@@ -68,7 +80,7 @@ func TestClientsLeaveAProxyWhoseLinkPassesOnlySmallPackets(t *testing.T) {
 					l = link{r.host, sick.host}
 				}
 				c.net.readDelays.Store(l, readDelay(func(n int) {
-					if n > 1500 {
+					if n > largest {
 						<-t.Context().Done()
 					}
 				}))

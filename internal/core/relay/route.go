@@ -12,6 +12,7 @@ type route struct {
 
 	lastHeardRound   int // the last round in which any of them brought anything
 	unlinkedRounds   int // rounds for which it may have been master, with no link in use
+	missedRounds     int // rounds for which followers have named it their master, while no link to it has answered
 	probation        int // that a direct link must now serve; zero if no tunnel has been needed lately
 	probationResetIn int // rounds until that is reset
 

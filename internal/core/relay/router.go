@@ -180,6 +180,7 @@ func (r *Router) pingRoute(rt *route, isMaster bool) {
 		}
 	}
 	rt.countRound(isMaster)
+	r.countMissedRound(rt)
 	if !rt.isRacing() {
 		return
 	}
@@ -234,7 +235,7 @@ func (r *Router) updateLinkState() {
 		links.via, links.stalled = rt.active.via, rt.isRacing() || failedLinks >= stalledAfterLinks
 	}
 	if links.stalled {
-		links.cutOff = failedLinks >= cutOffAfterLinks
+		links.cutOff = failedLinks >= cutOffAfterLinks || r.missesMaster()
 		// Clients try only the replicas that are named, so none is unless they could hold the master.
 		if unreachable := r.unreachable(); 2*len(unreachable) >= len(r.routes) {
 			links.cutOff, links.unreachable = true, unreachable

@@ -30,6 +30,7 @@ type world struct {
 
 	callsBlock bool // a link that has carried a call passes nothing more
 	padsBlock  bool // likewise one that has carried a padded ping
+	dialsFail  bool // no new link can be made
 	narrow     bool // a call never finishes arriving, and the master says all the while that it is on its way
 
 	state   string          // that the master was last told
@@ -149,7 +150,7 @@ func (n *network) Dial(id LinkID, to, via *pb.Address) {
 	if via != nil {
 		w.tunnels++
 	}
-	if w.passes(c, w.mute || w.deaf) && !w.unheard {
+	if w.passes(c, w.mute || w.deaf) && !w.unheard && !w.dialsFail {
 		w.after(2*w.delayOf(c), func() { w.report(id, c) })
 	} else {
 		w.after(time.Second, func() { w.Closed(id) })
@@ -333,6 +334,7 @@ func TestAProxyWhoseMasterAloneIsSilentIsNotCutOff(t *testing.T) {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})
 	w.paused = true
+	w.after(800*time.Millisecond, func() { w.vacant = true }) // twice the longest that followers keep a silent master
 	if took := w.until(w.relay.NeedsPeerCheck); took < time.Minute {
 		t.Errorf("after %v it took itself to be cut off", took)
 	}

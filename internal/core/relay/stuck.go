@@ -1,6 +1,10 @@
 package relay
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"slices"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // A link that drops large packets still makes new connections, which work until they carry one. Any proxy can tell
 // that from its failed links. It admits to being stalled well before it takes itself to be cut off, so that if the
@@ -9,6 +13,25 @@ const (
 	stalledAfterLinks = 2
 	cutOffAfterLinks  = 5
 )
+
+// In TLS such a link makes no new connection, since a handshake needs large packets. The old links to the followers
+// go on working, because they carry little. So a proxy also counts as cut off if, for this many rounds, neither a link nor a
+// tunnel has reached a master that followers still have. They give up a master that is really silent several times sooner.
+const cutOffAfterMissed = 20
+
+func (r *Router) countMissedRound(rt *route) {
+	isFollower := func(other *route) bool { return other != rt && r.hears(other) && r.follows(other, rt.to.Name) }
+	isSilent := rt.active == nil || rt.active.overdue()
+	if isSilent && slices.ContainsFunc(r.routes, isFollower) {
+		rt.missedRounds++
+	} else {
+		rt.missedRounds = 0
+	}
+}
+
+func (r *Router) missesMaster() bool {
+	return slices.ContainsFunc(r.routes, func(rt *route) bool { return rt.missedRounds >= cutOffAfterMissed })
+}
 
 // testLink sends a large ping on a link whose forerunners have failed. Once the proxy's clients have left
 // nothing else would show that the fault remains, and the cell would send them back. Nothing

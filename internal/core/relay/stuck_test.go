@@ -100,6 +100,26 @@ func TestAProxyWhoseLinksKeepFailingSendsItsClientsAway(t *testing.T) {
 	}
 }
 
+// In TLS a handshake needs large packets too, so no new link takes the place of one that has failed.
+func TestAProxyThatCanMakeNoNewLinkSendsItsClientsAway(t *testing.T) {
+	w := newWorld()
+	w.dialsFail = true
+	w.dropLarge(&pb.Request{Id: 1, Change: &pb.Change{}})
+	toldPeers := w.until(w.relay.NoMaster)
+	noticed := toldPeers + w.until(w.relay.NeedsPeerCheck)
+	if noticed > 1500*time.Millisecond || noticed-toldPeers < 500*time.Millisecond {
+		t.Fatalf("it told other proxies after %v, and asked them after %v", toldPeers, noticed)
+	}
+	w.relay.SetPeerCheck(true)
+	if took := w.until(func() bool { return !w.relay.pong().CutOff || w.relay.CanServe() }); took < time.Minute || !w.hasSentClientsAway() {
+		t.Errorf("it sent %v, and after %v it says %v", w.frames, took, w.relay.pong())
+	}
+	w.dialsFail, w.callsBlock = false, false
+	if took := w.until(func() bool { return w.relay.CanServe() && !w.relay.pong().CutOff }); took > 1500*time.Millisecond {
+		t.Errorf("it took %v to recover", took)
+	}
+}
+
 // It may be taking no calls for want of room, and then it takes none through any other proxy either.
 func TestAProxyKeepsItsClientsWhileTheMasterIsOnlyBusy(t *testing.T) {
 	w := newWorld()
