@@ -76,5 +76,6 @@ func (l *lease) extend(r *pb.Renewal) {
 	l.sessionUntil = max(l.sessionUntil, sentAt.Add(clock.LessDrift(time.Duration(r.Leases.Session))))
 	l.graceUntil = max(l.graceUntil, sentAt.Add(time.Duration(r.Leases.Session+r.Leases.Grace)))
 	l.granted, l.renewEvery = time.Duration(r.Leases.Session), r.Leases.RenewalInterval(l.now.Sub(sentAt))
-	l.renewAt = min(l.renewAt, l.lastKeepAlive.Add(l.renewEvery))
+	// A deadline in the past would be taken for a late timer.
+	l.renewAt = min(l.renewAt, max(l.lastKeepAlive.Add(l.renewEvery), l.now))
 }

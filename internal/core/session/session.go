@@ -106,7 +106,7 @@ func (s *Session) opened(askedAt clock.Instant, o *pb.Opened) {
 	s.lease.opened(askedAt, time.Duration(o.Leases.GetGrace()))
 	s.renew(&pb.Renewal{KeepAlive: int64(askedAt), Leases: o.Leases})
 	// A fleet that starts all at once should not renew all at once.
-	s.lease.renewAt = askedAt.Add(jitter(s.rand, s.lease.renewEvery))
+	s.lease.renewAt = max(askedAt.Add(jitter(s.rand, s.lease.renewEvery)), s.lease.now)
 }
 
 // Secret is that with which to resume the session; 0 until it is open.

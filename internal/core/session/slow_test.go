@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -96,5 +97,44 @@ func TestAClientWhoseEveryTimerIsLateLeavesAProxyThatRenewsNothing(t *testing.T)
 				s.Receive(now, &pb.ServerFrame{Pong: true})
 			}
 		}
+	}
+}
+
+// A slow renewal shortens the time between KeepAlives, so the next may be due at once. That is no sign of a starved process.
+// The connection then falls silent, as when TCP waits to resend what a narrow link has dropped.
+func TestASlowRenewalDoesNotDelayTheSearchForAnotherConnection(t *testing.T) {
+	const lease = 30 * time.Second
+	s, _ := opened(lease, pb.DefaultCacheLease)
+	sentAt := s.lease.renewAt
+	s.Tick(sentAt)
+	sendsKeepAlive(s)
+	silentFrom := s.lease.renewAt - 1
+	leases := &pb.Leases{Session: int64(lease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(silentFrom, &pb.ServerFrame{Renewal: &pb.Renewal{KeepAlive: int64(sentAt), Leases: leases}})
+	s.Read(silentFrom, "/f", false, func(*Answer, error) {})
+	if !sendsKeepAlive(s) {
+		t.Fatal("it has not hastened its next KeepAlive")
+	}
+	now := silentFrom
+	for s.TakeSearch() != SearchAnyServer {
+		now = s.Deadline()
+		if s.Tick(now) {
+			break
+		}
+	}
+	if waited := now.Sub(silentFrom); waited > 2*time.Second {
+		t.Errorf("it waited for %v, and takes its timers to be %v late", waited, s.monitor.lag)
+	}
+}
+
+func TestASlowOpenIsNotTakenForALateTimer(t *testing.T) {
+	now := clock.Instant(1)
+	s := New(now, Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(State) {}})
+	s.Connected(now)
+	sendsKeepAlive(s)
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now.Add(5*time.Second), &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
+	if sent := sendsKeepAlive(s); !sent || s.monitor.lag != 0 {
+		t.Errorf("a KeepAlive was sent: %v; it takes its timers to be %v late", sent, s.monitor.lag)
 	}
 }
