@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,21 +34,30 @@ type connector struct {
 	dialer
 	book  addressBook
 	round addressQueue
+	// repeats counts how often each host name has been put back into the round, for the sake of its other servers.
+	repeats map[string]int
 
 	// These count from when a connection was last of use.
 	rounds            int // begun
 	connectTimeouts   int // races in which no connection was made in time
 	handshakeTimeouts int
 
-	// These three are about the given addresses only, since a learned one may have passed
+	// These four are about the given addresses only, since a learned one may have passed
 	// to a stranger long ago. All are forgotten when a server of the cell answers.
-	refusal   error           // why to give up: a want of trust, or that the cell has been replaced
-	otherCell map[string]bool // the addresses that led to another cell when last tried
-	untrusted map[string]bool // and those that led to a server that we cannot trust
+	refusal   error                // why to give up: a want of trust, or that the cell has been replaced
+	otherCell map[givenServer]bool // the servers that were of another cell when last tried
+	untrusted map[givenServer]bool // and those that we could not trust
+	others    map[string]int       // for each host name, how many servers it stands for beside the last that was reached
 
 	lastCellID uint64 // the cell's id in the latest Welcome that had one
 
 	cooldownUntil clock.Instant // a move has failed, and till then only a drain prompts another
+}
+
+// A givenServer is a given address and, if that is a host name with several addresses, one of those.
+type givenServer struct {
+	addr     string
+	resolved netip.AddrPort
 }
 
 // A dialer is all that it takes to dial.
@@ -61,21 +72,25 @@ type dialer struct {
 type dialResult struct {
 	conn         *wire.Conn // nil if the answer was a refusal
 	welcome      *pb.Welcome
-	addr, remote string // as dialed, and as resolved
+	addr, remote string      // as dialed, and as resolved
+	server       wire.Server // set only if the dial failed
 }
 
 func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
 	book.lookUpAhead = o.lookUpAhead
-	return &connector{dialer: dialer{transport: o.dial, principal: o.principal}, book: book, otherCell: map[string]bool{}, untrusted: map[string]bool{}}, err
+	return &connector{
+		dialer: dialer{transport: o.dial, principal: o.principal}, book: book, repeats: map[string]int{},
+		otherCell: map[givenServer]bool{}, untrusted: map[givenServer]bool{}, others: map[string]int{},
+	}, err
 }
 
 func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResult, error) {
-	nc, welcome, err := wire.Dial(ctx, c.transport, addr, &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal})
+	nc, welcome, server, err := wire.DialServer(ctx, c.transport, addr, &pb.Hello{Cell: c.cell, CellId: c.cellID, Session: secret, Principal: c.principal})
 	if err != nil {
-		return dialResult{welcome: welcome, addr: addr, remote: addr}, err
+		return dialResult{welcome: welcome, addr: addr, remote: addr, server: server}, err
 	}
-	return dialResult{wire.NewConn(nc, wire.ClientLimits), welcome, addr, nc.RemoteAddr().String()}, nil
+	return dialResult{conn: wire.NewConn(nc, wire.ClientLimits), welcome: welcome, addr: addr, remote: nc.RemoteAddr().String()}, nil
 }
 
 // connect makes one attempt, which counts as failed until succeeded is called.
@@ -84,6 +99,7 @@ func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, err
 		k.backOff(ctx, secret)
 		k.round = addressQueue{untried: k.book.round(), replicas: k.book.knownReplicas()}
 		k.rounds++
+		clear(k.repeats)
 	}
 	r := &race{
 		dial: func(ctx context.Context, addr string) (dialResult, error) {
@@ -126,10 +142,20 @@ func (k *connector) noteResult(l dialResult, err error) {
 		k.refusal = nil
 		clear(k.otherCell)
 		clear(k.untrusted)
+		clear(k.others)
 	} else if slices.Contains(k.book.given, l.addr) {
 		k.noteFailure(l, err)
+		k.tryOtherServers(l)
 	}
 	k.book.tried(l.addr)
+}
+
+// tryOtherServers gives each server that a host name stands for its turn in the round. The dialer begins with another each time.
+func (k *connector) tryOtherServers(failed dialResult) {
+	if k.repeats[failed.addr] < failed.server.Others && !slices.Contains(k.round.untried, failed.addr) {
+		k.repeats[failed.addr]++
+		k.round.untried = append(slices.Clip(k.round.untried), failed.addr)
+	}
 }
 
 // handshakeTimedOut gives the next one longer. Something in the network may accept every connection to a
@@ -159,21 +185,41 @@ func (k *connector) dialerFor(addr string) dialer {
 // But one is enough if that cell is named as a restoration of ours. Likewise, a minority of
 // servers that we cannot trust may only be former members, but one that we trust can refuse us.
 func (k *connector) noteFailure(l dialResult, err error) {
+	server := givenServer{l.addr, l.server.Addr}
+	if server.resolved.IsValid() {
+		k.others[l.addr] = l.server.Others
+	}
+	isOutdated := func(s givenServer, _ bool) bool { return s == server || s.addr == l.addr && !server.resolved.IsValid() }
+	maps.DeleteFunc(k.otherCell, isOutdated)
+	maps.DeleteFunc(k.untrusted, isOutdated)
 	if l.welcome != nil && wire.CheckCell(l.welcome, &pb.Hello{Cell: k.cell, CellId: k.cellID}) != nil {
-		k.otherCell[l.addr] = true
-	} else {
-		delete(k.otherCell, l.addr)
+		k.otherCell[server] = true
 	}
-	replaced := k.otherCell[l.addr] && (2*len(k.otherCell) > len(k.book.given) || isRestorationOf(l.welcome.Cell, k.cell))
 	if trust.IsUntrusted(err) {
-		k.untrusted[l.addr] = true
-	} else {
-		delete(k.untrusted, l.addr)
+		k.untrusted[server] = true
 	}
-	denied := errors.Is(err, ErrPermission) && (!k.untrusted[l.addr] || 2*len(k.untrusted) > len(k.book.given))
+	replaced := k.otherCell[server] && (k.isMajority(k.otherCell) || isRestorationOf(l.welcome.Cell, k.cell))
+	denied := errors.Is(err, ErrPermission) && (!k.untrusted[server] || k.isMajority(k.untrusted))
 	if replaced || denied {
 		k.refusal = err
 	}
+}
+
+// isMajority reports whether these are most of the servers that the given addresses stand for.
+// A machine with an address in each family counts once.
+func (k *connector) isMajority(servers map[givenServer]bool) bool {
+	var all, some int
+	for _, addr := range k.book.given {
+		byFamily := map[bool]int{}
+		for s := range servers {
+			if s.addr == addr {
+				byFamily[s.resolved.Addr().Is4()]++
+			}
+		}
+		all += 1 + k.others[addr]
+		some += max(byFamily[true], byFamily[false])
+	}
+	return 2*some > all
 }
 
 // isRestorationOf reports whether a cell is named as the runbook names a later restoration of another, which

@@ -130,3 +130,31 @@ func TestStatusIsReadThoughOtherFramesComeFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatSendsAllButTheStatusIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, err := newConnector("a:1", options{dial: func(context.Context, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				var hello pb.Hello
+				err := errors.Join(wire.ReadMessage(far, &hello), wire.WriteMessage(far, &pb.Welcome{Cell: "cell"}), wire.ReadMessage(far, &pb.ClientFrame{}))
+				for err == nil {
+					time.Sleep(statusTimeout / 3)
+					err = wire.WriteMessage(far, &pb.ServerFrame{Pong: true})
+				}
+			}()
+			return near, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		began := time.Now()
+		if _, err := fetchStatus(ctx, k); err == nil || time.Since(began) != statusTimeout {
+			t.Errorf("it returned %v after %v", err, time.Since(began))
+		}
+		time.Sleep(statusTimeout) // for the server to notice
+	})
+}

@@ -83,10 +83,11 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Hangup)()
 	conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Status: true}}}, false)
+	deadline := time.Now().Add(statusTimeout)
 	var f pb.ServerFrame
 	for len(f.Replies) == 0 { // news of the members may come first
 		f.Reset()
-		if err := conn.ReceiveWithin(statusTimeout, &f); err != nil {
+		if err := conn.ReceiveWithin(time.Until(deadline), &f); err != nil {
 			return Status{}, err
 		}
 	}

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from . import _tls
 from ._core import codec, messages
-from ._core.addresses import split_address
+from ._core.addresses import ONLY_SERVER, Server, split_address
 from ._core.protocol import MAX_FRAME
 
 Dialer = Callable[[tuple[str, int], float], socket.socket]
@@ -99,13 +99,16 @@ class Attempt:
     hello: messages.Hello
     connection: Connection | None = None
     error: Exception | None = None
+    # The dialer may set these two.
+    server: Server = ONLY_SERVER
+    handshake_timeout: float | None = None
 
     def run(self, dialer: Dialer, credentials: _tls.Credentials | None) -> None:
         """Connect and say hello. This blocks."""
         sock = None
         try:
             sock = dialer(split_address(self.address), DIAL_TIMEOUT)
-            sock.settimeout(DIAL_TIMEOUT)
+            sock.settimeout(self.handshake_timeout or DIAL_TIMEOUT)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if sock.getsockname() == sock.getpeername():  # TCP lets a socket meet itself on a port that nobody holds
                 raise ConnectionRefusedError("connection refused")

@@ -3,11 +3,15 @@
 When the first of a machine's name servers is silent, every look-up takes 5 s. So each host's latest answer is kept, and
 is used if a new one is slow. Every dial still asks again, so a name that moves is followed. An old answer is safe to
 use, because a connection is checked for who has answered, and not for where.
+
+A name may also stand for several servers, of which one is revoked, hung, or of another cell. That one still accepts
+connections. So an address that has been of no use is dialled after the other addresses of its host.
 """
 
 import contextlib
 import errno
 import ipaddress
+import itertools
 import os
 import selectors
 import socket
@@ -18,7 +22,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from . import errors
-from ._core.addresses import split_address
+from ._core.addresses import ONLY_SERVER, Server, split_address
 
 # In seconds.
 FRESH_ANSWER_WAIT = 0.05  # for a look-up, if there is an earlier answer to fall back on
@@ -32,12 +36,37 @@ Address = tuple[socket.AddressFamily, Any]  # the second is what connect takes
 # No mutex guards these, since a fork might copy it locked. Each use is a single operation on a dict.
 _known: dict[Target, list[Address]] = {}
 _pending: dict[tuple[int, Target], "_Lookup"] = {}  # by process too, since a forked child lacks its parent's threads
+_failed_at: dict[Target, int] = {}  # by IP address and port, the order in which they were last of no use
+_failures = itertools.count(1)
 
 
 def dial(target: Target, timeout: float) -> socket.socket:
     """Return the first connection to be made to any of a host's addresses. The timeout begins once they are known."""
     addresses = _get_addresses(target) if _is_ip(target[0]) else _resolve(target)
-    return _connect_any(deque(addresses), timeout)
+    addresses = sorted(addresses, key=lambda address: _failed_at.get(address[1][:2], 0))
+    sock, reached = _connect_any(deque(addresses), timeout)
+    for _, passed_over in addresses[: addresses.index(reached)]:
+        put_last(passed_over[:2])
+    return sock
+
+
+def server_of(target: Target, sock: socket.socket) -> Server:
+    """Return which of a name's servers a connection that dial has just made leads to."""
+    addresses = _known.get(target, [])
+    if len(addresses) < 2:
+        return ONLY_SERVER
+    try:
+        reached = sock.getpeername()[:2]
+    except OSError:
+        return ONLY_SERVER  # it has been reset already, as its handshake will find
+    return Server(reached, len({address[:2] for family, address in addresses if family == sock.family} - {reached}))
+
+
+def put_last(resolved: Target) -> None:
+    """Note an address that has been of no use."""
+    if len(_failed_at) >= MAX_HOSTS:
+        _failed_at.clear()
+    _failed_at[resolved] = next(_failures)
 
 
 def look_up_ahead(addresses: Iterable[str]) -> None:
@@ -110,7 +139,7 @@ class _Lookup:
         self.done.set()
 
 
-def _connect_any(untried: deque[Address], timeout: float) -> socket.socket:
+def _connect_any(untried: deque[Address], timeout: float) -> tuple[socket.socket, Address]:
     """Dial the addresses in turn, each beside those that are still silent. The timeout runs from the start of the last."""
     dialling: list[socket.socket] = []
     failure: OSError | None = None
@@ -119,24 +148,25 @@ def _connect_any(untried: deque[Address], timeout: float) -> socket.socket:
         try:
             while untried or dialling:
                 if untried:
+                    address = untried.popleft()
                     try:
-                        dialling.append(_begin_connecting(*untried.popleft()))
+                        dialling.append(_begin_connecting(*address))
                     except OSError as e:
                         failure = failure or e
                         continue
-                    selector.register(dialling[-1], selectors.EVENT_WRITE, dialling[-1])
+                    selector.register(dialling[-1], selectors.EVENT_WRITE, (dialling[-1], address))
                     give_up_at = time.monotonic() + timeout
                 ready = selector.select(NEXT_ADDRESS_AFTER if untried else max(give_up_at - time.monotonic(), 0))
                 if not ready and not untried:
                     break
                 for key, _ in ready:
-                    sock: socket.socket = key.data
+                    sock, address = key.data
                     selector.unregister(sock)
                     dialling.remove(sock)
                     code = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
                     if code == 0:
                         sock.settimeout(timeout)
-                        return sock
+                        return sock, address
                     sock.close()
                     failure = failure or OSError(code, os.strerror(code))
         finally:

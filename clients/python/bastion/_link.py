@@ -11,6 +11,7 @@ from . import _hosts, _tls
 from ._connection import Attempt, Connection, Dialer
 from ._core import codec, messages
 from ._core.connector import Connector
+from ._core.protocol import SECOND
 from ._core.session import Session
 
 log = logging.getLogger("bastion")
@@ -104,14 +105,21 @@ class Link:
         """Make an attempt on a thread of its own, since name lookups and dialers block."""
         attempt = Attempt(address, self._connector.book.hello(address, self._session.secret))
         attempt.hello.principal = self._transport.principal
+        handshake_timeout = self._connector.shared_name_timeout() / SECOND
 
         def dial(target: tuple[str, int], timeout: float) -> socket.socket:
             sock = self._transport.dialer(target, timeout)
+            if self._transport.dialer is _hosts.dial:
+                attempt.server = _hosts.server_of(target, sock)
+                attempt.handshake_timeout = handshake_timeout if attempt.server.others else None
             self._post(lambda: self._connector.reached(self._session.leases.now, address))
             return sock
 
         def run() -> None:
             attempt.run(dial, self._transport.credentials)
+            welcome = attempt.connection.welcome if attempt.connection else None
+            if attempt.server.resolved and (welcome is None or welcome.error or welcome.no_master):
+                _hosts.put_last(attempt.server.resolved)
             self._post(lambda: self._attempt_ended(attempt))
             if self._closed and attempt.connection:  # there will be no such step
                 attempt.connection.close()
@@ -125,11 +133,11 @@ class Link:
         connection = attempt.connection
         if connection is None:
             assert attempt.error
-            self._connector.failed(attempt.address, attempt.error)
+            self._connector.failed(attempt.address, attempt.error, attempt.server)
             log.info("cannot connect to %s", self._connector.last_failure)
             return
         outdated = attempt.hello.session != self._session.secret or self._closed
-        if not self._connector.answered(connection.address, connection.remote, connection.welcome, outdated=outdated):
+        if not self._connector.answered(connection.address, connection.remote, connection.welcome, outdated=outdated, server=attempt.server):
             connection.close()
             return
         # Only the first Welcome may send us on, or proxies could pass us round for ever.

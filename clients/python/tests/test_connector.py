@@ -4,7 +4,7 @@ import unittest
 
 from bastion import Placement, _tls, errors
 from bastion._core import messages as m
-from bastion._core.addresses import AddressBook
+from bastion._core.addresses import AddressBook, Server
 from bastion._core.connector import Connector
 from bastion._core.monitor import Search
 from bastion._core.protocol import NEVER, SECOND, Code
@@ -78,6 +78,20 @@ class ConnectorTest(unittest.TestCase):
                 address = self.dial()
                 self.connector.failed(address, _tls.explain(error) if address in untrusted else ConnectionRefusedError())
             self.assertEqual(isinstance(self.connector.refusal, errors.PermissionDenied), gives_up)
+
+    def test_each_server_behind_a_host_name_counts_as_if_it_were_listed(self):
+        error = ssl.SSLCertVerificationError()
+        error.verify_message = "certificate has expired"
+        for ips, others, gives_up in (
+            (["10.0.0.1"], 2, False),
+            (["10.0.0.1", "fd00::1"], 2, False),
+            (["10.0.0.1", "10.0.0.2"], 2, True),
+            (["10.0.0.1"], 0, True),  # its other address is of the other family
+        ):
+            self.start("cell:1")
+            for i in range(9):
+                self.connector.failed(self.dial(), _tls.explain(error), Server((ips[i % len(ips)], 1), others))
+            self.assertEqual(isinstance(self.connector.refusal, errors.PermissionDenied), gives_up, ips)
 
     def test_one_address_of_a_restoration_is_a_reason_to_give_up(self):
         for name, gives_up in ("cell.1", True), ("other.1", False):

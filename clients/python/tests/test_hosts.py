@@ -1,5 +1,6 @@
 """Host names whose name servers or addresses are silent."""
 
+import contextlib
 import socket
 import sys
 import threading
@@ -7,7 +8,7 @@ import unittest
 from unittest import mock
 
 import bastion
-from bastion import _connection
+from bastion import _connection, _hosts
 from bastion._core import messages as m
 
 from .cell import PATIENCE, eventually
@@ -57,6 +58,26 @@ class HostsTest(unittest.TestCase):
             filler.connect(full.getsockname())
             refusing.bind(("127.0.0.1", 0))
             self.connect(self.host("all", full.getsockname(), refusing.getsockname(), self.cell().listener.getsockname()))
+
+    def closing_server(self):
+        """Return the address of a server that accepts connections, and hangs up on each."""
+        listener = socket.create_server(("127.0.0.1", 0))
+        self.addCleanup(listener.close)
+        self.addCleanup(listener.shutdown, socket.SHUT_RDWR)
+
+        def serve():
+            with contextlib.suppress(OSError):
+                while True:
+                    listener.accept()[0].close()
+
+        threading.Thread(target=serve, daemon=True).start()
+        return listener.getsockname()
+
+    def test_servers_of_a_name_that_are_hung_or_fail_the_handshake_do_not_hide_a_sound_one(self):
+        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
+        self.patch(_hosts, "_failed_at", {})
+        with socket.create_server(("127.0.0.1", 0)) as hung:
+            self.connect(self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.getsockname()))
 
     def test_a_spare_replica_is_reached_while_the_name_servers_are_silent(self):
         first, spare = self.cell(), self.cell()

@@ -17,45 +17,56 @@ const nextIPAfter = 300 * time.Millisecond
 // process at a single address, unless they are of the other family of addresses.
 func DialerFrom(local net.Addr) Dialer { return dialerWith(local, hosts) }
 
+// DialerForHost returns a TCP dialer to which every host name has these addresses. It is for tests.
+func DialerForHost(ips ...netip.Addr) Dialer {
+	return dialerWith(nil, newHostCache(func(context.Context, string) ([]netip.Addr, error) { return ips, nil }))
+}
+
 func dialerWith(local net.Addr, hosts *hostCache) Dialer {
 	var from netip.Addr
 	if a, ok := local.(*net.TCPAddr); ok && !a.IP.IsUnspecified() {
 		from = a.AddrPort().Addr().Unmap()
 	}
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		host, port, err := net.SplitHostPort(addr)
+		host, service, err := net.SplitHostPort(addr)
 		if err != nil {
 			return nil, err
+		}
+		port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+		if err != nil {
+			return nil, fmt.Errorf("dial tcp %s: %w", addr, err)
 		}
 		ips, err := hosts.resolve(ctx, cmp.Or(host, "127.0.0.1"))
 		if err != nil {
 			return nil, fmt.Errorf("dial tcp %s: %w", addr, err)
 		}
-		nc, err := dialAny(ctx, from, ips, port)
+		nc, err := dialAny(ctx, from, order.sorted(ips, uint16(port)))
 		return WrapSocket(nc), err
 	}
 }
 
 // dialAny returns the first connection to be made to any of a host's addresses, or else the first error.
-func dialAny(ctx context.Context, from netip.Addr, ips []netip.Addr, port string) (found net.Conn, failure error) {
-	if len(ips) == 1 {
-		return dialIP(ctx, from, ips[0], port)
+func dialAny(ctx context.Context, from netip.Addr, addrs []netip.AddrPort) (found net.Conn, failure error) {
+	if len(addrs) == 1 {
+		return dialIP(ctx, from, addrs[0])
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
-		nc  net.Conn
-		err error
+		addr netip.AddrPort
+		nc   net.Conn
+		err  error
 	}
 	results := make(chan result)
-	for running := 0; running > 0 || len(ips) > 0; {
+	untried := addrs
+	for running := 0; running > 0 || len(untried) > 0; {
 		var next <-chan time.Time
-		if len(ips) > 0 {
-			go func(ip netip.Addr) {
-				nc, err := dialIP(ctx, from, ip, port)
-				results <- result{nc, err}
-			}(ips[0])
-			ips, running, next = ips[1:], running+1, time.After(nextIPAfter)
+		if len(untried) > 0 {
+			go func(addr netip.AddrPort) {
+				nc, err := dialIP(ctx, from, addr)
+				results <- result{addr, nc, err}
+			}(untried[0])
+			untried, running, next = untried[1:], running+1, time.After(nextIPAfter)
 		}
 		select {
 		case <-next:
@@ -67,7 +78,8 @@ func dialAny(ctx context.Context, from netip.Addr, ips []netip.Addr, port string
 			case found != nil:
 				_ = r.nc.Close()
 			default:
-				found, ips = r.nc, nil
+				found, untried = r.nc, nil
+				noteReached(ctx, addrs, r.addr)
 				cancel()
 			}
 		}
@@ -78,12 +90,12 @@ func dialAny(ctx context.Context, from netip.Addr, ips []netip.Addr, port string
 	return nil, failure
 }
 
-func dialIP(ctx context.Context, from, to netip.Addr, port string) (net.Conn, error) {
+func dialIP(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
 	d := net.Dialer{KeepAlive: -1} // the protocol has heartbeats of its own
-	if from.IsValid() && from.Is4() == to.Unmap().Is4() {
+	if from.IsValid() && from.Is4() == to.Addr().Is4() {
 		d.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
 	}
-	addr := net.JoinHostPort(to.Unmap().String(), port)
+	addr := to.String()
 	nc, err := d.DialContext(ctx, "tcp", addr)
 	if err == nil && nc.LocalAddr().String() == nc.RemoteAddr().String() {
 		_ = nc.Close() // TCP lets a socket meet itself on a port that nobody holds

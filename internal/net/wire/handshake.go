@@ -31,6 +31,11 @@ type Dialer = trust.Dialer
 
 // Dial connects and says hello. A refusal comes back as a *pb.Error, with its Welcome.
 func Dial(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
+	nc, welcome, _, err := DialServer(ctx, dial, addr, hello)
+	return nc, welcome, err
+}
+
+func dialAndGreet(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	nc, err := dial(ctx, addr)
 	if err != nil {
 		return nil, nil, err

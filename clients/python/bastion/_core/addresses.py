@@ -4,6 +4,7 @@ import copy
 import enum
 import random
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from .. import errors
 from . import messages
@@ -26,6 +27,16 @@ class Placement(enum.Enum):
     """Keep to the addresses given, and turn to the replicas only when all of those fail."""
     PINNED = "pinned"
     """Never dial an address that was not given."""
+
+
+class Server(NamedTuple):
+    """The one that a dial reached, of those that a host name stands for. By default it is the only server at an address, or none."""
+
+    resolved: tuple[str, int] | None = None
+    others: int = 0  # the name's other addresses of the same family; those of the other family may be the same machines
+
+
+ONLY_SERVER = Server()
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -10,11 +10,11 @@ that can serve has a majority of its replicas (P10).
 """
 
 import random
-from collections import deque
+from collections import Counter, deque
 
 from .. import errors
 from . import messages
-from .addresses import AddressBook
+from .addresses import ONLY_SERVER, AddressBook, Server
 from .calls import jitter
 from .monitor import Search
 from .protocol import MILLISECOND, NEVER, SECOND, to_error
@@ -26,6 +26,8 @@ SILENCES_BEFORE_REPLICAS = 2  # a replica soon sends the client on to a proxy, i
 MIN_BACKOFF, MAX_BACKOFF = 25 * MILLISECOND, SECOND  # between rounds
 RECONNECT_JITTER = 50 * MILLISECOND  # spreads out the clients of a dead proxy, who all find out at one moment
 MOVE_COOLDOWN = 30 * SECOND  # how long a client that could not move stays where it is
+
+GivenServer = tuple[str, tuple[str, int] | None]  # a given address and, if it is a name with several addresses, one of those
 
 
 class Untrusted(errors.PermissionDenied):
@@ -40,8 +42,10 @@ class Connector:
         # or that the cell has been replaced. Only given addresses count, since a learned one may have passed to a stranger.
         self.refusal: errors.Error | None = None
         self._refusal: errors.Error | None = None  # so far in this round
-        self._other_cell: set[str] = set()  # the given addresses that led to another cell when last tried
-        self._untrusted: set[str] = set()  # the given addresses that led to a server that we cannot trust
+        self._other_cell: set[GivenServer] = set()  # the servers that were of another cell when last tried
+        self._untrusted: set[GivenServer] = set()  # and those that we could not trust
+        self._others: dict[str, int] = {}  # for each host name, how many servers it stands for beside the last that was reached
+        self._repeats: Counter[str] = Counter()  # how often each has been put back into the round, for the sake of those
 
         self._present: tuple[str, ...] = ()  # the connection's address, as dialled and as resolved; empty if there is none
         self._dialling: set[str] = set()
@@ -99,15 +103,20 @@ class Connector:
             pause = self._rand.randrange(RECONNECT_JITTER) if has_session else 0
         self._dial_at = self._pause_until = now + pause
         self._round, self._rounds, self.refusal = deque(self.book.round()), self._rounds + 1, self._refusal
+        self._repeats.clear()
+
+    def shared_name_timeout(self) -> int:
+        """Return when to give up a handshake with one of a name's several servers. The others are not dialled until it has ended."""
+        return 2 * self._handshake_wait
 
     def reached(self, now: int, address: str) -> None:
         """Note that an attempt has made its TCP connection."""
         self._handshakes[address] = now + self._handshake_wait
 
-    def failed(self, address: str, error: Exception) -> None:
+    def failed(self, address: str, error: Exception, server: Server = ONLY_SERVER) -> None:
         """Note an attempt that made no connection."""
         self._ended(address)
-        self._note_failure(address, error, other_cell=False)
+        self._note_failure(address, server, error, other_cell=False)
 
     def _count_answer(self, address: str) -> None:
         """Count a server that has answered. Silence or a refusal may come from a firewall, in front of one that is well (P10)."""
@@ -116,7 +125,7 @@ class Connector:
             if self._to_answer <= 0:
                 self._candidates.clear()
 
-    def answered(self, address: str, remote: str, welcome: messages.Welcome, *, outdated: bool) -> bool:
+    def answered(self, address: str, remote: str, welcome: messages.Welcome, *, outdated: bool, server: Server = ONLY_SERVER) -> bool:
         """Note a server's answer to a hello, and report whether to use that connection in place of any other.
 
         It is outdated if the session has been opened since, so that the hello did not name it.
@@ -125,7 +134,7 @@ class Connector:
         other_cell = self.book.is_other_cell(welcome)
         error = to_error(welcome.error) if welcome.error else None
         if other_cell or (error and not isinstance(error, errors.Overloaded)):
-            self._note_failure(address, error or errors.Invalid("this is another cell"), other_cell=other_cell)
+            self._note_failure(address, server, error or errors.Invalid("this is another cell"), other_cell=other_cell)
             if address in self.book.given and self.book.is_restoration(welcome):  # then ours was stopped for good
                 self._refusal = errors.Invalid(self.last_failure)
             return False
@@ -133,6 +142,7 @@ class Connector:
         self.refusal = self._refusal = None
         self._other_cell.clear()
         self._untrusted.clear()
+        self._others.clear()
         if error or not welcome.cell_id:
             self.last_failure = f"{address}: {error or 'this server has yet to join a cell, which takes a master'}"
             return False
@@ -151,23 +161,35 @@ class Connector:
         self._handshakes.pop(address, None)
         self._dial_at = self._pause_until
 
-    def _note_failure(self, address: str, error: Exception, *, other_cell: bool) -> None:
+    def _note_failure(self, address: str, server: Server, error: Exception, *, other_cell: bool) -> None:
         self.last_failure = f"{address}: {error}"
         if address not in self.book.given:
             return
-        if other_cell:
-            self._other_cell.add(address)
-        else:
-            self._other_cell.discard(address)
-        if isinstance(error, Untrusted):
-            self._untrusted.add(address)
-        else:
-            self._untrusted.discard(address)
+        self._try_other_servers(address, server)
+        this = (address, server.resolved)
+        if server.resolved:
+            self._others[address] = server.others
+        for servers, is_one in (self._other_cell, other_cell), (self._untrusted, isinstance(error, Untrusted)):
+            servers.difference_update([s for s in servers if s == this or (s[0] == address and not server.resolved)])
+            if is_one:
+                servers.add(this)
         # A minority that lead to another cell, or to servers that we cannot trust, is no reason to give up: ours may only be down.
-        if other_cell and 2 * len(self._other_cell) > len(self.book.given):
+        if other_cell and self._is_majority(self._other_cell):
             self._refusal = errors.Invalid(self.last_failure)
-        elif isinstance(error, errors.PermissionDenied) and (address not in self._untrusted or 2 * len(self._untrusted) > len(self.book.given)):
+        elif isinstance(error, errors.PermissionDenied) and (this not in self._untrusted or self._is_majority(self._untrusted)):
             self._refusal = errors.PermissionDenied(self.last_failure)
+
+    def _try_other_servers(self, address: str, failed: Server) -> None:
+        """Give each server that a host name stands for its turn in the round. The dialer begins with another each time."""
+        if not self._present and self._repeats[address] < failed.others and address not in self._round:
+            self._repeats[address] += 1
+            self._round.append(address)
+
+    def _is_majority(self, servers: set[GivenServer]) -> bool:
+        """Report whether these are most of the servers that the given addresses stand for. A machine in both families counts once."""
+        by_family = Counter((address, bool(resolved and ":" in resolved[0])) for address, resolved in servers)
+        some = sum(max(by_family[address, False], by_family[address, True]) for address in self.book.given)
+        return 2 * some > len(self.book.given) + sum(self._others.values())
 
     def _suits(self, address: str, remote: str, welcome: messages.Welcome) -> bool:
         if self._purpose is None or remote in self._present:
