@@ -23,6 +23,7 @@ const chunkSize = 32 << 10
 // own, on a buffer of its own, and the handler is free to go on without it.
 type exchange struct {
 	w         http.ResponseWriter
+	request   *http.Request
 	overtaken context.Context
 	in, out   direction
 	closing   direction // for the body's Close, which may be meant to end a Read
@@ -36,6 +37,8 @@ type exchange struct {
 	// unwritten counts the bytes that the handler has yet to write, and is negative if the length is unknown.
 	unwritten int64
 	withheld  []byte
+	// held is set, and responding is not, once the handler has begun a response for which mustHold is true.
+	held *heldResponse
 	// disarm, if the connection was hijacked, cancels its closing for a successor.
 	disarm func() bool
 }
@@ -54,7 +57,7 @@ func newDirection() direction { return direction{busy: make(chan struct{}, 1)} }
 
 // serve runs next, and fails with errOvertaken if a successor came before it returned.
 func (x *exchange) serve(next http.Handler, r *http.Request, overtaken context.Context) error {
-	x.overtaken = overtaken
+	x.request, x.overtaken = r, overtaken
 	if r.Body != nil && r.Body != http.NoBody {
 		r.Body = requestBody{x, r.Body}
 	}
@@ -65,12 +68,18 @@ func (x *exchange) serve(next http.Handler, r *http.Request, overtaken context.C
 	if cause := context.Cause(overtaken); cause != nil {
 		return fmt.Errorf("%w: %w", errOvertaken, cause)
 	}
+	if x.held != nil {
+		return x.held.err
+	}
 	x.publishHeader() // for trailers, and for a handler that wrote nothing
 	return nil
 }
 
 // finish completes the response of a handler that was not overtaken. It may wait for the peer.
 func (x *exchange) finish() {
+	if x.held != nil {
+		x.held.sendTo(x.w)
+	}
 	if x.withheld != nil {
 		_, _ = x.w.Write(x.withheld) // it fails only if the peer has gone
 	}
@@ -135,6 +144,18 @@ func (d *direction) chunk(n int) []byte {
 	return d.buffer[:n]
 }
 
+// holds reports whether the final response, which the handler begins or continues, is to go to x.held.
+func (x *exchange) holds() bool {
+	if x.overtaken.Err() != nil || x.responding {
+		return false
+	}
+	if x.held == nil && mustHold(x.request, x.header) {
+		x.publishHeader()
+		x.held = &heldResponse{isHead: x.request.Method == http.MethodHead}
+	}
+	return x.held != nil
+}
+
 // respond is transfer for an op that begins or continues the final response.
 func (x *exchange) respond(op func() error) error {
 	if x.overtaken.Err() != nil {
@@ -143,6 +164,9 @@ func (x *exchange) respond(op func() error) error {
 	if !x.responding {
 		x.publishHeader()
 		x.unwritten = declaredLength(x.header)
+		if x.w.Header().Get("Transfer-Encoding") == "identity" {
+			x.w.Header().Del("Transfer-Encoding") // without chunks, a body that is broken off looks whole
+		}
 	}
 	x.responding = true
 	var opErr error
@@ -182,7 +206,14 @@ func (x *exchange) publishHeader() {
 
 // WriteHeader implements http.ResponseWriter.
 func (x *exchange) WriteHeader(status int) {
+	if x.held != nil {
+		return // the status has been given, or implied
+	}
 	informational := !x.responding && status >= 100 && status < 200 && status != http.StatusSwitchingProtocols
+	if !informational && x.holds() {
+		x.held.status = status
+		return
+	}
 	bodiless := !x.responding && (status == http.StatusNoContent || status == http.StatusNotModified)
 	err := x.respond(func() error {
 		if bodiless {
@@ -198,6 +229,9 @@ func (x *exchange) WriteHeader(status int) {
 
 // Write implements http.ResponseWriter.
 func (x *exchange) Write(p []byte) (written int, err error) {
+	if x.holds() {
+		return x.held.write(p)
+	}
 	for x.overtaken.Err() == nil { // or a transfer that was left may still be using the buffer
 		chunk := x.out.chunk(len(p) - written)
 		copy(chunk, p[written:])
@@ -235,6 +269,10 @@ func (x *exchange) Flush() { _ = x.FlushError() }
 
 // FlushError is what http.ResponseController calls to flush.
 func (x *exchange) FlushError() error {
+	if x.holds() {
+		x.held.flushed = true
+		return nil
+	}
 	return x.respond(func() error {
 		if x.unwritten == 0 && x.withheld == nil {
 			return nil // there is no body, so the header would be the whole response
@@ -247,6 +285,12 @@ func (x *exchange) FlushError() error {
 func (x *exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if x.overtaken.Err() != nil {
 		return nil, nil, context.Cause(x.overtaken)
+	}
+	if held := x.held; held != nil { // as when CONNECT has been accepted
+		x.held, x.responding = nil, true
+		if err := x.transfer(&x.out, func() { held.sendTo(x.w) }); err != nil {
+			return nil, nil, err
+		}
 	}
 	conn, buffered, err := http.NewResponseController(x.w).Hijack()
 	if err == nil {

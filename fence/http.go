@@ -30,6 +30,9 @@ func Attach(r *http.Request, s bastion.Sequencer) { r.Header.Set(Header, s.Strin
 // the connection is broken instead, by a panic with http.ErrAbortHandler. If middleware
 // hides the connection, the request's goroutine then ends even if the panic is recovered.
 // So that it can be broken off, a response of known length is completed only when next has returned.
+//
+// A response to HEAD or over HTTP/1.0 would look whole even so, and does not begin until next has returned.
+// Over HTTP/1.0 a body of more than 8 MiB must declare its length; otherwise writing it fails, and the answer is 505.
 func (g *Guard) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(Header) == "" {
@@ -60,7 +63,7 @@ func (g *Guard) serve(w http.ResponseWriter, r *http.Request, s bastion.Sequence
 	err := g.run(r.Context(), s, writes, func(ctx context.Context) error {
 		return x.serve(next, r.WithContext(ctx), overtakenSignal(ctx))
 	})
-	if !errors.Is(err, errOvertaken) {
+	if !errors.Is(err, errOvertaken) && !errors.Is(err, errTooLongToHold) {
 		x.finish()
 		return err
 	}
@@ -91,6 +94,8 @@ func statusOf(err error) int {
 	switch {
 	case errors.Is(err, errOvertaken):
 		return http.StatusConflict
+	case errors.Is(err, errTooLongToHold):
+		return http.StatusHTTPVersionNotSupported
 	case errors.Is(err, bastion.ErrStale):
 		return http.StatusPreconditionFailed
 	case errors.Is(err, bastion.ErrInvalid):

@@ -274,3 +274,88 @@ func TestResponseOfKnownLengthArrivesWholeIfItIsNotOvertaken(t *testing.T) {
 		expect.Equal(t, expect.That(r.answer()).OK(t), http.StatusOK)
 	}
 }
+
+// ask sends a request as the first holder, and returns the status and length of the body, or an error if the response is not whole.
+func ask(server *httptest.Server, method, protocol string) (string, error) {
+	conn, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	fmt.Fprintf(conn, "%s /first %s\r\nHost: x\r\n%s: %s\r\n\r\n", method, protocol, fence.Header, exclusive(1))
+	response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: method})
+	if err != nil {
+		return "", err
+	}
+	size, err := io.Copy(io.Discard, response.Body)
+	return fmt.Sprint(response.StatusCode, size), err
+}
+
+// The header is all of the answer to HEAD, and a body that is not in chunks ends when its connection closes.
+func TestResponseThatNeedsNoEndingIsNotWholeIfItIsOvertaken(t *testing.T) {
+	behindEach(t, []string{"none", "wrapped writer", "recovery"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		for _, c := range []struct{ method, protocol, encoding string }{
+			{"HEAD", "HTTP/1.1", ""}, {"GET", "HTTP/1.0", ""}, {"PUT", "HTTP/1.0", ""}, {"PUT", "HTTP/1.1", "identity"},
+		} {
+			written, answered := make(chan struct{}), make(chan string)
+			server := httptest.NewServer(wrap(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/first" {
+					return
+				}
+				if c.encoding != "" {
+					w.Header().Set("Transfer-Encoding", c.encoding)
+				}
+				w.Write(make([]byte, 10_000))
+				w.(http.Flusher).Flush()
+				close(written)
+				<-r.Context().Done()
+			}))))
+			t.Cleanup(server.Close)
+			go func() {
+				answer, err := ask(server, c.method, c.protocol)
+				if err != nil {
+					answer = "broken"
+				}
+				answered <- answer
+			}()
+			<-written
+			expect.Equal(t, expect.That(send(server, http.MethodPut, exclusive(2).String(), nil)).OK(t), http.StatusOK)
+			if answer := <-answered; answer != "broken" && !strings.HasPrefix(answer, "409") {
+				t.Errorf("%v: the former holder got the status and length %s", c, answer)
+			}
+		}
+	})
+}
+
+func TestHeldResponseArrivesIfItIsNotOvertaken(t *testing.T) {
+	t.Parallel()
+	const tooLong = 8<<20 + 1
+	for _, c := range []struct {
+		method, protocol string
+		size             int
+		declared         bool
+		want             string
+	}{
+		{"HEAD", "HTTP/1.1", tooLong, false, "201 0"},
+		{"PUT", "HTTP/1.0", 0, false, "201 0"},
+		{"PUT", "HTTP/1.0", 100_000, false, "201 100000"},
+		{"GET", "HTTP/1.0", 100_000, true, "201 100000"},
+		{"GET", "HTTP/1.0", tooLong, true, "201 8388609"},
+		{"GET", "HTTP/1.0", tooLong, false, "505 "},
+	} {
+		server := httptest.NewServer(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if c.declared {
+				w.Header().Set("Content-Length", fmt.Sprint(c.size))
+			}
+			w.WriteHeader(http.StatusCreated)
+			w.(http.Flusher).Flush()
+			w.Write(make([]byte, c.size))
+			w.WriteHeader(http.StatusTeapot) // too late
+		})))
+		t.Cleanup(server.Close)
+		if got := expect.That(ask(server, c.method, c.protocol)).OK(t); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}

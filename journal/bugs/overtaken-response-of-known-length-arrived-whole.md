@@ -12,7 +12,7 @@ The guard breaks the connection so that a response is left unfinished. But one o
 ## Fix
 
 The guard withholds the last byte of such a response until the handler has returned without being overtaken. A response that has no body is not flushed before then.
-The answer to `HEAD` is passed on as before, since a handler that streams may never return from one.
+The answer to `HEAD` was passed on as before, which was [a bug too](overtaken-response-to-head-or-http-1-0-arrived-whole.md).
 
 ## Test
 
