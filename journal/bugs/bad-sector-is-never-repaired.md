@@ -11,13 +11,15 @@ Every error that the system reported was passed on, in case the data was sound.
 
 ## Fix
 
-At a start, a file whose reading fails twice with EIO is damaged, and the data is set aside. That needs a disk which can still be written and synced, so a
+At a start, a file whose reading keeps failing with EIO for 15 s is damaged, and the data is set aside. That needs a disk which can still be written and synced, so a
 device that has gone away costs no data. A running replica whose store cannot be read still only exits, and decides at its next start.
+
+Our first fix tried only twice, with no pause. Independent testing showed that two failed reads on two replicas of three then left a sound cell in need of a salvage.
 
 ## Test
 
-`TestFileThatCannotBeReadTwiceIsDamage`.
+`TestOnlyAFileThatKeepsFailingToBeReadIsDamage`.
 
 ## Cost
 
-If a passing fault makes reads fail on most replicas as they start, while their writes succeed, the cell needs a salvage from `quarantine/`. It used to wait for the fault to pass.
+If a passing fault makes reads fail for 15 s on most replicas as they start, while their writes succeed, the cell needs a salvage from `quarantine/`. It used to wait for the fault to pass.

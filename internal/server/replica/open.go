@@ -59,14 +59,14 @@ func (d *disk) recoverWitnessed(cfg Config) (found consensus.Disk, st *state.Sta
 
 // recover loads the disk. If it is damaged, recover sets it aside and starts
 // empty, to catch up from the other replicas (P7).
-func (d *disk) recover() (consensus.Disk, *state.State, error) {
+func (d *disk) recover() (found consensus.Disk, st *state.State, err error) {
 	defer d.warnOfQuarantine()
-	found, st, err := d.load()
-	if storage.IsBadRead(err) && !errors.Is(err, storage.ErrDamaged) { // in the store, which tries only once
-		_ = d.unload() // it has failed already
+	err = storage.RetryBadReads(func() error { // the store does not try again by itself
+		_ = d.unload() // what is loaded has failed already
 		found, st, err = d.load()
-	}
-	if !errors.Is(err, storage.ErrDamaged) && !storage.IsBadRead(err) {
+		return err
+	})
+	if !errors.Is(err, storage.ErrDamaged) {
 		return found, st, err
 	}
 	if err := d.setAside(err); err != nil {

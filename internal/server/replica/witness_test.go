@@ -248,20 +248,22 @@ func TestRebootedCellServesThoughOneWitnessMarkIsDamaged(t *testing.T) {
 	}
 }
 
-// badBlocks fails the reads of files whose paths have this in them: once, or until the data in dir has been set aside.
+// badBlocks fails the reads of files whose paths have this in them: ten times, or until the data in dir has been set aside.
 func badBlocks(dir, part string, lasting bool) vfs.FS {
-	var failed atomic.Bool
+	var failed atomic.Int64
 	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		isRead := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
 		_, err := os.Stat(filepath.Join(dir, "quarantine"))
-		if isRead && strings.Contains(op.Path, part) && err != nil && (!failed.Swap(true) || lasting) {
+		if isRead && strings.Contains(op.Path, part) && err != nil && (failed.Add(1) <= 10 || lasting) {
 			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 		}
 		return nil
 	}))
 }
 
-func TestFileThatCannotBeReadTwiceIsDamage(t *testing.T) {
+func init() { storage.BadReadPause = time.Millisecond }
+
+func TestOnlyAFileThatKeepsFailingToBeReadIsDamage(t *testing.T) {
 	cell := startUnused(t)
 	cfg := cell.Configs[0]
 	for _, file := range []string{"raft-log", "MANIFEST", "BASTION", "WITNESS"} {

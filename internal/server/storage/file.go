@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -94,21 +95,38 @@ func (f folder) write(name string, data []byte) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// IsBadRead reports whether the disk has failed to read. If it does so twice, the data is taken to be damaged.
-func IsBadRead(err error) bool {
+// isBadRead reports whether the disk has failed to read.
+func isBadRead(err error) bool {
 	failed, ok := errors.AsType[*os.PathError](err)
 	return ok && failed.Op == "read" && errors.Is(failed.Err, syscall.EIO)
 }
 
+// A read must fail so many times, over 15 s, for its data to count as damaged. A passing fault may strike
+// most replicas at once, and must not have them all set their data aside. The rest of a grace period is for the repair.
+const badReadAttempts = 31
+
+// BadReadPause is the time between those attempts. Only tests change it.
+var BadReadPause = 500 * time.Millisecond
+
+// RetryBadReads calls read until the disk does not fail it. If the disk keeps failing, the error is ErrDamaged.
+func RetryBadReads(read func() error) error {
+	for attempt := 1; ; attempt++ {
+		switch err := read(); {
+		case !isBadRead(err) || errors.Is(err, ErrDamaged):
+			return err
+		case attempt == badReadAttempts:
+			return damaged("%w", err)
+		}
+		time.Sleep(BadReadPause)
+	}
+}
+
 // read returns the contents of a file that must exist.
-func (f folder) read(name string) ([]byte, error) {
-	data, err := f.readOnce(name)
-	if IsBadRead(err) {
+func (f folder) read(name string) (data []byte, err error) {
+	err = RetryBadReads(func() error {
 		data, err = f.readOnce(name)
-	}
-	if IsBadRead(err) {
-		err = damaged("%w", err)
-	}
+		return err
+	})
 	return data, err
 }
 
@@ -131,7 +149,7 @@ func (f folder) readOnce(name string) ([]byte, error) {
 
 // readIntactBlocks is read for a failing disk. Each block that the disk refuses is left as zeros.
 func (f folder) readIntactBlocks(name string) ([]byte, error) {
-	data, err := f.read(name)
+	data, err := f.readOnce(name)
 	if err == nil || len(data) == 0 {
 		return data, err
 	}
