@@ -10,6 +10,7 @@ import (
 	"reflect"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/fence"
@@ -70,7 +71,7 @@ func changesCompression(ctx context.Context) bool {
 		RecvCompress() string
 		SendCompress() string
 	})
-	return ok && stream.RecvCompress() != "" && stream.RecvCompress() != stream.SendCompress()
+	return ok && stream.RecvCompress() != "" && stream.RecvCompress() != encoding.Identity && stream.RecvCompress() != stream.SendCompress()
 }
 
 // recvOther receives into a new value, and then overwrites m. That is right if m is zero or holds

@@ -38,6 +38,10 @@ func (w frozenWriter) Write(p []byte) (int, error) {
 
 // serveOverHTTP runs one stream of the holder of sequencer 1 as net/http would.
 func serveOverHTTP(guard *fence.Guard, w http.ResponseWriter, body io.Reader, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) {
+	serveEncoded(guard, w, "", body, handle, options...)
+}
+
+func serveEncoded(guard *fence.Guard, w http.ResponseWriter, encoding string, body io.Reader, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) {
 	server := grpc.NewServer(append(options,
 		grpc.StreamInterceptor(grpcfence.Stream(guard, nil)),
 		grpc.UnknownServiceHandler(func(_ any, s grpc.ServerStream) error { return handle(s) }),
@@ -47,18 +51,26 @@ func serveOverHTTP(guard *fence.Guard, w http.ResponseWriter, body io.Reader, ha
 	r := httptest.NewRequestWithContext(ctx, http.MethodPost, "/store/Follow", body)
 	r.ProtoMajor = 2
 	r.Header.Set("Content-Type", "application/grpc")
+	if encoding != "" {
+		r.Header.Set("Grpc-Encoding", encoding)
+	}
 	r.Header.Set(grpcfence.Key, base64.StdEncoding.EncodeToString([]byte(bastion.Sequencer{Path: lock, Number: 1}.String())))
 	server.ServeHTTP(w, r)
 }
 
 // overtakeFrozenPeer returns an error if a handler that waits for a frozen peer keeps the successor out.
-func overtakeFrozenPeer(t *testing.T, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) (err error) {
+func overtakeFrozenPeer(t *testing.T, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) error {
+	return overtakeFrozenPeerWith(t, "", handle, options...)
+}
+
+// overtakeFrozenPeerWith is overtakeFrozenPeer for a peer that names an encoding.
+func overtakeFrozenPeerWith(t *testing.T, encoding string, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
 		defer guard.Close()
 		wakes, admitted := make(chan struct{}), make(chan error, 1)
 		body, _ := io.Pipe()
-		go serveOverHTTP(guard, frozenWriter{httptest.NewRecorder(), wakes}, body, handle, options...)
+		go serveEncoded(guard, frozenWriter{httptest.NewRecorder(), wakes}, encoding, body, handle, options...)
 		synctest.Wait()
 		go func() {
 			admitted <- guard.Write(t.Context(), bastion.Sequencer{Path: lock, Number: 2}, func(context.Context) error { return nil })
@@ -141,6 +153,12 @@ func TestFrozenPeerOfAnHTTPServerWithItsOwnCodecDoesNotKeepItsSuccessorOut(t *te
 			}, grpc.ForceServerCodec(textCodec{})), nil)
 		})
 	}
+}
+
+func TestFrozenPeerThatAsksForNoCompressionDoesNotKeepItsSuccessorOut(t *testing.T) {
+	expect.Is(t, overtakeFrozenPeerWith(t, "identity", func(s grpc.ServerStream) error {
+		return errors.Join(s.SendMsg(&text{}), s.SendMsg(&text{}))
+	}, grpc.ForceServerCodec(textCodec{})), nil)
 }
 
 func TestMessagesOfItsOwnCodecPassThroughAnHTTPServer(t *testing.T) {
