@@ -103,11 +103,11 @@ class Closed(Error):
 
 
 class ExpiredInDoubt(Expired, UnknownOutcome):
-    """The session expired after a claim was sent. It may have been granted, and others then wait for its lock-delay."""
+    """The session expired after a claim or a release was sent. Whether others wait for the lock-delay depends on whether it arrived."""
 
 
 class ClosedInDoubt(Closed, UnknownOutcome):
-    """The client was closed after a claim was sent. If the cell does not hear of the close, that is the same as ExpiredInDoubt."""
+    """The client was closed after a claim or a release was sent. If the cell does not hear of the close, that is the same as ExpiredInDoubt."""
 
 
 class Forked(Closed):

@@ -186,6 +186,13 @@ class DriverTest(unittest.TestCase):
         unsent = self.background(self.client.lock, "/busy").exception(PATIENCE)
         self.assertIs(type(unsent), bastion.Expired)
 
+    def test_a_release_that_ends_with_its_session_is_in_doubt(self):
+        releasing = self.background(self.client.lock("/lock").release)
+        eventually(lambda: self.cell.changes.get(timeout=PATIENCE).release)
+        self.cell.send(ended=True)
+        for kind in bastion.Expired, bastion.UnknownOutcome:
+            self.assertIsInstance(releasing.exception(PATIENCE), kind)
+
     def test_a_claim_that_ends_with_a_close_is_in_doubt(self):
         claim = self.client.claim("/busy")
         self.cell.changes.get(timeout=PATIENCE)

@@ -283,7 +283,7 @@ func (t *callTable) supersede(c, next *Call, cause error) {
 
 // cancel fails a call for the given cause. A change that has been sent may still take effect (P8).
 func (t *callTable) cancel(c *Call, cause error) {
-	if change := c.request.Change; c.sends > 0 && (change.GetTxn() != nil || change.GetQuota() != nil) {
+	if change := c.request.Change; c.sends > 0 && (change.GetTxn() != nil || change.GetQuota() != nil || change.GetRelease() != 0) {
 		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
 	}
 	t.finish(c, nil, cause)

@@ -272,6 +272,9 @@ class CallTable:
         change = call.request.change
         if call.sends > 0 and change and change.txn:
             cause = errors.UnknownOutcome(f"the change may or may not take effect: {cause}")
+        elif change and change.release and call.sends > 0 and type(cause) in (errors.Expired, errors.Closed):
+            kind = errors.ExpiredInDoubt if isinstance(cause, errors.Expired) else errors.ClosedInDoubt
+            cause = kind(f"{cause}; the release may have arrived first")
         self.finish(call, cause)
 
     def cancel_all(self, cause: errors.Error, only: Window | None = None) -> None:
