@@ -1,7 +1,6 @@
 package bastion
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -253,8 +252,11 @@ func (k *connector) learn(l dialResult) {
 	if k.cell == "" {
 		k.cell = l.welcome.Cell
 	}
-	k.lastCellID = cmp.Or(l.welcome.CellId, k.lastCellID)
-	k.book.learn(l.welcome, l.addr, l.remote)
+	// A server that has joined no cell knows only the addresses that it was given, and any may have passed to another cell (P13).
+	if l.welcome.CellId != 0 {
+		k.lastCellID = l.welcome.CellId
+		k.book.learn(l.welcome, l.addr, l.remote)
+	}
 }
 
 // finalRefusal returns the refusal, once a round has ended with nobody letting us in.

@@ -50,7 +50,7 @@ func dialAddressesThatLeadNowhere(t *testing.T, connects bool) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		welcome := &pb.Welcome{Proxies: []string{"hidden:1", "hidden:2"}}
+		welcome := &pb.Welcome{CellId: 1, Proxies: []string{"hidden:1", "hidden:2"}}
 		for i := range 5 {
 			welcome.Replicas = append(welcome.Replicas, &pb.Address{Addr: fmt.Sprint("replica:", i)})
 		}

@@ -43,7 +43,7 @@ func connectorAmong(t *testing.T, well func(addr string) bool, fault wire.Dialer
 	if err != nil {
 		t.Fatal(err)
 	}
-	k.learn(dialResult{welcome: &pb.Welcome{Addr: "proxy:0", Proxies: strings.Split(sixProxies, ",")[:3], Replicas: fiveReplicas()}, addr: "proxy:0"})
+	k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Addr: "proxy:0", Proxies: strings.Split(sixProxies, ",")[:3], Replicas: fiveReplicas()}, addr: "proxy:0"})
 	return k
 }
 

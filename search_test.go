@@ -54,7 +54,7 @@ func TestOneSearchFindsTheReplicaThatTheProxiesCannotReach(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			k.learn(dialResult{welcome: &pb.Welcome{Proxies: []string{"proxy:2", "proxy:3"}, Replicas: fiveReplicas()}})
+			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Proxies: []string{"proxy:2", "proxy:3"}, Replicas: fiveReplicas()}})
 			near, _ := net.Pipe()
 			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1", remote: "proxy:1"}}
 			s.unreachable = unreachable
@@ -113,7 +113,7 @@ func TestAFirewalledClientIsServedSoonAfterAnOutage(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				k.learn(dialResult{welcome: &pb.Welcome{Replicas: fiveReplicas()}})
+				k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}})
 				for served := false; !served; {
 					if l, err := k.connect(t.Context(), 1); err == nil {
 						l.conn.Close()
@@ -164,7 +164,7 @@ func TestAnIdleClientInALongOutageTriesOnlyEnoughReplicasToMeetAMajority(t *test
 			if err != nil {
 				t.Fatal(err)
 			}
-			k.learn(dialResult{welcome: &pb.Welcome{Replicas: fiveReplicas()}})
+			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}})
 			s := &searcher{connector: k, from: dialResult{addr: "proxy:1"}, unreachable: all[:named]}
 			s.do(session.SearchFewReplicas, 1)
 			time.Sleep(time.Second)
@@ -194,7 +194,7 @@ func idleSearchesFindTheOneReplica(t *testing.T, fail func(context.Context) erro
 		if err != nil {
 			t.Fatal(err)
 		}
-		k.learn(dialResult{welcome: &pb.Welcome{Replicas: fiveReplicas()}})
+		k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}})
 		for range 100 {
 			near, _ := net.Pipe()
 			s := &searcher{connector: k, from: dialResult{conn: wire.NewConn(near, wire.ClientLimits), addr: "proxy:1"}}

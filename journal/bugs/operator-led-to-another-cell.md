@@ -10,13 +10,13 @@ That was at first taken for a fault of the test. The cause was found by reading 
 
 A command first asks any given server for status, and then calls the master that the status names, with the cell's id. A replica with an empty disk has no id yet.
 It passes on what it hears at the addresses in its `--members`, and one of those had passed to the other cell. So the command called that cell's master with no id, and was let in.
-The same could hand over, evict, vouch, raise the version or take a backup in the wrong cell. Clients were safe, since they open no session at a server that has no id.
+The same could hand over, evict, vouch, raise the version or take a backup in the wrong cell. We thought that clients were safe, and [they were not](client-led-to-another-cell.md).
 
 ## Fix
 
 A command acts on a status that has no id only if the operator has given every address in it (`admin.Cell.mayActOn`). Otherwise it asks again, at any of the given addresses.
 
-`bastion status` at such a replica can still show the other cell, with an empty `cell_id`. And the command is part of the program that the operator runs, so an older program keeps this bug.
+`bastion status` at such a replica can still show the other cell, with an empty `cell_id`, which is a known issue. And the command is part of the program that the operator runs, so an older program keeps this bug.
 
 ## Test
 

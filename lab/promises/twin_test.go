@@ -4,6 +4,7 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const sharesAName = "which only share a name"
@@ -184,6 +186,34 @@ func TestOperatorIsNotLedToAnotherCell(t *testing.T) {
 		out.refuses(t)
 		equal(t, "whether it says why: "+out.stderr, strings.Contains(out.stderr, "yet to join a cell"), true)
 	}
+}
+
+// Such a replica also names those addresses to a client, which has no id either to keep it from that cell.
+func TestEmptyReplicaLeadsNoClientToAnotherCell(t *testing.T) {
+	parallel(t)
+	a, b := planTwins(t)
+	b.found()
+	empty := a.replicas[0]
+	empty.start()
+	eventually(t, "the empty replica tells of the other cell's master", func() bool { return status(empty).Master != "" })
+	command(t, "put", "/strayed", "x", "--cell", empty.addr, "--timeout", "3s").refuses(t)
+	b.command("get", "/strayed").exits(t, 1)
+}
+
+func TestStatusAtAnEmptyReplicaDoesNotShowAnotherCell(t *testing.T) {
+	parallel(t)
+	a, b := planTwins(t)
+	b.found()
+	empty := a.replicas[0]
+	empty.start()
+	knownbug.Expect(t, func() error {
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
+			if master := status(empty).Master; master != "" {
+				return fmt.Errorf("it shows the other cell's master, %s", master)
+			}
+		}
+		return nil
+	})
 }
 
 func create(ctx context.Context, client *bastion.Client, path string) <-chan answer[uint64] {

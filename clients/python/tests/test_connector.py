@@ -37,6 +37,12 @@ class ConnectorTest(unittest.TestCase):
         self.connector.renewed()
         return address
 
+    def test_a_server_that_has_joined_no_cell_teaches_no_address(self):
+        self.start("a:1")
+        for _ in range(5):
+            self.assertEqual(self.dial(), "a:1")
+            self.answer("a:1", m.Welcome(cell="cell", replicas=[m.Address("r:1")], proxies=["p:1"]))
+
     def test_a_session_names_its_cell_to_every_server(self):
         self.start("a:1")
         self.open_session()

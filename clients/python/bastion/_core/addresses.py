@@ -96,7 +96,9 @@ class AddressBook:
 
     def learn(self, welcome: messages.Welcome, *reached_by: str) -> None:
         self._cell = self._cell or welcome.cell
-        self._last_cell_id = welcome.cell_id or self._last_cell_id
+        if not welcome.cell_id:
+            return  # it knows only the addresses that it was given, and any may have passed to another cell (P13)
+        self._last_cell_id = welcome.cell_id
         self.learn_replicas(welcome.replicas)
         if self._placement is Placement.SPREAD:
             self._proxies = welcome.proxies.copy() or self._proxies  # during a failover none is ready
