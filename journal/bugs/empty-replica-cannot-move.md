@@ -1,4 +1,4 @@
-# A replica that moved with an empty disk never caught up
+# A replica that moved with an empty disk never catches up
 
 ## How it showed
 
@@ -11,17 +11,17 @@ A move takes the member's own list beside those of a majority of the voters. An 
 
 ## Fix
 
-A replica that has been left empty for 2 s sends its list to all that it names. That stands for the member's own list, but is not counted among the voters'.
-It is then called like an empty disk at the old address, and counts for nothing until it is admitted, so P13 rests on the same rules as before.
+This bug is open. We let an empty replica's list stand for its member's own, and independent testing broke that: a member had been replaced under its own name, two voters had been restarted
+with their old lists, and the old machine came back wiped. When the real member then paused for 1.6 s, the wiped machine took its place for good. That is worse than a replica which has to be replaced,
+and the lists are the same in both cases, so we took the rule out again.
 
-Alone, that would let out-of-date lists lead the cell from a sound member to an empty machine of its name. They [could already](stale-lists-led-the-cell-to-a-copy.md) lead it to a copy,
-if most voters had been restarted with them. So a member that another's list has at the wrong address now answers with its own list, and is not moved while it says that it runs where the log has it.
+One part of that change is kept. Out-of-date lists [could](stale-lists-led-the-cell-to-a-copy.md) lead the cell to a copy of a member, if most voters had been restarted with them.
+So a member that another's list has at the wrong address now answers with its own list, and is not moved while it says that it runs where the log has it.
 
 ## Test
 
-`TestEmptyReplicaIsCalledAtItsNewAddress`, `TestStaleListsDoNotMoveAMemberThatStillRuns`.
+`TestEmptyReplicaIsCalledAtItsNewAddress` is expected to fail. `TestStaleListsDoNotMoveAMemberThatStillRuns` shows the part that is kept, and that an empty replica takes no stopped member's place.
 
 ## Cost
 
-A member is moved only a second after it has stopped at its old address. An empty replica sends a small message to each of its `--members` four times a second, which older releases ignore.
-If the member is down, and a majority of the voters and a process of its name all list another address, the cell goes there. That is just how an operator moves it.
+A member is moved only a second after it has stopped at its old address.

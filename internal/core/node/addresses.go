@@ -5,8 +5,8 @@ package node
 // nothing: it may be out of date, or belong to a copy of a member that runs elsewhere (P13). So the
 // master logs a member's new address once the lists of a majority of the voters have it, and the member's own does.
 //
-// A member that has lost its disk has no id, and may not be a member at all. Its list stands for the member's own,
-// but is not counted among the voters'. And no member is moved while it says that it still runs where the log has it.
+// A member that has lost its disk has no id, and may not be a member at all. Its list counts for nothing, or a former
+// member's wiped machine could take a live one's place. And no member is moved while it says that it still runs where the log has it.
 //
 // Until a move is logged every replica goes by each address that has such support, so that one which has kept
 // its own address can be elected by those that have not.
@@ -28,9 +28,6 @@ const (
 	// A replica whose list differs from the log sends it this often, and it counts for listLife.
 	listEvery = 250 * time.Millisecond
 	listLife  = 4 * listEvery
-	// An empty replica sends its list once it has been left empty for this long. By then
-	// a member of its name that was started at the same time has had its say.
-	emptyListAfter = 2 * listLife
 )
 
 // addressLists holds the members' --members lists, where those differ from the log.
@@ -41,9 +38,7 @@ type addressLists struct {
 	meant map[string]uint64 // the id of each member that has been seen in the log at the address that own has for it
 
 	byMember map[string]addressList
-	byEmpty  map[string]addressList   // from replicas that have a member's name, but no id
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
-	started  clock.Instant            // the first exchange
 	dueAt    clock.Instant
 	unlogged map[string]string // what supported returned at the last exchange
 }
@@ -61,31 +56,19 @@ func (l *addressLists) record(now clock.Instant, from string, id uint64, address
 	l.byMember[from] = addressList{id, addresses, now.Add(listLife)}
 }
 
-// hear takes the list of a member, or of an empty replica if the id is zero. It ignores one under a name that no member has.
+// hear takes the list of a member. It ignores one under a name that no member has.
 func (l *addressLists) hear(now clock.Instant, members []consensus.Member, from string, id uint64, addresses []*pb.Address) {
 	i := slices.IndexFunc(members, func(m consensus.Member) bool { return m.Name == from })
 	if i < 0 {
 		return
 	}
 	if l.stays == nil {
-		l.stays, l.byEmpty = map[string]clock.Instant{}, map[string]addressList{}
-	}
-	if id == 0 {
-		l.byEmpty[from] = addressList{addresses: addresses, until: now.Add(listLife)}
-		return
+		l.stays = map[string]clock.Instant{}
 	}
 	l.record(now, from, id, addresses)
 	if pb.FindAddress(addresses, from).GetAddr() == members[i].Addr {
 		l.stays[from] = now.Add(listLife)
 	}
-}
-
-// moverSays is says, but takes the word of an empty replica of the member's name if the member gives none.
-func (l *addressLists) moverSays(now clock.Instant, who consensus.Member, of string) string {
-	if list := l.byEmpty[who.Name]; now < list.until && l.says(now, who, who.Name) == "" {
-		return pb.FindAddress(list.addresses, of).GetAddr()
-	}
-	return l.says(now, who, of)
 }
 
 // says returns the address that one member's list has for another, or "".
@@ -100,7 +83,7 @@ func (l *addressLists) says(now clock.Instant, who consensus.Member, of string) 
 func (l *addressLists) supported(now clock.Instant, members []consensus.Member) map[string]string {
 	moved := map[string]string{}
 	for _, m := range members {
-		addr, margin := l.moverSays(now, m, m.Name), 0
+		addr, margin := l.says(now, m, m.Name), 0
 		for _, voter := range members {
 			switch {
 			case voter.Learner:
@@ -122,7 +105,7 @@ func (l *addressLists) agreed(now clock.Instant, members []consensus.Member) map
 	moved := l.supported(now, members)
 	for _, mover := range members {
 		for _, m := range members {
-			listed := l.moverSays(now, mover, m.Name)
+			listed := l.says(now, mover, m.Name)
 			if moved[mover.Name] != "" && listed != "" && listed != cmp.Or(moved[m.Name], m.Addr) {
 				return nil
 			}
@@ -157,17 +140,6 @@ func (l *addressLists) isWorthSending(now clock.Instant, members []consensus.Mem
 	})
 }
 
-// sendFromEmpty sends the list of a replica that knows of no members to all that it names.
-func (l *addressLists) sendFromEmpty(c *consensus.Node, out Effects) {
-	for _, a := range l.own {
-		if a.Name != l.name {
-			msg := c.Envelope(consensus.Member{Name: a.Name})
-			msg.Addresses = l.own
-			out.ToPeer(msg)
-		}
-	}
-}
-
 // exchange sends this replica's list, if it is time and that is worth sending. It returns the new addresses that are agreed.
 func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effects) (moved map[string]string) {
 	if now < l.dueAt {
@@ -176,10 +148,6 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 	l.dueAt = now.Add(listEvery)
 	members := c.Position().Members()
 	l.forgetReplaced(members)
-	l.started = cmp.Or(l.started, now)
-	if len(members) == 0 && now.Sub(l.started) >= emptyListAfter {
-		l.sendFromEmpty(c, out)
-	}
 	send := l.isWorthSending(now, members)
 	for _, m := range members {
 		switch {

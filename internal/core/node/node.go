@@ -138,7 +138,7 @@ func (n *Node) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	switch {
 	case n.halted != nil:
 	case len(m.Addresses) > 0:
-		if isEmpty := m.Cell == 0 && m.FromId == 0; isEmpty || n.consensus.FromMember(m) {
+		if n.consensus.FromMember(m) {
 			n.lists.hear(now, n.consensus.Position().Members(), m.From, m.FromId, m.Addresses)
 		}
 	case m.Digest == nil:
