@@ -13,6 +13,8 @@ The key and the certificate are two files, which are renamed one after the other
 `bastion certs issue` writes the certificate into `tls.key` too, after the key, and that file is replaced first. If `tls.crt` does not match the key,
 the certificate in `tls.key` stands in for it, provided that both name the same holder. The runbook sends `tls.crt` last.
 
+Independent testing then found that the Python client still failed on such a directory. It now falls back in the same way (`test_credentials_load_after_a_renewal_that_was_cut_short`).
+
 ## Test
 
 `TestCredentialsLoadWhereverARenewalIsCutShort`.

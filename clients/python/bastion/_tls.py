@@ -13,6 +13,7 @@ from . import errors
 from ._core.connector import Untrusted
 
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")
+_CERTIFICATE = re.compile("-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL)
 REVIEW_INTERVAL = 1.0  # seconds
 
 
@@ -62,7 +63,7 @@ class _Bundle:
 
     def __init__(self, directory: Path, files: dict[str, str]) -> None:
         self.files = files
-        own = re.search("-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", files["tls.crt"], re.DOTALL)
+        own = _CERTIFICATE.search(files["tls.crt"])
         if own is None:
             raise ValueError("tls.crt holds no certificate in PEM")
         self._identity = _identity(ssl.PEM_cert_to_DER_cert(own[0]))
@@ -75,7 +76,14 @@ class _Bundle:
         # Clients learn addresses from the cell itself, so a host name would prove nothing that the URI does not.
         self._context.check_hostname = False
         self._context.load_verify_locations(directory / "ca.crt")
-        self._context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+        try:
+            self._context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+        except ssl.SSLError:
+            # A renewal that was cut short has replaced only the key, whose file has its certificate too.
+            spare = _CERTIFICATE.search(files["tls.key"])
+            if spare is None or _identity(ssl.PEM_cert_to_DER_cert(spare[0])) != self._identity:
+                raise
+            self._context.load_cert_chain(directory / "tls.key")
 
     def renewed(self, directory: Path, files: dict[str, str]) -> "_Bundle":
         bundle = _Bundle(directory, files)

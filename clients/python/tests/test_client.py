@@ -222,6 +222,13 @@ class TLSTest(unittest.TestCase):
         self.cell.command("certs", "init", f"--dir={other.dir}/certs", "--cell-name=dev", "--members=r1=127.0.0.1:1")
         self.assertRaisesRegex(bastion.PermissionDenied, "trust", self.cell.connect, certs=other.dir / "certs/admin")
 
+    def test_credentials_load_after_a_renewal_that_was_cut_short(self):
+        torn = shutil.copytree(self.issue("torn"), self.cell.dir / "torn")
+        shutil.copy(self.issue("torn") / "tls.key", torn)
+        self.cell.connect(certs=torn).close()
+        shutil.copy(self.issue("another") / "tls.key", torn)
+        self.assertRaises(bastion.Invalid, self.cell.connect, certs=torn)
+
     def test_a_client_leaves_a_server_that_has_been_revoked(self):
         own = shutil.copytree(self.issue("watchful"), self.cell.dir / "watchful")
         server = ssl.PEM_cert_to_DER_cert((self.certs / "r1/tls.crt").read_text())
