@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -13,6 +14,9 @@ import (
 
 // kindHeader names an error's pb.Code, which says more than gRPC's code can.
 const kindHeader = "Bastion-Error"
+
+// outcomeHeader is "unknown" if a change may have taken effect, though its error is of another kind than UNKNOWN_OUTCOME.
+const outcomeHeader = "Bastion-Outcome"
 
 var codes = map[pb.Code]connect.Code{
 	pb.Code_NOT_FOUND:       connect.CodeNotFound,
@@ -57,10 +61,27 @@ func translate(err error) error {
 func withKind(code connect.Code, kind pb.Code, err error) error {
 	e := connect.NewError(code, err)
 	e.Meta().Set(kindHeader, kind.String())
-	if detail, err := connect.NewErrorDetail(&pb.Error{Code: kind}); err == nil {
-		e.AddDetail(detail) // for callers that see the body and no headers
+	addDetail(e, kind)
+	if kind != pb.Code_UNKNOWN_OUTCOME && errors.Is(err, bastion.ErrUnknownOutcome) {
+		e.Meta().Set(outcomeHeader, "unknown")
+		addDetail(e, pb.Code_UNKNOWN_OUTCOME)
 	}
 	return e
+}
+
+// addDetail serves callers that see the body and no headers.
+func addDetail(e *connect.Error, kind pb.Code) {
+	if detail, err := connect.NewErrorDetail(&pb.Error{Code: kind}); err == nil {
+		e.AddDetail(detail)
+	}
+}
+
+// inDoubt adds to an error that the change may have taken effect (P8). The error keeps its kind.
+func inDoubt(err error) error {
+	if errors.Is(err, bastion.ErrUnknownOutcome) {
+		return err
+	}
+	return fmt.Errorf("%w; %w", err, bastion.ErrUnknownOutcome)
 }
 
 // translator is a connect.Interceptor that translates every handler's error.

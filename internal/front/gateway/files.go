@@ -105,8 +105,8 @@ func (s service) commit(ctx context.Context, t *api.Ticket, ifHeld string, ops .
 		return &api.Committed{Revision: reply.GetRevision()}, err
 	}
 	reply, err := s.change(ctx, t, change)
-	if errors.Is(err, bastion.ErrExpired) { // and what it remembered of an earlier attempt has gone with it
-		return nil, fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, err)
+	if errors.Is(err, bastion.ErrExpired) { // the doubt matters most here, so it is the error's kind
+		return nil, fmt.Errorf("%w: %w", bastion.ErrUnknownOutcome, bastion.ErrExpired)
 	}
 	return &api.Committed{Revision: reply.GetRevision()}, err
 }

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -20,8 +22,10 @@ func (s service) Acquire(ctx context.Context, r *api.AcquireRequest) (*api.Grant
 	// the claim itself can say whether the session holds the lock.
 	reply, err = s.requestWithTicket(ctx, r.Ticket, &pb.Request{Await: &pb.Await{Claim: r.Ticket.Number}})
 	switch {
-	case err != nil:
+	case errors.Is(err, bastion.ErrStale):
 		return nil, err
+	case err != nil: // which says nothing of the claim that has been made
+		return nil, inDoubt(err)
 	case reply.Grant.GetPath() != r.Path || reply.Grant.Shared != r.Shared:
 		return nil, pb.Errorf(pb.Code_INVALID, "number %d belongs to a different claim of the session; give each change a higher one", r.Ticket.Number)
 	}

@@ -54,5 +54,8 @@ func (s service) requestWithTicket(ctx context.Context, t *api.Ticket, r *pb.Req
 	if errors.Is(err, bastion.ErrUnavailable) {
 		return nil, fmt.Errorf("%w (%w); call again with the same ticket", bastion.ErrUnknownOutcome, err)
 	}
+	if errors.Is(err, bastion.ErrExpired) { // and what the cell remembered of an earlier attempt has gone with the session
+		return nil, inDoubt(err)
+	}
 	return reply, err
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net"
 	"sync"
@@ -212,6 +213,36 @@ func TestAnAcquireThatTookTheLockNeverSaysThatItDidNothing(t *testing.T) {
 	equal(c, len(must(g.Inspect(c.ctx, &api.ReadRequest{Path: "/"})).Holders), 1)
 	c.fails(err, connect.CodeUnavailable, pb.Code_UNKNOWN_OUTCOME)
 	must(g.Acquire(c.ctx, acquire))
+}
+
+// EXPIRED alone says that the call did nothing, yet a claim that was granted keeps others out for its lock-delay.
+func TestACallThatEndsWithItsSessionSaysThatItsOutcomeIsUnknown(t *testing.T) {
+	c := startCell(t, 1, longLease)
+	g, r := c.gateways[0], c.Replicas[0]
+	inDoubt := func(err error) {
+		t.Helper()
+		c.fails(err, connect.CodeFailedPrecondition, pb.Code_EXPIRED)
+		e := new(connect.Error)
+		errors.As(err, &e)
+		equal(c, e.Meta().Get("Bastion-Outcome"), "unknown")
+		equal(c, len(e.Details()), 2)
+		equal(c, must(e.Details()[1].Value()).(*pb.Error).Code, pb.Code_UNKNOWN_OUTCOME)
+	}
+	ticket := c.open(g)
+	var dials atomic.Int32
+	ending := c.startGateway(r, web.Config{Timeout: testcell.Timeout, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if dials.Add(1) == 2 { // between the change and the wait for its grant
+			must(g.Close(ctx, &api.SessionRequest{Session: ticket(0).Session}))
+		}
+		return r.Dialer()(ctx, addr)
+	}})
+	inDoubt(errOf(ending.Acquire(c.ctx, &api.AcquireRequest{Ticket: ticket(1), Path: "/l", Create: true})))
+	must(g.Stat(c.ctx, &api.ReadRequest{Path: "/l"}))
+
+	// The cell gives a repeat the same answer whether or not the first attempt took effect.
+	inDoubt(errOf(g.Acquire(c.ctx, &api.AcquireRequest{Ticket: ticket(1), Path: "/l", Create: true})))
+	inDoubt(errOf(g.Release(c.ctx, &api.ReleaseRequest{Ticket: ticket(2), Claim: 1})))
+	c.fails(errOf(g.Write(c.ctx, &api.WriteRequest{Ticket: ticket(3), Path: "/l"})), connect.CodeUnknown, pb.Code_UNKNOWN_OUTCOME)
 }
 
 // fromANewerSchema adds a field that this release does not know.
