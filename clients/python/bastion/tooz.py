@@ -20,6 +20,7 @@ from tooz import coordination, locking, utils
 from . import _clock, election, errors
 from ._clock import remaining
 from .client import Client, connect
+from .election import _in_background
 from .lock import Lock
 from .values import File, Sequencer
 
@@ -65,10 +66,15 @@ def _as_result(method: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+def _wait_for(deadline: int) -> float:
+    """Return the time until a deadline, as a timeout that the threading module accepts."""
+    return min(remaining(deadline) or 0, threading.TIMEOUT_MAX)
+
+
 @contextlib.contextmanager
 def _in_turn(mutex: threading.Lock, deadline: int) -> Iterator[None]:
     """Hold a mutex. In an outage each holder uses up a whole timeout, so nobody waits for all who are ahead."""
-    if not mutex.acquire(timeout=min(remaining(deadline) or 0, threading.TIMEOUT_MAX)):
+    if not mutex.acquire(timeout=_wait_for(deadline)):
         raise errors.Unavailable("no answer from the cell within the timeout")
     try:
         yield
@@ -192,6 +198,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         # A group's membership is changed, in the cell and here together, under its mutex. Otherwise
         # a heartbeat could undo a leave, or write capabilities that have since been replaced.
         self._mutexes: dict[bytes, threading.Lock] = {}
+        self._last_changes: dict[bytes, futures.Future[Any]] = {}  # of each membership; see _change
         self._leaving: set[bytes] = set()  # groups whose leave has yet to be confirmed
         self._terms: dict[bytes, election.Term] = {}
 
@@ -229,7 +236,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     def _forget_parent(self) -> None:
         if self._pid != os.getpid():  # the groups and terms are the parent's, and its threads may have held the mutexes
-            self._pid, self._reopening, self._mutexes = os.getpid(), threading.Lock(), {}
+            self._pid, self._reopening, self._mutexes, self._last_changes = os.getpid(), threading.Lock(), {}, {}
             self._memberships, self._leaving, self._terms = {}, set(), {}
 
     def _replace(self, lost: Client, deadline: int) -> None:
@@ -243,7 +250,25 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def _changing_membership(self, group_id: Name, deadline: int) -> Iterator[Client]:
         self._forget_parent()
         with _in_turn(self._mutexes.setdefault(_key(group_id), threading.Lock()), deadline):
+            last = self._last_changes.get(_key(group_id))
+            if last:
+                try:
+                    last.exception(_wait_for(deadline))
+                except futures.TimeoutError:
+                    raise errors.Unavailable("the cell has yet to answer an earlier change of this membership") from None
             yield self._client_by(deadline)
+
+    def _change(self, group_id: Name, deadline: int, method: Callable[..., Any], *args: Any, **kwargs: Any) -> None:
+        """Call a method of the client that changes a member's file. The caller is in _changing_membership.
+
+        A change that has been given up may yet land, even after a later one. So none is given up:
+        the deadline ends only the wait, and the group's next change begins when this one has been answered.
+        """
+        outcome = self._last_changes[_key(group_id)] = _in_background(functools.partial(method, *args, **kwargs))
+        try:
+            outcome.result(_wait_for(deadline))
+        except futures.TimeoutError:
+            raise errors.UnknownOutcome("the cell has yet to confirm the change, which goes on") from None
 
     def heartbeat(self) -> float:
         """Replace a session that has expired, and join its groups again. Its locks and terms are lost for good."""
@@ -261,11 +286,11 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             membership = self._memberships.get(group_id)
             if membership is None or membership.client is client:
                 return
-            generation = 0  # the write is guarded, since if it times out it may still land after a later one
+            generation = 0
             with contextlib.suppress(errors.NotFound):
                 generation = client.fetch(path, timeout=remaining(deadline)).stat.generation
             try:
-                client.write(path, membership.capabilities, ephemeral=True, if_generation=generation, timeout=remaining(deadline))
+                self._change(group_id, deadline, client.write, path, membership.capabilities, ephemeral=True, if_generation=generation)
                 self._memberships[group_id] = membership._replace(client=client)
             except (errors.PermissionDenied, errors.Conflict):
                 pass  # the cell has yet to end the old session, or has just done so
@@ -322,7 +347,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         deadline, key, data = self._deadline(), _key(group_id), utils.dumps(capabilities)
         with self._changing_membership(group_id, deadline) as client:
             try:
-                client.create(self._member(group_id, self._member_id), data, ephemeral=True, timeout=remaining(deadline))
+                self._change(group_id, deadline, client.create, self._member(group_id, self._member_id), data, ephemeral=True)
             except errors.NotFound:
                 raise coordination.GroupNotCreated(group_id) from None
             except errors.Exists:
@@ -346,7 +371,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             if self._memberships.pop(key, None):
                 self._leaving.add(key)
             try:
-                client.delete(path, timeout=remaining(deadline))
+                self._change(group_id, deadline, client.delete, path)
             except errors.NotFound:
                 self._leaving.discard(key)
                 raise coordination.MemberNotJoined(group_id, self._member_id) from None
@@ -379,7 +404,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         with self._changing_membership(group_id, deadline) as client:
             instance = self._read_member(group_id, self._member_id, deadline).stat.instance
             try:
-                client.write(self._member(group_id, self._member_id), data, ephemeral=True, if_instance=instance, timeout=remaining(deadline))
+                self._change(group_id, deadline, client.write, self._member(group_id, self._member_id), data, ephemeral=True, if_instance=instance)
             except errors.Gone:
                 raise coordination.MemberNotJoined(group_id, self._member_id) from None
             except errors.UnknownOutcome:

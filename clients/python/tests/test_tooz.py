@@ -98,6 +98,53 @@ class ToozTest(unittest.TestCase):
             beat.result()
         self.assertEqual(driver.get_members(b"group").get(), set())
 
+    def test_a_change_of_membership_that_timed_out_does_not_undo_a_later_one(self):
+        import tooz
+
+        def rejoin(driver):
+            driver.join_group(b"group").get()
+            self.lose_session(driver)
+            return driver.heartbeat
+
+        for method, prepare, later, members in (
+            ("write", rejoin, "leave_group", set()),
+            ("create", lambda driver: lambda: driver.join_group(b"group").get(), "leave_group", set()),
+            ("delete", lambda driver: lambda: driver.leave_group(b"group").get(), "join_group", {b"delete"}),
+        ):
+            with self.subTest(method), futures.ThreadPoolExecutor(1) as cell:
+                driver, thawed = self.start(method.encode()), threading.Event()
+                with contextlib.suppress(tooz.ToozError):
+                    driver.create_group(b"group").get()
+                earlier = prepare(driver)
+                change, sent = getattr(driver.client(), method), []
+
+                def delayed(*args, timeout=None, change=change, sent=sent, thawed=thawed, **kwargs):
+                    """Wait as if for a frozen cacher of the group. The change is made even if its caller has given up."""
+                    sent.append(cell.submit(lambda: thawed.wait(PATIENCE) and change(*args, **kwargs)))
+                    if not futures.wait(sent, timeout).done:
+                        raise bastion.UnknownOutcome("no answer")
+                    return sent[0].result()
+
+                def later_is_settled(driver=driver, later=later):
+                    try:
+                        getattr(driver, later)(b"group").get()
+                    except tooz.coordination.OperationTimedOut:
+                        return False
+                    except tooz.coordination.MemberNotJoined:
+                        pass
+                    return True
+
+                driver.timeout = 0.3
+                with mock.patch.object(driver.client(), method, delayed):
+                    while not sent:  # a slow machine may use up the timeout before the change
+                        self.assertRaises(tooz.coordination.OperationTimedOut, earlier)
+                settled = later_is_settled()
+                thawed.set()
+                futures.wait(sent)
+                driver.timeout = PATIENCE
+                self.assertTrue(settled or later_is_settled())
+                self.assertEqual(driver.get_members(b"group").get(), members)
+
     def test_a_leave_is_not_acknowledged_while_a_lost_session_keeps_the_member_listed(self):
         from tooz import coordination
 
@@ -186,7 +233,9 @@ class ToozTest(unittest.TestCase):
         working.state = bastion.State.SAFE
         now, thread = _clock.now, threading.get_ident()
         self.addCleanup(setattr, driver, "_client", real)
-        with mock.patch.object(_clock, "now", lambda: len(timeouts) * SECOND if threading.get_ident() == thread else now()):
+        # A change of membership has no timeout of its own, so that of the wait for it stands in.
+        waits = mock.patch("bastion.tooz._in_background", lambda call: mock.Mock(result=lambda timeout: call(timeout=timeout)))
+        with waits, mock.patch.object(_clock, "now", lambda: len(timeouts) * SECOND if threading.get_ident() == thread else now()):
             for call in driver.create_group, driver.delete_group, driver.join_group, lambda group: driver.update_capabilities(group, ""):
                 driver._client = SlowClient()
                 timeouts.clear()
