@@ -14,9 +14,14 @@ Every conditional change was guarded by the generation that it had just read, so
 If the conditions hold for every later generation of the file, the change is guarded by the file's instance.
 A request that names a generation in `If-Match`, or one still to come in `If-None-Match`, is guarded as before.
 
+Independent testing then starved a request with `If-None-Match: "99999999999999999"`. Now, once a try has lost to another write, a tag that is 2^40 or more above that write's generation counts as out of reach.
+The first try cannot assume so, because an idle file's generation may be far behind the cell's revision, above all after a restore.
+
+A nearer tag still starves, and is a known issue. A smaller margin would risk a wrong answer, and the cell has no guard for "any generation but this".
+
 ## Test
 
-`TestAConditionThatNoWriteCanUndoDoesNotStarve`.
+`TestAConditionThatNoWriteCanUndoDoesNotStarve` and `TestATagThatIsOutOfReachDoesNotStarve`. `TestATagThatAFileCouldSoonHaveDoesNotStarve` is expected to fail.
 
 ## Cost
 

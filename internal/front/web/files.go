@@ -139,11 +139,13 @@ func remove(ctx context.Context, c *bastion.Client, w http.ResponseWriter, req r
 
 // change looks at the request's node, and applies an operation to it as it was found. If another change slips between, it looks again.
 func change(ctx context.Context, c *bastion.Client, req request, op *pb.Op) (revision uint64, existed bool, err error) {
+	var tried *uint64 // the generation that guarded the last try, if one did
 	for {
-		guarded, existed, err := guardsFor(ctx, c, req)
+		guarded, existed, err := guardsFor(ctx, c, req, tried)
 		if err != nil {
 			return 0, false, err
 		}
+		tried = guarded.IfGeneration
 		guarded.Kind, guarded.Contents, guarded.Parents = op.Kind, op.Contents, op.Parents
 		reply, err := wire.Forward(ctx, c, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{guarded}}}})
 		if !errors.Is(err, bastion.ErrConflict) && !errors.Is(err, bastion.ErrGone) {
@@ -155,7 +157,7 @@ func change(ctx context.Context, c *bastion.Client, req request, op *pb.Op) (rev
 // guardsFor tests the preconditions on the node as it is, and returns an operation that is guarded by that very generation.
 // If there are none, or no write can undo them, it guards only the node's presence or absence. So a request
 // is told truly whether it created a file, and does not starve while others write.
-func guardsFor(ctx context.Context, c *bastion.Client, req request) (op *pb.Op, existed bool, err error) {
+func guardsFor(ctx context.Context, c *bastion.Client, req request, tried *uint64) (op *pb.Op, existed bool, err error) {
 	op = &pb.Op{Path: req.path, IfHeld: req.sequencer}
 	node, err := stat(ctx, c, req.path)
 	existed = !errors.Is(err, bastion.ErrNotFound)
@@ -167,7 +169,7 @@ func guardsFor(ctx context.Context, c *bastion.Client, req request) (op *pb.Op, 
 		return nil, false, err
 	case !req.matchHolds(tag) || !req.noneMatchHolds(tag):
 		return nil, false, refusal(ctx, c, req.path, node)
-	case existed && !node.Dir && req.holdAfter(node.Generation):
+	case existed && !node.Dir && req.holdAfter(node.Generation, tried != nil && node.Generation > *tried):
 		op.IfInstance = node.Instance
 	default:
 		op.IfGeneration = new(node.GetGeneration())

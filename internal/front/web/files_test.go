@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -209,4 +210,36 @@ func TestReadDirectoryStartsAgainIfTheMasterLosesItsVersion(t *testing.T) {
 	s.once(isLaterPage, bastion.OpWrite("/d/a", nil), bastion.OpSetACL("/d", bastion.ACL{Read: "others"})) // as a new master would have lost it
 	dir := expect.That(ReadDirectory(s.ctx, c, "/d", func() {})).OK(t)
 	expect.Equal(t, len(dir.Entries), 1101)
+}
+
+// triesOnABusyFile returns how often a PUT is sent if another write comes before each of its first nine tries.
+// Its If-None-Match is a number that is so far ahead of the file's generation.
+func triesOnABusyFile(t *testing.T, ahead uint64) int32 {
+	s := startSite(t, 1<<30)
+	c := expect.That(bastion.Dial(s.ctx, s.Addr(), bastion.WithDialer(s.dial), bastion.WithPlacement(bastion.Pinned))).OK(t)
+	defer c.Close()
+	tag := fileTag(expect.That(s.direct.Write(s.ctx, "/f", nil)).OK(t) + ahead)
+	var tries atomic.Int32
+	s.before.Store(new(func(r *pb.Request) {
+		if isChange(r) && tries.Add(1) < 10 {
+			_, _ = s.direct.Write(s.ctx, "/f", nil)
+		}
+	}))
+	expect.Is(t, put(s.ctx, c, httptest.NewRecorder(), request{path: "/f", preconditions: preconditions{noneMatch: []string{tag}}}), nil)
+	return tries.Load()
+}
+
+// The first try is guarded by the generation: that of an idle file says nothing of how far the cell's revision has come.
+func TestATagThatIsOutOfReachDoesNotStarve(t *testing.T) {
+	expect.Equal(t, triesOnABusyFile(t, 99999999999999999), 2)
+}
+
+func TestATagThatAFileCouldSoonHaveDoesNotStarve(t *testing.T) {
+	tries := triesOnABusyFile(t, 1_000_000)
+	knownbug.Expect(t, func() error {
+		if tries > 2 {
+			return fmt.Errorf("the request was sent %d times, until the other writes stopped", tries)
+		}
+		return nil
+	})
 }

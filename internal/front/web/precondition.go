@@ -34,11 +34,16 @@ func (p preconditions) noneMatchHolds(etag string) bool {
 	return etag == absent || !listed(p.noneMatch, etag) && !listed(p.noneMatch, "W/"+etag)
 }
 
-// holdAfter reports whether the preconditions hold for every generation of a file that is later than this one.
-func (p preconditions) holdAfter(generation uint64) bool {
+// revisionsInReach is more than a cell can draw while one request is on its way: at a million a second
+// it takes twelve days. A restored cell skips further, but no request outlasts a restore, which ends its session.
+const revisionsInReach = 1 << 40
+
+// holdAfter reports whether the preconditions hold for every later generation that a file can have when the request lands.
+// Generations are the cell's revisions. So only one that is recent, that is, drawn during the request, shows which are out of reach.
+func (p preconditions) holdAfter(generation uint64, recent bool) bool {
 	matchesLater := func(tag string) bool {
 		number, err := strconv.ParseUint(strings.Trim(tag, `W/"`), 10, 64)
-		return tag == "*" || err == nil && number > generation
+		return tag == "*" || err == nil && number > generation && (!recent || number-generation < revisionsInReach)
 	}
 	return (p.match == nil || slices.Contains(p.match, "*")) && !slices.ContainsFunc(p.noneMatch, matchesLater)
 }
