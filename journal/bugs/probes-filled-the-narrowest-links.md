@@ -22,7 +22,7 @@ It goes on probing the others, and returns to normal once a majority answer quic
 At 60 KB/s writes now wait for 0.04 s, after one wait of 4 s when the links narrow. At 125 KB/s they wait for 0.02 s, and there is no election.
 
 Smaller probes alone, and then fewer pings as well, left waits of 5 s at 60 KB/s: the heartbeats had left no room to recover in.
-To compare a probe with the last ping made a follower see a wide network whenever that ping had met a queue, so it takes the quickest of the last 64.
+To compare a probe with the last ping made a follower see a wide network whenever that ping had met a queue, so it took the quickest of the last 64. That [failed with jitter](followers-took-jitter-for-a-narrow-network.md).
 A token bucket passes a tiny probe at once. So a follower that has just been misled stays with tiny probes for 30 s.
 
 What remains is in "Known issues" in the README.

@@ -51,8 +51,16 @@ type path struct {
 	recent [64]time.Duration // the last round trips, newest first; zero where there have been too few
 }
 
-// quickest returns the shortest of the recent round trips, which is the least likely to have met a queue.
-func (p *path) quickest() time.Duration { return slices.Min(p.recent[:]) }
+// maxJitter is how far the median round trip may exceed the quickest before that is put down to a queue.
+// With the margin of judgeWidth it is less than a tiny probe adds on a link of 1 Mbit/s.
+const maxJitter = 16 * time.Millisecond
+
+// unqueuedTrip returns the median of the recent round trips, less what a queue may have added to it.
+func (p *path) unqueuedTrip() time.Duration {
+	trips := p.recent
+	slices.Sort(trips[:])
+	return min(trips[len(trips)/2], trips[0]+maxJitter)
+}
 
 // delay returns the last round trip, or the wait for the next if that is already longer.
 func (p *path) delay(now clock.Instant) time.Duration {

@@ -214,7 +214,7 @@ func (p *prober) judgeWidth(now clock.Instant, way *probedPath, name string) {
 	allowed := p.cfg.slowLimit() / 4
 	way.slow = way.roundTrip-min(pings.average, pings.roundTrip) > allowed
 	if p.allNarrow { // it takes twice the width to end that, so that it does not come and go
-		way.slow = way.roundTrip-pings.quickest() > allowed/(2*smallProbeBytes/tinyProbeBytes)
+		way.slow = way.roundTrip-pings.unqueuedTrip() > allowed/(2*smallProbeBytes/tinyProbeBytes)
 	}
 	wide, unknown := p.countWide()
 	majority := p.log.position.members.majority()
