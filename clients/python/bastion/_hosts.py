@@ -1,8 +1,8 @@
 """The default dialer, which neither a silent name server nor a silent address holds up for long (P10).
 
 When the first of a machine's name servers is silent, every look-up takes 5 s. So each host's latest answer is kept, and
-is used if a new one is slow. Every dial still asks again, so a name that moves is followed. An old answer is safe to
-use, because a connection is checked for who has answered, and not for where.
+is used if a new one is slow. Every dial still asks again, and takes in the answer when it comes, so a name that moves
+is followed. An old answer is safe to use, because a connection is checked for who has answered, and not for where.
 
 A name may also stand for several servers, of which one is revoked, hung, or of another cell. That one still accepts
 connections. So an address that has been of no use is dialled after the other addresses of its host.
@@ -18,7 +18,7 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from . import errors
@@ -44,7 +44,13 @@ def dial(target: Target, timeout: float) -> socket.socket:
     """Return the first connection to be made to any of a host's addresses. The timeout begins once they are known."""
     addresses = _get_addresses(target) if _is_ip(target[0]) else _resolve(target)
     addresses = sorted(addresses, key=lambda address: _failed_at.get(address[1][:2], 0))
-    sock, reached = _connect_any(deque(addresses), timeout)
+
+    def take_new() -> list[Address]:
+        new = [address for address in _known.get(target, []) if address not in addresses]
+        addresses.extend(new)
+        return new
+
+    sock, reached = _connect_any(deque(addresses), take_new, timeout)
     for _, passed_over in addresses[: addresses.index(reached)]:
         put_last(passed_over[:2])
     return sock
@@ -139,8 +145,11 @@ class _Lookup:
         self.done.set()
 
 
-def _connect_any(untried: deque[Address], timeout: float) -> tuple[socket.socket, Address]:
-    """Dial the addresses in turn, each beside those that are still silent. The timeout runs from the start of the last."""
+def _connect_any(untried: deque[Address], take_new: Callable[[], list[Address]], timeout: float) -> tuple[socket.socket, Address]:
+    """Dial the addresses in turn, each beside those that are still silent. The timeout runs from the start of the last.
+
+    take_new returns the addresses that have become known meanwhile, which go first.
+    """
     dialling: list[socket.socket] = []
     failure: OSError | None = None
     give_up_at = 0.0
@@ -156,8 +165,10 @@ def _connect_any(untried: deque[Address], timeout: float) -> tuple[socket.socket
                         continue
                     selector.register(dialling[-1], selectors.EVENT_WRITE, (dialling[-1], address))
                     give_up_at = time.monotonic() + timeout
-                ready = selector.select(NEXT_ADDRESS_AFTER if untried else max(give_up_at - time.monotonic(), 0))
-                if not ready and not untried:
+                left = max(give_up_at - time.monotonic(), 0)
+                ready = selector.select(NEXT_ADDRESS_AFTER if untried else min(NEXT_ADDRESS_AFTER, left))
+                untried.extendleft(reversed(take_new()))
+                if not ready and not untried and time.monotonic() >= give_up_at:
                     break
                 for key, _ in ready:
                     sock, address = key.data

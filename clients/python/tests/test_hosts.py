@@ -79,6 +79,22 @@ class HostsTest(unittest.TestCase):
         with socket.create_server(("127.0.0.1", 0)) as hung:
             self.connect(self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.getsockname()))
 
+    @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
+    def test_a_slow_answer_joins_the_dial_of_an_old_address_that_is_silent(self):
+        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
+        begin_connecting = _hosts._begin_connecting
+
+        def answer_once_dialling(*address):
+            self.answering.set()
+            return begin_connecting(*address)
+
+        with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.socket() as filler:
+            filler.connect(full.getsockname())
+            _hosts._resolve((self.host("cell", full.getsockname()).removesuffix(":1"), 1))
+            self.answering.clear()
+            self.patch(_hosts, "_begin_connecting", answer_once_dialling)
+            self.connect(self.host("cell", self.cell().listener.getsockname()))
+
     def test_a_spare_replica_is_reached_while_the_name_servers_are_silent(self):
         first, spare = self.cell(), self.cell()
         self.connect(self.host("first", first.listener.getsockname()))
