@@ -66,6 +66,23 @@ func TestAProxyIsCongestedOnlyWhileCallsWaitForItsLink(t *testing.T) {
 	}
 }
 
+// A report needs a packet, and at 100 kbit/s that takes more than two rounds.
+func TestAProxyIsCongestedThoughItsPacketsAreRare(t *testing.T) {
+	for packetTime, congested := range map[time.Duration]bool{
+		100 * time.Millisecond: true, 120 * time.Millisecond: true, 200 * time.Millisecond: true, 350 * time.Millisecond: true,
+		700 * time.Millisecond: false, // such reports come from stalls too
+	} {
+		w := newWorld()
+		w.relay.Register(Registration{Addr: "proxy:1"})
+		w.narrow, w.packetTime, w.dialsFail = true, packetTime, true // no tunnel wins a race on such a link
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+		w.run(2100 * time.Millisecond)
+		if pong := w.relay.pong(); pong.Congested != congested {
+			t.Errorf("with a packet in %v, it says %v", packetTime, pong)
+		}
+	}
+}
+
 // The link carries a batch in 0.4 s, so none is stuck on it. The queue is at the proxy.
 func TestAProxyIsCongestedIfCallsQueueForItsLink(t *testing.T) {
 	w := newWorld()

@@ -20,7 +20,8 @@ type route struct {
 	// is slow or busy makes no link lose, so if new links keep losing, what they carry cannot pass (P10).
 	failedLinks int
 
-	slowness int // rises while batches are slow to cross the link in use, and falls by one in each round: see Router.isCongested
+	slowness      int // rises while batches are slow to cross the link in use, and falls by one in each round: see Router.isCongested
+	lastSlowRound int // the last round in which one was reported to be
 }
 
 // A link is one connection to a replica, or the attempt to make one.

@@ -118,7 +118,7 @@ func (r *Router) Receive(id LinkID, d *pb.Downlink) {
 		r.unservedRounds = 0
 	}
 	if l == rt.active && d.Receiving {
-		rt.slowness = min(rt.slowness+slownessPerReport, narrowSlowness*3/2)
+		rt.noteSlowBatch(r.round)
 	}
 	if l == rt.active {
 		r.relay.FromReplica(rt.to.Name, d)

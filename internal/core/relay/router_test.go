@@ -33,6 +33,8 @@ type world struct {
 	dialsFail  bool // no new link can be made
 	narrow     bool // a call never finishes arriving, and the master says all the while that it is on its way
 
+	packetTime time.Duration // that one packet takes on a narrow link
+
 	state   string          // that the master was last told
 	claims  []*pb.LinkClaim // made to the master
 	tunnels int             // dialled
@@ -138,7 +140,7 @@ func (w *world) report(id LinkID, c *conn) {
 func (w *world) sayArriving(id LinkID, c *conn) {
 	if w.conns[id] != nil {
 		w.answer(id, c, &pb.Downlink{Pong: true, Receiving: true})
-		w.after(50*time.Millisecond, func() { w.sayArriving(id, c) })
+		w.after(max(50*time.Millisecond, w.packetTime), func() { w.sayArriving(id, c) })
 	}
 }
 

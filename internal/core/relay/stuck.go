@@ -58,11 +58,22 @@ func (r *Router) callsWait(stalled bool) bool {
 }
 
 // Either end of a link reports a batch that is slow to arrive, about once in a round, or less often if packets are rarer.
-// It takes a second of that, or longer with reports in only half of the rounds, to show that the link is narrow.
+// It takes a second of that to show that the link is narrow.
 const (
-	slownessPerReport = 3
-	narrowSlowness    = 40
+	slownessPerRound = 3
+	narrowSlowness   = 40
+	maxReportGap     = 8 // rounds: the time for a packet at 30 kbit/s, below which a link is taken for dead
 )
+
+// noteSlowBatch counts a report for all the rounds since the last, unless that was long ago.
+func (rt *route) noteSlowBatch(round int) {
+	rounds := max(round-rt.lastSlowRound, 1)
+	if rounds > maxReportGap {
+		rounds = 1
+	}
+	rt.slowness = min(rt.slowness+rounds*slownessPerRound, narrowSlowness*3/2)
+	rt.lastSlowRound = round
+}
 
 // isCongested reports whether calls are waiting for the link itself, which has been carrying slow batches all the while.
 // A master that is only busy reads its batches at full speed, and then withholds credit.
