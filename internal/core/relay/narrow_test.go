@@ -1,19 +1,18 @@
 package relay
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-// timeToLeaveANarrowLink has a real session make a call that crawls along its proxy's link, with all else
-// stuck behind it. It returns how long the session takes to look for another proxy.
-func timeToLeaveANarrowLink(proxy Registration) time.Duration {
-	w := newWorld()
-	w.relay.Register(proxy)
+// startCrawlingCall has a real session make a call that crawls along its proxy's link, with all else stuck behind it.
+func (w *world) startCrawlingCall() *session.Session {
 	s := session.New(w.now, session.Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}})
 	s.Connected(w.now)
 	s.Flush(func(*pb.ClientFrame, bool) {})
@@ -23,14 +22,47 @@ func timeToLeaveANarrowLink(proxy Registration) time.Duration {
 	w.narrow = true
 	write := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, pb.MaxFile)}
 	s.Change(w.now, &pb.Txn{Ops: []*pb.Op{write}}, func(*pb.Reply, error) {})
-	return w.until(func() bool {
-		left := w.now >= s.Deadline() && s.Tick(w.now)
-		s.Flush(func(f *pb.ClientFrame, _ bool) { w.relay.FromClient(w.now, 1, f) })
-		for _, f := range w.frames {
-			s.Receive(w.now, f)
+	return s
+}
+
+// drive exchanges a session's frames with the relay, and reports whether the session has left its connection.
+func (w *world) drive(s *session.Session, id ClientID) bool {
+	left := w.now >= s.Deadline() && s.Tick(w.now)
+	s.Flush(func(f *pb.ClientFrame, _ bool) { w.relay.FromClient(w.now, id, f) })
+	for _, f := range w.frames {
+		s.Receive(w.now, f)
+	}
+	w.frames = nil
+	return left
+}
+
+// timeToLeaveANarrowLink returns how long a session with a crawling call takes to look for another proxy.
+func timeToLeaveANarrowLink(proxy Registration) time.Duration {
+	w := newWorld()
+	w.relay.Register(proxy)
+	s := w.startCrawlingCall()
+	return w.until(func() bool { return w.drive(s, 1) || s.TakeSearch() > session.StopSearch })
+}
+
+// The largest write needs 14 s at 150 kbit/s. There is no other proxy, so a search finds nothing.
+func TestKnownIssueSlowCallIsSentAgainBehindItself(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	s, id, began := w.startCrawlingCall(), ClientID(1), w.now
+	knownbug.Expect(t, func() error {
+		for w.now.Sub(began) < 14*time.Second {
+			w.run(time.Millisecond)
+			if w.drive(s, id) {
+				w.relay.Disconnect(id)
+				id++
+				w.relay.Connect(id, nil, 100)
+				s.Connected(w.now)
+			}
+			if w.relay.uplink.priority.inflight > 1 {
+				return fmt.Errorf("after %v the call was on the link twice", w.now.Sub(began))
+			}
 		}
-		w.frames = nil
-		return left || s.TakeSearch() > session.StopSearch
+		return nil
 	})
 }
 
