@@ -15,11 +15,13 @@ Clients left only by their own timers, which double with each move, and went fro
 
 A proxy also counts as cut off once no link or tunnel to a replica has answered for a second, while a follower that it hears has that replica for its master.
 That holds whatever keeps the new connections from being made. Followers give up a master that is really silent within 400 ms.
-With the same faults, the longest wait was then 3.9 s.
+
+At first any reply began that second again. But the master goes on answering long polls from before the fault, so a proxy that could not send seemed well now and then.
+The longest wait was 3.9 s, and 6.6 s on overloaded cores. Now only a pong, a renewal or credit begins it again, and the proxy stays cut off until one comes.
 
 ## Test
 
-`TestAProxyThatCanMakeNoNewLinkSendsItsClientsAway`, and `TestClientsLeaveAProxyWhoseLinkPassesOnlySmallPacketsInTLS` with real processes.
+`TestAProxyThatCanMakeNoNewLinkSendsItsClientsAway`, `TestLateRepliesDoNotHideThatNothingGetsToTheMaster`, and `TestClientsLeaveAProxyWhoseLinkPassesOnlySmallPacketsInTLS` with real processes.
 
 In `TestAProxyWhoseMasterAloneIsSilentIsNotCutOff` the followers used to name a paused master for ever, which a proxy cannot tell from this fault. They now give it up after 800 ms.
 

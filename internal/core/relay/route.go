@@ -12,7 +12,7 @@ type route struct {
 
 	lastHeardRound   int // the last round in which any of them brought anything
 	unlinkedRounds   int // rounds for which it may have been master, with no link in use
-	missedRounds     int // rounds for which followers have named it their master, while no link to it has answered
+	missedRounds     int // silent rounds since anything was shown to arrive there, while followers have named it their master
 	probation        int // that a direct link must now serve; zero if no tunnel has been needed lately
 	probationResetIn int // rounds until that is reset
 

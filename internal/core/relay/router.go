@@ -117,6 +117,9 @@ func (r *Router) Receive(id LinkID, d *pb.Downlink) {
 	if l == rt.active && rt.to.Name == r.relay.Master() && r.showsProgress(d) {
 		r.unservedRounds = 0
 	}
+	if l == rt.active && showsArrival(d) {
+		rt.missedRounds = 0
+	}
 	if l == rt.active && d.Receiving {
 		rt.noteSlowBatch(r.round)
 	}
@@ -232,7 +235,7 @@ func (r *Router) updateLinkState() {
 	links, failedLinks := linkState{stalled: true}, 0
 	if rt := r.route(r.relay.Master()); rt != nil && rt.active != nil {
 		failedLinks, links.congested = rt.failedLinks, r.isCongested(rt)
-		links.via, links.stalled = rt.active.via, rt.isRacing() || failedLinks >= stalledAfterLinks
+		links.via, links.stalled = rt.active.via, rt.isRacing() || failedLinks >= stalledAfterLinks || rt.missedRounds >= cutOffAfterMissed
 	}
 	if links.stalled {
 		links.cutOff = failedLinks >= cutOffAfterLinks || r.missesMaster()

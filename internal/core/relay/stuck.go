@@ -21,12 +21,19 @@ const cutOffAfterMissed = 20
 
 func (r *Router) countMissedRound(rt *route) {
 	isFollower := func(other *route) bool { return other != rt && r.hears(other) && r.follows(other, rt.to.Name) }
-	isSilent := rt.active == nil || rt.active.overdue()
-	if isSilent && slices.ContainsFunc(r.routes, isFollower) {
-		rt.missedRounds++
-	} else {
+	isUnpinged := rt.active != nil && rt.active.report.Master == ""
+	switch {
+	case isUnpinged || !slices.ContainsFunc(r.routes, isFollower):
 		rt.missedRounds = 0
+	case rt.active == nil || rt.active.overdue():
+		rt.missedRounds++
 	}
+}
+
+// showsArrival reports whether a batch shows that what the proxy sends is still arriving. A reply
+// does not, since it may be to a long poll that the master has held from before the fault.
+func showsArrival(d *pb.Downlink) bool {
+	return d.Pong || d.Taken > 0 || len(d.Renewals)+len(d.Renewed.GetSessions()) > 0
 }
 
 func (r *Router) missesMaster() bool {

@@ -120,6 +120,24 @@ func TestAProxyThatCanMakeNoNewLinkSendsItsClientsAway(t *testing.T) {
 	}
 }
 
+// The master goes on answering the long polls that it held from before, though nothing more gets to it.
+func TestLateRepliesDoNotHideThatNothingGetsToTheMaster(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	w.dialsFail, w.mute = true, true
+	for i := range 20 {
+		w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{}}}})
+		if i >= 4 && w.relay.CanServe() {
+			t.Fatalf("after %d replies it says that it can serve", i)
+		}
+		w.run(500 * time.Millisecond)
+	}
+	w.mute = false
+	if took := w.until(w.relay.CanServe); took > 2*pingEvery {
+		t.Errorf("it took %v to recover", took)
+	}
+}
+
 // It may be taking no calls for want of room, and then it takes none through any other proxy either.
 func TestAProxyKeepsItsClientsWhileTheMasterIsOnlyBusy(t *testing.T) {
 	w := newWorld()
