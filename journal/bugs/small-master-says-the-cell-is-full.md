@@ -19,9 +19,15 @@ That includes every change that frees nothing, if the files take over half of th
 Our first fix gave an unheard voter the median cap of the others. Independent testing broke it both ways: a tenant wrote twice the cap and filled two small disks,
 and a cell whose large disks were away refused writes. No guess from the reports alone is right in both cases.
 
+Independent testing broke the second fix too. With one voter unheard, a stray file filled another's disk for five seconds, and the cap stayed low for good: each entry's cap was worked out
+from the assumed one, and then became it. A master now keeps the assumption with which it took office, for as long as a voter is unheard. So after a passing dip, or rise, the cap is what it was before.
+
+Three cases stay open, and are known issues: a change of master during the dip, a disk that shrinks while a small voter is unheard, and any restart at version 2.
+To save each voter's own figure in the state would close the first two, and has not been tried.
+
 ## Test
 
-`TestCapDoesNotMoveWhileVotersHaveYetToReport`, `TestLastCapIsSaved` and `TestNothingIsRefusedForWantOfRoomUntilAMajorityHaveReported`.
+`TestCapDoesNotMoveWhileVotersHaveYetToReport`, `TestCapReturnsAfterAPassingChangeWhileAVoterIsAway`, `TestLastCapIsSaved` and `TestNothingIsRefusedForWantOfRoomUntilAMajorityHaveReported`.
 
 ## Cost
 

@@ -52,7 +52,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 	}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note), &n.waits)
 	n.master.RecordStatsIn(&n.masterStats)
-	n.spaces.share(n.consensus, n.state, n.master)
+	n.spaces.takeOffice(n.consensus, n.state, n.master)
 	n.electionsWon++
 	n.proxies.reportAt = now // which announces it (F3)
 	for _, p := range n.proxies.links {

@@ -47,6 +47,7 @@ type spaceTracker struct {
 	own     *Space                 // nil until it is known
 	reports map[string]spaceReport // each replica's newest, ours included
 	audits  int                    // that this replica has applied
+	assumed state.Footprint        // the cap that a master takes unheard voters to have; if zero, that of the last entry
 }
 
 type spaceReport struct {
@@ -171,12 +172,33 @@ func (s *spaceTracker) forgetAllBut(members []consensus.Member) {
 
 // ofCell is ofMajority for the present members.
 func (s *spaceTracker) ofCell(c *consensus.Node, st *state.State) master.Space {
-	return s.ofMajority(c.Position().Members(), c.LogRoom(), st.LastCap())
+	return s.ofMajority(c.Position().Members(), c.LogRoom(), cmp.Or(s.assumed, st.LastCap()))
+}
+
+// holdAssumption keeps the cap that a master assumes for unheard voters from following its own entries. Those
+// have caps that were worked out from the assumption, so a passing dip in one disk would lower it for good.
+func (s *spaceTracker) holdAssumption(members []consensus.Member, lastCap state.Footprint, isMaster bool) {
+	unheard := func(m consensus.Member) bool {
+		_, heard := s.reports[m.Name]
+		return !m.Learner && !heard
+	}
+	if isMaster && slices.ContainsFunc(members, unheard) {
+		s.assumed = cmp.Or(s.assumed, lastCap)
+	} else {
+		s.assumed = state.Footprint{}
+	}
+}
+
+// takeOffice is share for a new master. The cap may have moved since this replica was last master.
+func (s *spaceTracker) takeOffice(c *consensus.Node, st *state.State, m *master.Master) {
+	s.assumed = state.Footprint{}
+	s.share(c, st, m)
 }
 
 // share tells m, unless it is nil, how much room the cell has.
 func (s *spaceTracker) share(c *consensus.Node, st *state.State, m *master.Master) {
 	s.forgetAllBut(c.Position().Members())
+	s.holdAssumption(c.Position().Members(), st.LastCap(), m != nil)
 	if m != nil {
 		m.SetSpace(s.ofCell(c, st))
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestCellHasTheRoomThatAMajorityHave(t *testing.T) {
@@ -74,4 +76,66 @@ func TestCapDoesNotMoveWhileVotersHaveYetToReport(t *testing.T) {
 			t.Errorf("%s: %+v", what, got)
 		}
 	}
+}
+
+// A restartedCell has three voters, of which "c" has been away since "a" and "b" restarted. "a" is master.
+type restartedCell struct {
+	spaces  spaceTracker
+	lastCap state.Footprint
+}
+
+// audit takes the caps that "a" and "b" report, and returns the cell's, which the next entry carries.
+func (c *restartedCell) audit(a, b int) int {
+	members := []consensus.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	c.spaces.own = &Space{Cap: state.Footprint{Disk: a}}
+	c.spaces.audits++
+	for name, limit := range map[string]int{"a": a, "b": b} {
+		c.spaces.record(name, &pb.PeerDigest{Index: uint64(c.spaces.audits), Space: &pb.PeerSpace{DiskCap: uint64(limit)}})
+	}
+	c.spaces.holdAssumption(members, c.lastCap, true)
+	c.lastCap = c.spaces.ofMajority(members, 0, cmp.Or(c.spaces.assumed, c.lastCap)).Cap
+	return c.lastCap.Disk
+}
+
+// wrongCap returns an error if the cap is not the true one.
+func wrongCap(got, want int) error {
+	if got != want {
+		return fmt.Errorf("the cap is %d, though %d suits a majority", got, want)
+	}
+	return nil
+}
+
+func TestCapReturnsAfterAPassingChangeWhileAVoterIsAway(t *testing.T) {
+	for what, c := range map[string]struct{ a, b, passing, want int }{
+		"a dip":  {a: 7, b: 100, passing: 8, want: 100},
+		"a rise": {a: 100, b: 7, passing: 100, want: 7},
+	} {
+		cell := restartedCell{lastCap: state.Footprint{Disk: c.want}}
+		cell.audit(c.a, c.b)
+		cell.audit(c.a, c.passing)
+		if err := wrongCap(cell.audit(c.a, c.b), c.want); err != nil {
+			t.Errorf("after %s: %v", what, err)
+		}
+	}
+}
+
+// The disks are 7, 100 and 100.
+func TestCapReturnsAfterADipDuringWhichTheMasterChanged(t *testing.T) {
+	cell := restartedCell{lastCap: state.Footprint{Disk: 100}}
+	cell.audit(7, 8)
+	cell.spaces = spaceTracker{}
+	cell.audit(7, 8)
+	knownbug.Expect(t, func() error { return wrongCap(cell.audit(7, 100), 100) })
+}
+
+// The disks were 100, 100 and 7.
+func TestCapFallsWithADiskWhileASmallVoterIsAway(t *testing.T) {
+	cell := restartedCell{lastCap: state.Footprint{Disk: 100}}
+	knownbug.Expect(t, func() error { return wrongCap(cell.audit(100, 7), 7) })
+}
+
+// The disks are 7, 100 and 100.
+func TestCapOutlastsARestartWhileAVoterIsAwayAtVersionTwo(t *testing.T) {
+	var cell restartedCell // whose state has not saved the last cap
+	knownbug.Expect(t, func() error { return wrongCap(cell.audit(7, 100), 100) })
 }
