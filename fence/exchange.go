@@ -282,9 +282,19 @@ func (x *exchange) FlushError() error {
 }
 
 // Hijack implements http.Hijacker. The connection is closed if a successor comes before the handler returns.
+// What has been withheld is sent first, since nothing can be added once the handler has the connection.
 func (x *exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if x.overtaken.Err() != nil {
 		return nil, nil, context.Cause(x.overtaken)
+	}
+	if !x.canHijack() { // and so what is withheld must stay so
+		return nil, nil, http.ErrNotSupported
+	}
+	if last := x.withheld; last != nil {
+		x.withheld = nil
+		if err := x.transfer(&x.out, func() { writeAndFlush(x.w, last) }); err != nil {
+			return nil, nil, err
+		}
 	}
 	if held := x.held; held != nil { // as when CONNECT has been accepted
 		x.held, x.responding = nil, true
@@ -298,6 +308,26 @@ func (x *exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		x.disarm = context.AfterFunc(x.overtaken, func() { _ = conn.Close() })
 	}
 	return conn, buffered, err
+}
+
+// canHijack looks for a Hijacker as http.ResponseController does. Middleware may have the method even over HTTP/2, where it fails.
+func (x *exchange) canHijack() bool {
+	for w := x.w; ; {
+		switch outer := w.(type) {
+		case http.Hijacker:
+			return x.request.ProtoMajor < 2 || x.held == nil && x.withheld == nil
+		case interface{ Unwrap() http.ResponseWriter }:
+			w = outer.Unwrap()
+		default:
+			return false
+		}
+	}
+}
+
+// writeAndFlush ignores errors. They mean that the peer has gone, which the handler will find on the connection.
+func writeAndFlush(w http.ResponseWriter, p []byte) {
+	_, _ = w.Write(p)
+	_ = http.NewResponseController(w).Flush()
 }
 
 // Unwrap lets an http.ResponseController set the connection's deadlines.

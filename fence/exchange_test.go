@@ -121,3 +121,21 @@ func TestClosingTheBodyEndsAReadThatWaits(t *testing.T) {
 		expect.Equal(t, w.Code, http.StatusInsufficientStorage)
 	})
 }
+
+func TestHijackThatCannotSucceedCompletesNoResponse(t *testing.T) {
+	t.Parallel()
+	for _, minor := range []int{0, 1} {
+		recorder, r := httptest.NewRecorder(), fencedPut(nil)
+		r.ProtoMinor = minor
+		durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if minor == 1 {
+				w.Header().Set("Content-Length", "5")
+			}
+			io.WriteString(w, "whole")
+			_, _, err := w.(http.Hijacker).Hijack()
+			expect.Is(t, err, http.ErrNotSupported)
+			expect.Equal(t, recorder.Body.String() == "whole", false)
+		})).ServeHTTP(recorder, r)
+		expect.Equal(t, recorder.Body.String(), "whole")
+	}
+}

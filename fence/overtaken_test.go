@@ -359,3 +359,21 @@ func TestHeldResponseArrivesIfItIsNotOvertaken(t *testing.T) {
 		}
 	}
 }
+
+func TestResponseIsWholeIfItsHandlerThenHijacksTheConnection(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "5")
+		io.WriteString(w, "whole")
+		w.(http.Flusher).Flush()
+		if conn, _, err := w.(http.Hijacker).Hijack(); err == nil {
+			conn.Close()
+		}
+	})))
+	defer server.Close()
+	request := expect.That(http.NewRequest(http.MethodPut, server.URL, nil)).OK(t)
+	fence.Attach(request, exclusive(1))
+	response := expect.That(server.Client().Do(request)).OK(t)
+	defer response.Body.Close()
+	expect.Equal(t, string(expect.That(io.ReadAll(response.Body)).OK(t)), "whole")
+}
