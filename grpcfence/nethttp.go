@@ -22,7 +22,7 @@ func servedByNetHTTP(ctx context.Context) bool { return ctx.Value(http.LocalAddr
 type copyingStream struct {
 	grpc.ServerStream
 	guarded context.Context // the one that the Guard gave to the request
-	last    any             // that recvOther received
+	last    reflect.Value   // that recvOther received
 }
 
 func (s *copyingStream) SendMsg(m any) error {
@@ -78,16 +78,47 @@ func changesCompression(ctx context.Context) bool {
 // the last message. Anything else in it may be meant for the codec, which is then given m itself.
 func (s *copyingStream) recvOther(m any) error {
 	target := reflect.ValueOf(m)
-	if target.Kind() != reflect.Pointer || target.IsNil() || !target.Elem().IsZero() && !reflect.DeepEqual(m, s.last) {
+	if target.Kind() != reflect.Pointer || target.IsNil() || !target.Elem().IsZero() && !identical(target.Elem(), s.last) {
 		return s.ServerStream.RecvMsg(m)
 	}
 	received := reflect.New(target.Type().Elem())
 	err := s.untilOvertaken(func() error { return s.ServerStream.RecvMsg(received.Interface()) })
 	if err == nil {
 		target.Elem().Set(received.Elem())
-		s.last = received.Interface()
+		s.last = received.Elem()
 	}
 	return err
+}
+
+// identical reports whether a is a shallow copy of b. It follows no reference,
+// because the handler may have given what that refers to to another goroutine.
+func identical(a, b reflect.Value) bool {
+	if !a.IsValid() || !b.IsValid() || a.Type() != b.Type() {
+		return !a.IsValid() && !b.IsValid()
+	}
+	switch a.Kind() {
+	case reflect.Struct:
+		return identicalParts(a.NumField(), a.Field, b.Field)
+	case reflect.Array:
+		return identicalParts(a.Len(), a.Index, b.Index)
+	case reflect.Interface:
+		return identical(a.Elem(), b.Elem())
+	case reflect.Slice:
+		return a.UnsafePointer() == b.UnsafePointer() && a.Len() == b.Len()
+	case reflect.Map, reflect.Func:
+		return a.UnsafePointer() == b.UnsafePointer()
+	default:
+		return a.Equal(b)
+	}
+}
+
+func identicalParts(n int, a, b func(int) reflect.Value) bool {
+	for i := range n {
+		if !identical(a(i), b(i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // untilOvertaken leaves op running if a successor comes first, and then fails.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -187,4 +188,52 @@ func TestFrozenPeerDoesNotKeepItsSuccessorOutWhileAMessageThatWasSetUpIsReceived
 		return errors.Join(s.SendMsg(&text{}), s.RecvMsg(&text{into: new(string)}))
 	}, grpc.ForceServerCodec(textCodec{}))
 	knownbug.Expect(t, func() error { return err })
+}
+
+// A countCodec counts the messages that it receives, in a map that it makes if need be.
+type countCodec struct{ textCodec }
+
+type counts struct{ of map[string]int }
+
+func (countCodec) Unmarshal(data []byte, m any) error {
+	c := m.(*counts)
+	if c.of == nil {
+		c.of = map[string]int{}
+	}
+	c.of[string(data)]++
+	return nil
+}
+
+// A message is the handler's once it has been received, and another goroutine may be changing it.
+func TestReceivingDoesNotLookIntoAnEarlierMessage(t *testing.T) {
+	t.Parallel()
+	guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+	defer guard.Close()
+	sent := bytes.Repeat([]byte{0, 0, 0, 0, 1, 'a'}, 2)
+	first, own := &counts{}, map[string]int{"a": 1}
+	serveOverHTTP(guard, httptest.NewRecorder(), bytes.NewReader(sent), func(s grpc.ServerStream) error {
+		expect.Is(t, s.RecvMsg(first), nil)
+		var worker sync.WaitGroup
+		defer worker.Wait()
+		worker.Go(func() { first.of["a"] = 1 }) // for the race detector
+		return s.RecvMsg(&counts{own})
+	}, grpc.ForceServerCodec(countCodec{}))
+	expect.Equal(t, own["a"], 2) // it only looked like the last message
+}
+
+func TestFrozenPeerDoesNotKeepItsSuccessorOutWhileAMessageIsUsedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := expect.That(fence.Durable(lock, t.TempDir(), nil)).OK(t)
+		defer guard.Close()
+		wakes := make(chan struct{})
+		defer close(wakes)
+		body, peer := io.Pipe()
+		go peer.Write([]byte{0, 0, 0, 0, 1, 'a'})
+		go serveOverHTTP(guard, frozenWriter{httptest.NewRecorder(), wakes}, body, func(s grpc.ServerStream) error {
+			m := &counts{}
+			return errors.Join(s.RecvMsg(m), s.SendMsg(&text{}), s.RecvMsg(m))
+		}, grpc.ForceServerCodec(countCodec{}))
+		synctest.Wait()
+		expect.Is(t, guard.Write(t.Context(), bastion.Sequencer{Path: lock, Number: 2}, func(context.Context) error { return nil }), nil)
+	})
 }
