@@ -402,9 +402,10 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def update_capabilities(self, group_id: Name, capabilities: object) -> None:
         deadline, key, data = self._deadline(), _key(group_id), utils.dumps(capabilities)
         with self._changing_membership(group_id, deadline) as client:
+            path = self._member(group_id, self._member_id)
             instance = self._read_member(group_id, self._member_id, deadline).stat.instance
             try:
-                self._change(group_id, deadline, client.write, self._member(group_id, self._member_id), data, ephemeral=True, if_instance=instance)
+                self._change(group_id, deadline, client.write, path, data, ephemeral=True, if_instance=instance)
             except errors.Gone:
                 raise coordination.MemberNotJoined(group_id, self._member_id) from None
             except errors.UnknownOutcome:
