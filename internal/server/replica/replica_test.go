@@ -8,9 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.uber.org/goleak"
 
 	"github.com/tallowmere/bastion"
@@ -74,6 +78,40 @@ func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No measurement shows the disk as full, so none can show that the room is back.
+func TestReplicaWhoseDiskWasBrieflyFullTakesTheNextSnapshot(t *testing.T) {
+	ctx, cell, c := start(t, replica.Config{LogBytes: 64 << 10})
+	must(t, cell.Replicas[2].Close())
+	for i := range 100 {
+		_, err := c.Write(ctx, fmt.Sprint("/", i), []byte(contents(i)))
+		must(t, err)
+	}
+	var failed atomic.Bool
+	cell.Configs[2] = replica.OnDisk(cell.Configs[2], fullForOneSnapshot(cell.Configs[2].Dir, &failed))
+	must(t, cell.Restart(2))
+	began := time.Now()
+	awaitWhole(t, cell)
+	if took := time.Since(began); took > 45*time.Second {
+		t.Errorf("it took %v to catch up", took)
+	}
+	if !failed.Load() {
+		t.Error("no snapshot met a full disk")
+	}
+}
+
+// fullForOneSnapshot has no room for the first write to a store that is not yet in dir.
+func fullForOneSnapshot(dir string, failed *atomic.Bool) vfs.FS {
+	stores := filepath.Join(dir, "store-*")
+	existing, _ := filepath.Glob(stores) // the pattern is valid
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		inStore, _ := filepath.Match(stores, filepath.Dir(op.Path))
+		if op.Kind == errorfs.OpFileWrite && inStore && !slices.Contains(existing, filepath.Dir(op.Path)) && !failed.Swap(true) {
+			return &os.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+		}
+		return nil
+	}))
 }
 
 func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {

@@ -23,8 +23,10 @@ const (
 	// memoryDivisor leaves most of the memory for sessions, the log, cached contents and
 	// garbage, and for a second copy of the state while a snapshot is received.
 	memoryDivisor = 8
-	// snapshotRetry is how long after a snapshot did not fit another is tried, unless more room is free before then.
-	snapshotRetry = time.Minute
+	// After a snapshot did not fit, the next is refused for a while, unless more room is free before then.
+	// The pause starts short, since something else may have filled the disk for a moment that no measurement saw.
+	minSnapshotRetry = time.Second
+	maxSnapshotRetry = time.Minute
 
 	seeRunbook = `see "The disks are filling" in docs/runbook.md`
 )
@@ -47,12 +49,22 @@ type diskWatch struct {
 type oversizedSnapshot struct {
 	at     clock.Instant
 	before storage.Space
+	pause  time.Duration // for which the next is refused
+}
+
+// hasMoreRoom reports whether a disk has markedly more room than it had for that snapshot.
+func (o *oversizedSnapshot) hasMoreRoom(disk storage.Space) bool {
+	return disk.Free >= o.before.Free+o.before.Capacity/16
 }
 
 // noteSnapshot takes the result of receiving one, and the measurement from before it, if there is any.
 func (w *diskWatch) noteSnapshot(before *DiskMetrics, err error) {
 	if before != nil && storage.IsFull(err) {
-		w.oversized.Store(&oversizedSnapshot{clock.Now(), before.Space})
+		pause := minSnapshotRetry
+		if last := w.oversized.Load(); last != nil && !last.hasMoreRoom(before.Space) {
+			pause = min(2*last.pause, maxSnapshotRetry)
+		}
+		w.oversized.Store(&oversizedSnapshot{clock.Now(), before.Space, pause})
 	} else if err == nil {
 		w.oversized.Store(nil)
 	}
@@ -61,7 +73,7 @@ func (w *diskWatch) noteSnapshot(before *DiskMetrics, err error) {
 // refusesSnapshot spares the master from sending, again and again, what will not fit.
 func (w *diskWatch) refusesSnapshot() bool {
 	m := w.oversized.Load()
-	return m != nil && clock.Now().Sub(m.at) < snapshotRetry && w.latest.Load().Free < m.before.Free+m.before.Capacity/16
+	return m != nil && clock.Now().Sub(m.at) < m.pause && !m.hasMoreRoom(w.latest.Load().Space)
 }
 
 // measure returns the first error that it meets, and then leaves the last measurement in place.

@@ -3,6 +3,7 @@ package replica
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
@@ -19,6 +20,24 @@ func TestSnapshotThatDidNotFitIsRefusedUntilMoreIsFree(t *testing.T) {
 	if w.refusesSnapshot() || w.space(false).Stuck {
 		t.Error("it is still refused, though the store has shrunk")
 	}
+}
+
+func TestPauseAfterASnapshotGrowsOnlyWhileNoneFits(t *testing.T) {
+	var w diskWatch
+	wantPause := func(free int64, want time.Duration) {
+		t.Helper()
+		w.noteSnapshot(&DiskMetrics{Space: storage.Space{Capacity: 1000, Free: free}}, syscall.ENOSPC)
+		if got := w.oversized.Load().pause; got != want {
+			t.Errorf("with %d bytes free the pause is %v, not %v", free, got, want)
+		}
+	}
+	for _, seconds := range []time.Duration{1, 2, 4, 8, 16, 32, 60, 60} {
+		wantPause(100, seconds*time.Second)
+	}
+	wantPause(400, time.Second)
+	wantPause(400, 2*time.Second)
+	w.noteSnapshot(nil, nil)
+	wantPause(400, time.Second)
 }
 
 func TestDiskIsMeasuredOftenUnlessThereIsAmpleRoom(t *testing.T) {
