@@ -30,7 +30,7 @@ func IsPing(msg *pb.PeerMessage) bool {
 //
 // It needs no Node, so that the caller can answer as soon as a ping arrives. The round
 // trip then shows a slow network or a starved process, but not a long queue of work,
-// which any other master would have too.
+// which any other master would have too. The caller may add a delay that no load can cause.
 func Pong(ping *pb.PeerMessage, cell uint64) *pb.PeerMessage {
 	if ping.Cell != cell {
 		return nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +41,16 @@ func (r *Replica) Marks() (marks node.Marks, err error) {
 
 // SetMarks writes marks behind the back of a running replica, for its next start.
 func (r *Replica) SetMarks(marks node.Marks) error { return r.disk.dir.WriteMarks(marks) }
+
+// SlowClock makes the loop of a running replica wait each time that it reads the clock for its inputs.
+func (r *Replica) SlowClock(reading time.Duration) {
+	r.inputs.ask(func(clock.Instant) {
+		r.inputs.now = func() clock.Instant {
+			time.Sleep(reading)
+			return clock.Now()
+		}
+	})
+}
 
 // CheckState is the node's.
 func (r *Replica) CheckState() error { return r.checkState() }

@@ -98,6 +98,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.node.SetSpace(r.watch.report(r.cfg.standby || r.disk.dir.WaitingForSpace(), r.cfg.MemoryBytes, r.cfg.Logger))
 	r.unpinStore()
 	r.node.Busy(now, r.cpu.busyPeriod(now))
+	r.crawl.measure(r.inputs.now)
 	r.peers.connect(r.ctx, r.node.Replicas())
 	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {
 		r.proxy.BelongTo(cell, r.node.Replicas())

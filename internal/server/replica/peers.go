@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -46,9 +47,14 @@ func (r *Replica) servePeer(conn *wire.Conn, name string) {
 	}
 }
 
-// pong answers a ping or a probe at once, without the loop.
+// pong answers a ping or a probe without the loop, and at once unless system calls are slow: see crawl.go.
 func (r *Replica) pong(conn *wire.Conn, ping *pb.PeerMessage) {
-	if pong := consensus.Pong(ping, r.cell.Load()); pong != nil {
+	pong := consensus.Pong(ping, r.cell.Load())
+	switch delay := r.crawl.pongDelay(); {
+	case pong == nil:
+	case delay > 0 && ping.Kind == pb.PeerMessage_PING:
+		time.AfterFunc(delay, func() { conn.Send(pong, true) })
+	default:
 		var out wire.Outbox
 		out.Send(conn, pong, true)
 		out.Flush()

@@ -29,6 +29,7 @@ type inputQueues struct {
 	stopping <-chan struct{} // closed when the replica begins to stop
 	ended    chan struct{}   // closed when the loop has ended
 
+	now        func() clock.Instant
 	leaseTurns int // since the others had theirs; only the loop uses it
 }
 
@@ -36,7 +37,7 @@ func newInputQueues(stopping <-chan struct{}) *inputQueues {
 	return &inputQueues{
 		urgent: make(chan input, queueLen), leases: make(chan input, queueLen),
 		calls: make(chan input, queueLen), reads: make(chan input, queueLen),
-		stopping: stopping, ended: make(chan struct{}),
+		stopping: stopping, ended: make(chan struct{}), now: clock.Now,
 	}
 }
 
@@ -46,29 +47,45 @@ func (q *inputQueues) waiting() int {
 
 // runUrgent runs the urgent inputs that are waiting now.
 func (q *inputQueues) runUrgent() {
-	for n := len(q.urgent); n > 0; n-- {
-		in := <-q.urgent
-		in(clock.Now())
+	for n := len(q.urgent); n > 0; {
+		n -= q.runWaiting(q.urgent, n, turn)
 	}
 }
 
 // takeTurns gives the other queues their turns.
 func (q *inputQueues) takeTurns() {
-	takeTurn(q.leases, leaseTurn)
+	q.takeTurn(q.leases, leaseTurn)
 	q.leaseTurns++
 	if len(q.leases) > 0 && q.leaseTurns < maxLeaseTurns {
 		return
 	}
 	q.leaseTurns = 0
-	takeTurn(q.calls, turn)
-	takeTurn(q.reads, turn)
+	q.takeTurn(q.calls, turn)
+	q.takeTurn(q.reads, turn)
 }
 
-func takeTurn(queue chan input, turn time.Duration) {
-	for end := clock.Now().Add(turn); len(queue) > 0 && clock.Now() < end; {
-		in := <-queue
-		in(clock.Now())
+func (q *inputQueues) takeTurn(queue chan input, length time.Duration) {
+	began := time.Now()
+	for left := length; left > 0 && len(queue) > 0; left = length - time.Since(began) {
+		q.runWaiting(queue, len(queue), min(left, turn))
 	}
+}
+
+// runWaiting runs at least one of n inputs that are already in a queue, and more of them until limit has passed.
+// It returns how many it ran.
+//
+// They share one reading of the clock, which is later than the arrival of any, as leases require.
+// A reading is a system call, and where those are slow one can outlast a turn. So the limit starts after it,
+// and goes by Go's own clock, which needs none. Otherwise such a master would answer pings but take no calls (P10).
+func (q *inputQueues) runWaiting(queue chan input, n int, limit time.Duration) (ran int) {
+	now := q.now()
+	began := time.Now()
+	for ran == 0 || ran < n && time.Since(began) < limit {
+		in := <-queue
+		in(now)
+		ran++
+	}
+	return ran
 }
 
 // post queues an input for the loop, and reports false if that has ended.

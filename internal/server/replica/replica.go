@@ -38,6 +38,7 @@ type Replica struct {
 	disk      *disk
 	writer    *diskWriter
 	watch     diskWatch
+	crawl     crawlMeter
 	snapshots snapshotGate
 	streams   storeStreams
 

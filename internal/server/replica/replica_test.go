@@ -137,6 +137,17 @@ func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
 }
 
 // The store's checksums cannot see a state that is wrong but well formed.
+func TestMasterWhoseSystemCallsAreSlowIsReplaced(t *testing.T) {
+	_, cell, _ := start(t, replica.Config{ElectionTimeout: 500 * time.Millisecond})
+	before, err := cell.AwaitHealthy()
+	must(t, err)
+	master := slices.IndexFunc(cell.Configs, func(cfg replica.Config) bool { return cfg.Name == before.Master })
+	cell.Replicas[master].SlowClock(15 * time.Millisecond)
+	after, err := cell.Await(func(s bastion.Status) bool { return s.Epoch > before.Epoch })
+	must(t, err)
+	t.Log(after.Succession)
+}
+
 func TestReplicaThatDiffersStopsAndRepairsItself(t *testing.T) {
 	ctx, cell, c := start(t, replica.Config{})
 	_, err := c.Write(ctx, "/f", []byte("the true contents"))
