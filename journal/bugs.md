@@ -588,7 +588,7 @@ Three of 60,000 seeds at `8100487` did not recover. Neither cause was in the pro
 
 - Seeds 17471 and 20717 expected service from the proxy inside an empty replica that was no member, and on which no master had called. Such a replica belongs to no cell, and serves only status.
   To excuse that proxy was not enough, as an independent review pointed out: in one seed it was the clients' only way in. It is now started by itself, even where the cell must otherwise recover unattended, and must find the master like any other.
-  Real clients need no such help (`TestClientGoesOnFromAReplicaThatIsInNoCell`).
+  Real clients then needed no such help, since they followed that replica's addresses. That was [a bug](bugs/client-led-to-another-cell.md).
 - In seed 57564 a replica that was vouched for was then proven by the admission that it already had. The simulator missed that, went on counting its disk as bad, and so its operator
   never started a missing learner. It now notices, which also resumes the check of P7 for that replica.
 

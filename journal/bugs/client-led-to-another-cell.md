@@ -18,6 +18,7 @@ Both clients learn addresses only from a server that has joined a cell, and so a
 
 `TestEmptyReplicaLeadsNoClientToAnotherCell`, and `test_a_server_that_has_joined_no_cell_teaches_no_address` in Python.
 The made-up servers in the tests of dialling and searching now give a cell id, as real ones do, so that those tests still learn their addresses.
+`TestClientGoesOnFromAReplicaThatIsInNoCell` demanded the unsafe behaviour. It now forbids that, and requires the client to go on to another address that it was given.
 
 ## Cost
 

@@ -233,7 +233,7 @@ func TestMistakesAreRefused(t *testing.T) {
 	awaitWhole(t, cell)
 }
 
-// A replica that has yet to be added serves no session, but it names the others.
+// A replica that has yet to be added serves no session, and cannot say whose the other addresses are (P13). A client goes on to the next that it was given.
 func TestClientGoesOnFromAReplicaThatIsInNoCell(t *testing.T) {
 	ctx, cell, _ := start(t, replica.Config{})
 	cfg, spare := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.PortsFor(t).Addr(0)}
@@ -242,8 +242,15 @@ func TestClientGoesOnFromAReplicaThatIsInNoCell(t *testing.T) {
 	must(t, err)
 	t.Cleanup(func() { must(t, waiting.Close()) })
 
-	c, err := bastion.Dial(ctx, spare.Addr)
-	must(t, err)
-	_, err = c.Write(ctx, "/f", nil)
-	must(t, errors.Join(err, c.Close()))
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if c, err := bastion.Dial(brief, spare.Addr); err == nil {
+		t.Errorf("it followed the replica's addresses (and closed with %v)", c.Close())
+	}
+	for range 8 { // the addresses are tried in a random order
+		c, err := bastion.Dial(ctx, spare.Addr+","+cell.Replicas[0].Addr())
+		must(t, err)
+		_, err = c.Write(ctx, "/f", nil)
+		must(t, errors.Join(err, c.Close()))
+	}
 }
