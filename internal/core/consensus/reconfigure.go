@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -70,8 +71,11 @@ func (n *Node) MoveMembers(now clock.Instant, addrs map[string]string) error {
 	if err := n.leader.mayChangeMembers(now); err != nil {
 		return err
 	}
-	members := slices.Clone(n.log.position.members)
+	members, taken := slices.Clone(n.log.position.members), slices.Sorted(maps.Values(addrs))
 	for i, m := range members {
+		if slices.Contains(taken, m.Addr) { // by another, so it is not there
+			m.Addr = fmt.Sprintf("member-%x.invalid:1", m.ID)
+		}
 		members[i].Addr = cmp.Or(addrs[m.Name], m.Addr)
 	}
 	return n.proposeMembers(now, members)
