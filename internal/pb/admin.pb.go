@@ -29,6 +29,7 @@ type AdminRequest struct {
 	// For the master.
 	HandOver       *string       `protobuf:"bytes,1,opt,name=hand_over,json=handOver,proto3,oneof" json:"hand_over,omitempty"` // to whom; empty for the best placed
 	Add            *Address      `protobuf:"bytes,2,opt,name=add,proto3" json:"add,omitempty"`
+	KnowsLearners  bool          `protobuf:"varint,9,opt,name=knows_learners,json=knowsLearners,proto3" json:"knows_learners,omitempty"` // with add: the caller will heed AdminReply.learner
 	Remove         string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	RemoveTogether []string      `protobuf:"bytes,8,rep,name=remove_together,json=removeTogether,proto3" json:"remove_together,omitempty"` // two members, in one entry
 	Locate         bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                      // asks how far the log has been applied, under the lease
@@ -83,6 +84,13 @@ func (x *AdminRequest) GetAdd() *Address {
 		return x.Add
 	}
 	return nil
+}
+
+func (x *AdminRequest) GetKnowsLearners() bool {
+	if x != nil {
+		return x.KnowsLearners
+	}
+	return false
 }
 
 func (x *AdminRequest) GetRemove() string {
@@ -254,10 +262,11 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc1\x02\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe8\x02\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
-	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12\x16\n" +
+	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
+	"\x0eknows_learners\x18\t \x01(\bR\rknowsLearners\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12'\n" +
 	"\x0fremove_together\x18\b \x03(\tR\x0eremoveTogether\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x14\n" +

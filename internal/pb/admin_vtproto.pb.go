@@ -60,6 +60,16 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.KnowsLearners {
+		i--
+		if m.KnowsLearners {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.RemoveTogether) > 0 {
 		for iNdEx := len(m.RemoveTogether) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RemoveTogether[iNdEx])
@@ -262,6 +272,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KnowsLearners {
+		n += 2
 	}
 	if m.RaiseVersion != nil {
 		l = m.RaiseVersion.SizeVT()
@@ -547,6 +560,26 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemoveTogether = append(m.RemoveTogether, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsLearners", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsLearners = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaiseVersion", wireType)

@@ -109,6 +109,8 @@ func (n *Node) administer(now clock.Instant, r *pb.AdminRequest) error {
 		return nil
 	case r.HandOver != nil:
 		return n.HandOver(now, *r.HandOver)
+	case r.Add != nil && !r.KnowsLearners && n.state.VersionToPropose() >= oddVotersVersion:
+		return errors.New("a new member of this cell does not vote at once, which your program does not know: upgrade it")
 	case r.Add != nil:
 		return n.administerAddition(now, r.Add)
 	case r.Remove != "":

@@ -98,6 +98,29 @@ func TestMoveIsLoggedWithoutAMemberThatIsLeftOutOfTheLists(t *testing.T) {
 	}
 }
 
+func TestMoveIsLoggedOntoTheAddressOfAMemberThatWillNotReturn(t *testing.T) {
+	c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "c:1"})
+	c.awaitMaster()
+	c.replicas[2].paused = true
+	c.run(3 * time.Second)
+	if err := c.awaitMaster().node.AddMember(c.now, "d", "d:1"); err != nil {
+		t.Error(err)
+	}
+}
+
+// An older program would report that the new member votes.
+func TestOlderProgramMayNotAddALearner(t *testing.T) {
+	for cellVersion, want := range map[uint32]pb.Code{2: pb.Code_OVERLOADED, 3: pb.Code_CONFLICT} {
+		c := newCell(t).atVersion(cellVersion)
+		master := c.awaitMaster()
+		c.run(time.Second)
+		reply := master.administer(&pb.AdminRequest{Add: &pb.Address{Name: "d", Addr: "d:1"}})
+		if reply.Error.GetCode() != want { // the first says that the change has begun
+			t.Errorf("at version %d the answer is %v", cellVersion, reply)
+		}
+	}
+}
+
 // newMovedCell returns a cell of five, of which the first three have been started at new addresses.
 func newMovedCell(t *testing.T) *cell {
 	return newCellWith(t, 5, 0, []*pb.Address{
@@ -135,7 +158,7 @@ func TestNoMemberIsAddedUntilAMoveIsLogged(t *testing.T) {
 		silent = "b"
 	}
 	c.run(time.Second)
-	add := &pb.AdminRequest{Add: &pb.Address{Name: "f", Addr: "f:1"}}
+	add := &pb.AdminRequest{Add: &pb.Address{Name: "f", Addr: "f:1"}, KnowsLearners: true}
 	if reply := master.administer(add); !strings.Contains(reply.Error.GetMessage(), "has been moved") {
 		t.Fatalf("while one mover has not been heard, the answer is %v", reply)
 	}

@@ -98,7 +98,7 @@ func TestVersionWaitsForALearner(t *testing.T) {
 		}
 		return m
 	}
-	rs[0].administer(&pb.AdminRequest{Add: &pb.Address{Name: "learner", Addr: "learner:1"}})
+	rs[0].administer(&pb.AdminRequest{Add: &pb.Address{Name: "learner", Addr: "learner:1"}, KnowsLearners: true})
 	c.run(time.Second)
 	if err := rs[0].raise(next); !strings.Contains(err.GetMessage(), "from learner") {
 		t.Errorf("got %v", err)

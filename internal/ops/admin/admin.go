@@ -48,7 +48,7 @@ func (c Cell) AddMember(ctx context.Context, name, addr string) (votes bool, err
 			return pb.Errorf(pb.Code_CONFLICT, "%s has halted: %s; put that right and add it again, or remove it", name, joiner.Detail)
 		}
 		c.Progress.report("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
-		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}})
+		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, KnowsLearners: true})
 		votes = err == nil && !reply.Learner
 		return err
 	})
