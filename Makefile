@@ -21,7 +21,7 @@ power-test:
 		go test -C lab -count=1 -v -exec 'unshare --mount' ./promises -run PowerCuts -power.rounds 3; \
 	else echo "Skipping the power cuts: this machine does not permit a mount namespace."; fi
 
-# The next two hold every wait to P10's 5 s, so together they need 16 cores that are otherwise idle.
+# The next two hold every wait to P10's 5 s, so they need 16 cores that are otherwise idle.
 serving-test:
 	go test -C lab -count=1 -timeout=30m ./promises -run TestLoadAsShipped -serving.long
 
