@@ -185,9 +185,7 @@ var hardEscapes = map[string]func(*cell) (log string){
 		needPIDNamespace(c.t)
 		ticker, log := newTicker(c.t)
 		holder, guardian, _ := c.startWorker("unshare --pid --fork " + ticker)
-		c.freezeBoth(holder, guardian)
-		kill(c.t, guardian, syscall.SIGKILL)
-		holder.signal(syscall.SIGKILL)
+		c.killBothAtOnce(holder, guardian)
 		return log
 	},
 	"an orphan in a new group and another's PID namespace": func(c *cell) string {
@@ -321,10 +319,7 @@ func TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes(t *testing.T) {
 	c := startCell(t).withCgroup()
 	ticker, log := newTicker(t)
 	holder, guardian, _ := c.startWorker("exec " + ticker)
-	sentry := sentryOf(t, holder.cmd.Process.Pid)
-	killAtTheEnd(t, sentry)
-	kill(t, sentry, syscall.SIGSTOP)
-	awaitAll(t, stopped, sentry)
+	stopSentry(t, holder)
 	c.freezeBoth(holder, guardian)
 	trace(t, guardian, unix.PTRACE_O_TRACEEXIT)
 	c.bastion("lock", "/l", "--", "true").wantExit(0)

@@ -68,6 +68,24 @@ func (c *cell) killBoth(holder *process, guardian int) {
 	holder.signal(syscall.SIGKILL)
 }
 
+// stopSentry returns the sentry, which does nothing until it is continued.
+func stopSentry(t *testing.T, holder *process) int {
+	t.Helper()
+	sentry := sentryOf(t, holder.cmd.Process.Pid)
+	killAtTheEnd(t, sentry)
+	kill(t, sentry, syscall.SIGSTOP)
+	awaitAll(t, stopped, sentry)
+	return sentry
+}
+
+// killBothAtOnce keeps the sentry from acting between the two deaths, when it could still find the job below the holder.
+func (c *cell) killBothAtOnce(holder *process, guardian int) {
+	sentry := stopSentry(c.t, holder)
+	c.killBoth(holder, guardian)
+	eventually(c.t, "the sentry is an orphan", func() bool { return parentOf(c.t, sentry) != holder.cmd.Process.Pid })
+	kill(c.t, sentry, syscall.SIGCONT)
+}
+
 func TestJobCannotEscapeWithoutACgroup(t *testing.T) {
 	t.Parallel()
 	for name, escape := range hardEscapes {
@@ -272,6 +290,6 @@ func TestJobThatDropsItsMarkCannotEscapeWithoutACgroup(t *testing.T) {
 	c := startCell(t)
 	ticker, log := newTicker(t)
 	holder, guardian, _ := c.startWorker(dropMarks + "unshare --pid --fork " + ticker)
-	c.killBoth(holder, guardian)
+	c.killBothAtOnce(holder, guardian)
 	c.wantEscape(log)
 }
