@@ -28,6 +28,8 @@ const (
 	// A replica whose list differs from the log sends it this often, and it counts for listLife.
 	listEvery = 250 * time.Millisecond
 	listLife  = 4 * listEvery
+	// settleTime lets a list reach a member that it has at the wrong address, and that member's own list come back.
+	settleTime = 3 * listEvery
 )
 
 // addressLists holds the members' --members lists, where those differ from the log.
@@ -40,7 +42,9 @@ type addressLists struct {
 	byMember map[string]addressList
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
 	dueAt    clock.Instant
-	unlogged map[string]string // what supported returned at the last exchange
+	settleAt clock.Instant     // until then, just after a start, members have yet to say that they stay
+	moving   bool              // some new address had support at the last exchange
+	unlogged map[string]string // those addresses, once the lists have settled
 }
 
 type addressList struct {
@@ -160,6 +164,12 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 			out.ToPeer(msg)
 		}
 	}
-	l.unlogged = l.supported(now, members)
+	supported := l.supported(now, members)
+	l.moving = len(supported) > 0
+	l.settleAt = cmp.Or(l.settleAt, now.Add(settleTime))
+	if now < l.settleAt {
+		return nil
+	}
+	l.unlogged = supported
 	return l.agreed(now, members)
 }

@@ -13,7 +13,7 @@ import (
 
 // AddMember starts to add a replica, as a learner.
 func (n *Node) AddMember(now clock.Instant, name, addr string) error {
-	if len(n.lists.unlogged) > 0 {
+	if n.lists.moving {
 		return errMoving
 	}
 	return n.consensus.AddMember(now, name, addr)

@@ -107,3 +107,15 @@ func TestStaleListsDoNotMoveAMemberThatStillRuns(t *testing.T) {
 		}
 	}
 }
+
+// The copy sends its list all the time, and the original only once it has heard a wrong one.
+func TestReplicasThatHaveJustStartedGiveAMemberTimeToSayThatItStays(t *testing.T) {
+	c := newCellWith(t, 3, 0, listMovingC...) // c's list stands for the copy's
+	master := c.awaitMaster()
+	if c.run(400 * time.Millisecond); master.addressOfC() != "c:1" {
+		t.Error("the member was moved before it could answer")
+	}
+	if c.run(2 * time.Second); master.addressOfC() != "c:2" {
+		t.Error("the member was never moved")
+	}
+}
