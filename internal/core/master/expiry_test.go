@@ -244,6 +244,22 @@ func TestCellAtVersionTwoLogsNoRestOfAWait(t *testing.T) {
 	}
 }
 
+// At that version a withdrawal cannot be logged, and would read as a new declaration just as the name is let into caches.
+func TestCellAtVersionTwoDeclaresNoWaitWhoseChangeHasNotComeAgain(t *testing.T) {
+	c := newCell(t)
+	c.depose()
+	c.state = state.NewWith(state.ContentsLimits{})
+	c.state.Apply(0, &pb.Batch{Version: 2})
+	clear(c.disk)
+	c.elect(nil)
+	c.script("open a w\na read /f\na cut\nw write /f x\nadvance 1s\nw cut\nw reconnect\nhold-log\nfailover\nadvance 100ms")
+	for _, entry := range c.log {
+		if batch, _ := state.DecodeEntry(entry); len(batch.Waiting) > 0 {
+			t.Errorf("it declares %v", batch)
+		}
+	}
+}
+
 // The clients ping their proxy while the master stalls. If it took that for a sign that it was busy, they would be slow to leave it.
 func TestClientsLeaveAProxyThatHangsJustAfterTheMasterStalled(t *testing.T) {
 	c := newCell(t)
