@@ -180,7 +180,7 @@ func TestOperatorIsNotLedToAnotherCell(t *testing.T) {
 	eventually(t, "the empty replica tells of the other cell's master", func() bool { return status(empty).Master != "" })
 
 	backup := filepath.Join(t.TempDir(), "backup")
-	for _, args := range [][]string{{"member", "remove", "r2"}, {"backup", backup}} {
+	for _, args := range [][]string{{"member", "remove", "r2"}, {"member", "remove", "r1", "r2"}, {"backup", backup}} {
 		out := command(t, append(args, "--cell", empty.addr, "--timeout", "2s")...)
 		equal(t, "the number of the other cell's members", len(status(b.replicas[2]).Replicas), 3)
 		out.refuses(t)
