@@ -31,7 +31,10 @@ type witness struct {
 func (d *disk) openWitness(cfg Config) error {
 	w := &witness{Witness: consensus.NewWitness(new(consensus.PrivateMemory)), cfg: cfg, dir: d.dir}
 	d.witness = w
-	var err error
+	path, err := storage.WitnessPath(cfg.WitnessDir, cfg.Dir)
+	if err == nil {
+		d.dir.VacateWitness(path)
+	}
 	if w.file, err = storage.OpenWitness(cfg.WitnessDir, cfg.Dir, consensus.WitnessWords); err != nil {
 		d.logger.Warn("this replica has no witness, so a restart of its process will count as a restart of its machine; "+
 			"give --witness-dir a directory of its own in a tmpfs", "error", err)

@@ -150,6 +150,23 @@ func TestReplicaThatCannotEraseItsOldWitnessIsStrandedUntilAdmitted(t *testing.T
 	}
 }
 
+// Witnesses go by the directory's path, so the first to start finds the other's where its own should be.
+func TestReplicasThatExchangeTheirDirectoriesPathsAreNotStranded(t *testing.T) {
+	cell := startUnused(t)
+	abortAll(t, cell)
+	a, b := &cell.Configs[0], &cell.Configs[1]
+	must(t, errors.Join(os.Rename(a.Dir, a.Dir+".moved"), os.Rename(b.Dir, a.Dir), os.Rename(a.Dir+".moved", b.Dir)))
+	a.Dir, b.Dir = b.Dir, a.Dir
+	for i := range 2 {
+		must(t, cell.Restart(i))
+		if why := cell.Replicas[i].Ready().Error(); !strings.HasPrefix(why, "unproven") || strings.Contains(why, "started away from a witness") {
+			t.Fatalf("replica %d says %q", i, why)
+		}
+	}
+	must(t, cell.Restart(2))
+	awaitWhole(t, cell)
+}
+
 // After a failed sync the kernel may show bytes that are not on the disk.
 func TestFailedSyncAtTheStartCostsTheProof(t *testing.T) {
 	cell := startUnused(t)

@@ -39,6 +39,14 @@ func (d *Dir) readMark() (mark witnessMark, marked bool, err error) {
 	return mark, true, err
 }
 
+// VacateWitness erases the witness file at path if this directory has been moved since it last ran. That file is then
+// another directory's, which must be able to see that it is gone. Call it before OpenWitness, which would use the file again.
+func (d *Dir) VacateWitness(path string) {
+	if mark, marked, err := d.readMark(); err == nil && marked && mark.isElsewhere(path) {
+		_ = EraseWitness(path) // if it stays, the other directory is only stranded
+	}
+}
+
 // EraseOtherWitness sees that no witness file of this directory is left on this machine
 // but own, which may be nil. An error means that one may be, with its proof.
 func (d *Dir) EraseOtherWitness(own *WitnessFile) error {

@@ -28,6 +28,8 @@ const (
 	witnessLockPause = 10 * time.Millisecond
 )
 
+var errWitnessInUse = errors.New("another process has it, and so has run from the same path")
+
 // A witnessLabel begins the file, as JSON padded with zeros. Under any label but
 // the one that this process would write, the words that follow are discarded.
 type witnessLabel struct {
@@ -121,7 +123,7 @@ func (w *WitnessFile) lock() error {
 		}
 		time.Sleep(witnessLockPause)
 	}
-	return errors.New("another process has it, and so has run from the same path")
+	return errWitnessInUse
 }
 
 func bootID() (string, error) {
@@ -188,7 +190,17 @@ func (m witnessMark) erase() error {
 	case tree != m.Tree:
 		return errors.New("it is in a tmpfs that this process cannot see")
 	}
-	return EraseWitness(path)
+	err := EraseWitness(path)
+	if errors.Is(err, errWitnessInUse) && !m.isInSight() {
+		return nil // the marked file is gone, and another replica's has taken its place
+	}
+	return err
+}
+
+// isElsewhere reports whether the mark is from this start of the machine, and names another file than the one at path.
+func (m witnessMark) isElsewhere(path string) bool {
+	boot, err := bootID()
+	return err == nil && boot == m.BootID && filepath.Base(string(m.Path)) != filepath.Base(path)
 }
 
 // EraseWitness empties and removes the witness file at path, if there is one. It fails if a process has it.
