@@ -248,9 +248,18 @@ func TestCgroupIsRemovedWhenHolderAndGuardianAreKilled(t *testing.T) {
 
 func TestOrphanInAnothersPIDNamespaceIsPartOfTheJob(t *testing.T) {
 	t.Parallel()
+	t.Run("with its mark", func(t *testing.T) { testOrphanInAnothersPIDNamespace(t, "") })
+	t.Run("known only by its process group", func(t *testing.T) {
+		needDropMarks(t)
+		testOrphanInAnothersPIDNamespace(t, dropMarks)
+	})
+}
+
+func testOrphanInAnothersPIDNamespace(t *testing.T, prefix string) {
+	t.Parallel()
 	c := startCell(t)
 	ticker, log := newTicker(t)
-	holder, _, pid := c.startWorker(fmt.Sprintf(`%s sh -c '"$@" &' sh %s`, enterPIDNamespace(t), ticker))
+	holder, _, pid := c.startWorker(fmt.Sprintf(`%s%s sh -c '"$@" &' sh %s`, prefix, enterPIDNamespace(t), ticker))
 	eventually(t, "the command has ended", func() bool { return holder.exited() || strings.Contains(holder.stderr.String(), "still running") })
 	c.bastion("lock", "-n", "/l", "--", "true").wantExit(exitNo)
 	holder.signal(syscall.SIGSTOP)

@@ -239,14 +239,66 @@ func TestNestedJobsOrphanIsNotWokenWhileItsOwnLockIsInDoubt(t *testing.T) {
 	awaitAll(t, running, pid)
 }
 
+func needAnotherUser(t *testing.T) {
+	if exec.Command("setpriv", "--reuid=65534", "true").Run() != nil {
+		t.Skip("needs setpriv and root")
+	}
+}
+
+func TestAnotherUsersOrphanDoesNotRunWithoutTheLock(t *testing.T) {
+	t.Parallel()
+	needAnotherUser(t)
+	startOrphan := func(c *cell) (holder *process, pid int) {
+		const orphan = ` setpriv --reuid=65534 setsid -f sh -c 'read self rest </proc/self/stat; echo $self; exec sleep 300 >&- 2>&-'`
+		holder, _, pid = c.startWorker(enterPIDNamespace(c.t) + orphan + "; read line")
+		return holder, pid
+	}
+	t.Run("the command ends", func(t *testing.T) {
+		t.Parallel()
+		holder, pid := startOrphan(startCell(t))
+		io.WriteString(holder.stdin, "\n")
+		holder.wantExit(0)
+		holder.stderr.await(t, fmt.Sprintf("killed process %d of another user", pid))
+		awaitAll(t, dead, pid)
+	})
+	t.Run("the holder is frozen", func(t *testing.T) {
+		t.Parallel()
+		c := startCell(t)
+		holder, pid := startOrphan(c)
+		witness := c.startWitness([]int{pid, pid})
+		holder.signal(syscall.SIGSTOP)
+		expect.Equal(t, witness.wantExit(0), "T\nT\n")
+	})
+}
+
+// The idle processes make a search of the machine take longer than a process of the chain lives.
+func TestLockIsHeldWhileAnOrphanInAnothersPIDNamespaceForks(t *testing.T) {
+	t.Parallel()
+	enter := enterPIDNamespace(t)
+	idle := start(t, "unshare", "--pid", "--fork", "sh", "-c", "for i in $(seq 300); do sleep 300 & done; echo ready; read line")
+	defer idle.stdin.Close()
+	idle.stdout.await(t, "ready")
+	c := startCell(t, "--session-lease=1m")
+	const chain = `hop() { if [ $1 -lt 500 ]; then hop $(($1+1)) & else read self rest </proc/self/stat; echo $self >$0; exec sleep 300; fi; }; hop 1`
+	file := t.TempDir() + "/pid"
+	holder := c.bastion("lock", "/l", "--", "sh", "-c", enter+` setsid -f sh -c "$0" "$1" >/dev/null 2>&1`, chain, file)
+	var pid int
+	eventually(t, "the chain has reached its last process", func() bool {
+		text, _ := os.ReadFile(file)
+		_, err := fmt.Sscan(string(text), &pid)
+		return err == nil
+	})
+	c.bastion("lock", "-n", "/l", "--", "true").wantExit(exitNo)
+	kill(t, pid, syscall.SIGKILL)
+	holder.wantExit(0)
+}
+
 // Anybody can read a mark, and put it on a process of their own.
 func TestAnotherUsersCopyOfTheMarkDoesNotKeepTheLock(t *testing.T) {
 	t.Parallel()
 	needPIDNamespace(t)
 	testcell.Tool(t, "prlimit")
-	if exec.Command("setpriv", "--reuid=65534", "true").Run() != nil {
-		t.Skip("needs setpriv and root")
-	}
+	needAnotherUser(t)
 	j := startCell(t).startJob()
 	var limit unix.Rlimit
 	expect.Is(t, unix.Prlimit(j.group[0], unix.RLIMIT_LOCKS, nil, &limit), nil)

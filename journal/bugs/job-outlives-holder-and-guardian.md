@@ -32,7 +32,7 @@ Four faults of this fix were mended before it went in:
 - An outer lock found a nested job's orphan by its mark, and continued it while the inner lock was in doubt. It now leaves alone an orphan that has a later mark.
 - The sentry looked for the holder's descendants only after its last sweep for the mark, which on a busy machine was over a second late in 4 runs of 15.
 - A walk read three limits of each process on the machine, or a file of `/proc` for another user's, which took 22 ms for a thousand. On overloaded cores a guardian was late once in 20 runs. It now makes one call for most.
-- Anybody can copy a mark, and could have kept root's lock held with it. Only a process of the holder's own user now counts as a live part of the job.
+- Anybody can copy a mark, and could have kept root's lock held with it. Only a process of the holder's own user now keeps the lock held. To ignore the others was [a bug too](lock-was-released-under-a-marked-orphan.md).
 
 ## What was tried for the rest
 

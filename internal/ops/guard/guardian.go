@@ -136,7 +136,7 @@ func (g *guardian) watch() {
 	var stopNoticed <-chan time.Time
 	g.handle(<-directives) // the first is a lease, without which we would stop the launcher
 	g.report(report{Started: g.group})
-	for childless != nil || g.job.lingers() {
+	for childless != nil || g.jobLingers() {
 		select {
 		case <-time.After(g.enforce()):
 		case o, ok := <-directives:
@@ -161,6 +161,14 @@ func (g *guardian) watch() {
 		}
 	}
 	g.finish()
+}
+
+func (g *guardian) jobLingers() bool {
+	lingers, evicted := g.job.lingers()
+	if evicted != nil {
+		g.report(report{Evicted: evicted})
+	}
+	return lingers
 }
 
 // catchUp handles o, and any leases that wait behind it, without enforcing each. To stop a job may take longer

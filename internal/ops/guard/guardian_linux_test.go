@@ -2,6 +2,7 @@ package guard
 
 import (
 	"os"
+	"os/exec"
 	"os/signal"
 	"syscall"
 	"testing"
@@ -71,5 +72,26 @@ func TestProcessNameCannotPassForOtherFields(t *testing.T) {
 	want := stat{name: "a) T 1 (b", state: 'S', parent: 1, group: 20, session: 30, threads: 3, started: 999, pending: 1 << 18}
 	if got != want || got.mayRun() {
 		t.Errorf("got %+v, want %+v, which has a SIGSTOP pending", got, want)
+	}
+}
+
+// Each process of the chain has ended, and left a successor, by the time that it is asked about.
+func TestSearchFollowsAChainOfProcesses(t *testing.T) {
+	const length = 5
+	for complete := false; !complete; { // it is not if the numbers wrap around
+		newest, found := os.Getpid(), 0
+		complete = everyProcess(func(pid int) bool {
+			if pid == newest && found < length {
+				successor := exec.Command("true")
+				if err := successor.Run(); err != nil {
+					t.Fatal(err)
+				}
+				newest, found = successor.Process.Pid, found+1
+			}
+			return true
+		})
+		if complete && found < length {
+			t.Fatalf("the search ended after %d of %d processes", found, length)
+		}
 	}
 }

@@ -68,6 +68,8 @@ func (h *holder) handle(r report) {
 		h.followStop(r.Stopped)
 	case r.Unstoppable != nil:
 		h.notices.post(fmt.Sprintf("cannot stop %s of another user: the job is running while the lock is in doubt", describe(r.Unstoppable)))
+	case r.Evicted != nil:
+		h.notices.post(fmt.Sprintf("killed %s of another user, left behind in another PID namespace; only a cgroup lets the lock wait for that", describe(r.Evicted)))
 	case r.CommandEnded:
 		h.commandEnded()
 		h.leftoverNotice = time.After(leftoverNoticeDelay)

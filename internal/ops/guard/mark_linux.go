@@ -9,7 +9,6 @@ package guard
 import (
 	"errors"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +53,13 @@ func (m mark) putOnFamily(pid int) {
 }
 
 // isOn reports whether a process has the mark. It reports false for one that has gone, or that we may not signal.
-func (m mark) isOn(pid int) bool {
+func (m mark) isOn(pid int) bool { return m.search(pid, false) }
+
+// isPlainlyOn is asked about every process of the machine while the lease runs out.
+// So it makes one call for most of them, and relies on put's using the first free limit.
+func (m mark) isPlainlyOn(pid int) bool { return m.search(pid, true) }
+
+func (m mark) search(pid int, stopAtFree bool) bool {
 	if m == noMark {
 		return false
 	}
@@ -68,22 +73,8 @@ func (m mark) isOn(pid int) bool {
 			return syscall.Kill(pid, 0) == nil && m.isListedFor(pid)
 		case limit.Cur == uint64(m):
 			return true
-		}
-	}
-	return false
-}
-
-// isOnOwn is for our own user's processes. It is asked about every process of the machine while the
-// lease runs out, so it makes one call for most of them, and relies on put's using the first free limit.
-func (m mark) isOnOwn(pid int) bool {
-	for _, resource := range markLimits {
-		var limit unix.Rlimit
-		if m == noMark || unix.Prlimit(pid, resource, nil, &limit) != nil || limit.Cur == unix.RLIM_INFINITY {
+		case stopAtFree && limit.Cur == unix.RLIM_INFINITY:
 			return false
-		}
-		if limit.Cur == uint64(m) {
-			p := process{pid: pid}
-			return p.owner() == os.Geteuid()
 		}
 	}
 	return false

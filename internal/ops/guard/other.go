@@ -60,7 +60,7 @@ func (t *tree) resume() bool {
 }
 
 // lingers reports whether the group has orphans, which are not our children.
-func (t *tree) lingers() bool { return !t.group.empty() }
+func (t *tree) lingers() (lingers bool, evicted []int) { return !t.group.empty(), nil }
 
 func newCgroup() cgroup      { return noCgroup }
 func (cgroup) add(int) error { return errors.ErrUnsupported }

@@ -28,6 +28,8 @@ const (
 	// quickReads is that bound for all other walks. A list costs a read for each thread, and they must not take long.
 	// The second read finds a child that the first skipped because an older one was reaped meanwhile.
 	quickReads = 2
+	// catchUpRounds bounds how often one search of the machine goes on to the processes that have started meanwhile.
+	catchUpRounds = 100
 	// shellTimeout is how long one attempt waits for shells to stop before their jobs.
 	shellTimeout = 50 * time.Millisecond
 )
@@ -148,20 +150,25 @@ func (t *tree) strays(seen map[int]bool) (strays []*process) {
 }
 
 // relatives looks at every process of the machine, since the kernel has no list of a group's or a mark's.
-// The mark counts only on our own user's processes. Another user could copy it, and so keep the lock held.
 func (t *tree) relatives(except map[int]bool) []int {
-	g := group(t.group.Load())
-	if g != 0 && g.empty() {
-		t.group.CompareAndSwap(int64(g), 0) // its number may be given to another
-		g = 0
-	}
+	g := t.liveGroup()
 	if g == 0 && t.mark == noMark {
 		return nil
 	}
 	all, _ := numberedEntries("/proc")
 	return slices.DeleteFunc(all, func(pid int) bool {
-		return except[pid] || (!isInOurSessionsGroup(pid, g) && !t.mark.isOnOwn(pid))
+		return except[pid] || (!isInOurSessionsGroup(pid, g) && !t.mark.isPlainlyOn(pid))
 	})
+}
+
+// liveGroup returns the command's group, or zero once that has been seen to be empty.
+func (t *tree) liveGroup() group {
+	g := group(t.group.Load())
+	if g != 0 && g.empty() {
+		t.group.CompareAndSwap(int64(g), 0) // its number may be given to another
+		return 0
+	}
+	return g
 }
 
 func isInOurSessionsGroup(pid int, g group) bool {
@@ -176,8 +183,70 @@ func isInOurSessionsGroup(pid int, g group) bool {
 	return theirs == ours
 }
 
-// lingers reports whether any of the job is left, once we have no children.
-func (t *tree) lingers() bool { return t.cgroup.populated() || len(t.strays(nil)) > 0 }
+// lingers reports whether any of the job may be left, once we have no children.
+//
+// Another user could copy the mark, and must not keep the lock held with it. So a stray of another user that we know
+// only by its mark is not waited for. It is killed when the rest of the job has ended, and returned as evicted.
+func (t *tree) lingers() (lingers bool, evicted []int) {
+	if t.cgroup != noCgroup {
+		return t.cgroup.populated() || len(t.strays(nil)) > 0, nil
+	}
+	g, foreign := t.liveGroup(), false
+	onlyForeign := t.everyStray(g, func(p *process) bool {
+		foreign = true
+		return !isInOurSessionsGroup(p.pid, g) && p.owner() != os.Geteuid()
+	})
+	if !onlyForeign || !foreign {
+		return !onlyForeign, nil
+	}
+	allKilled := t.everyStray(g, func(p *process) bool {
+		if syscall.Kill(p.pid, syscall.SIGKILL) == nil && !slices.Contains(evicted, p.pid) {
+			evicted = append(evicted, p.pid)
+		}
+		return true
+	})
+	return !allKilled, evicted
+}
+
+// everyStray is everyProcess for the live strays of a job that has no cgroup, and nothing left below us.
+func (t *tree) everyStray(g group, ok func(*process) bool) bool {
+	return everyProcess(func(pid int) bool {
+		if !isInOurSessionsGroup(pid, g) && !t.mark.isPlainlyOn(pid) {
+			return true
+		}
+		p := readProcess(pid)
+		stray := p.alive() && p.inInnerNamespace()
+		return !p.unread && (!stray || ok(p))
+	})
+}
+
+// everyProcess reports whether ok is true of every process of the machine. It also reports false if it cannot tell.
+// It may ask about a process twice, and about a number that is a thread's or nobody's.
+//
+// A process can fork and exit after /proc is listed and before it is asked about. So we go on to ask about each number
+// that has been given out since we began, in order, until there is no newer one. A child is thus asked about after its parent.
+// The second listing finds a child that had its number when we began, but whose fork had not finished.
+func everyProcess(ok func(pid int) bool) bool {
+	asked := lastPID()
+	for range 2 {
+		all, err := numberedEntries("/proc")
+		if err != nil || slices.ContainsFunc(all, func(pid int) bool { return !ok(pid) }) {
+			return false
+		}
+	}
+	for range catchUpRounds {
+		last := lastPID()
+		if last <= asked {
+			return last == asked // or the numbers have wrapped around
+		}
+		for ; asked < last; asked++ {
+			if !ok(asked + 1) {
+				return false
+			}
+		}
+	}
+	return false
+}
 
 // newestChildren yields each child once, the newest first, and then those that have come meanwhile.
 // A process that forks and exits at once, as its child will too, can be caught only while the list is fresh.
