@@ -139,9 +139,18 @@ func TestProgramWithTheGuardiansNameIsStopped(t *testing.T) {
 // with hidepid. It then runs its arguments.
 const likeAgent = "like-agent"
 
+// Given this argument, it starts a session, prints its number and sleeps instead.
+const hiddenDaemon = "--daemon"
+
 func init() {
 	if filepath.Base(os.Args[0]) == likeAgent {
 		unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
+		if os.Args[1] == hiddenDaemon {
+			unix.Setsid()
+			fmt.Println(os.Getpid())
+			time.Sleep(5 * time.Minute)
+			os.Exit(0)
+		}
 		child := exec.Command(os.Args[1], os.Args[2:]...)
 		child.Stdout = os.Stdout
 		child.Run()
@@ -151,6 +160,11 @@ func init() {
 
 // startHiddenJob runs bastion lock as an ordinary user, on a worker whose parent /proc does not show to that user.
 func (c *cell) startHiddenJob() (holder *process, guardian, pid int) {
+	return c.startUnderHidepid(likeAgent + " " + worker)
+}
+
+// startUnderHidepid is like startWorker, for an ordinary user whose /proc is mounted with hidepid.
+func (c *cell) startUnderHidepid(script string) (holder *process, guardian, pid int) {
 	t := c.t
 	const hide = `mount -t proc -o hidepid=2 proc /proc && exec setpriv --reuid=65534 --regid=65534 --clear-groups "$@"`
 	if exec.Command("unshare", "--mount", "sh", "-c", hide, "sh", "true").Run() != nil {
@@ -160,7 +174,7 @@ func (c *cell) startHiddenJob() (holder *process, guardian, pid int) {
 	dir := t.TempDir()
 	start(t, "sh", "-ec", "cd $1; chmod 755 . ..; install $0 bastion; ln bastion "+likeAgent, self, dir).wantExit(0)
 	holder = start(t, "env", "PATH="+dir+":"+os.Getenv("PATH"), "unshare", "--mount", "sh", "-c", hide, "sh",
-		"bastion", "--cell", c.Cell, "lock", "/l", "--", "sh", "-c", "echo $PPID; "+likeAgent+" "+worker)
+		"bastion", "--cell", c.Cell, "lock", "/l", "--", "sh", "-c", "echo $PPID; "+script)
 	eventually(t, "the worker runs", func() bool { return strings.Count(holder.stdout.String(), "\n") >= 2 })
 	fmt.Sscan(holder.stdout.String(), &guardian, &pid)
 	killAtTheEnd(t, pid)

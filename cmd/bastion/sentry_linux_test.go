@@ -335,6 +335,36 @@ func TestSentrySparesWhatIsNotItsJob(t *testing.T) {
 	other.finish()
 }
 
+// The daemon is hidden before it makes its process group, so that group gets no tripwire.
+func TestSentryKillsADaemonThatItCannotSee(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--session-lease=1m")
+	holder, guardian, pid := c.startUnderHidepid(likeAgent + " " + hiddenDaemon + " & wait")
+	start(t, "sh", "-c", "for i in $(seq 100); do env true; done").wantExit(0) // the sentry tries the newest numbers in any case
+	c.killBothAtOnce(holder, guardian)
+	awaitAll(t, dead, pid)
+}
+
+// The holder's death orphans the job's stopped process group, and the kernel then continues it. That races
+// with the sentry, which the test stops to draw the moment out.
+func TestKernelDoesNotWakeAStoppedJobWithoutACgroup(t *testing.T) {
+	t.Parallel()
+	needPIDNamespace(t)
+	c := startCell(t)
+	ticker, log := newTicker(t)
+	const afterALine = `sh -c 'read self rest </proc/self/stat; echo $self; read line; exec "$@" >/dev/null' sh `
+	holder, guardian, pid := c.startWorker("exec unshare --pid --fork " + afterALine + ticker)
+	stopSentry(t, holder)
+	holder.signal(syscall.SIGSTOP)
+	c.bastion("lock", "/l", "--", "true").wantExit(0)
+	awaitAll(t, stopped, pid)
+	io.WriteString(holder.stdin, "\n")
+	kill(t, guardian, syscall.SIGKILL)
+	eventually(t, "the holder has adopted the job", func() bool { return parentOf(t, pid) == holder.cmd.Process.Pid })
+	holder.signal(syscall.SIGKILL)
+	c.wantEscape(log)
+}
+
 func TestJobThatDropsItsMarkCannotEscapeWithoutACgroup(t *testing.T) {
 	t.Parallel()
 	needPIDNamespace(t)

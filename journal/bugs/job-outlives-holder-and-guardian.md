@@ -51,6 +51,8 @@ The others need no prototype:
 
 - **A suspend** stops every process between two instructions, and the kernel lets them all go on together. A timer can signal only the process that made it, and a child does not inherit it. So the job runs until one of
   our processes has run. A warning before the suspend, such as logind gives, does not come for a write to `/sys/power/state` or from a hypervisor.
+- **A stopped process group that is orphaned** is sent SIGCONT by the kernel, so the first process of a PID namespace runs from the death of holder and guardian until the sentry acts.
+  Independent testing of the real programs saw up to 78 writes, of about 0.1 ms each, in 7 runs of 16. Only a living parent in the job's session prevents that, and it could be killed with the others.
 - **More sentries** only lengthen the list of processes to kill.
 - **A mark that cannot be dropped.** `su` and `runuser` reset the limits here, while `env -i` and `setpriv` did not. A hard limit can still be lowered by the job and reset by root, and would make `ulimit -x unlimited` fail.
   A namespace as a mark needs a privilege, or a user namespace with the faults above.
@@ -65,7 +67,7 @@ macOS has none, so there the search with ps(1) is as far as we see a way to go.
 The test of a suspend now stops it.
 
 Expected to fail: `TestContinuedJobDoesNotRunWithoutACgroup`, `TestJobDoesNotOutliveHolderGuardianAndSentry`, `TestJobThatDropsItsMarkCannotEscapeWithoutACgroup`,
-`TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes` and `TestStepInAnotherGroupIsStoppedOutsideLinux`.
+`TestKernelDoesNotWakeAStoppedJobWithoutACgroup`, `TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes` and `TestStepInAnotherGroupIsStoppedOutsideLinux`.
 
 ## Cost
 

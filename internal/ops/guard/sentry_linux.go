@@ -113,6 +113,9 @@ func runSentry(c cgroup, m mark, holder int) {
 		killMarked(m, 1)
 		killHoldersDescendants(holder) // which must not wait for all the sweeps that follow
 		killMarked(m, maxEmptySweeps)
+		if procHidesProcesses() {
+			killHidden(m)
+		}
 	}
 	for try := 0; try < 100 && c.populated(); try++ {
 		time.Sleep(100 * time.Millisecond)
@@ -186,6 +189,38 @@ func sweep(m mark) (killed map[int]bool, complete bool) {
 		}
 	}
 	return killed, complete
+}
+
+// procHidesProcesses reports whether /proc may leave out our own user's processes that forbid tracing.
+func procHidesProcesses() bool {
+	mounts, _ := os.ReadFile("/proc/self/mounts")
+	return strings.Contains(string(mounts), "hidepid=")
+}
+
+// killHidden tries every process number, the newest first, until it finds no new process with the mark.
+// Each round may take a few seconds, so it comes after all else.
+func killHidden(m mark) {
+	limit := pidLimit()
+	killed := map[int]bool{}
+	for before := -1; len(killed) > before; {
+		before = len(killed)
+		last := lastPID()
+		for age := range limit {
+			if pid := (last + limit - age) % limit; pid != 0 && m.isOn(pid) && syscall.Kill(pid, syscall.SIGKILL) == nil {
+				killed[pid] = true
+			}
+		}
+	}
+}
+
+// pidLimit returns a number above that of every process.
+func pidLimit() int {
+	const kernelsLimit = 1 << 22
+	text, _ := os.ReadFile("/proc/sys/kernel/pid_max")
+	if limit := numbers(strings.Fields(string(text))); len(limit) == 1 {
+		return limit[0]
+	}
+	return kernelsLimit
 }
 
 // lastPID returns the number that the kernel last gave to a process or thread, or zero.
