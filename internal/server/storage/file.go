@@ -101,20 +101,24 @@ func isBadRead(err error) bool {
 	return ok && failed.Op == "read" && errors.Is(failed.Err, syscall.EIO)
 }
 
-// A read must fail so many times, over 15 s, for its data to count as damaged. A passing fault may strike
-// most replicas at once, and must not have them all set their data aside. The rest of a grace period is for the repair.
-const badReadAttempts = 31
+// A read must keep failing for 15 s for its data to count as damaged. A passing fault may strike most
+// replicas at once, and must not have them all set their data aside. The rest of a grace period is for the repair.
+const (
+	badReadTime = 15 * time.Second
+	// A failure may take no time, or several seconds.
+	minBadReads, maxBadReads = 3, 31
+)
 
 // BadReadPause is the time between those attempts. Only tests change it.
 var BadReadPause = 500 * time.Millisecond
 
 // RetryBadReads calls read until the disk does not fail it. If the disk keeps failing, the error is ErrDamaged.
 func RetryBadReads(read func() error) error {
-	for attempt := 1; ; attempt++ {
+	for attempt, began := 1, time.Now(); ; attempt++ {
 		switch err := read(); {
 		case !isBadRead(err) || errors.Is(err, ErrDamaged):
 			return err
-		case attempt == badReadAttempts:
+		case attempt == maxBadReads || attempt >= minBadReads && time.Since(began) >= badReadTime:
 			return damaged("%w", err)
 		}
 		time.Sleep(BadReadPause)
