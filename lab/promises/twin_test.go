@@ -200,6 +200,19 @@ func TestEmptyReplicaLeadsNoClientToAnotherCell(t *testing.T) {
 	b.command("get", "/strayed").exits(t, 1)
 }
 
+// The proxy is given only a replica that has no master, and that names the other members' addresses.
+func TestNewProxyIsNotLedToAnotherCell(t *testing.T) {
+	parallel(t)
+	a, b := planTwins(t)
+	b.found()
+	a.replicas[0].start()
+	proxy := a.newProcess("p")
+	proxy.args = []string{"proxy", "--cell", a.replicas[0].addr, "--listen", proxy.addr}
+	proxy.start()
+	command(t, "put", "/strayed", "x", "--cell", proxy.addr, "--timeout", "3s").refuses(t)
+	b.command("get", "/strayed").exits(t, 1)
+}
+
 func TestStatusAtAnEmptyReplicaDoesNotShowAnotherCell(t *testing.T) {
 	parallel(t)
 	a, b := planTwins(t)

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,13 +15,25 @@ import (
 // discover learns which cell this is. The proxy then serves no other for as long
 // as it runs (P13), so it waits for an answer from a server that has a master,
 // which a stray replica of another cell has not. Until then it serves only status.
+//
+// A given address may lead to any cell. But one that it has learned may since have passed to
+// another, and must lead to the cell that it last met at a given address, if that had an id.
 func (p *Proxy) discover(given []string, advertise string) {
+	var metID uint64
 	for attempt := 0; ; attempt++ {
-		addrs := p.knownAddrs(given)
-		err := p.tryJoin(addrs[attempt%len(addrs)], advertise)
+		addrs, wantID := given, metID
+		if metID != 0 {
+			addrs = p.knownAddrs(given)
+		}
+		addr := addrs[attempt%len(addrs)]
+		if slices.Contains(given, addr) {
+			wantID = 0
+		}
+		id, err := p.tryJoin(addr, advertise, wantID)
 		if err == nil {
 			return
 		}
+		metID = cmp.Or(id, metID)
 		if attempt == 50 {
 			p.log.Warn("cannot reach the cell; still trying", "error", err)
 		}
@@ -68,15 +81,19 @@ func (p *Proxy) knownAddrs(given []string) []string {
 	return addrs
 }
 
-// tryJoin greets the server at addr, and returns nil if the proxy now belongs to its cell.
-func (p *Proxy) tryJoin(addr, advertise string) error {
+// tryJoin greets the server at addr, which must be of the cell wantID unless that is zero. It returns
+// the id of that server's cell, if it has one, and no error if the proxy now belongs to it.
+func (p *Proxy) tryJoin(addr, advertise string, wantID uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 	defer cancel()
 	nc, welcome, err := wire.Dial(ctx, p.dialer, addr, &pb.Hello{})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	_ = nc.Close() // we have had all that we came for
+	if wantID != 0 && welcome.CellId != wantID {
+		return 0, fmt.Errorf("%s is not a server of this cell", addr)
+	}
 	p.step(func() {
 		p.relay.Register(p.registration(advertise, nc.LocalAddr()))
 		if !welcome.NoMaster {
@@ -86,9 +103,9 @@ func (p *Proxy) tryJoin(addr, advertise string) error {
 		}
 	})
 	if welcome.NoMaster {
-		return fmt.Errorf("%s is not in touch with a master", addr)
+		return welcome.CellId, fmt.Errorf("%s is not in touch with a master", addr)
 	}
-	return nil
+	return welcome.CellId, nil
 }
 
 // BelongTo tells an embedded proxy the id of its replica's cell, and the members.
