@@ -3,10 +3,13 @@ package fence
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"time"
@@ -61,18 +64,51 @@ func (x *exchange) serve(next http.Handler, r *http.Request, overtaken context.C
 	if r.Body != nil && r.Body != http.NoBody {
 		r.Body = requestBody{x, r.Body}
 	}
-	next.ServeHTTP(x, r)
+	x.call(next, r)
 	if x.disarm != nil {
 		x.disarm()
 	}
-	if cause := context.Cause(overtaken); cause != nil {
+	err := x.failure()
+	if err == nil && x.held == nil {
+		x.publishHeader() // for trailers, and for a handler that wrote nothing
+	}
+	return err
+}
+
+// call runs next. If that panics once the exchange has failed, as httputil.ReverseProxy does, it is taken to have
+// returned. Otherwise middleware might recover, and the server would finish the response as if it were whole.
+func (x *exchange) call(next http.Handler, r *http.Request) {
+	defer func() {
+		if x.failure() != nil {
+			logPanic(r, recover())
+		}
+	}()
+	next.ServeHTTP(x, r)
+}
+
+// failure returns why the handler's response must not be completed, or nil.
+func (x *exchange) failure() error {
+	if cause := context.Cause(x.overtaken); cause != nil {
 		return fmt.Errorf("%w: %w", errOvertaken, cause)
 	}
 	if x.held != nil {
 		return x.held.err
 	}
-	x.publishHeader() // for trailers, and for a handler that wrote nothing
 	return nil
+}
+
+// logPanic reports a recovered value, if any, as the server would have done.
+func logPanic(r *http.Request, value any) {
+	err, _ := value.(error)
+	if value == nil || errors.Is(err, http.ErrAbortHandler) {
+		return
+	}
+	logger := log.Default()
+	server, ok := r.Context().Value(http.ServerContextKey).(*http.Server)
+	if ok && server.ErrorLog != nil {
+		logger = server.ErrorLog
+	}
+	logger.Printf("fence: panic serving %s: %v\n%s", r.RemoteAddr, value, debug.Stack())
 }
 
 // finish completes the response of a handler that was not overtaken. It may wait for the peer.

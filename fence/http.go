@@ -29,6 +29,7 @@ func Attach(r *http.Request, s bastion.Sequencer) { r.Header.Set(Header, s.Strin
 // and is answered 409, whatever next says. If next had already begun a response,
 // the connection is broken instead, by a panic with http.ErrAbortHandler. If middleware
 // hides the connection, the request's goroutine then ends even if the panic is recovered.
+// If next itself panics once it has been overtaken, the panic is logged, and goes no further.
 // So that it can be broken off, a response of known length is completed only when next has returned.
 //
 // A response to HEAD or over HTTP/1.0 would look whole even so, and does not begin until next has returned.

@@ -377,3 +377,33 @@ func TestResponseIsWholeIfItsHandlerThenHijacksTheConnection(t *testing.T) {
 	defer response.Body.Close()
 	expect.Equal(t, string(expect.That(io.ReadAll(response.Body)).OK(t)), "whole")
 }
+
+// httputil.ReverseProxy panics with http.ErrAbortHandler whenever it is interrupted.
+func TestOvertakenHandlerThatPanicsIsNotAcknowledged(t *testing.T) {
+	behindEach(t, []string{"none", "recovery", "TimeoutHandler"}, func(t *testing.T, wrap func(http.Handler) http.Handler) {
+		for _, value := range []any{http.ErrAbortHandler, "a bug in the handler"} {
+			for _, begins := range []bool{true, false} {
+				waiting := make(chan struct{})
+				r := startRace(t, wrap, wholeBody, func(w http.ResponseWriter, req *http.Request) {
+					if begins {
+						io.WriteString(w, "the first half")
+					}
+					close(waiting)
+					<-req.Context().Done()
+					panic(value)
+				})
+				<-waiting
+				r.admitSuccessor()
+				status, err := r.answer()
+				if begins && err == nil || !begins && status != http.StatusConflict {
+					t.Errorf("after a panic with %q (response begun: %v) the answer is %d, %v", value, begins, status, err)
+				}
+			}
+		}
+	})
+}
+
+func TestPanicOfAHandlerThatIsNotOvertakenIsPassedOn(t *testing.T) {
+	r := startRace(t, middleware["recovery"], wholeBody, func(http.ResponseWriter, *http.Request) { panic("a bug in the handler") })
+	expect.Equal(t, expect.That(r.answer()).OK(t), http.StatusInternalServerError)
+}
