@@ -86,7 +86,7 @@ func (b *addressBook) knownReplicas() []string { return slices.Clone(b.members) 
 
 // others returns a round without the server of a connection.
 func (b *addressBook) others(than dialResult) []string {
-	return slices.DeleteFunc(b.round(), func(addr string) bool { return addr == than.addr || addr == than.remote })
+	return slices.DeleteFunc(b.round(), than.isOnlyServerAt)
 }
 
 // tried sends an address to the back of its kind.
@@ -155,7 +155,7 @@ func (b *addressBook) alternatives(to dialResult, onlyReplica bool, unreachable 
 	var found []string
 	add := func(most int, from []string) {
 		for _, addr := range from {
-			if len(found) < most && addr != to.addr && addr != to.remote && !slices.Contains(found, addr) {
+			if len(found) < most && !to.isOnlyServerAt(addr) && !slices.Contains(found, addr) {
 				found = append(found, addr)
 			}
 		}

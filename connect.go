@@ -71,8 +71,13 @@ type dialer struct {
 type dialResult struct {
 	conn         *wire.Conn // nil if the answer was a refusal
 	welcome      *pb.Welcome
-	addr, remote string      // as dialed, and as resolved
-	server       wire.Server // set only if the dial failed
+	addr, remote string // as dialed, and as resolved
+	server       wire.Server
+}
+
+// isOnlyServerAt reports whether a dial of addr can lead to no other server than this connection's.
+func (l dialResult) isOnlyServerAt(addr string) bool {
+	return addr == l.remote || addr == l.addr && l.server.Others == 0
 }
 
 func newConnector(cell string, o options) (*connector, error) {
@@ -89,7 +94,7 @@ func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResul
 	if err != nil {
 		return dialResult{welcome: welcome, addr: addr, remote: addr, server: server}, err
 	}
-	return dialResult{conn: wire.NewConn(nc, wire.ClientLimits), welcome: welcome, addr: addr, remote: nc.RemoteAddr().String()}, nil
+	return dialResult{conn: wire.NewConn(nc, wire.ClientLimits), welcome: welcome, addr: addr, remote: nc.RemoteAddr().String(), server: server}, nil
 }
 
 // connect makes one attempt, which counts as failed until succeeded is called.
@@ -151,7 +156,7 @@ func (k *connector) noteResult(l dialResult, err error) {
 
 // tryOtherServers gives each server that a host name stands for its turn in the round. The dialer begins with another each time.
 func (k *connector) tryOtherServers(failed dialResult) {
-	if k.repeats[failed.addr] < failed.server.Others && !slices.Contains(k.round.untried, failed.addr) {
+	if failed.server.Addr.IsValid() && k.repeats[failed.addr] < failed.server.Others && !slices.Contains(k.round.untried, failed.addr) {
 		k.repeats[failed.addr]++
 		k.round.untried = append(slices.Clip(k.round.untried), failed.addr)
 	}
@@ -185,7 +190,10 @@ func (k *connector) dialerFor(addr string) dialer {
 // servers that we cannot trust may only be former members, but one that we trust can refuse us.
 func (k *connector) noteFailure(l dialResult, err error) {
 	server := givenServer{l.addr, l.server.Addr}
-	if server.resolved.IsValid() {
+	if _, counted := k.others[l.addr]; !counted && l.server.Others > 0 {
+		k.refusal = nil // it may rest on too low a count of the servers, and will come again if not
+	}
+	if server.resolved.IsValid() || l.server.Others > 0 {
 		k.others[l.addr] = l.server.Others
 	}
 	isOutdated := func(s givenServer, _ bool) bool { return s == server || s.addr == l.addr && !server.resolved.IsValid() }

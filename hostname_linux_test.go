@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -64,7 +65,7 @@ func serveAs(t *testing.T, kind, addr string) {
 	}
 	t.Cleanup(func() { ln.Close() })
 	welcome := map[string]*pb.Welcome{
-		"sound":      {Cell: "ours"},
+		"sound":      {Cell: "ours", CellId: 1},
 		"masterless": {Cell: "ours", NoMaster: true},
 		"foreign":    {Cell: "theirs", Error: pb.Errorf(pb.Code_INVALID, "this is another cell")},
 	}[kind]
@@ -114,5 +115,46 @@ func TestEachServerBehindAHostNameCountsAsIfItWereListed(t *testing.T) {
 				t.Errorf("the outcome is %v, want %v", got, want)
 			}
 		})
+	}
+}
+
+func TestASearchTriesTheOtherServersOfThePresentHostName(t *testing.T) {
+	for _, search := range []session.Search{session.SearchMaster, session.SearchAnyServer} {
+		k := serversBehindAName(t, []string{"sound", "sound"})
+		from, err := k.connect(t.Context(), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := &searcher{connector: k, from: from}
+		s.do(search, 1)
+		s.running.Wait()
+		found := s.end()
+		from.conn.Close()
+		if found.conn == nil {
+			t.Fatalf("search %v found no other server than %s", search, from.remote)
+		}
+		found.conn.Close()
+	}
+}
+
+func TestAHostNameWhoseServersAreAllDownCountsForEachOfThem(t *testing.T) {
+	for _, given := range [][]string{{"cell.test:1", "old:1", "old:2"}, {"old:1", "old:2", "cell.test:1"}} {
+		down := wire.DialerForHost(netip.MustParseAddr("127.78.0.1"), netip.MustParseAddr("127.78.0.2"), netip.MustParseAddr("127.78.0.3"))
+		k, err := newConnector(strings.Join(given, ","), options{dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if strings.HasPrefix(addr, "old") {
+				return nil, trust.Explain(tls.RecordHeaderError{})
+			}
+			return down(ctx, addr)
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		k.book.given = given // unshuffled
+		for range 4 {
+			_, _ = k.connect(t.Context(), 0)
+			if err := k.finalRefusal(); err != nil {
+				t.Fatalf("given %v, it gave up for two servers of five: %v", given, err)
+			}
+		}
 	}
 }

@@ -43,6 +43,7 @@ func (s *searcher) do(search session.Search, secret uint64) {
 	if search == session.StopSearch {
 		return
 	}
+	s.from.server.PutLast()
 	c, book := s.connector.dialer, &s.connector.book
 	few := search == session.SearchFewReplicas
 	var answers atomic.Int64

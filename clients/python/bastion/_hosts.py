@@ -17,7 +17,7 @@ import selectors
 import socket
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -40,10 +40,16 @@ _failed_at: dict[Target, int] = {}  # by IP address and port, the order in which
 _failures = itertools.count(1)
 
 
-def dial(target: Target, timeout: float) -> socket.socket:
-    """Return the first connection to be made to any of a host's addresses. The timeout begins once they are known."""
+def dial(target: Target, timeout: float, note_others: Callable[[int], None] | None = None) -> socket.socket:
+    """Return the first connection to be made to any of a host's addresses. The timeout begins once they are known.
+
+    note_others is then told how many servers beside one they stand for.
+    """
     addresses = _get_addresses(target) if _is_ip(target[0]) else _resolve(target)
     addresses = sorted(addresses, key=lambda address: _failed_at.get(address[1][:2], 0))
+    if note_others:
+        by_family = Counter(family for family, _ in set(addresses))
+        note_others(max(by_family.values(), default=1) - 1)
 
     def take_new() -> list[Address]:
         new = [address for address in _known.get(target, []) if address not in addresses]

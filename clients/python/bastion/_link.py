@@ -40,6 +40,7 @@ class Link:
         self._session, self._connector, self._transport = session, connector, transport
         self._selector, self._post = selector, post
         self._connection: Connection | None = None
+        self._present_server: _hosts.Target | None = None  # where that leads, if it was made by a name with several addresses
         self._asked: messages.Move | None = None  # it waits for the session to open, since the next hello must name that
         self._unreachable: list[str] = []  # as of the latest frame
         self._closed = False
@@ -106,12 +107,20 @@ class Link:
         attempt = Attempt(address, self._connector.book.hello(address, self._session.secret))
         attempt.hello.principal = self._transport.principal
         handshake_timeout = self._connector.shared_name_timeout() / SECOND
+        if self._connection and self._present_server:
+            _hosts.put_last(self._present_server)  # so that its name leads to another
+
+        def note_others(others: int) -> None:
+            if others:
+                self._post(lambda: self._connector.resolved(address, others))
 
         def dial(target: tuple[str, int], timeout: float) -> socket.socket:
-            sock = self._transport.dialer(target, timeout)
             if self._transport.dialer is _hosts.dial:
+                sock = _hosts.dial(target, timeout, note_others)
                 attempt.server = _hosts.server_of(target, sock)
                 attempt.handshake_timeout = handshake_timeout if attempt.server.others else None
+            else:
+                sock = self._transport.dialer(target, timeout)
             self._post(lambda: self._connector.reached(self._session.leases.now, address))
             return sock
 
@@ -137,13 +146,14 @@ class Link:
             log.info("cannot connect to %s", self._connector.last_failure)
             return
         outdated = attempt.hello.session != self._session.secret or self._closed
-        if not self._connector.answered(connection.address, connection.remote, connection.welcome, outdated=outdated, server=attempt.server):
+        server = attempt.server
+        if not self._connector.answered(connection.address, connection.remote, connection.welcome, outdated=outdated, server=server):
             connection.close()
             return
         # Only the first Welcome may send us on, or proxies could pass us round for ever.
         self._asked = None if self._connection else connection.welcome.move
         self._close_connection()
-        self._connection = connection
+        self._connection, self._present_server = connection, server.resolved
         self._selector.register(connection.sock, selectors.EVENT_READ)
         self.reconnects += self._session.secret != 0
         self._session.connected(connection.welcome.takes_fragments)

@@ -99,6 +99,27 @@ class ConnectorTest(unittest.TestCase):
                 self.connector.failed(self.dial(), _tls.explain(error), Server((ips[i % len(ips)], 1), others))
             self.assertEqual(isinstance(self.connector.refusal, errors.PermissionDenied), gives_up, ips)
 
+    def test_a_host_name_whose_servers_are_all_down_counts_for_each_of_them(self):
+        error = ssl.SSLCertVerificationError()
+        error.verify_message = "certificate has expired"
+        for given in ["cell:1", "old:1", "old:2"], ["old:1", "old:2", "cell:1"]:
+            self.start(*given)
+            self.book.given = given  # unshuffled
+            for _ in range(9):
+                address = self.dial()
+                if address == "cell:1":
+                    self.connector.resolved(address, others=2)
+                self.connector.failed(address, ConnectionRefusedError() if address == "cell:1" else _tls.explain(error))
+                self.assertIsNone(self.connector.refusal)
+
+    def test_a_search_tries_the_other_servers_of_the_present_host_name(self):
+        for search in Search.MASTER, Search.ANY_SERVER:
+            self.start("cell:1", placement=Placement.PINNED)
+            self.assertTrue(self.connector.answered(self.dial(), "10.0.0.1:1", OURS, outdated=False, server=Server(("10.0.0.1", 1), 1)))
+            self.connector.search(search, [])
+            self.assertEqual(self.connector.next_address(self.now, has_session=True), "cell:1")
+            self.assertTrue(self.connector.answered("cell:1", "10.0.0.2:1", OURS, outdated=False, server=Server(("10.0.0.2", 1), 1)))
+
     def test_one_address_of_a_restoration_is_a_reason_to_give_up(self):
         for name, gives_up in ("cell.1", True), ("other.1", False):
             self.start("a:1", "b:1", "c:1")

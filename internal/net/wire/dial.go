@@ -87,6 +87,7 @@ func dialAny(ctx context.Context, from netip.Addr, addrs []netip.AddrPort) (foun
 	if found != nil {
 		return found, nil
 	}
+	noteNoneReached(ctx, addrs)
 	return nil, failure
 }
 

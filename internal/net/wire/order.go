@@ -46,11 +46,18 @@ func (o *dialOrder) sorted(ips []netip.Addr, port uint16) (addrs []netip.AddrPor
 }
 
 // A Server is the one that a dial reached, of those that a host name stands for.
-// The zero value is the only server at an address, or none.
+// The zero value is the only server at an address. If a dial reached none of several, only Others is set.
 type Server struct {
 	Addr netip.AddrPort
 	// Others counts the name's other addresses of the same family. Those of the other family may be the same machines.
 	Others int
+}
+
+// PutLast has the name's other servers dialled before this one.
+func (s Server) PutLast() {
+	if s.Addr.IsValid() {
+		order.putLast(s.Addr)
+	}
 }
 
 // serverKey is the key in a dial's context of a *Server, for the TCP dialer to fill in.
@@ -60,10 +67,23 @@ type serverKey struct{}
 func DialServer(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, Server, error) {
 	var server Server
 	nc, welcome, err := dialAndGreet(context.WithValue(ctx, serverKey{}, &server), dial, addr, hello)
-	if server.Addr.IsValid() && (err != nil || welcome.NoMaster) {
-		order.putLast(server.Addr)
+	if err != nil || welcome.NoMaster {
+		server.PutLast()
 	}
 	return nc, welcome, server, err
+}
+
+// noteNoneReached takes the addresses of a host, none of which accepted a connection.
+func noteNoneReached(ctx context.Context, addrs []netip.AddrPort) {
+	server, ok := ctx.Value(serverKey{}).(*Server)
+	if !ok {
+		return
+	}
+	byFamily := map[bool]int{}
+	for _, addr := range addrs {
+		byFamily[addr.Addr().Is4()]++
+	}
+	*server = Server{Others: max(byFamily[true], byFamily[false], 1) - 1}
 }
 
 // noteReached takes the addresses of a host in the order of dialling, and the one that accepted a connection.

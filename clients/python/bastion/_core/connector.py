@@ -47,7 +47,8 @@ class Connector:
         self._others: dict[str, int] = {}  # for each host name, how many servers it stands for beside the last that was reached
         self._repeats: Counter[str] = Counter()  # how often each has been put back into the round, for the sake of those
 
-        self._present: tuple[str, ...] = ()  # the connection's address, as dialled and as resolved; empty if there is none
+        # The connection's address as resolved, and as dialled unless that stands for other servers too. Empty if there is none.
+        self._present: tuple[str, ...] = ()
         self._dialling: set[str] = set()
         self._handshakes: dict[str, int] = {}  # of those, the ones that have connected, each with how long we wait for it
         self._handshake_wait = MIN_HANDSHAKE_WAIT
@@ -109,6 +110,12 @@ class Connector:
         """Return when to give up a handshake with one of a name's several servers. The others are not dialled until it has ended."""
         return 2 * self._handshake_wait
 
+    def resolved(self, address: str, others: int) -> None:
+        """Note how many servers beside one a host name stands for. They count even if none can be reached."""
+        if others and address in self.book.given and address not in self._others:
+            self._others[address] = others
+            self.refusal = self._refusal = None  # it may rest on too low a count of the servers, and will come again if not
+
     def reached(self, now: int, address: str) -> None:
         """Note that an attempt has made its TCP connection."""
         self._handshakes[address] = now + self._handshake_wait
@@ -151,7 +158,8 @@ class Connector:
             return False
         if isinstance(self._purpose, messages.Move):
             self._cooldown_until = 0
-        self._present, self.last_failure = (address, remote), ""
+        self._present = (remote,) if server.others else (address, remote)
+        self.last_failure = ""
         self._latest, self._silences = "", 0
         self._aim(None, [])
         return True
