@@ -309,8 +309,12 @@ func (x *exchange) FlushError() error {
 		x.held.flushed = true
 		return nil
 	}
+	impliesStatus := !x.responding
 	return x.respond(func() error {
 		if x.unwritten == 0 && x.withheld == nil {
+			if impliesStatus {
+				x.w.WriteHeader(http.StatusOK) // which sends nothing, but gives a hijack a header to send
+			}
 			return nil // there is no body, so the header would be the whole response
 		}
 		return http.NewResponseController(x.w).Flush()

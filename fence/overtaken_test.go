@@ -407,3 +407,20 @@ func TestPanicOfAHandlerThatIsNotOvertakenIsPassedOn(t *testing.T) {
 	r := startRace(t, middleware["recovery"], wholeBody, func(http.ResponseWriter, *http.Request) { panic("a bug in the handler") })
 	expect.Equal(t, expect.That(r.answer()).OK(t), http.StatusInternalServerError)
 }
+
+func TestEmptyResponseThatWasFlushedArrivesIfItsHandlerThenHijacks(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "0")
+		w.(http.Flusher).Flush()
+		if conn, _, err := w.(http.Hijacker).Hijack(); err == nil {
+			conn.Close()
+		}
+	})))
+	defer server.Close()
+	request := expect.That(http.NewRequest(http.MethodPut, server.URL, nil)).OK(t)
+	fence.Attach(request, exclusive(1))
+	response := expect.That(server.Client().Do(request)).OK(t)
+	defer response.Body.Close()
+	expect.Equal(t, response.StatusCode, http.StatusOK)
+}

@@ -12,6 +12,8 @@ The fence withholds that byte until the handler returns, and by then the server 
 
 `Hijack` sends what is withheld first. It does so only if the connection can be hijacked, so that a failed attempt does not complete a response that a successor may yet overtake.
 
+Independent testing then found that an empty response, flushed with no status, still lost its header. The flush now implies the status (`TestEmptyResponseThatWasFlushedArrivesIfItsHandlerThenHijacks`).
+
 ## Test
 
 `TestResponseIsWholeIfItsHandlerThenHijacksTheConnection` and `TestHijackThatCannotSucceedCompletesNoResponse`.
