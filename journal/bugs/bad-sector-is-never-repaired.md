@@ -15,7 +15,7 @@ At a start, a file whose reading keeps failing with EIO for 15 s is damaged, and
 device that has gone away costs no data. A running replica whose store cannot be read still only exits, and decides at its next start.
 
 Our first fix tried only twice, with no pause. Independent testing showed that two failed reads on two replicas of three then left a sound cell in need of a salvage.
-Our second counted 31 attempts, which took 77 s when each read took 2 s to fail. It now goes by the time, with three attempts at least.
+Our second counted 31 attempts, which took 77 s when each read took 2 s to fail. It now goes by the time, with three attempts at least. The file `WITNESS` was also waited for three times over (`TestMarkThatCannotBeReadIsWaitedForOnlyOnce`).
 
 ## Test
 

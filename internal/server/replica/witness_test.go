@@ -278,6 +278,26 @@ func badBlocks(dir, part string, lasting bool) vfs.FS {
 	}))
 }
 
+// The mark is read three times at a start, and to wait for each would take a whole grace period.
+func TestMarkThatCannotBeReadIsWaitedForOnlyOnce(t *testing.T) {
+	cell := startUnused(t)
+	must(t, cell.Replicas[0].Abort())
+	var reads atomic.Int64
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead && filepath.Base(op.Path) == "WITNESS" {
+			reads.Add(1)
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	r, err := replica.Start(replica.OnDisk(cell.Configs[0], disk))
+	must(t, err)
+	cell.Replicas[0] = r
+	if reads.Load() > 40 {
+		t.Errorf("it tried %d times", reads.Load())
+	}
+}
+
 func init() { storage.BadReadPause = time.Millisecond }
 
 func TestOnlyAFileThatKeepsFailingToBeReadIsDamage(t *testing.T) {

@@ -42,9 +42,17 @@ func (d *Dir) readMark() (mark witnessMark, marked bool, err error) {
 // VacateWitness erases the witness file at path if this directory has been moved since it last ran. That file is then
 // another directory's, which must be able to see that it is gone. Call it before OpenWitness, which would use the file again.
 func (d *Dir) VacateWitness(path string) {
-	if mark, marked, err := d.readMark(); err == nil && marked && mark.isElsewhere(path) {
+	if mark, marked, err := d.peekMark(); err == nil && marked && mark.isElsewhere(path) {
 		_ = EraseWitness(path) // if it stays, the other directory is only stranded
 	}
+}
+
+// peekMark is readMark for a caller that can do without the mark, and so does not wait for a failing disk.
+func (d *Dir) peekMark() (mark witnessMark, marked bool, err error) {
+	if _, err := d.root.readOnce(markName); isBadRead(err) {
+		return mark, true, err
+	}
+	return d.readMark()
 }
 
 // EraseOtherWitness sees that no witness file of this directory is left on this machine
@@ -66,7 +74,7 @@ func (d *Dir) EraseOtherWitness(own *WitnessFile) error {
 // MarkWitness durably records that w, which may be nil, is the directory's only witness. Call
 // it before a proof goes into w. It may be called while the Log and Store are in use.
 func (d *Dir) MarkWitness(w *WitnessFile) error {
-	switch mark, marked, err := d.readMark(); {
+	switch mark, marked, err := d.peekMark(); {
 	case w == nil && !marked, err == nil && mark.names(w):
 		return nil
 	case w == nil:
