@@ -336,9 +336,28 @@ func TestAProxyWhoseMasterAloneIsSilentIsNotCutOff(t *testing.T) {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})
 	w.paused = true
-	w.after(800*time.Millisecond, func() { w.vacant = true }) // twice the longest that followers keep a silent master
+	w.after(800*time.Millisecond, func() { w.vacant = true }) // longer than the 0.5 s that P10 allows for an election timeout
 	if took := w.until(w.relay.NeedsPeerCheck); took < time.Minute {
 		t.Errorf("after %v it took itself to be cut off", took)
+	}
+}
+
+// With a long election timeout the followers go on naming a master that is only paused. The proxy cannot tell
+// that from being cut off, but it must wait most of a second, and then send nobody away if the others fare no better.
+func TestAProxyIsSlowToTakeASilentMasterThatFollowersKeepForACut(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	w.paused = true
+	if took := w.until(w.relay.NeedsPeerCheck); took < 900*time.Millisecond {
+		t.Errorf("after only %v it took itself to be cut off", took)
+	}
+	w.relay.SetPeerCheck(false)
+	if w.relay.pong().CutOff {
+		t.Error("it sends its clients away, though no other proxy serves")
+	}
+	w.paused = false
+	if took := w.until(w.relay.CanServe); took > time.Second || w.relay.pong().CutOff {
+		t.Errorf("with the master back, it took %v to serve", took)
 	}
 }
 
