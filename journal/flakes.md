@@ -32,3 +32,9 @@ which die with one thread of it, while its lock goes with the last. The test now
   by waiting in vain or on a lost session; `TestLoadThroughHandovers` and `TestLoadOfWitnesses` because the master that they chose has gone; and three times Porcupine
   had no verdict in 90 s. Once `bastion dev` took over 10 s to start for `TestPages`. To excuse any of these would make the tests weaker.
 - In a process that is frozen every second, a test that waits for an expiry can wait in vain. That fits L5 and F2: after each stall or election the master starts its wait again.
+
+## A starved replica that was short of room
+
+`TestFullCellRefusesGrowthAndDoesAllElse` failed 3 runs of 6 under the race detector on three busy cores, at `1ba3bfb`. The master twice logged that its store took over half of its 48 MiB disk,
+and had room again within 4 s. Nothing was lost, and no write failed. Nine more runs, three at a time on three cores, passed, and so the cause is not known.
+We suspect that a reclaim which could not help starts a pause of four times its own length, during which the store is taken to be full however much of it has become old.
