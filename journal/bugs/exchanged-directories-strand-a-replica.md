@@ -14,6 +14,9 @@ A witness is named for its directory's path. The first replica used the other's 
 A directory that has been moved since it last ran erases the file at its new path, and makes another. A replica whose marked file is no longer at its path,
 while a live process has another there, takes its own for erased. The rule is the same as before: no run counts while its old proof may stand.
 
+Independent testing found that a moved directory is still stranded if the one that takes its path is empty, or is an old copy from that path, since neither knows that it was moved.
+That is open (`TestEmptyDirectoryAtAMovedOnesPathDoesNotStrandIt`, which is expected to fail).
+
 ## Test
 
 `TestReplicasThatExchangeTheirDirectoriesPathsAreNotStranded`.

@@ -20,3 +20,6 @@ A learned address must lead to the cell that the proxy last met at a given addre
 ## Cost
 
 A proxy that is given only a replica with an empty disk waits until that replica has joined its cell.
+
+Independent testing found that this fix has a bug of its own, which is open. The proxy checks the addresses that the first server named against the id of the last that it met, so a stray
+can keep it from its cell (`TestStrayDoesNotKeepANewProxyFromItsCell`, which is expected to fail). We keep the fix, since writes to the wrong cell are worse.

@@ -22,3 +22,19 @@ Reads are slower at the median, which fits the system call that each cache hit n
 
 In the first run of the new code the drivers fell over a second behind with their reads, away from any fault. That run also waited longest for its host.
 We did not find the cause, and cannot rule out that dearer cache hits leave the drivers with less to spare.
+
+## Again, at `20be25a`
+
+The same comparison was made again after the later fixes, on a machine of the same kind. These are all the runs.
+**None had a violation, a lost session or leader, a failed operation or an unprovoked election,** and the drivers kept up in all.
+
+| | `a02c09d` | `20be25a` |
+|---|---|---|
+| p99 of changes in the worst second | 257, 178, 116 | 91, 98, 87 |
+| steady p99 of changes | 23.5, 29.2, 15.3 | 18.2, 17.9, 17.1 |
+| p50 of reads | 0.77, 0.63, 0.64 | 0.80, 0.86, 0.86 |
+| p99 of reads | 4.8, 3.5, 3.6 | 4.1, 4.8, 4.7 |
+| longest wait for a silent cacher | 4,531, 4,535, 4,540 | 2,389, 2,383, 2,383 |
+| servers' CPU, s | 576, 524, 537 | 554, 575, 570 |
+| servers' memory, MiB | 13,364, 12,907, 12,809 | 7,965, 8,118, 8,028 |
+| time that the virtual CPUs waited for the host, s | 131, 32, 14 | 7, 20, 32 |

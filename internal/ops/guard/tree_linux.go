@@ -155,7 +155,7 @@ func (t *tree) relatives(except map[int]bool) []int {
 	if g == 0 && t.mark == noMark {
 		return nil
 	}
-	all, _ := numberedEntries("/proc")
+	all, _ := listProcesses()
 	return slices.DeleteFunc(all, func(pid int) bool {
 		return except[pid] || (!isInOurSessionsGroup(pid, g) && !t.mark.isPlainlyOn(pid))
 	})
@@ -417,3 +417,6 @@ func (t *tree) groups() map[group][]int {
 	})
 	return groups
 }
+
+// listProcesses is a variable so that a test can act between the listing and its use.
+var listProcesses = func() ([]int, error) { return numberedEntries("/proc") }

@@ -1,0 +1,36 @@
+//go:build linux
+
+package promises
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// The proxy is given a replica that is cut off from its peers, and then a stray of another cell.
+func TestStrayDoesNotKeepANewProxyFromItsCell(t *testing.T) {
+	parallel(t)
+	ours, other := startCell(t, cuttable), startCell(t, three)
+	kill(other.replicas[1:]...)
+	given, stray := ours.replicas[0], other.replicas[0]
+	for _, peer := range ours.replicas[1:] {
+		ours.net.block(given.host, peer.host)
+		ours.net.block(peer.host, given.host)
+	}
+	for _, r := range []*process{given, stray} {
+		r.stop()
+		r.start() // so that it has never heard of a master
+		eventually(t, r.name+" answers", func() bool { return status(r).Cell != "" })
+	}
+	proxy := ours.newProcess("p")
+	proxy.args = []string{"proxy", "--cell", addrs(given, stray), "--listen", proxy.addr}
+	proxy.start()
+	knownbug.Expect(t, func() error {
+		if o := command(t, "put", "/f", "x", "--cell", proxy.addr, "--timeout", "10s"); o.status != 0 {
+			return errors.New(o.stderr)
+		}
+		return nil
+	})
+}
