@@ -6,8 +6,11 @@ build:
 
 # -count=1, since Go's test cache cannot see that a test builds and runs the programs.
 # On two cores the slowest package takes about the 10 minutes that Go would allow it.
+# The public packages go first, a few at a time. Their tests run whole cells with leases of 3 s in
+# one process, which the long computations under internal/ would starve: see journal/flakes.md.
 test:
-	go test -count=1 -timeout=30m $(TESTFLAGS) ./...
+	go test -count=1 -timeout=30m -p 3 $(TESTFLAGS) $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
+	go test -count=1 -timeout=30m $(TESTFLAGS) ./clients/... ./cmd/... ./internal/...
 	cd lab && go test -count=1 -timeout=30m -p $$(go run ./internal/packagelimit) $(TESTFLAGS) ./...
 
 # The commit of the previous release. Its newest cell version must be older than this one's.

@@ -38,3 +38,9 @@ which die with one thread of it, while its lock goes with the last. The test now
 `TestFullCellRefusesGrowthAndDoesAllElse` failed 3 runs of 6 under the race detector on three busy cores, at `1ba3bfb`. The master twice logged that its store took over half of its 48 MiB disk,
 and had room again within 4 s. Nothing was lost, and no write failed. Nine more runs, three at a time on three cores, passed, and so the cause is not known.
 We suspect that a reclaim which could not help starts a pause of four times its own length, during which the store is taken to be full however much of it has become old.
+
+## Elections' tests beside every other package
+
+Several tests of `election` failed together, with sessions in jeopardy or expired, in two of three runs of the whole module under the race detector. They passed whenever the package ran with few others.
+Each runs a cell of three with leases of 3 s inside the test's process, and they began while all other packages were being compiled and run, thirty-two at a time. We take that for starvation, though we did not trace it.
+`make test` now runs the public packages first, three at a time. No test's limits have changed.
