@@ -44,3 +44,8 @@ We suspect that a reclaim which could not help starts a pause of four times its 
 Several tests of `election` failed together, with sessions in jeopardy or expired, in two of three runs of the whole module under the race detector. They passed whenever the package ran with few others.
 Each runs a cell of three with leases of 3 s inside the test's process, and they began while all other packages were being compiled and run, thirty-two at a time. We take that for starvation, though we did not trace it.
 `make test` now runs the public packages first, three at a time. No test's limits have changed.
+
+## A removed replica that called before it was stopped
+
+`TestRunbook` failed once because status still named r5 just after its replacement. The runbook removes a member and then stops it, and r5 had called in between,
+which status rightly reports for a few seconds. The test now allows that one line at first, and then waits until status does not name r5 at all.

@@ -28,7 +28,8 @@ var scenes = map[string]struct{ before, after string }{
 	"Finish an upgrade": {after: `bastion status | grep "^cell version";` + holderIsWell},
 	"Replace a disk":    {after: `bastion handover r2;` + holderIsWell},
 	"Replace a replica": {after: `
-		bastion handover r6; [[ $(bastion status) != *r5* ]]
+		bastion handover r6; [[ $(bastion status | grep -v '^refused: a process runs as r5 on the data directory of a member that was removed') != *r5* ]]
+		until [[ $(bastion status) != *r5* ]]; do sleep 0.1; done # it may have called between its removal and its stop, which status rightly shows for a while
 		refused --certs certs/r5;` + holderIsWell},
 	"Renew certificates": {`
 		until (( $(cat machines/*/log | grep -c reloaded) >= 6 )); do sleep 0.1; done # r5's revocation; two changes in a second are one reload`, `
