@@ -48,4 +48,5 @@ Each runs a cell of three with leases of 3 s inside the test's process, and they
 ## A removed replica that called before it was stopped
 
 `TestRunbook` failed once because status still named r5 just after its replacement. The runbook removes a member and then stops it, and r5 had called in between,
-which status rightly reports for a few seconds. The test now allows that one line at first, and then waits until status does not name r5 at all.
+which status rightly reports for a few seconds. The test now allows that one line at first, checks that r5 has stopped, and gives status about 10 s to stop naming it.
+An independent review asked for that check and that bound, without which the test was less strict than before.

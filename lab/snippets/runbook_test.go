@@ -29,7 +29,9 @@ var scenes = map[string]struct{ before, after string }{
 	"Replace a disk":    {after: `bastion handover r2;` + holderIsWell},
 	"Replace a replica": {after: `
 		bastion handover r6; [[ $(bastion status | grep -v '^refused: a process runs as r5 on the data directory of a member that was removed') != *r5* ]]
-		until [[ $(bastion status) != *r5* ]]; do sleep 0.1; done # it may have called between its removal and its stop, which status rightly shows for a while
+		[[ -d machines/${IP[r5]} && ! -e machines/${IP[r5]}/bastion-replica.pid ]]
+		# It may have called between its removal and its stop, which status rightly shows for 3 s.
+		for try in $(seq 100); do shown=$(bastion status); [[ $shown == *r5* ]] || break; sleep 0.1; done; [[ $shown != *r5* ]]
 		refused --certs certs/r5;` + holderIsWell},
 	"Renew certificates": {`
 		until (( $(cat machines/*/log | grep -c reloaded) >= 6 )); do sleep 0.1; done # r5's revocation; two changes in a second are one reload`, `
