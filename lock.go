@@ -78,11 +78,17 @@ func (c *Client) acquire(ctx context.Context, a *pb.Acquire, opts []LockOption) 
 		if !o.create || !errors.Is(err, ErrNotFound) {
 			return l, err
 		}
-		if _, err := c.Create(ctx, a.Path, nil, Parents()); err != nil && !errors.Is(err, ErrExists) {
+		if _, err := c.Create(patient{ctx}, a.Path, nil, Parents()); err != nil && !errors.Is(err, ErrExists) {
 			return nil, err
 		}
 	}
 }
+
+// A patient context ends when its own does, but does not say when that will be.
+// A change that is made with one waits its turn, as a claim does, and is never shed.
+type patient struct{ context.Context }
+
+func (patient) Deadline() (time.Time, bool) { return time.Time{}, false }
 
 func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
 	if ctx.Err() != nil {

@@ -3,6 +3,8 @@ package bastion_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -62,4 +64,28 @@ func TestAnAcquireThatEndsWithItsSessionSaysWhetherItsClaimWasSent(t *testing.T)
 		is(t, err, ending.want)
 		equal(t, errors.Is(err, bastion.ErrUnknownOutcome), false)
 	}
+}
+
+// A lastMoment is a context whose deadline is always a nanosecond away.
+type lastMoment struct{ context.Context }
+
+func (lastMoment) Deadline() (time.Time, bool) { return time.Now().Add(time.Nanosecond), true }
+
+// A proxy sheds a write that has waited there for half of the time that its caller had left.
+// Acquire waits until its context ends, so the write that creates its file must not be shed.
+func TestAcquireThatCreatesItsFileIsNotShed(t *testing.T) {
+	ctx, c, dir := dial(t)
+	hurried := lastMoment{ctx}
+	var busy sync.WaitGroup
+	for i := range 16 { // so that calls queue at the proxy
+		busy.Go(func() {
+			for j := range 20 {
+				if _, err := c.Acquire(hurried, fmt.Sprint(dir, "/", i, "-", j), bastion.CreateIfAbsent()); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	busy.Wait()
 }
