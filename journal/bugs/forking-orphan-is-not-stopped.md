@@ -1,4 +1,4 @@
-# A forking orphan in another's PID namespace is not stopped
+# A forking orphan in another's PID namespace was not stopped
 
 ## How it showed
 
@@ -7,17 +7,25 @@ The holder was frozen. The chain wrote beside the next holder in 2 trials of 3. 
 
 ## Cause
 
-To stop a job, the guardian lists `/proc` once and then reads each process, by when the chain has moved on. Two walks that find nothing count as a stop, and disarm the watchdog.
+To stop a job, the guardian listed `/proc` once and then read each process, by when the chain had moved on. Two walks that found nothing counted as a stop, and disarmed the watchdog.
+Killing used the same search. A listing that failed counted as an empty one.
 
 ## Fix
 
-This bug is open, and a fix is left to try: act on strays from within the search that follows new process numbers, and keep the watchdog armed while that search cannot finish.
+Stopping and killing use the search that [comes before a release](lock-was-released-under-a-marked-orphan.md), which goes on to each process number that was given out meanwhile.
+They signal each stray as it is found. A walk whose search cannot finish does not count, so the watchdog stays armed, and the job is killed if the lease ends first.
+A process whose parent had just exited used to be passed over, and is now read again.
+
+The walks that continue a job or pass on a user's signal still list `/proc` once. They must be quick, and a chain that misses a SIGTERM keeps the lock held.
+
+On the real programs, beside 2,000 idle processes, a chain wrote beside the next holder in 2 trials of 4 before the fix, and in none of 4 after it.
 
 ## Test
 
-`TestForkingOrphanInAnothersPIDNamespaceIsFoundToBeStopped` is expected to fail. It replaces the chain's process just after each listing.
+`TestForkingOrphanInAnothersPIDNamespaceIsFoundToBeStopped` and `TestForkingOrphanInAnothersPIDNamespaceIsFoundToBeKilled` replace the chain's process just after each listing.
+`TestJobIsNotTakenForStoppedIfTheSearchCannotFinish` has the listing fail.
 A test with a real chain showed the bug in 5 runs of 5 on four cores, but in none of 4 on 32 idle ones, and so was not kept.
 
 ## Cost
 
-None yet.
+Without a cgroup, each walk that stops or kills lists `/proc` twice. On a machine that starts processes faster than the search can follow, a job is killed where it would have been paused.

@@ -193,12 +193,19 @@ func (p *process) inInnerNamespace() bool {
 	return len(strings.Fields(line)) > 1
 }
 
-// descendsFromUs also reports true if an ancestor has just gone, and so we cannot tell.
+// isThread reports whether p's number is that of a later thread of some process, which /proc answers for but does not list.
+func (p *process) isThread() bool { return errors.Is(unix.Tgkill(p.pid, p.pid, 0), syscall.ESRCH) }
+
+// descendsFromUs reports false for a process that has gone.
 func (p *process) descendsFromUs() bool {
-	for p.parent > 0 && p.parent != os.Getpid() {
-		p = readProcess(p.parent)
+	ancestor := p
+	for ancestor.parent > 0 && ancestor.parent != os.Getpid() {
+		ancestor = readProcess(ancestor.parent)
 	}
-	return p.parent == os.Getpid() || (p.state == 0 && !exists(p.pid))
+	if ancestor != p && ancestor.state == 0 && !exists(ancestor.pid) {
+		return readProcess(p.pid).descendsFromUs() // somebody else has just adopted it
+	}
+	return ancestor.parent == os.Getpid()
 }
 
 // mayControl reports whether p could be a shell of which child is a job.

@@ -28,8 +28,6 @@ const (
 	// quickReads is that bound for all other walks. A list costs a read for each thread, and they must not take long.
 	// The second read finds a child that the first skipped because an older one was reaped meanwhile.
 	quickReads = 2
-	// catchUpRounds bounds how often one search of the machine goes on to the processes that have started meanwhile.
-	catchUpRounds = 100
 	// shellTimeout is how long one attempt waits for shells to stop before their jobs.
 	shellTimeout = 50 * time.Millisecond
 )
@@ -105,7 +103,7 @@ func (t *tree) noteOutsiders() {
 }
 
 // walk visits the processes, parents before their children. It skips what is below one for
-// which visit returns false. It reports false if it may have missed some because a read failed.
+// which visit returns false. It reports false if it may have missed some because a read failed, or a search could not finish.
 func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bool) {
 	self := readProcess(t.root)
 	seen, queue, unread := map[int]bool{}, []*process{self}, false
@@ -122,42 +120,43 @@ func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bo
 		}
 		unread = unread || queue[0].unread
 	}
-	for _, p := range t.strays(seen) {
-		visit(p, self)
-		unread = unread || p.unread
+	search := everyListedProcess
+	if reads == thoroughReads {
+		search = everyProcess
 	}
-	return !unread
+	// Each is visited as it is found, since it may be about to fork and exit.
+	searched := t.everyStray(search, seen, func(p *process) bool {
+		if !p.isThread() && !p.descendsFromUs() {
+			seen[p.pid] = true
+			p.nested = t.cgroup == noCgroup && t.mark.isNestedOn(p.pid)
+			visit(p, self)
+			unread = unread || p.unread
+		}
+		return true
+	})
+	return searched && !unread
 }
 
-// strays returns the job's processes that are not below us. An orphan that has entered an existing
-// PID namespace, as under nsenter, is adopted by the first process there and not by a subreaper.
+// everyStray reports whether ok is true of each of the job's live processes that may not be below us, and false if it cannot tell.
+// An orphan that has entered an existing PID namespace, as under nsenter, is adopted by the first process there and not by a subreaper.
+//
 // Without a cgroup we find those that have the job's mark, or are still in the command's process group.
-func (t *tree) strays(seen map[int]bool) (strays []*process) {
-	candidates := t.cgroup.members()
-	if t.cgroup == noCgroup {
-		candidates = t.relatives(seen)
+// That takes a search of the machine, since the kernel has no list of either.
+func (t *tree) everyStray(search func(ok func(pid int) bool) bool, except map[int]bool, ok func(*process) bool) bool {
+	okOrNoStray := func(pid int) bool {
+		p := readProcess(pid)
+		stray := p.alive() && p.inInnerNamespace()
+		return !p.unread && (!stray || ok(p))
 	}
-	for _, pid := range candidates {
-		if seen[pid] {
-			continue
-		}
-		if p := readProcess(pid); p.alive() && p.inInnerNamespace() && !p.descendsFromUs() {
-			p.nested = t.cgroup == noCgroup && t.mark.isNestedOn(pid)
-			strays = append(strays, p)
-		}
+	if t.cgroup != noCgroup {
+		return every(t.cgroup.members(), func(pid int) bool { return except[pid] || okOrNoStray(pid) })
 	}
-	return strays
-}
-
-// relatives looks at every process of the machine, since the kernel has no list of a group's or a mark's.
-func (t *tree) relatives(except map[int]bool) []int {
 	g := t.liveGroup()
 	if g == 0 && t.mark == noMark {
-		return nil
+		return true
 	}
-	all, _ := listProcesses()
-	return slices.DeleteFunc(all, func(pid int) bool {
-		return except[pid] || (!isInOurSessionsGroup(pid, g) && !t.mark.isPlainlyOn(pid))
+	return search(func(pid int) bool {
+		return except[pid] || (!isInOurSessionsGroup(pid, g) && !t.mark.isPlainlyOn(pid)) || okOrNoStray(pid)
 	})
 }
 
@@ -189,63 +188,23 @@ func isInOurSessionsGroup(pid int, g group) bool {
 // only by its mark is not waited for. It is killed when the rest of the job has ended, and returned as evicted.
 func (t *tree) lingers() (lingers bool, evicted []int) {
 	if t.cgroup != noCgroup {
-		return t.cgroup.populated() || len(t.strays(nil)) > 0, nil
+		return t.cgroup.populated(), nil
 	}
 	g, foreign := t.liveGroup(), false
-	onlyForeign := t.everyStray(g, func(p *process) bool {
+	onlyForeign := t.everyStray(everyProcess, nil, func(p *process) bool {
 		foreign = true
 		return !isInOurSessionsGroup(p.pid, g) && p.owner() != os.Geteuid()
 	})
 	if !onlyForeign || !foreign {
 		return !onlyForeign, nil
 	}
-	allKilled := t.everyStray(g, func(p *process) bool {
+	allKilled := t.everyStray(everyProcess, nil, func(p *process) bool {
 		if syscall.Kill(p.pid, syscall.SIGKILL) == nil && !slices.Contains(evicted, p.pid) {
 			evicted = append(evicted, p.pid)
 		}
 		return true
 	})
 	return !allKilled, evicted
-}
-
-// everyStray is everyProcess for the live strays of a job that has no cgroup, and nothing left below us.
-func (t *tree) everyStray(g group, ok func(*process) bool) bool {
-	return everyProcess(func(pid int) bool {
-		if !isInOurSessionsGroup(pid, g) && !t.mark.isPlainlyOn(pid) {
-			return true
-		}
-		p := readProcess(pid)
-		stray := p.alive() && p.inInnerNamespace()
-		return !p.unread && (!stray || ok(p))
-	})
-}
-
-// everyProcess reports whether ok is true of every process of the machine. It also reports false if it cannot tell.
-// It may ask about a process twice, and about a number that is a thread's or nobody's.
-//
-// A process can fork and exit after /proc is listed and before it is asked about. So we go on to ask about each number
-// that has been given out since we began, in order, until there is no newer one. A child is thus asked about after its parent.
-// The second listing finds a child that had its number when we began, but whose fork had not finished.
-func everyProcess(ok func(pid int) bool) bool {
-	asked := lastPID()
-	for range 2 {
-		all, err := numberedEntries("/proc")
-		if err != nil || slices.ContainsFunc(all, func(pid int) bool { return !ok(pid) }) {
-			return false
-		}
-	}
-	for range catchUpRounds {
-		last := lastPID()
-		if last <= asked {
-			return last == asked // or the numbers have wrapped around
-		}
-		for ; asked < last; asked++ {
-			if !ok(asked + 1) {
-				return false
-			}
-		}
-	}
-	return false
 }
 
 // newestChildren yields each child once, the newest first, and then those that have come meanwhile.
@@ -417,6 +376,3 @@ func (t *tree) groups() map[group][]int {
 	})
 	return groups
 }
-
-// listProcesses is a variable so that a test can act between the listing and its use.
-var listProcesses = func() ([]int, error) { return numberedEntries("/proc") }
