@@ -28,6 +28,6 @@ The mark had left the search of the command's process group untested. `TestOrpha
 
 ## Cost
 
-Without a cgroup, another user's daemon in another's PID namespace is killed, and not waited for. The end of a job takes two listings of `/proc` in place of one.
+Without a cgroup, another user's daemon in another's PID namespace is killed, and [only its death is waited for](lock-was-released-while-an-orphan-died.md). The end of a job takes two listings of `/proc` in place of one.
 
 A user who copies the mark of root's job into a PID namespace can have that job killed during a pause, by continuing the copy. By making copies without end, that user can also draw out the killing of a job.

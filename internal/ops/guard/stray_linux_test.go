@@ -5,26 +5,28 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 )
 
 // startStray returns a process with the mark, which is in a PID namespace of its own and no descendant of ours.
-func startStray(t *testing.T, m mark) (pid int) {
-	const script = `unshare --pid --fork sh -c 'read self rest </proc/self/stat; echo $self; exec sleep 120 >&-' 2>/dev/null &`
+// It is run through the prefix, if there is one.
+func startStray(t *testing.T, m mark, prefix ...string) (pid int) {
+	const script = `unshare --pid --fork "$@" sh -c 'read self rest </proc/self/stat; echo $self; exec sleep 120 >&-' 2>/dev/null &`
 	r, w, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer r.Close()
-	cmd := exec.Command("sh", "-c", script)
+	cmd := exec.Command("sh", append([]string{"-c", script, "sh"}, prefix...)...)
 	cmd.Stdout = w
 	if err := errors.Join(cmd.Run(), w.Close()); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := fmt.Fscan(r, &pid); err != nil {
-		t.Skip("this user cannot make a PID namespace")
+		t.Skip("this user cannot make a PID namespace, or run the prefix")
 	}
 	m.put(pid)
 	return pid
@@ -87,4 +89,39 @@ func TestJobIsNotTakenForStoppedIfTheSearchCannotFinish(t *testing.T) {
 	if job.stop(restopPasses).stopped {
 		t.Error("the guardian would disarm its watchdog, without having looked for strays")
 	}
+}
+
+// evictStray starts another user's stray, and returns what lingers says as it kills that.
+func evictStray(t *testing.T, job *tree) (lingers bool) {
+	pid := startStray(t, noMark, "prlimit", fmt.Sprintf("--locks=%d:", job.mark), "setpriv", "--reuid=65534")
+	defer killStray(pid)
+	for deadline := time.Now().Add(45 * time.Second); time.Now().Before(deadline); { // a search fails if the numbers wrap around
+		if lingers, evicted := job.lingers(); slices.Contains(evicted, pid) {
+			return lingers
+		}
+	}
+	t.Fatal("the stray was not killed")
+	return false
+}
+
+func TestLockIsKeptUntilAnotherUsersOrphanIsSeenToBeDead(t *testing.T) {
+	job := &tree{root: os.Getpid(), mark: newJobMark(), evicted: map[int]bool{}, evictedFirst: now() + time.Hour}
+	if !evictStray(t, job) {
+		t.Error("the lock would be released as the signal is sent")
+	}
+}
+
+func TestAnotherUserCannotKeepTheLockWithProcessesThatAreDying(t *testing.T) {
+	job := &tree{root: os.Getpid(), mark: newJobMark()}
+	evictStray(t, job)
+	if job.evictedFirst == 0 {
+		t.Fatal("the time of the first eviction was not noted")
+	}
+	job.evictedFirst -= evictionTimeout
+	for range 20 { // a search that fails keeps the lock too
+		if !evictStray(t, job) {
+			return
+		}
+	}
+	t.Error("each new copy of the mark keeps the lock for longer")
 }

@@ -30,6 +30,8 @@ const (
 	quickReads = 2
 	// shellTimeout is how long one attempt waits for shells to stop before their jobs.
 	shellTimeout = 50 * time.Millisecond
+	// evictionTimeout is how long the lock is kept for the death of another user's strays.
+	evictionTimeout = 10 * time.Second
 )
 
 // A tree is the descendants of this process, which is a subreaper.
@@ -50,6 +52,9 @@ type tree struct {
 	cgroup       cgroup
 	mark         mark         // the job's
 	group        atomic.Int64 // the command's, until it is seen to be empty
+
+	evicted      map[int]bool  // the strays of other users that lingers has killed
+	evictedFirst time.Duration // when it killed the first
 }
 
 // adoptOrphans makes this process a subreaper, and returns the tree of the processes that it starts from now on.
@@ -185,7 +190,8 @@ func isInOurSessionsGroup(pid int, g group) bool {
 // lingers reports whether any of the job may be left, once we have no children.
 //
 // Another user could copy the mark, and must not keep the lock held with it. So a stray of another user that we know
-// only by its mark is not waited for. It is killed when the rest of the job has ended, and returned as evicted.
+// only by its mark is killed when the rest of the job has ended, and returned as evicted. We wait for its death, before
+// which it may finish a system call, and keeps its files and ports. That wait is bounded, since its user can draw it out.
 func (t *tree) lingers() (lingers bool, evicted []int) {
 	if t.cgroup != noCgroup {
 		return t.cgroup.populated(), nil
@@ -198,13 +204,28 @@ func (t *tree) lingers() (lingers bool, evicted []int) {
 	if !onlyForeign || !foreign {
 		return !onlyForeign, nil
 	}
+	return t.evict()
+}
+
+// evict kills the strays. It returns those that it had not killed before, and whether to look again.
+func (t *tree) evict() (lingers bool, evicted []int) {
+	if t.evicted == nil {
+		t.evicted, t.evictedFirst = map[int]bool{}, now()
+	}
+	dying := false
 	allKilled := t.everyStray(everyProcess, nil, func(p *process) bool {
-		if syscall.Kill(p.pid, syscall.SIGKILL) == nil && !slices.Contains(evicted, p.pid) {
+		isNew := !t.evicted[p.pid] && !p.isThread()
+		if syscall.Kill(p.pid, syscall.SIGKILL) != nil {
+			return true
+		}
+		dying = true
+		if isNew {
+			t.evicted[p.pid] = true
 			evicted = append(evicted, p.pid)
 		}
 		return true
 	})
-	return !allKilled, evicted
+	return !allKilled || (dying && now() < t.evictedFirst+evictionTimeout), evicted
 }
 
 // newestChildren yields each child once, the newest first, and then those that have come meanwhile.
