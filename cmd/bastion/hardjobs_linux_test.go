@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/bastion/internal/test/expect"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -299,4 +301,24 @@ func TestProcessThatTakesTheGuardiansNameIsStopped(t *testing.T) {
 	if states := witness.wantExit(0); states != "T\nT\n" {
 		t.Errorf("the next holder saw the worker in states %q, want it stopped", states)
 	}
+}
+
+// A limit of zero is to holder and guardian what a limit that the job has used up is.
+// Without their spare threads they would need more of them, the more processors they have.
+func TestJobThatUsesUpTheLimitOnProcessesKeepsItsLock(t *testing.T) {
+	t.Parallel()
+	needAnotherUser(t)
+	testcell.Tool(t, "prlimit")
+	c := startCell(t, "--grace=5m")
+	dir := t.TempDir()
+	start(t, "sh", "-ec", "cd $1; chmod 755 . ..; install $0 bastion", expect.That(os.Executable()).OK(t), dir).wantExit(0)
+	asNobody := []string{"setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"}
+	c.launcher = slices.Concat([]string{"env", "GOMAXPROCS=32", "PATH=" + dir + ":" + os.Getenv("PATH")}, asNobody)
+	holder, guardian, pid := c.startWorker("echo $$; read line; exit 9")
+	for _, watcher := range []int{holder.cmd.Process.Pid, guardian} {
+		start(t, slices.Concat(asNobody, []string{"prlimit", "--nproc=0", "--pid", strconv.Itoa(watcher)})...).wantExit(0)
+	}
+	c.passThroughJeopardy(holder, pid)
+	io.WriteString(holder.stdin, "\n")
+	holder.wantExit(9)
 }

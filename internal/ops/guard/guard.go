@@ -101,6 +101,7 @@ type Result struct {
 // Run runs the command under the client's lease, and returns when the whole job has
 // ended, so that the caller may release the lock. A process may call it once.
 func Run(client *bastion.Client, cmd Command) (Result, error) {
+	reserveThreads(holderThreads)
 	c := noCgroup
 	if !cmd.NoCgroup {
 		c = newCgroup()

@@ -39,6 +39,7 @@ func Guardian(args []string) error {
 		return nil
 	}
 	CatchSignals() // and drop them: a signal to every bastion process reaches the command through the holder
+	reserveThreads(guardianThreads)
 	g := &guardian{holder: openLink(fds[0])}
 	if len(fds) == 3 {
 		g.sentry = sentryLink{timer: fds[1], pipe: fds[2]}

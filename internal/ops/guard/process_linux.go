@@ -115,8 +115,9 @@ func numberedEntries(path string) ([]int, error) {
 }
 
 // children asks every thread, since the kernel lists a child under the one that forked it.
+// The first thread adopts the orphans. It is asked last, so that its list is the freshest.
 func (p *process) children() (pids []int) {
-	for _, tid := range p.threadIDs() {
+	for _, tid := range slices.Backward(p.threadIDs()) {
 		pids = append(pids, numbers(strings.Fields(p.read(p.threadDir(tid)+"/children")))...)
 	}
 	return pids

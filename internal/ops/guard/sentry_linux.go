@@ -70,7 +70,7 @@ func startSentry(c cgroup, m mark) (forGuardian []*os.File, dismiss func()) {
 	}
 	defer input.Close()
 
-	// With one processor Go needs no new thread later, when the job may have used up the user's limit on them.
+	// With one processor Go needs the fewest threads (see reserveThreads).
 	env := []string{"DIR=" + string(c), fmt.Sprint("MARK=", m), "PATH=/usr/bin:/bin", "GOMAXPROCS=1"}
 	if len(readProcess(os.Getpid()).children()) == 0 { // or only we can tell the job from our other descendants
 		env = append(env, fmt.Sprint("HOLDER=", os.Getpid()))
@@ -108,6 +108,7 @@ func (l sentryLink) setTimer(setting *unix.ItimerSpec) {
 func runSentry(c cgroup, m mark, holder int) {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2)
 	_ = os.WriteFile("/proc/self/comm", []byte(sentryName), 0)
+	reserveThreads(sentryThreads)
 	if guardianFails() {
 		c.kill()
 		killMarked(m, 1)

@@ -1,0 +1,35 @@
+package guard
+
+// The job shares our limits on processes, which count threads too, and may use them up. A Go program
+// crashes if it cannot start a thread. So each of our processes starts all that it will need before the job runs.
+
+import (
+	"runtime"
+	"sync"
+)
+
+// maxProcessors bounds how many threads run Go code at once, which would otherwise grow with the machine.
+const maxProcessors = 2
+
+// A process needs a thread for each processor, one for the network poller, and one for each goroutine that is in a system call.
+const (
+	holderThreads   = 16
+	guardianThreads = 12
+	sentryThreads   = 3
+)
+
+// reserveThreads leaves the runtime with at least n threads for goroutines to run on. It never ends an idle one.
+func reserveThreads(n int) {
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
+	var locked, unlocked sync.WaitGroup
+	locked.Add(n)
+	for range n {
+		unlocked.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		})
+	}
+	unlocked.Wait()
+}
