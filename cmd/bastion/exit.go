@@ -16,6 +16,7 @@ const (
 	exitUnreachable = 3
 	exitForbidden   = 4
 	exitLockLost    = 5
+	exitCannotRun   = 126 // as shells have it
 )
 
 // An exitError chooses its own status.

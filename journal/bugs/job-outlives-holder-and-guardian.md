@@ -58,8 +58,7 @@ The others need no prototype:
   A namespace as a mark needs a privilege, or a user namespace with the faults above.
 - **A lock-delay** only puts the next holder off, by a minute at most. A job that runs on, or is continued or woken later, outlasts it.
 
-On Linux no fix is left to try. Two are left for other systems, and need such a machine to be tested on. FreeBSD's `procctl` has a subreaper, and signals all of its descendants.
-macOS has none, so there the search with ps(1) is as far as we see a way to go.
+On Linux no fix is left to try. Other systems now [refuse to run a command](job-leaves-its-group-outside-linux.md) unless the user accepts the risk.
 
 ## Test
 
@@ -67,7 +66,7 @@ macOS has none, so there the search with ps(1) is as far as we see a way to go.
 The test of a suspend now stops it.
 
 Expected to fail: `TestContinuedJobDoesNotRunWithoutACgroup`, `TestJobDoesNotOutliveHolderGuardianAndSentry`, `TestJobThatDropsItsMarkCannotEscapeWithoutACgroup`,
-`TestKernelDoesNotWakeAStoppedJobWithoutACgroup`, `TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes` and `TestStepInAnotherGroupIsStoppedOutsideLinux`.
+`TestKernelDoesNotWakeAStoppedJobWithoutACgroup` and `TestJobDoesNotRunBeforeItsGuardianWhenTheMachineWakes`.
 
 ## Cost
 

@@ -14,6 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// FindsDescendants is whether a job includes the processes that leave the command's process group.
+const FindsDescendants = false
+
 // sharedClock, on macOS, goes on counting while the machine is suspended (L2).
 const sharedClock = unix.CLOCK_MONOTONIC
 

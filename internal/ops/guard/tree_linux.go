@@ -15,6 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// FindsDescendants is whether a job includes the processes that leave the command's process group.
+const FindsDescendants = true
+
 // guardianName is a guardian's process name, by which an enclosing guardian knows it.
 // Other processes are named after their files, so the slash keeps one from being taken for a guardian.
 const guardianName = "bastion/guard"
