@@ -107,8 +107,9 @@ func (g *globals) memberRemove() *cobra.Command {
 		Short: "Remove a replica, or two together; then stop them, and delete their data",
 		Long: `Remove a replica, or two together; then stop them, and delete their data.
 
-From cell version 3, a removal that would leave an even number of voters is refused. Either add
-the replica that is to take the voter's place first, or name two voters to shrink the cell.`,
+From cell version 3, a removal that would leave an even number of voters is refused, unless the
+cell was founded with that number. Either add the replica that is to take the voter's place first,
+or name two voters to shrink the cell.`,
 		Example: "  bastion member remove r3",
 		Args:    argCount(1, 2),
 		RunE: func(_ *cobra.Command, names []string) error {

@@ -151,6 +151,19 @@ func TestRemovedReplicaIsAddedAgainOnlyWithAnEmptyDisk(t *testing.T) {
 	c.settle()
 }
 
+func TestCellOfFourReplacesADeadMember(t *testing.T) {
+	s := roomy
+	s.size = 4
+	ctx, c := parallel(t), startCell(t, s)
+	dead := c.replicas[3]
+	kill(dead)
+	c.replicas = c.except(dead)
+	c.addReplica()
+	c.command("member", "remove", dead.name).exits(t, 0)
+	c.settle()
+	got(c.dial().Write(ctx, "/f", nil)).ok(t)
+}
+
 func TestRemovalOfAMistypedNameFails(t *testing.T) {
 	parallel(t)
 	c := startCell(t, three)

@@ -44,7 +44,7 @@ func parseFlags() *options {
 	flag.IntVar(&o.maxAdmissions, "admissions", maxEntries*maxMembers, "admissions in all")
 	flag.IntVar(&o.maxChanges, "changes", 0, "changes of membership in all")
 	flag.IntVar(&o.minVoters, "fewest", 2, "the fewest voters that a change may leave")
-	flag.BoolVar(&o.oddVoters, "odd", false, "every change leaves an odd number of voters")
+	flag.BoolVar(&o.oddVoters, "odd", false, "every change leaves an odd number of voters, or as many as at the start")
 	flag.IntVar(&o.maxBad, "bad", maxMembers, "voters that may be bad at once, if that is fewer than a majority")
 	// Each switch below that is off gains one more fault or assumption for the search. They are off because most multiply its states.
 	// Turn one on to check the rule that it bears on, as model/check.sh does. journal/runs/identity-model.md has the searches'

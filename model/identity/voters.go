@@ -31,7 +31,8 @@ func (m *model) mayChange(voters, next memberSet) bool {
 	case changes == 1 && m.weakened == lonePromotion && next.count() > voters.count():
 		return true
 	}
-	return changes <= 2 && next.count()%2 == 1
+	returnsToFounders := next.count() == m.voters && next&^voters == 0
+	return changes <= 2 && (next.count()%2 == 1 || returnsToFounders)
 }
 
 // canBeStopped reports whether failures that the cell would survive both before a change, and once the
@@ -44,7 +45,7 @@ func (m *model) canBeStopped(s *state) bool {
 			continue // the way out of an even number can be no sturdier than that number
 		}
 		for failed := range memberSet(1 << m.size) {
-			if isMinority(failed, c.applied) && survivesWhenFinished(failed, c) && !m.quorum(c, tally{sure: ^failed}) {
+			if isMinority(failed, c.applied) && m.survivesWhenFinished(failed, c) && !m.quorum(c, tally{sure: ^failed}) {
 				return true
 			}
 		}
@@ -53,9 +54,9 @@ func (m *model) canBeStopped(s *state) bool {
 }
 
 // survivesWhenFinished reports whether the failed are a minority of the voters that a change is meant
-// to lead to. One that leaves an even number is half of a replacement, with any member as the other half.
-func survivesWhenFinished(failed memberSet, c configuration) bool {
-	if c.latest.count()%2 == 1 {
+// to lead to. One that leaves an even number, other than the founders', is half of a replacement, with any member as the other half.
+func (m *model) survivesWhenFinished(failed memberSet, c configuration) bool {
+	if c.latest.count()%2 == 1 || c.latest.count() == m.voters {
 		return isMinority(failed, c.latest)
 	}
 	for i := range maxMembers {

@@ -26,7 +26,9 @@ type founding struct {
 	raised     limit    // the cell's limit, if its Plan gave it a higher one than the founders' number does; otherwise zero
 }
 
-func (f founding) limit() limit { return max(f.raised, limitOfSize(len(f.nonces))) }
+func (f founding) founders() int { return len(f.nonces) }
+
+func (f founding) limit() limit { return max(f.raised, limitOfSize(f.founders())) }
 
 // Found returns the Position that the store of the founder called self must hold
 // before its first start; its log may be empty. The nonce must be random, and

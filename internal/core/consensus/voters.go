@@ -18,6 +18,9 @@ import (
 // that it replaces, or promotes it together with a second learner. Voters leave by such a swap, or two in one entry.
 // A cell that was founded with an even number, or left so by an earlier release, gains or loses one voter.
 //
+// There is one exception. A cell that was founded with an even number may lose one voter to return to that number,
+// which is how its replacements end. It then bears as many failures as its founders chose.
+//
 // The rule only limits what a master proposes. Safety rests on the quorums, and not on this.
 
 // ErrLearnerNotReady is returned when a voter can be removed once a learner has caught up.
@@ -61,6 +64,8 @@ func (ld *leader) membersAfterRemoval(now clock.Instant, names []string) (member
 	case !ld.self.keepsVotersOdd && len(names) > 1:
 		return nil, errors.New("until the cell's version is raised, members are removed one at a time")
 	case !ld.self.keepsVotersOdd, rest.hasOddVoters(), rest.voters() == members.voters():
+		return rest, nil
+	case len(rest) == rest.voters() && rest.voters() == ld.log.position.founding.founders():
 		return rest, nil
 	case len(names) > 1, len(rest) == rest.voters():
 		return nil, fmt.Errorf("that would leave %d voters, and a cell keeps an odd number so that it can survive a lost disk: "+

@@ -201,3 +201,58 @@ func TestSuccessorOfASoleVoterSaysWhomItAwaits(t *testing.T) {
 	old.start()
 	c.check(c.checkServes())
 }
+
+// The runbook adds and then removes. Here the newcomer votes at once, so the removal has no learner to swap in.
+func TestCellFoundedWithAnEvenNumberReplacesEveryMember(t *testing.T) {
+	for _, size := range []int{2, 4, 6} {
+		c, master, rest := oddCell(t, size)
+		if size > 2 {
+			rest[0].crash()
+		}
+		for _, old := range append(rest, master) {
+			newcomer := c.add(master)
+			if old == master {
+				c.check(master.node.HandOver(master.clock(), newcomer.name, nil))
+				master = c.settle()
+			}
+			c.remove(master, old)
+			old.crash()
+			c.wantVoters(master, size)
+		}
+		c.crash(c.replicas...)
+		c.start(c.replicas[size:]...)
+		c.settle()
+	}
+}
+
+func TestCellFoundedWithFourTakesNoOtherEvenNumber(t *testing.T) {
+	c, master, rest := oddCell(t, 4)
+	c.add(master)
+	c.add(master)
+	c.remove(master, rest[0]) // the learner takes its place
+	c.wantVoters(master, 5)
+	c.check(master.node.RemoveMember(master.clock(), rest[1].name, rest[2].name))
+	c.wantVoters(master, 3)
+	if master.node.RemoveMember(master.clock(), c.replicas[4].name) == nil {
+		c.fail("it went from three voters to two")
+	}
+}
+
+// Four voters bear one failure. So must each step of a replacement, whichever disk is lost in a power cut.
+func TestCellOfFourSurvivesADiskThatIsLostDuringAReplacement(t *testing.T) {
+	for lost := range 5 {
+		for delay := time.Duration(0); delay <= 12*time.Millisecond; delay += 2 * time.Millisecond {
+			t.Run(fmt.Sprint(lost, delay), func(t *testing.T) {
+				c, master, rest := oddCell(t, 4)
+				c.add(master)
+				c.check(master.node.RemoveMember(master.clock(), rest[0].name))
+				master.more = true
+				c.run(delay)
+				c.crash(c.replicas...)
+				c.replicas[lost].restartWith(image{})
+				c.start(c.replicas...)
+				c.check(c.checkServes())
+			})
+		}
+	}
+}
