@@ -32,6 +32,7 @@ type progress struct {
 	reaches                              []string
 
 	inDoubt bool // likewise: see Node.SetInDoubt
+	isFit   bool // it has replied to a heartbeat, and was then neither in doubt nor backlogged
 }
 
 func (f *progress) peer() peer { return peer{f.name, f.id, f.run} }
@@ -51,7 +52,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
-		f.inDoubt = msg.InDoubt
+		f.inDoubt, f.isFit = msg.InDoubt, !msg.InDoubt && !msg.Backlogged
 		f.narrow = msg.Narrow
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches
 		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter) // a release that does not say cannot be waited for

@@ -121,6 +121,8 @@ func (f *follower) describe(now clock.Instant, r *rejoin) string {
 		return "not a member of the cell: stop this replica, or start it on an empty directory and add it"
 	case !members.isVoter(f.cfg.Name) && f.waitReason != "" && f.log.electorate.isVoter(f.self.identity.member):
 		return f.waitReason // its log makes it a voter, and it may be the only one left to say what the cell waits for
+	case !members.isVoter(f.cfg.Name) && f.log.storeIsBehind():
+		return "joining, but its store is stuck, and its log is full"
 	case !members.isVoter(f.cfg.Name) && f.self.keepsVotersOdd && members.hasOddVoters():
 		return "joining: not yet a voter, until 'bastion member remove' gives it a voter's place, or the cell grows by two"
 	case !members.isVoter(f.cfg.Name):

@@ -24,17 +24,19 @@ import (
 // The rule only limits what a master proposes. Safety rests on the quorums, and not on this.
 
 // ErrLearnerNotReady is returned when a voter can be removed once a learner has caught up.
-var ErrLearnerNotReady = errors.New("the replica that is to take its place has not caught up: start it, or remove it and add another")
+var ErrLearnerNotReady = errors.New("the replica that is to take its place has not caught up, or cannot serve: " +
+	"see 'bastion status', and put it right, or remove it and add another")
 
 // KeepVotersOdd says whether the odd-voters rule is on. It must be off while a release that lacks the rule can become
 // master, since that would promote a waiting learner. Voters then come and go one at a time.
 func (n *Node) KeepVotersOdd(on bool) { n.self.keepsVotersOdd = on }
 
 // readyLearners returns the names of the learners that may become voters. Until its disk says
-// that it is no longer lost, a crash would leave us with a voter that cannot vote.
+// that it is no longer lost, a crash would leave us with a voter that cannot vote. And one that
+// is in doubt or stuck could not stand in for the sound voter that it might replace.
 func (ld *leader) readyLearners(now clock.Instant) (names []string) {
 	for _, m := range ld.log.position.members {
-		if f := ld.tracker.followers[m.Name]; m.Learner && f != nil && f.state == proven && ld.tracker.keepsUp(now, f) {
+		if f := ld.tracker.followers[m.Name]; m.Learner && f != nil && f.state == proven && f.isFit && ld.tracker.keepsUp(now, f) {
 			names = append(names, m.Name)
 		}
 	}

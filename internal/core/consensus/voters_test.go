@@ -116,6 +116,59 @@ func TestVoterIsNotSwappedForALearnerThatIsNotReady(t *testing.T) {
 	c.wantVoters(master, 3)
 }
 
+// Each of these learners answers, is proven, and has the whole log.
+func TestLearnerThatCouldNotServeGetsNoVote(t *testing.T) {
+	for what, fault := range map[string]struct {
+		begin func(c *cell, master, learner *replica)
+		end   func(learner *replica)
+	}{
+		"its state is in doubt": {
+			func(_ *cell, _, learner *replica) { learner.node.SetInDoubt(true) },
+			func(learner *replica) { learner.node.SetInDoubt(false) },
+		},
+		"its store is stuck": {
+			func(c *cell, master, learner *replica) { c.fillLogs(master, learner) },
+			func(learner *replica) { learner.noFlush = false },
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c, master, rest := cellThatFillsQuickly(t, 3)
+			c.keepVotersOdd()
+			learner := c.addReplica()
+			learner.cfg.LogBytes = master.cfg.LogBytes
+			learner.start()
+			c.check(master.node.AddMember(master.clock(), learner.name, learner.addr()))
+			hasJoined := func() bool { return master.node.HasJoined(master.clock(), learner.name) }
+			c.await("it has joined", hasJoined)
+			fault.begin(c, master, learner)
+			c.run(timeout)
+			if err := master.node.RemoveMember(master.clock(), rest[0].name); !errors.Is(err, ErrLearnerNotReady) || hasJoined() {
+				c.fail("the removal of a sound voter got %v", err)
+			}
+			fault.end(learner)
+			c.await("it is ready again", hasJoined)
+			c.remove(master, rest[0])
+			c.wantVoters(master, 3)
+		})
+	}
+}
+
+// Only the reply to a heartbeat tells of a doubt, and a new master may have the learner's other replies first.
+func TestNewMasterGivesNoVoteToALearnerWhoseHealthItHasNotHeard(t *testing.T) {
+	c, master, rest := oddCell(t, 3)
+	learner := c.add(master)
+	learner.node.SetInDoubt(true)
+	c.intercept = func(m *pb.PeerMessage) bool {
+		return m.From == learner.name && m.Kind == pb.PeerMessage_HEARTBEAT_REPLY
+	}
+	c.check(master.node.HandOver(master.clock(), rest[0].name, nil))
+	c.await("there is a new master", rest[0].holdsLease)
+	c.write(rest[0], 1)
+	if err := rest[0].node.RemoveMember(rest[0].clock(), rest[1].name); !errors.Is(err, ErrLearnerNotReady) {
+		c.fail("got %v", err)
+	}
+}
+
 func TestCellGrowsAndShrinksByTwo(t *testing.T) {
 	c, master, _ := plannedCell(t, 1, Plan{GrowTo: 5})
 	c.keepVotersOdd()
