@@ -11,16 +11,20 @@ A witness is named for its directory's path. The first replica used the other's 
 
 ## Fix
 
-A directory that has been moved since it last ran erases the file at its new path, and makes another. A replica whose marked file is no longer at its path,
-while a live process has another there, takes its own for erased. The rule is the same as before: no run counts while its old proof may stand.
+A start erases the file at its path, and makes another, unless its directory's mark names that very file. A replica whose marked file is no longer at its path,
+while a live process has another there, takes its own for erased. The rule is the same as before: no run counts while its old proof may stand. To erase a file can only take a proof away.
 
-Independent testing found that a moved directory is still stranded if the one that takes its path is empty, or is an old copy from that path, since neither knows that it was moved.
-That is open (`TestEmptyDirectoryAtAMovedOnesPathDoesNotStrandIt`, which is expected to fail).
+A file that only earlier releases have used is kept, since no directory names it, and its proof is needed in an upgrade.
+
+Our first fix erased the file only if the mark named another path. Independent testing found that a moved directory was still stranded if the one that took its path was empty,
+or was an old copy from that path, since neither knows that it was moved.
+
+A directory is still stranded while a copy of itself runs at its old path, with the same mark. That is as it should be, since the copy may have inherited the proof. Stop the copy, and restart the replica.
 
 ## Test
 
-`TestReplicasThatExchangeTheirDirectoriesPathsAreNotStranded`.
+`TestReplicasThatExchangeTheirDirectoriesPathsAreNotStranded`, `TestEmptyDirectoryAtAMovedOnesPathDoesNotStrandIt`, `TestOldDirectoryAtAMovedOnesPathDoesNotStrandIt` and `TestOnlyAnotherDirectorysWitnessIsVacated`.
 
 ## Cost
 
-None.
+A replica whose first start after an upgrade ends before it has written its mark, as on a full disk, loses its proof. It is then admitted again, as after a reboot.

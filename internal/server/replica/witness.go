@@ -31,9 +31,10 @@ type witness struct {
 func (d *disk) openWitness(cfg Config) error {
 	w := &witness{Witness: consensus.NewWitness(new(consensus.PrivateMemory)), cfg: cfg, dir: d.dir}
 	d.witness = w
+	var markErr error
 	path, err := storage.WitnessPath(cfg.WitnessDir, cfg.Dir)
-	if err == nil {
-		d.dir.VacateWitness(path)
+	if err == nil && !cfg.standby {
+		markErr = d.dir.VacateWitness(path)
 	}
 	if w.file, err = storage.OpenWitness(cfg.WitnessDir, cfg.Dir, consensus.WitnessWords); err != nil {
 		d.logger.Warn("this replica has no witness, so a restart of its process will count as a restart of its machine; "+
@@ -46,15 +47,17 @@ func (d *disk) openWitness(cfg Config) error {
 	if w.file != nil {
 		w.Witness = consensus.NewWitness(w.file)
 	}
-	err = d.dir.EraseOtherWitness(w.file)
-	if errors.Is(err, storage.ErrDamaged) {
+	if markErr == nil { // a mark that cannot be read is waited for only once
+		markErr = d.dir.EraseOtherWitness(w.file)
+	}
+	if errors.Is(markErr, storage.ErrDamaged) {
 		// The disk is then a bad one, which may leave a witness behind, as an emptied disk does. The
 		// mark is replaced only once the data is gone, so that a crash cannot make the disk look sound.
-		if err := d.setAside(err); err != nil {
+		if err := d.setAside(markErr); err != nil {
 			return err
 		}
-	} else if err != nil {
-		d.logger.Warn("cannot erase the witness that this directory had before, so the replica will not count until a master has admitted it", "error", err)
+	} else if markErr != nil {
+		d.logger.Warn("cannot erase the witness that this directory had before, so the replica will not count until a master has admitted it", "error", markErr)
 		w.leftOther = true
 		return nil
 	}

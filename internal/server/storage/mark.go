@@ -39,12 +39,15 @@ func (d *Dir) readMark() (mark witnessMark, marked bool, err error) {
 	return mark, true, err
 }
 
-// VacateWitness erases the witness file at path if this directory has been moved since it last ran. That file is then
-// another directory's, which must be able to see that it is gone. Call it before OpenWitness, which would use the file again.
-func (d *Dir) VacateWitness(path string) {
-	if mark, marked, err := d.peekMark(); err == nil && marked && mark.isElsewhere(path) {
+// VacateWitness erases the witness file at path unless it may be this directory's own. Another directory has then had
+// this path, and must be able to see that its file is gone. Call it before OpenWitness, which would use the file again.
+// It fails only if the mark cannot be read, and has then erased the file too.
+func (d *Dir) VacateWitness(path string) error {
+	mark, _, err := d.readMark()
+	if err != nil || mark.disowns(path) {
 		_ = EraseWitness(path) // if it stays, the other directory is only stranded
 	}
+	return err
 }
 
 // peekMark is readMark for a caller that can do without the mark, and so does not wait for a failing disk.

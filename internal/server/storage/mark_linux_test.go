@@ -111,3 +111,39 @@ func TestWitnessThatIsInSightIsErasedWhateverIsMounted(t *testing.T) {
 		t.Error("the file is still there")
 	}
 }
+
+func TestOnlyAnotherDirectorysWitnessIsVacated(t *testing.T) {
+	for name, test := range map[string]struct {
+		mark           func(*witnessMark) // nil if the directory has none
+		earlierRelease bool               // has made the file
+		stays          bool
+	}{
+		"its own":                           {mark: func(*witnessMark) {}, stays: true},
+		"no mark":                           {},
+		"an earlier file at this path":      {mark: func(m *witnessMark) { m.Inode++ }},
+		"a mark from before a reboot":       {mark: func(m *witnessMark) { m.BootID = "earlier" }},
+		"the first start after an upgrade":  {earlierRelease: true, stays: true},
+		"a downgrade, a reboot, an upgrade": {mark: func(m *witnessMark) { m.BootID = "earlier" }, earlierRelease: true, stays: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWitnessSite(t)
+			dir, err := OpenDir(s.data, Identity{"cell", "r1"}, Options{})
+			s.must(err)
+			defer func() { s.must(dir.Close()) }()
+			w := s.open(s.data)
+			size := int64(len(w.mapping))
+			s.must(w.Close())
+			if test.earlierRelease {
+				s.must(os.Truncate(s.file, size))
+			}
+			if test.mark != nil {
+				test.mark(&w.mark)
+				s.must(dir.MarkWitness(w))
+			}
+			s.must(dir.VacateWitness(s.file))
+			if _, err := os.Stat(s.file); (err == nil) != test.stays {
+				t.Errorf("of the file: %v", err)
+			}
+		})
+	}
+}

@@ -197,10 +197,21 @@ func (m witnessMark) erase() error {
 	return err
 }
 
-// isElsewhere reports whether the mark is from this start of the machine, and names another file than the one at path.
-func (m witnessMark) isElsewhere(path string) bool {
-	boot, err := bootID()
-	return err == nil && boot == m.BootID && filepath.Base(string(m.Path)) != filepath.Base(path)
+// disowns reports whether the file at path is one that a directory would name, and this mark, which may be
+// zero, does not. A release that knows no marks leaves a file that nobody names, and its proof is still good.
+func (m witnessMark) disowns(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }() // only read
+	var label witnessLabel
+	found := &WitnessFile{file: file}
+	if json.NewDecoder(file).Decode(&label) != nil || found.identify() != nil {
+		return false
+	}
+	_, isMarkedKind := label.notedTree(file)
+	return isMarkedKind && !m.names(found)
 }
 
 // EraseWitness empties and removes the witness file at path, if there is one. It fails if a process has it.
@@ -260,6 +271,13 @@ func (w *WitnessFile) noteDataTree(dataPath string, offset int64) error {
 	return binary.Write(io.NewOffsetWriter(w.file, offset), binary.LittleEndian, tree)
 }
 
+// notedTree reads what noteDataTree recorded in the file with this label. It reports false if only earlier releases have used the file.
+func (l witnessLabel) notedTree(file *os.File) (tree fileTree, ok bool) {
+	note := io.NewSectionReader(file, int64(witnessLabelSize+8*l.Words), int64(binary.Size(tree)))
+	err := binary.Read(note, binary.LittleEndian, &tree)
+	return tree, err == nil
+}
+
 // label returns the bytes with which the file should begin.
 func (w *WitnessFile) label(dataPath string, words int) ([]byte, error) {
 	absolute, err := filepath.Abs(dataPath)
@@ -309,8 +327,8 @@ func isOrphaned(file *os.File) bool {
 		return false
 	}
 	// A directory that we cannot see may be another container's, or on a disk that is not mounted.
-	var noted fileTree
-	if binary.Read(io.NewSectionReader(file, int64(witnessLabelSize+8*label.Words), int64(binary.Size(noted))), binary.LittleEndian, &noted) != nil {
+	noted, ok := label.notedTree(file)
+	if !ok {
 		return true // an earlier release made it
 	}
 	tree, err := treeOf(string(label.Data))

@@ -18,4 +18,4 @@ func EraseWitness(string) error { return nil }
 // erase does nothing: a mark was made under another kernel.
 func (witnessMark) erase() error { return nil }
 
-func (witnessMark) isElsewhere(string) bool { return false }
+func (witnessMark) disowns(string) bool { return false }
