@@ -70,7 +70,7 @@ func (x SessionRecord_Ending) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SessionRecord_Ending.Descriptor instead.
 func (SessionRecord_Ending) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6, 0}
+	return file_log_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // A Batch is the data of one log entry.
@@ -88,7 +88,8 @@ type Batch struct {
 	// The cell version under which this entry and all later ones are applied (V1).
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The most that the files may take after this entry's commands. From cell version 2; without one there is no cap.
-	Cap           *Footprint `protobuf:"bytes,60,opt,name=cap,proto3" json:"cap,omitempty"`
+	Cap           *Footprint   `protobuf:"bytes,60,opt,name=cap,proto3" json:"cap,omitempty"`
+	MemberCaps    []*MemberCap `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: unless empty, they replace those in the cell's record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +187,74 @@ func (x *Batch) GetCap() *Footprint {
 	return nil
 }
 
+func (x *Batch) GetMemberCaps() []*MemberCap {
+	if x != nil {
+		return x.MemberCaps
+	}
+	return nil
+}
+
+// A MemberCap is the cap that one member last said would suit it, as in a Footprint.
+type MemberCap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"` // its id
+	Disk          uint64                 `protobuf:"varint,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	Memory        uint64                 `protobuf:"varint,3,opt,name=memory,proto3" json:"memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberCap) Reset() {
+	*x = MemberCap{}
+	mi := &file_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberCap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberCap) ProtoMessage() {}
+
+func (x *MemberCap) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberCap.ProtoReflect.Descriptor instead.
+func (*MemberCap) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberCap) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *MemberCap) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *MemberCap) GetMemory() uint64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
 // A Footprint is the bytes that files and directories take at each replica: see state/cap.go. In a cap, 0 is no limit.
 type Footprint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -197,7 +266,7 @@ type Footprint struct {
 
 func (x *Footprint) Reset() {
 	*x = Footprint{}
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +278,7 @@ func (x *Footprint) String() string {
 func (*Footprint) ProtoMessage() {}
 
 func (x *Footprint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[1]
+	mi := &file_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +291,7 @@ func (x *Footprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
 func (*Footprint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{1}
+	return file_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Footprint) GetDisk() uint64 {
@@ -249,7 +318,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +330,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[2]
+	mi := &file_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +343,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{2}
+	return file_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Audit) GetSessions() []uint64 {
@@ -302,7 +371,7 @@ type HandoverState struct {
 
 func (x *HandoverState) Reset() {
 	*x = HandoverState{}
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +383,7 @@ func (x *HandoverState) String() string {
 func (*HandoverState) ProtoMessage() {}
 
 func (x *HandoverState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[3]
+	mi := &file_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +396,7 @@ func (x *HandoverState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState.ProtoReflect.Descriptor instead.
 func (*HandoverState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3}
+	return file_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HandoverState) GetGrace() int64 {
@@ -405,7 +474,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +486,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[4]
+	mi := &file_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +499,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{4}
+	return file_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetSession() uint64 {
@@ -546,14 +615,15 @@ type CellRecord struct {
 	AuditCursor   string                 `protobuf:"bytes,4,opt,name=audit_cursor,json=auditCursor,proto3" json:"audit_cursor,omitempty"`
 	Version       uint32                 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"` // the cell version; 0 in a backup from before there were any
 	WritesBlocked bool                   `protobuf:"varint,20,opt,name=writes_blocked,json=writesBlocked,proto3" json:"writes_blocked,omitempty"`
-	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"` // from cell version 3: the cap of the last entry that had one
+	LastCap       *Footprint             `protobuf:"bytes,31,opt,name=last_cap,json=lastCap,proto3" json:"last_cap,omitempty"`          // from cell version 3: the cap of the last entry that had one
+	MemberCaps    []*MemberCap           `protobuf:"bytes,61,rep,name=member_caps,json=memberCaps,proto3" json:"member_caps,omitempty"` // from cell version 3: those of the last entry that had any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellRecord) Reset() {
 	*x = CellRecord{}
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +635,7 @@ func (x *CellRecord) String() string {
 func (*CellRecord) ProtoMessage() {}
 
 func (x *CellRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[5]
+	mi := &file_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +648,7 @@ func (x *CellRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRecord.ProtoReflect.Descriptor instead.
 func (*CellRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{5}
+	return file_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CellRecord) GetRevision() uint64 {
@@ -630,6 +700,13 @@ func (x *CellRecord) GetLastCap() *Footprint {
 	return nil
 }
 
+func (x *CellRecord) GetMemberCaps() []*MemberCap {
+	if x != nil {
+		return x.MemberCaps
+	}
+	return nil
+}
+
 // From cell version 2, each page of lanes after the first has a record with only those: see state/lanes.go.
 type SessionRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -649,7 +726,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +738,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[6]
+	mi := &file_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +751,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{6}
+	return file_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -754,7 +831,7 @@ type InterestLogRecord struct {
 
 func (x *InterestLogRecord) Reset() {
 	*x = InterestLogRecord{}
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +843,7 @@ func (x *InterestLogRecord) String() string {
 func (*InterestLogRecord) ProtoMessage() {}
 
 func (x *InterestLogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[7]
+	mi := &file_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +856,7 @@ func (x *InterestLogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestLogRecord.ProtoReflect.Descriptor instead.
 func (*InterestLogRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{7}
+	return file_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InterestLogRecord) GetFirst() uint64 {
@@ -822,7 +899,7 @@ type InterestLogPage struct {
 
 func (x *InterestLogPage) Reset() {
 	*x = InterestLogPage{}
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +911,7 @@ func (x *InterestLogPage) String() string {
 func (*InterestLogPage) ProtoMessage() {}
 
 func (x *InterestLogPage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[8]
+	mi := &file_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +924,7 @@ func (x *InterestLogPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestLogPage.ProtoReflect.Descriptor instead.
 func (*InterestLogPage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{8}
+	return file_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InterestLogPage) GetSessions() []uint64 {
@@ -891,7 +968,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +980,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[9]
+	mi := &file_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +993,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{9}
+	return file_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeRecord) GetDir() bool {
@@ -1015,7 +1092,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1104,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1117,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LockRecord) GetGeneration() uint64 {
@@ -1080,7 +1157,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1169,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1182,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClaimRecord) GetToken() uint64 {
@@ -1175,7 +1252,7 @@ type HandoverState_Failover struct {
 
 func (x *HandoverState_Failover) Reset() {
 	*x = HandoverState_Failover{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1264,7 @@ func (x *HandoverState_Failover) String() string {
 func (*HandoverState_Failover) ProtoMessage() {}
 
 func (x *HandoverState_Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1277,7 @@ func (x *HandoverState_Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Failover.ProtoReflect.Descriptor instead.
 func (*HandoverState_Failover) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3, 0}
+	return file_log_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *HandoverState_Failover) GetLastSession() uint64 {
@@ -1229,7 +1306,7 @@ type HandoverState_Proxy struct {
 
 func (x *HandoverState_Proxy) Reset() {
 	*x = HandoverState_Proxy{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1318,7 @@ func (x *HandoverState_Proxy) String() string {
 func (*HandoverState_Proxy) ProtoMessage() {}
 
 func (x *HandoverState_Proxy) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1331,7 @@ func (x *HandoverState_Proxy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Proxy.ProtoReflect.Descriptor instead.
 func (*HandoverState_Proxy) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3, 1}
+	return file_log_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *HandoverState_Proxy) GetId() uint64 {
@@ -1291,7 +1368,7 @@ type HandoverState_Session struct {
 
 func (x *HandoverState_Session) Reset() {
 	*x = HandoverState_Session{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1380,7 @@ func (x *HandoverState_Session) String() string {
 func (*HandoverState_Session) ProtoMessage() {}
 
 func (x *HandoverState_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1393,7 @@ func (x *HandoverState_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Session.ProtoReflect.Descriptor instead.
 func (*HandoverState_Session) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3, 2}
+	return file_log_proto_rawDescGZIP(), []int{4, 2}
 }
 
 func (x *HandoverState_Session) GetId() uint64 {
@@ -1357,7 +1434,7 @@ type HandoverState_Delay struct {
 
 func (x *HandoverState_Delay) Reset() {
 	*x = HandoverState_Delay{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1446,7 @@ func (x *HandoverState_Delay) String() string {
 func (*HandoverState_Delay) ProtoMessage() {}
 
 func (x *HandoverState_Delay) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1459,7 @@ func (x *HandoverState_Delay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoverState_Delay.ProtoReflect.Descriptor instead.
 func (*HandoverState_Delay) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{3, 3}
+	return file_log_proto_rawDescGZIP(), []int{4, 3}
 }
 
 func (x *HandoverState_Delay) GetGrant() uint64 {
@@ -1405,7 +1482,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\n" +
 	"bastion.v1\x1a\n" +
-	"link.proto\x1a\rrequest.proto\"\xf9\x02\n" +
+	"link.proto\x1a\rrequest.proto\"\xb1\x03\n" +
 	"\x05Batch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\bcommands\x18\x02 \x03(\v2\x13.bastion.v1.CommandR\bcommands\x12=\n" +
@@ -1415,7 +1492,13 @@ const file_log_proto_rawDesc = "" +
 	"\awaiting\x18\x06 \x03(\tR\awaiting\x12!\n" +
 	"\fwaiting_left\x18\x11 \x03(\x03R\vwaitingLeft\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12'\n" +
-	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\"7\n" +
+	"\x03cap\x18< \x01(\v2\x15.bastion.v1.FootprintR\x03cap\x126\n" +
+	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
+	"memberCaps\"O\n" +
+	"\tMemberCap\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\x04R\x04disk\x12\x16\n" +
+	"\x06memory\x18\x03 \x01(\x04R\x06memory\"7\n" +
 	"\tFootprint\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x04R\x04disk\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x04R\x06memory\"#\n" +
@@ -1461,7 +1544,7 @@ const file_log_proto_rawDesc = "" +
 	"\apromote\x18\x15 \x01(\tR\apromote\x12\x1e\n" +
 	"\vno_new_lane\x18F \x01(\bR\tnoNewLane\x12\x1f\n" +
 	"\vbrief_error\x18G \x01(\bR\n" +
-	"briefError\"\x8f\x02\n" +
+	"briefError\"\xc7\x02\n" +
 	"\n" +
 	"CellRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12*\n" +
@@ -1470,7 +1553,9 @@ const file_log_proto_rawDesc = "" +
 	"\faudit_cursor\x18\x04 \x01(\tR\vauditCursor\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12%\n" +
 	"\x0ewrites_blocked\x18\x14 \x01(\bR\rwritesBlocked\x120\n" +
-	"\blast_cap\x18\x1f \x01(\v2\x15.bastion.v1.FootprintR\alastCap\"\x89\x03\n" +
+	"\blast_cap\x18\x1f \x01(\v2\x15.bastion.v1.FootprintR\alastCap\x126\n" +
+	"\vmember_caps\x18= \x03(\v2\x15.bastion.v1.MemberCapR\n" +
+	"memberCaps\"\x89\x03\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05lanes\x18\x02 \x03(\v2\x11.bastion.v1.ReplyR\x05lanes\x123\n" +
@@ -1543,63 +1628,66 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_log_proto_goTypes = []any{
 	(SessionRecord_Ending)(0),      // 0: bastion.v1.SessionRecord.Ending
 	(*Batch)(nil),                  // 1: bastion.v1.Batch
-	(*Footprint)(nil),              // 2: bastion.v1.Footprint
-	(*Audit)(nil),                  // 3: bastion.v1.Audit
-	(*HandoverState)(nil),          // 4: bastion.v1.HandoverState
-	(*Command)(nil),                // 5: bastion.v1.Command
-	(*CellRecord)(nil),             // 6: bastion.v1.CellRecord
-	(*SessionRecord)(nil),          // 7: bastion.v1.SessionRecord
-	(*InterestLogRecord)(nil),      // 8: bastion.v1.InterestLogRecord
-	(*InterestLogPage)(nil),        // 9: bastion.v1.InterestLogPage
-	(*NodeRecord)(nil),             // 10: bastion.v1.NodeRecord
-	(*LockRecord)(nil),             // 11: bastion.v1.LockRecord
-	(*ClaimRecord)(nil),            // 12: bastion.v1.ClaimRecord
-	(*HandoverState_Failover)(nil), // 13: bastion.v1.HandoverState.Failover
-	(*HandoverState_Proxy)(nil),    // 14: bastion.v1.HandoverState.Proxy
-	(*HandoverState_Session)(nil),  // 15: bastion.v1.HandoverState.Session
-	(*HandoverState_Delay)(nil),    // 16: bastion.v1.HandoverState.Delay
-	(*Interest)(nil),               // 17: bastion.v1.Interest
-	(*Error)(nil),                  // 18: bastion.v1.Error
-	(*Change)(nil),                 // 19: bastion.v1.Change
-	(*Open)(nil),                   // 20: bastion.v1.Open
-	(*Sequencer)(nil),              // 21: bastion.v1.Sequencer
-	(*Leases)(nil),                 // 22: bastion.v1.Leases
-	(*Reply)(nil),                  // 23: bastion.v1.Reply
-	(*Principal)(nil),              // 24: bastion.v1.Principal
-	(*ACL)(nil),                    // 25: bastion.v1.ACL
+	(*MemberCap)(nil),              // 2: bastion.v1.MemberCap
+	(*Footprint)(nil),              // 3: bastion.v1.Footprint
+	(*Audit)(nil),                  // 4: bastion.v1.Audit
+	(*HandoverState)(nil),          // 5: bastion.v1.HandoverState
+	(*Command)(nil),                // 6: bastion.v1.Command
+	(*CellRecord)(nil),             // 7: bastion.v1.CellRecord
+	(*SessionRecord)(nil),          // 8: bastion.v1.SessionRecord
+	(*InterestLogRecord)(nil),      // 9: bastion.v1.InterestLogRecord
+	(*InterestLogPage)(nil),        // 10: bastion.v1.InterestLogPage
+	(*NodeRecord)(nil),             // 11: bastion.v1.NodeRecord
+	(*LockRecord)(nil),             // 12: bastion.v1.LockRecord
+	(*ClaimRecord)(nil),            // 13: bastion.v1.ClaimRecord
+	(*HandoverState_Failover)(nil), // 14: bastion.v1.HandoverState.Failover
+	(*HandoverState_Proxy)(nil),    // 15: bastion.v1.HandoverState.Proxy
+	(*HandoverState_Session)(nil),  // 16: bastion.v1.HandoverState.Session
+	(*HandoverState_Delay)(nil),    // 17: bastion.v1.HandoverState.Delay
+	(*Interest)(nil),               // 18: bastion.v1.Interest
+	(*Error)(nil),                  // 19: bastion.v1.Error
+	(*Change)(nil),                 // 20: bastion.v1.Change
+	(*Open)(nil),                   // 21: bastion.v1.Open
+	(*Sequencer)(nil),              // 22: bastion.v1.Sequencer
+	(*Leases)(nil),                 // 23: bastion.v1.Leases
+	(*Reply)(nil),                  // 24: bastion.v1.Reply
+	(*Principal)(nil),              // 25: bastion.v1.Principal
+	(*ACL)(nil),                    // 26: bastion.v1.ACL
 }
 var file_log_proto_depIdxs = []int32{
-	5,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
-	17, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
-	17, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
-	3,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
-	2,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
-	13, // 5: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
-	14, // 6: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
-	15, // 7: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
-	16, // 8: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
-	18, // 9: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
-	19, // 10: bastion.v1.Command.change:type_name -> bastion.v1.Change
-	20, // 11: bastion.v1.Command.open:type_name -> bastion.v1.Open
-	21, // 12: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
-	22, // 13: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
-	22, // 14: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
-	2,  // 15: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
-	23, // 16: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
-	24, // 17: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
-	0,  // 18: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
-	25, // 19: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	12, // 20: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	12, // 21: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 0: bastion.v1.Batch.commands:type_name -> bastion.v1.Command
+	18, // 1: bastion.v1.Batch.added_interests:type_name -> bastion.v1.Interest
+	18, // 2: bastion.v1.Batch.removed_interests:type_name -> bastion.v1.Interest
+	4,  // 3: bastion.v1.Batch.audit:type_name -> bastion.v1.Audit
+	3,  // 4: bastion.v1.Batch.cap:type_name -> bastion.v1.Footprint
+	2,  // 5: bastion.v1.Batch.member_caps:type_name -> bastion.v1.MemberCap
+	14, // 6: bastion.v1.HandoverState.failover:type_name -> bastion.v1.HandoverState.Failover
+	15, // 7: bastion.v1.HandoverState.proxies:type_name -> bastion.v1.HandoverState.Proxy
+	16, // 8: bastion.v1.HandoverState.sessions:type_name -> bastion.v1.HandoverState.Session
+	17, // 9: bastion.v1.HandoverState.delays:type_name -> bastion.v1.HandoverState.Delay
+	19, // 10: bastion.v1.Command.refusal:type_name -> bastion.v1.Error
+	20, // 11: bastion.v1.Command.change:type_name -> bastion.v1.Change
+	21, // 12: bastion.v1.Command.open:type_name -> bastion.v1.Open
+	22, // 13: bastion.v1.Command.end_delay:type_name -> bastion.v1.Sequencer
+	23, // 14: bastion.v1.Command.leases:type_name -> bastion.v1.Leases
+	23, // 15: bastion.v1.CellRecord.leases:type_name -> bastion.v1.Leases
+	3,  // 16: bastion.v1.CellRecord.last_cap:type_name -> bastion.v1.Footprint
+	2,  // 17: bastion.v1.CellRecord.member_caps:type_name -> bastion.v1.MemberCap
+	24, // 18: bastion.v1.SessionRecord.lanes:type_name -> bastion.v1.Reply
+	25, // 19: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
+	0,  // 20: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
+	26, // 21: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
+	13, // 22: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	13, // 23: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -1615,7 +1703,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,14 +22,19 @@ and a cell whose large disks were away refused writes. No guess from the reports
 Independent testing broke the second fix too. With one voter unheard, a stray file filled another's disk for five seconds, and the cap stayed low for good: each entry's cap was worked out
 from the assumed one, and then became it. A master now keeps the assumption with which it took office, for as long as a voter is unheard. So after a passing dip, or rise, the cap is what it was before.
 
-Three cases stay open, and are known issues: a change of master during the dip, a disk that shrinks while a small voter is unheard, and any restart at version 2.
-To save each voter's own figure in the state would close the first two, and has not been tried.
+That left two cases: a change of master during the dip, and a disk that shrinks while a small voter is unheard. No single saved number is right in both.
+So from version 3 the state also keeps each member's own last figure, which the master logs with an audit, at most once a second, if one has changed. A voter that has not been heard counts with that figure,
+and with the last cap only if it has none. A restore drops the figures, since they are of another cell's disks.
+
+A cell below version 3 can save neither, and that stays a known issue.
 
 ## Test
 
 `TestCapDoesNotMoveWhileVotersHaveYetToReport`, `TestCapReturnsAfterAPassingChangeWhileAVoterIsAway`, `TestLastCapIsSaved` and `TestNothingIsRefusedForWantOfRoomUntilAMajorityHaveReported`.
+For the members' own figures: `TestCapReturnsAfterADipDuringWhichTheMasterChanged`, `TestCapFallsWithADiskWhileASmallVoterIsAway`, `TestMasterGoesByTheSavedCapOfAVoterThatItHasNotHeard`,
+`TestMemberCapsAreSavedUntilARestore` and `TestMembersCapsAreNotLoggedBeforeVersionThree`.
 
 ## Cost
 
-The cell's record has a new field, from cell version 3. At version 2 a replica knows the last cap only if it has applied an entry since it started, and otherwise goes by its own, as before.
+The cell's record has two new fields, and an entry one, from cell version 3. An audit's entry grows by about 25 bytes a member when it carries the figures. At version 2 a replica knows the last cap only if it has applied an entry since it started, and otherwise goes by its own, as before.
 In a cell that is over half full, changes wait for two audits after a restart of the whole cell. Audits are 0.2 s apart; the wait was not measured.

@@ -1,6 +1,7 @@
 package master
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -70,6 +71,8 @@ type batcher struct {
 	epoch   uint64
 	version uint32        // the cell version
 	cap     *pb.Footprint // the cell's cap, or nil (B1)
+
+	memberCaps state.MemberCaps // an entry with an audit carries them, unless the state has them already
 
 	unproposed, proposed []*proposal // oldest first
 	proposedAt           clock.Instant
@@ -239,6 +242,10 @@ func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
 	p.batch.Version, p.batch.AddedInterests, p.batch.Cap = b.version, interestsOf(p.reads), nil
 	if b.version >= state.CapVersion && len(p.batch.Commands) > 0 {
 		p.batch.Cap = b.cap
+	}
+	p.batch.MemberCaps = nil
+	if p.batch.Audit != nil && b.version >= state.MemberCapsVersion && !maps.Equal(b.memberCaps, b.state.MemberCaps()) {
+		p.batch.MemberCaps = b.memberCaps.Proto()
 	}
 	p.batch.DropUnknown() // or every follower would halt (V2)
 	p.encoded = p.batch.SizeVT()

@@ -58,6 +58,9 @@ func (m *Master) SetSpace(s Space) {
 	m.batcher.setCap(s.Cap)
 }
 
+// SetMemberCaps tells the master what each member last reported, to be saved for later masters.
+func (m *Master) SetMemberCaps(caps state.MemberCaps) { m.batcher.memberCaps = caps }
+
 func (a *admission) setSpace(now clock.Instant, s Space) {
 	// The followers' figures are one audit old, so the last allowance may have been spent since.
 	a.space.Space, a.space.allowance, a.space.spent = s, s.Writable/2, a.pools.changes.Used()

@@ -26,6 +26,9 @@ var ErrDiskFull = errors.New("the disk is full")
 // staleAfter is for how many audits a replica's last word on its store counts.
 const staleAfter = 5
 
+// saveCapsEvery is how many audits pass between savings of the members' caps, which may change by a little at each.
+const saveCapsEvery = 5
+
 // nearlyFullPercent is how much of its cap a cell may use before status mentions it.
 const nearlyFullPercent = 80
 
@@ -90,17 +93,18 @@ func (s *spaceTracker) record(from string, d *pb.PeerDigest) {
 }
 
 // ofMajority returns the room that a majority of the voters have. One that runs a release which does not say is taken to
-// be like this one. While some have not been heard at all, the cap stays as near to the last one as the others' reports allow.
+// be like this one. One that has not been heard at all has the cap that was saved for it. If there is none, as before
+// cell version 3, the cell's cap stays as near to the last one as the others' reports allow.
 //
 // A voter that is away counts toward the cap, so that this does not move as replicas come and go. But entries
 // must be committed without it, so only those that have lately been heard count toward what can be written.
-func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int, lastCap state.Footprint) master.Space {
+func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int, lastCap state.Footprint, saved state.MemberCaps) master.Space {
 	own := s.report(logRoom)
 	if own == nil {
 		return master.Space{}
 	}
 	var disk, memory, writable []uint64
-	voters, withRoom, full := 0, 0, 0
+	voters, reported, withRoom, full := 0, 0, 0, 0
 	for _, m := range members {
 		if m.Learner {
 			continue
@@ -109,7 +113,10 @@ func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int, lastC
 		report, heard := s.reports[m.Name]
 		space := cmp.Or(report.space, own)
 		if heard {
-			disk, memory = append(disk, noLimitIfZero(space.DiskCap)), append(memory, noLimitIfZero(space.MemoryCap))
+			reported++
+		}
+		if limit, known := s.capOf(m, own, saved); known {
+			disk, memory = append(disk, noLimitIfZero(uint64(limit.Disk))), append(memory, noLimitIfZero(uint64(limit.Memory)))
 		}
 		switch {
 		case s.audits > report.heardAt+staleAfter:
@@ -127,12 +134,34 @@ func (s *spaceTracker) ofMajority(members []consensus.Member, logRoom int, lastC
 			Disk:   capOfMajority(voters, disk, cmp.Or(uint64(lastCap.Disk), own.DiskCap)),
 			Memory: capOfMajority(voters, memory, cmp.Or(uint64(lastCap.Memory), own.MemoryCap)),
 		},
-		Provisional: len(disk) < majority,
+		Provisional: reported < majority,
 		Limited:     true,
 		// The master's own log must have room whatever the others have, or it could propose nothing.
 		Writable: min(reachedBy(majority, writable), logRoom),
 		Full:     withRoom < majority && withRoom+full >= majority,
 	}
+}
+
+// capOf returns the cap that m last reported, to this process or else to an earlier master.
+// A release that does not say is taken to have the figures in unsaid.
+func (s *spaceTracker) capOf(m consensus.Member, unsaid *pb.PeerSpace, saved state.MemberCaps) (limit state.Footprint, known bool) {
+	report, heard := s.reports[m.Name]
+	if space := cmp.Or(report.space, unsaid); heard && space != nil {
+		return state.Footprint{Disk: int(min(space.DiskCap, noLimit)), Memory: int(min(space.MemoryCap, noLimit))}, true
+	}
+	limit, known = saved[m.ID]
+	return limit, known
+}
+
+// capsToSave includes the learners', which may be voters by the time that they are needed.
+func (s *spaceTracker) capsToSave(members []consensus.Member, saved state.MemberCaps) state.MemberCaps {
+	caps := state.MemberCaps{}
+	for _, m := range members {
+		if limit, known := s.capOf(m, nil, saved); known {
+			caps[m.ID] = limit
+		}
+	}
+	return caps
 }
 
 // capOfMajority returns the cap that suits a majority of so many voters, if those that have not reported have the assumed one.
@@ -172,7 +201,7 @@ func (s *spaceTracker) forgetAllBut(members []consensus.Member) {
 
 // ofCell is ofMajority for the present members.
 func (s *spaceTracker) ofCell(c *consensus.Node, st *state.State) master.Space {
-	return s.ofMajority(c.Position().Members(), c.LogRoom(), cmp.Or(s.assumed, st.LastCap()))
+	return s.ofMajority(c.Position().Members(), c.LogRoom(), cmp.Or(s.assumed, st.LastCap()), st.MemberCaps())
 }
 
 // holdAssumption keeps the cap that a master assumes for unheard voters from following its own entries. Those
@@ -199,8 +228,12 @@ func (s *spaceTracker) takeOffice(c *consensus.Node, st *state.State, m *master.
 func (s *spaceTracker) share(c *consensus.Node, st *state.State, m *master.Master) {
 	s.forgetAllBut(c.Position().Members())
 	s.holdAssumption(c.Position().Members(), st.LastCap(), m != nil)
-	if m != nil {
-		m.SetSpace(s.ofCell(c, st))
+	if m == nil {
+		return
+	}
+	m.SetSpace(s.ofCell(c, st))
+	if s.audits%saveCapsEvery == 0 {
+		m.SetMemberCaps(s.capsToSave(c.Position().Members(), st.MemberCaps()))
 	}
 }
 

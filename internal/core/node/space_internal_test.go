@@ -42,7 +42,7 @@ func TestCellHasTheRoomThatAMajorityHave(t *testing.T) {
 				s.record(name, &pb.PeerDigest{Index: 1, Space: report})
 			}
 		}
-		if got := s.ofMajority(members, logRoom, state.Footprint{Disk: 5, Memory: 5}); got != c.want {
+		if got := s.ofMajority(members, logRoom, state.Footprint{Disk: 5, Memory: 5}, nil); got != c.want {
 			t.Errorf("%s: %+v, want %+v", what, got, c.want)
 		}
 	}
@@ -71,7 +71,7 @@ func TestCapDoesNotMoveWhileVotersHaveYetToReport(t *testing.T) {
 		for i, limit := range c.heard {
 			s.record(fmt.Sprint(i), &pb.PeerDigest{Index: 1, Space: &pb.PeerSpace{DiskCap: uint64(limit)}})
 		}
-		got := s.ofMajority(members, 0, state.Footprint{Disk: c.last})
+		got := s.ofMajority(members, 0, state.Footprint{Disk: c.last}, nil)
 		if got.Cap.Disk != c.want || got.Provisional != (len(c.heard) <= c.voters/2) {
 			t.Errorf("%s: %+v", what, got)
 		}
@@ -82,18 +82,22 @@ func TestCapDoesNotMoveWhileVotersHaveYetToReport(t *testing.T) {
 type restartedCell struct {
 	spaces  spaceTracker
 	lastCap state.Footprint
+	saved   state.MemberCaps // by the ids 1, 2 and 3; there are none before cell version 3
 }
 
 // audit takes the caps that "a" and "b" report, and returns the cell's, which the next entry carries.
 func (c *restartedCell) audit(a, b int) int {
-	members := []consensus.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	members := []consensus.Member{{Name: "a", ID: 1}, {Name: "b", ID: 2}, {Name: "c", ID: 3}}
 	c.spaces.own = &Space{Cap: state.Footprint{Disk: a}}
 	c.spaces.audits++
 	for name, limit := range map[string]int{"a": a, "b": b} {
 		c.spaces.record(name, &pb.PeerDigest{Index: uint64(c.spaces.audits), Space: &pb.PeerSpace{DiskCap: uint64(limit)}})
 	}
 	c.spaces.holdAssumption(members, c.lastCap, true)
-	c.lastCap = c.spaces.ofMajority(members, 0, cmp.Or(c.spaces.assumed, c.lastCap)).Cap
+	c.lastCap = c.spaces.ofMajority(members, 0, cmp.Or(c.spaces.assumed, c.lastCap), c.saved).Cap
+	if c.saved != nil {
+		c.saved = c.spaces.capsToSave(members, c.saved)
+	}
 	return c.lastCap.Disk
 }
 
@@ -119,19 +123,21 @@ func TestCapReturnsAfterAPassingChangeWhileAVoterIsAway(t *testing.T) {
 	}
 }
 
-// The disks are 7, 100 and 100.
 func TestCapReturnsAfterADipDuringWhichTheMasterChanged(t *testing.T) {
-	cell := restartedCell{lastCap: state.Footprint{Disk: 100}}
+	cell := restartedCell{lastCap: state.Footprint{Disk: 100}, saved: state.MemberCaps{1: {Disk: 7}, 2: {Disk: 100}, 3: {Disk: 100}}}
 	cell.audit(7, 8)
 	cell.spaces = spaceTracker{}
 	cell.audit(7, 8)
-	knownbug.Expect(t, func() error { return wrongCap(cell.audit(7, 100), 100) })
+	if err := wrongCap(cell.audit(7, 100), 100); err != nil {
+		t.Error(err)
+	}
 }
 
-// The disks were 100, 100 and 7.
 func TestCapFallsWithADiskWhileASmallVoterIsAway(t *testing.T) {
-	cell := restartedCell{lastCap: state.Footprint{Disk: 100}}
-	knownbug.Expect(t, func() error { return wrongCap(cell.audit(100, 7), 7) })
+	cell := restartedCell{lastCap: state.Footprint{Disk: 100}, saved: state.MemberCaps{1: {Disk: 100}, 2: {Disk: 100}, 3: {Disk: 7}}}
+	if err := wrongCap(cell.audit(100, 7), 7); err != nil {
+		t.Error(err)
+	}
 }
 
 // The disks are 7, 100 and 100.

@@ -34,6 +34,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 	s.Locks.beginEntry()
 	s.cap = capOf(b)
 	s.meta.noteCap(s.cap)
+	s.meta.noteMemberCaps(b.MemberCaps)
 	logged := s.Interests.log.bytes
 	s.Interests.apply(b.RemovedInterests, b.AddedInterests)
 	outcomes := make([]Outcome, len(b.Commands))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -292,5 +293,18 @@ func TestLastCapIsSaved(t *testing.T) {
 	saved.Apply(0, &pb.Batch{Version: savedCapVersion})
 	if err := restored.meta.restore(pb.Encode(saved.meta.record())); err != nil || restored.LastCap() != (Footprint{100, 200}) {
 		t.Errorf("the last cap is %v, %v", restored.LastCap(), err)
+	}
+}
+
+func TestMemberCapsAreSavedUntilARestore(t *testing.T) {
+	saved, restored, caps := New(), New(), MemberCaps{1: {100, 200}, 2: {7, 0}}
+	saved.Apply(0, &pb.Batch{Version: MemberCapsVersion, MemberCaps: MemberCaps{3: {1, 1}}.Proto()})
+	saved.Apply(0, &pb.Batch{Version: MemberCapsVersion, MemberCaps: caps.Proto()})
+	saved.Apply(0, &pb.Batch{Version: MemberCapsVersion})
+	if err := restored.meta.restore(pb.Encode(saved.meta.record())); err != nil || !maps.Equal(restored.MemberCaps(), caps) {
+		t.Errorf("the members' caps are %v, %v", restored.MemberCaps(), err)
+	}
+	if err := restored.meta.reincarnate(1); err != nil || restored.MemberCaps() != nil {
+		t.Errorf("a new cell has the caps %v, %v", restored.MemberCaps(), err)
 	}
 }

@@ -23,6 +23,8 @@ type cellMeta struct {
 	auditCursor string     // the path at which the next audit begins
 	lastCap     Footprint  // of the last entry that had a cap; it is saved only from savedCapVersion
 
+	memberCaps MemberCaps // of the last entry that had any
+
 	// A cell that was restored from a backup grants no lock, and makes no write, until its master unblocks each (R1).
 	locksBlocked, writesBlocked bool
 
@@ -63,6 +65,13 @@ func (m *cellMeta) noteCap(limit Footprint) {
 	}
 }
 
+func (m *cellMeta) noteMemberCaps(caps []*pb.MemberCap) {
+	if len(caps) > 0 {
+		m.memberCaps = memberCapsFrom(caps)
+		m.changes.mark(cellKey)
+	}
+}
+
 func (m *cellMeta) setAuditCursor(path string) {
 	m.auditCursor = path
 	m.changes.mark(cellKey)
@@ -85,6 +94,7 @@ func (m *cellMeta) reincarnate(incarnation uint64) error {
 	}
 	m.revision = incarnation << incarnationShift
 	m.locksBlocked, m.writesBlocked = true, true
+	m.memberCaps = nil           // a founder's id goes by its name, so a new one would be taken for its namesake
 	m.raiseVersion(firstVersion) // every founder keeps the backup's version, whatever it runs
 	m.changes.mark(cellKey)
 	return nil
@@ -103,6 +113,7 @@ func (m *cellMeta) stepLimit(limit int) int {
 
 func (m *cellMeta) record() *pb.CellRecord {
 	r := &pb.CellRecord{Version: m.version, Revision: m.revision, Leases: m.leases, LocksBlocked: m.locksBlocked, WritesBlocked: m.writesBlocked, AuditCursor: m.auditCursor}
+	r.MemberCaps = m.memberCaps.Proto()
 	if m.version >= savedCapVersion && m.lastCap != (Footprint{}) {
 		r.LastCap = &pb.Footprint{Disk: uint64(m.lastCap.Disk), Memory: uint64(m.lastCap.Memory)}
 	}
@@ -116,5 +127,6 @@ func (m *cellMeta) restore(value []byte) error {
 	m.version, m.revision, m.leases, m.auditCursor = r.Version, r.Revision, r.Leases, r.AuditCursor
 	m.locksBlocked, m.writesBlocked = r.LocksBlocked, r.WritesBlocked
 	m.lastCap = Footprint{int(r.LastCap.GetDisk()), int(r.LastCap.GetMemory())}
+	m.memberCaps = memberCapsFrom(r.MemberCaps)
 	return cmp.Or(version.CheckCell(max(r.Version, firstVersion)), err)
 }

@@ -56,6 +56,10 @@ func (g *generator) exerciseRareRules() {
 		g.open(principals[0]).goWithoutMemory()
 		carol.tradeOverTheCap(g.open(&pb.Principal{Name: "dave"}), root)
 	}
+	if g.version >= state.MemberCapsVersion {
+		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{1: {Disk: 1}, 2: {Disk: 2, Memory: 3}}.Proto()})
+		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{2: {Disk: 4, Memory: 5}, 3: {Memory: 6}}.Proto()})
+	}
 }
 
 // goWithoutLanes has a change refused and a claim released in lanes that the session lacks, and then repeats what they bar.

@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func (r *replica) setCap(disk int) {
+	r.node.SetSpace(node.Space{Cap: state.Footprint{Disk: disk}, Log: math.MaxInt, Store: math.MaxInt})
+}
+
+// cellWithAVoterAway returns a cell whose master has never heard the report of one voter, as after a restart.
+// An earlier master did hear that its cap is awayCap. The other voter that is up is that earlier master.
+func cellWithAVoterAway(t *testing.T, cellVersion uint32, masterCap, otherCap, awayCap int) (c *cell, master, other *replica) {
+	c = newCell(t).atVersion(cellVersion)
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.Digest != nil && (other == nil || m.To != other.name && m.From != other.name) {
+			return nil
+		}
+		return m
+	}
+	other = c.awaitMaster()
+	var away *replica
+	for _, r := range c.replicas {
+		if r != other {
+			master, away = r, master
+		}
+	}
+	master.setCap(masterCap)
+	other.setCap(otherCap)
+	away.setCap(awayCap)
+	c.run(2 * time.Second)
+	away.paused = true
+	if err := other.node.HandOver(c.now, master.name); err != nil {
+		t.Fatal(err)
+	}
+	c.run(time.Second)
+	if master.epoch() == 0 {
+		t.Fatal("the handover failed")
+	}
+	return c, master, other
+}
+
+func TestMasterGoesByTheSavedCapOfAVoterThatItHasNotHeard(t *testing.T) {
+	const small, large = 7 << 20, 100 << 20
+	for _, caps := range []struct{ master, away int }{{small, large}, {large, small}} {
+		c, master, other := cellWithAVoterAway(t, 3, caps.master, large, caps.away)
+		for _, step := range []int{small, large, small} {
+			other.setCap(step)
+			c.run(time.Second)
+			if got := master.node.Metrics(c.now).Cap.Disk; got != step {
+				t.Errorf("with caps of %+v and %d, the cell's is %d", caps, step, got)
+			}
+		}
+	}
+}
+
+// An older release would halt at an entry that had them.
+func TestMembersCapsAreNotLoggedBeforeVersionThree(t *testing.T) {
+	c, _, _ := cellWithAVoterAway(t, 2, 1<<20, 2<<20, 3<<20)
+	for _, r := range c.replicas {
+		if caps := r.state.MemberCaps(); caps != nil {
+			t.Errorf("%s has %v", r.name, caps)
+		}
+	}
+}
