@@ -130,10 +130,10 @@ func TestWipedMemberThatIsInitializedAgainIsRefused(t *testing.T) {
 }
 
 func TestRemovedReplicaIsAddedAgainOnlyWithAnEmptyDisk(t *testing.T) {
-	parallel(t)
+	ctx := parallel(t)
 	c := startCell(t, roomy)
 	r := c.replicas[2]
-	c.addReplica()
+	standIn := c.addReplica()
 	c.command("member", "remove", "r3").exits(t, 0)
 	c.replicas = c.except(r)
 	add := c.command("member", "add", "r3="+r.addr).exits(t, 1)
@@ -148,7 +148,7 @@ func TestRemovedReplicaIsAddedAgainOnlyWithAnEmptyDisk(t *testing.T) {
 	c.replicas = append(c.replicas, r)
 	// The master remembers a refusal for a few seconds.
 	eventually(t, "r3 is added", func() bool { return c.command("member", "add", "r3="+r.addr).status == 0 })
-	c.settle()
+	c.votesInPlaceOf(ctx, r, standIn)
 }
 
 func TestCellOfFourReplacesADeadMember(t *testing.T) {

@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -50,6 +51,20 @@ func (c *cell) addReplica() *process {
 	r.start()
 	c.command("member", "add", r.name+"="+r.addr).exits(c.t, 0)
 	return r
+}
+
+// votesInPlaceOf gives a learner a voter's place. It then kills as many others as can be
+// spared, so that the cell can take a write only if the newcomer counts.
+func (c *cell) votesInPlaceOf(ctx context.Context, newcomer, old *process) {
+	c.t.Helper()
+	c.command("member", "remove", old.name).exits(c.t, 0)
+	c.replicas = c.except(old)
+	old.stop()
+	c.settle()
+	spared := c.except(newcomer)[:len(c.replicas)/2]
+	kill(spared...)
+	c.replicas = c.except(spared...)
+	got(c.dial().Write(ctx, "/newcomer", nil)).ok(c.t)
 }
 
 // At the end none is left of the replicas that the clients and the proxy first knew.

@@ -241,4 +241,5 @@ func TestAMovedCellTakesANewMember(t *testing.T) {
 			return slices.EqualFunc(status(at).Replicas, c.replicas, func(s bastion.ReplicaStatus, r *process) bool { return s.Addr == r.addr })
 		})
 	}
+	c.votesInPlaceOf(ctx, added, c.replicas[0])
 }
