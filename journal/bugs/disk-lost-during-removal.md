@@ -33,4 +33,4 @@ Torture now wipes two disks at any time.
 
 A dead voter stays a member until its replacement has caught up, or a second voter leaves with it. A replacement cannot take the leaver's name or address in one step.
 A cell that was moved while one member was dead must be started without that one in `--members` before it can be replaced.
-A cell below version 3 keeps the bug. The simulator runs only the newest version, so changes of one voter at a time are left to the model and to the consensus package's random faults.
+A cell below version 3 keeps the bug. The simulator has a range of seeds for such cells, and for those founded with four (`TestSeedsThatChangeOneVoterAtATime`), in which it keeps its earlier excuse.

@@ -107,7 +107,7 @@ func (w *world) isBadAmong(m consensus.Member, voters int) bool {
 	return gone || now.ID == m.ID && w.soundDisk(now) == nil
 }
 
-// allows reports whether few enough of the members are bad, now and once two learners have become voters.
+// allows reports whether few enough of the members are bad, now and once their learners have become voters.
 // The operator checks a swap when he asks for it.
 func (w *world) allows(members membership) bool {
 	voters := members.voters()
@@ -116,6 +116,9 @@ func (w *world) allows(members membership) bool {
 		return false
 	}
 	learners := members.learners()
+	if len(learners) == 1 && w.promotesOne(members) {
+		return !w.mayBePromotedBad(learners[0]) || w.allows(members.promote(learners...))
+	}
 	if len(learners) < 2 {
 		return true
 	}

@@ -134,8 +134,12 @@ func (l *ledger) checkChange(members membership) {
 	}
 	before := l.memberHistory.members
 	switch voters := members.voters(); {
-	case voters%2 == 0:
+	case !l.mayHaveVoters(voters):
 		l.fail("P10", "the cell has %d voters, so one failure fewer stops it: %v", voters, members)
+	case voters == before.voters()+1:
+		l.reach(GrewByOne)
+	case voters == before.voters()-1:
+		l.reach(ShrankByOne)
 	case voters > before.voters():
 		l.reach(GrewByTwo)
 	case voters < before.voters():

@@ -41,6 +41,9 @@ func (f *mistakes) drawMistakes() []fault {
 	if f.world.settings.founders < f.world.settings.replicas {
 		drawn = append(drawn, fault{"disks rolled back together", f.disks.rollBackToAMoment})
 	}
+	if f.world.settings.stepwise {
+		drawn = append(drawn, fault{"replacement", f.replaceMember}, fault{"change rolled back", f.rollBackChange})
+	}
 	if f.world.settings.neighbour != noNeighbour {
 		drawn = append(drawn, fault{"cells confused", f.confuseCells}, fault{"cells confused", f.confuseCells})
 	}
@@ -56,7 +59,9 @@ func (w *world) sometimesUndo(heal func()) {
 
 // changeMembers takes the next step of a replacement, or of growing back to the cell's size.
 func (o *operator) changeMembers() {
-	if len(o.world.memberHistory.members) <= o.world.settings.replicas {
+	n, size := len(o.world.memberHistory.members), o.world.settings.replicas
+	removesFirst := n == size && o.world.settings.stepwise && o.world.fewestVoters() < size && o.chance(0.5)
+	if n <= size && !removesFirst {
 		o.addMember()
 	} else {
 		o.removeMember()
@@ -74,6 +79,11 @@ func (f *mistakes) reuseName() {
 	r := f.world.someReplica()
 	f.count("name reused")
 	f.world.cut(f.world.isolate(r))
+	if f.world.settings.atVersionTwo {
+		f.operator.remove(r.member)
+		f.follow(f.about(200*ms), f.operator.addMember)
+		return
+	}
 	f.operator.addMember()
 	f.follow(f.about(300*ms), func() {
 		f.operator.remove(r.member)
@@ -232,7 +242,7 @@ func (f *mistakes) prepareAgain() {
 	if len(founders) == 1 {
 		return // that would be a cell of its own
 	}
-	prepared := f.world.prepare(r.member, founders, store{})
+	prepared := f.world.prepare(r.member, founders, f.world.firstStore())
 	prepared.reinitialized = true
 	if !f.disks.replaceDisk(r, func(image) image { return prepared }) {
 		return
@@ -249,7 +259,7 @@ func (f *mistakes) prepareAgain() {
 // rollBackChange is the hard case of a change of membership. One voter hears
 // nothing of it, and another only the beginning. Then other disks go back to before it.
 func (f *mistakes) rollBackChange() {
-	if len(f.world.memberHistory.members.learners()) == 0 {
+	if members := f.world.memberHistory.members; len(members.learners()) == 0 && !f.world.promotesOne(members) {
 		f.operator.addMember() // the change that matters comes after this one
 		f.follow(f.about(300*ms), f.rollBackNextChange)
 		return

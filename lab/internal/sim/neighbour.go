@@ -30,7 +30,7 @@ func (w *world) newNeighbour(prefix string) *world {
 // runEarlierCell runs a cell through several terms, so that its replicas would win an election against a young one.
 func (w *world) runEarlierCell() {
 	old := w.newNeighbour("old-")
-	old.open(store{})
+	old.openNew()
 	w.pass(2 * w.settings.timing.election)
 	for range 4 {
 		w.pass(w.about(200 * time.Millisecond))

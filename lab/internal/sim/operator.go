@@ -67,7 +67,8 @@ func (f *mistakes) grow() {
 // It stays a learner until it replaces a voter or, while the cell is below its size, until there is a second.
 func (o *operator) addMember() {
 	o.administer(func(now clock.Instant, m *replica, members membership) {
-		if len(members) > o.world.settings.replicas || len(members.learners()) >= 2 {
+		learners := len(members.learners())
+		if len(members) > o.world.settings.replicas || learners >= 2 || learners == 1 && o.world.promotesOne(members) {
 			return
 		}
 		free := slices.DeleteFunc(memberNames(o.world.settings.replicas+1), members.has)
@@ -169,18 +170,22 @@ func (o *operator) shrink() {
 func (o *operator) remove(names ...string) {
 	o.administer(func(now clock.Instant, m *replica, members membership) {
 		history, rest := &o.world.memberHistory, members.without(names...)
-		if history.largest < o.world.settings.replicas {
+		s := o.world.settings
+		if history.largest < s.replicas || s.stepwise && len(names) > 1 {
 			return
 		}
-		if learners := rest.learners(); rest.voters()%2 == 0 && len(learners) > 0 {
+		if learners := rest.learners(); !s.atVersionTwo && rest.voters() < members.voters() && rest.voters()%2 == 0 && len(learners) > 0 {
 			if len(learners) > 1 {
 				return // he could not tell which would take the voter's place
 			}
 			rest = rest.promote(learners...)
 		}
+		if s.stepwise && rest.voters() < o.world.fewestVoters() {
+			return
+		}
 		hadShrunk := history.shrunk
 		history.shrunk = hadShrunk || len(names) > 1
-		if refused := rest.voters()%2 == 0; !refused && (!o.world.allows(rest) || !o.world.allowsPast()) {
+		if refused := !o.world.mayHaveVoters(rest.voters()); !refused && (!o.world.allows(rest) || !o.world.allowsPast()) {
 			history.shrunk = hadShrunk
 			return
 		}

@@ -45,6 +45,8 @@ const (
 	Swapped            Path = "learner swapped for a voter"
 	GrewByTwo          Path = "two learners promoted together"
 	ShrankByTwo        Path = "two voters removed together"
+	GrewByOne          Path = "one learner promoted"
+	ShrankByOne        Path = "one voter removed"
 	ChangedWithBadDisk Path = "membership changed while a voter was bad"
 	MostBadDisks       Path = "as many voters bad as are allowed for"
 	BackToSmallerCell  Path = "disks rolled back to a cell of which they were a majority"
@@ -53,7 +55,7 @@ const (
 	SilentStray        Path = "stray left running, as no member could notice it"
 	FormerIDAtAddress  Path = "member had a former member's id, by no operator's mistake"
 	Stranded           Path = "process started away from a witness that it could not erase"
-	NeedsRestore       Path = "most former voters lost before a change was flushed"
+	NeedsRestore       Path = "most former voters lost before a change was flushed, or half of an even number"
 
 	ReadFetched    Path = "read waited for contents from the store"
 	FetchOvertaken Path = "fetch found a later generation"

@@ -240,29 +240,44 @@ func (rp *repairer) reclaimAddresses() {
 // needsRestore reports whether the cell is rightly without a master for good, and status says why.
 // No sound disk records that the last change of voters was committed, so the operator cannot have been told
 // that it was done. The voters from before it are then still needed, and a majority of them are bad or gone.
-// Only a replica with all that was revealed is believed: a stray or an old disk waits for former members in any cell.
 func (rp *repairer) needsRestore() bool {
 	present := rp.world.memberHistory.members
-	isSound := func(m consensus.Member) bool {
-		r := rp.world.addresses[m.Name]
-		return r != nil && r == rp.world.soundDisk(m)
-	}
 	recordsChange := func(m consensus.Member) bool {
-		return isSound(m) && membership(rp.world.soundDisk(m).disk.saved.at.Members()).hasVotersOf(present)
+		return rp.isSound(m) && membership(rp.world.soundDisk(m).disk.saved.at.Members()).hasVotersOf(present)
 	}
-	if rp.now-rp.servedAt <= 4*noMasterTimeout || present.count(recordsChange) > 0 {
+	switch {
+	case rp.now-rp.servedAt <= 4*noMasterTimeout:
+		return false
+	case rp.world.settings.stepwise && rp.halfAreBad():
+		return true
+	case rp.world.settings.atVersionTwo, present.count(recordsChange) > 0:
 		return false
 	}
 	return rp.anyReplica(func(r *replica) bool {
-		current := max(r.log.last(), r.disk.saved.at.Index) >= rp.world.ledger.revealed && r == rp.world.memberDirectory(r.member)
-		return current && slices.ContainsFunc(r.memberships(), func(members membership) bool {
-			awaitsRemoved := slices.ContainsFunc(members, func(m consensus.Member) bool {
-				return present.find(m.Name).ID != m.ID && !isSound(m) && mentions(m.Name, r.status.Detail)
-			})
-			explained := awaitsRemoved || strings.Contains(r.status.Detail, "too many disks have lost data") ||
+		return rp.isCurrent(r) && slices.ContainsFunc(r.memberships(), func(members membership) bool {
+			explained := rp.awaitsRemoved(r, members) || strings.Contains(r.status.Detail, "too many disks have lost data") ||
 				strings.Contains(r.status.Detail, "if half of the disks may be old ones")
-			return explained && members.count(isSound) < members.majority()
+			return explained && members.count(rp.isSound) < members.majority()
 		})
+	})
+}
+
+// isSound reports whether m's address leads to a disk with all that m ever said.
+func (rp *repairer) isSound(m consensus.Member) bool {
+	r := rp.world.addresses[m.Name]
+	return r != nil && r == rp.world.soundDisk(m)
+}
+
+// isCurrent reports whether r has all that was revealed. Only such a replica is
+// believed: a stray or an old disk waits for former members in any cell.
+func (rp *repairer) isCurrent(r *replica) bool {
+	return max(r.log.last(), r.disk.saved.at.Index) >= rp.world.ledger.revealed && r == rp.world.memberDirectory(r.member)
+}
+
+// awaitsRemoved reports whether r's status names one of some members that has been removed, and is bad or gone.
+func (rp *repairer) awaitsRemoved(r *replica, members membership) bool {
+	return slices.ContainsFunc(members, func(m consensus.Member) bool {
+		return rp.world.memberHistory.members.find(m.Name).ID != m.ID && !rp.isSound(m) && mentions(m.Name, r.status.Detail)
 	})
 }
 

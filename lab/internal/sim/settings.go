@@ -57,7 +57,8 @@ type settings struct {
 	operatorMistakes bool // the operator makes mistakes
 	neighbour        neighbourKind
 
-	requireProof, strands bool // see vouching.go
+	requireProof, strands  bool // see vouching.go
+	stepwise, atVersionTwo bool // see stepwise.go
 }
 
 // timing is what replicas are configured with, and need not agree on.
@@ -116,6 +117,9 @@ func drawSettings(d rng, seed uint64) settings {
 		s.stepped, s.steps = true, s.drawSteps(d)
 	}
 	s.lowSpace = seed%lowSpaceEvery == 0
+	if seed > StepwiseSeeds && seed <= VouchingSeeds {
+		s = s.forStepwise(d)
+	}
 	if seed > VouchingSeeds && seed <= SmallPoolSeeds && s.operatorMistakes {
 		s.requireProof, s.strands = d.chance(0.5), true
 	}

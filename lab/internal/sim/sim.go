@@ -7,7 +7,7 @@
 //	             internal/server/proxy and the root package do with real I/O
 //	the workload workload.go claim.go access.go quota.go group.go
 //	the faults   faults.go baddisk.go partition.go grayfailure.go steps.go space.go
-//	the operator operator.go mistakes.go neighbour.go repair.go, within assumption.go
+//	the operator operator.go mistakes.go neighbour.go repair.go stepwise.go, within assumption.go
 //	the checks   liveness.go recovery.go
 //	the oracles  ledger.go masterterm.go proxygrace.go leaseview.go identity.go witness.go,
 //	             against model.go locks.go view.go memberhistory.go
@@ -119,7 +119,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	if w.settings.neighbour == earlierCell {
 		w.runEarlierCell()
 	}
-	w.open(store{})
+	w.openNew()
 	if w.settings.liveness {
 		newLivenessCheck(w).run()
 	} else {

@@ -96,6 +96,28 @@ func TestSeedsThatNeedAVouch(t *testing.T) {
 	}
 }
 
+func TestSeedsThatChangeOneVoterAtATime(t *testing.T) {
+	count := *seeds / 6
+	if testing.Short() || raceDetector {
+		count /= 10
+	}
+	s := Sweep(t.Context(), StepwiseSeeds+1, StepwiseSeeds+count, runtime.GOMAXPROCS(0), func(v *Violation) {
+		t.Errorf("%v\nto see why: bastion-lab sim --seeds %d --trace", v, v.Seed)
+	})
+	if count < 60 {
+		return
+	}
+	// The allowance is one seed in twenty, and for so few seeds some more for chance.
+	if excused := s.Reached[NeedsRestore].Seeds; excused > s.Seeds/20+3 {
+		t.Errorf("%d seeds of %d were excused from recovering, where about one in forty is usual", excused, s.Seeds)
+	}
+	for _, path := range []Path{GrewByOne, ShrankByOne, ChangedWithBadDisk} {
+		if s.Reached[path].Times == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
 func TestSeedsWithASmallPoolForSessions(t *testing.T) {
 	count := *seeds / 4
 	if testing.Short() || raceDetector {
