@@ -36,8 +36,8 @@ which die with one thread of it, while its lock goes with the last. The test now
 ## A starved replica that was short of room
 
 `TestFullCellRefusesGrowthAndDoesAllElse` failed 3 runs of 6 under the race detector on three busy cores, at `1ba3bfb`. The master twice logged that its store took over half of its 48 MiB disk,
-and had room again within 4 s. Nothing was lost, and no write failed. Nine more runs, three at a time on three cores, passed, and so the cause is not known.
-We suspect that a reclaim which could not help starts a pause of four times its own length, during which the store is taken to be full however much of it has become old.
+and had room again within 4 s. Nothing was lost, and no write failed.
+That was [a bug](bugs/replica-said-it-was-full-while-files-were-being-removed.md), now mended.
 
 ## Elections' tests beside every other package
 

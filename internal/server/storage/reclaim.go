@@ -22,6 +22,8 @@ import (
 const (
 	// reclaimPause is the least time after a Reclaim that could not make room before the next.
 	reclaimPause = time.Second
+	// maxRemovalWait is how long a Reclaim waits for the room of the files that it has freed.
+	maxRemovalWait = 10 * time.Second
 	// maxPinned is how long Views may keep old files while the Store is over its share.
 	maxPinned = time.Minute
 	// briefPin is how long they may do so before Headroom reports it.
@@ -54,6 +56,7 @@ type reclaimer struct {
 	rewriting atomic.Bool // it is at step 2
 	exhausted atomic.Bool // the last could not make room
 	notBefore time.Time
+	waited    time.Duration // by the last, for files to be removed
 }
 
 // blobPolicy chooses whether the next compaction may copy values.
@@ -147,10 +150,11 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	db.waiters.Add(1) // so that it runs at full speed
 	defer db.waiters.Add(-1)
 
+	r.waited = 0
 	helped, err := db.reclaim(ctx, measure, fileBytes)
 	r.exhausted.Store(!helped)
 	if !helped {
-		r.notBefore = time.Now().Add(max(reclaimPause, 4*time.Since(began)))
+		r.notBefore = time.Now().Add(max(reclaimPause, 4*(time.Since(began)-r.waited)))
 	}
 	if ctx.Err() != nil || db != s.current() {
 		return nil
@@ -174,12 +178,26 @@ func (db *database) reclaim(ctx context.Context, measure func() Space, fileBytes
 	}
 	// Saves have gone on meanwhile, and some of what is counted as live is old again.
 	live := min(used.live, fileBytes+max(used.tables, slack))
-	if used.current-live < slack || live > space.Free {
+	if used.current-live < slack || !db.awaitRoomForCopy(ctx, measure, used.current, live) {
 		return used.current <= space.reclaimAbove(), nil
 	}
 	db.reclaimer.rewriting.Store(true)
 	defer db.reclaimer.rewriting.Store(false)
 	return true, db.compactAll(ctx)
+}
+
+// awaitRoomForCopy reports whether the disk has room for a copy of the live records. The files that a compaction
+// frees are removed in the background, and the measurement lags behind that, so it waits if the room should be coming.
+func (db *database) awaitRoomForCopy(ctx context.Context, measure func() Space, current, live int64) bool {
+	const poll = 50 * time.Millisecond
+	for r := &db.reclaimer; ; r.waited += poll {
+		space := measure()
+		coming := current+live+space.LogBytes() <= space.Capacity && db.users.Load() == 1
+		if live <= space.Free || !coming || r.waited >= maxRemovalWait || ctx.Err() != nil {
+			return live <= space.Free
+		}
+		time.Sleep(poll)
+	}
 }
 
 // compactAll merges every table into the lowest level.

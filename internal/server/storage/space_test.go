@@ -222,6 +222,38 @@ func TestStoreThatIsTooLargeForItsDiskIsFullUntilFilesAreDeleted(t *testing.T) {
 	})
 }
 
+// Pebble removes the files that a compaction has freed in the background, and the disk is measured only now and then.
+func TestStoreIsNotFullWhileItsOldFilesAreBeingRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files = 128
+		s := newSmallStore(t, 4*files*smallValue)
+		for i := range files {
+			s.write(i, false)
+		}
+		overwrite := func() {
+			for i := range files {
+				if i%4 != 0 { // which leaves something in each blob file
+					s.write(i, false)
+				}
+			}
+			check(s.Sync())
+		}
+		overwrite()
+		removed := time.Now().Add(2 * time.Second)
+		lagging := func() Space {
+			if time.Now().Before(removed) {
+				return Space{s.capacity, files * smallValue * 3 / 4}
+			}
+			return s.space()
+		}
+		check(s.Reclaim(t.Context(), lagging, files*smallValue))
+		overwrite()
+		if room := must(s.Headroom(s.space(), time.Now())); room.Full {
+			t.Errorf("with a quarter of its disk in files it has %+v", room)
+		}
+	})
+}
+
 func TestSlowReaderCannotKeepTheStoreOverItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const files = 128
