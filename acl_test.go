@@ -93,3 +93,14 @@ func TestQuotaRefusesByName(t *testing.T) {
 	is(t, err, nil)
 	equal(t, usage[0], bastion.Usage{Principal: principal, Quota: quota, Bytes: 4, Files: 1, Sessions: 1})
 }
+
+func TestNoGuardOfAnACLGoesUntested(t *testing.T) {
+	ctx, c, dir := dial(t)
+	before, err := c.Stat(ctx, dir)
+	is(t, err, nil)
+	right, wrong := bastion.IfACLGeneration(before.ACLGeneration), bastion.IfACLGeneration(before.ACLGeneration-1)
+	changed(t, bastion.ErrInvalid)(c.SetACL(ctx, dir, before.ACL, bastion.IfACLGeneration(0)))
+	changed(t, bastion.ErrInvalid)(c.SetACL(ctx, dir, before.ACL, wrong, right))
+	changed(t, bastion.ErrConflict)(c.SetACL(ctx, dir, before.ACL, wrong))
+	changed(t, nil)(c.SetACL(ctx, dir, before.ACL, right))
+}

@@ -62,6 +62,12 @@ func newAddressBook(cell string, placement Placement) (addressBook, error) {
 	return b, nil
 }
 
+// clone returns a book that shares nothing with this one.
+func (b addressBook) clone() addressBook {
+	b.given, b.replicas, b.proxies, b.members = slices.Clone(b.given), slices.Clone(b.replicas), slices.Clone(b.proxies), slices.Clone(b.members)
+	return b
+}
+
 // round returns the addresses to try, best first. The replicas are a last resort.
 func (b *addressBook) round() []string {
 	n := min(maxUnverifiedProxies, len(b.proxies))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -113,7 +112,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 }
 
 // Redial opens a new session in place of this one, which must have ended. It is
-// Dial with the same arguments, and also tries the replicas that this client has
+// Dial with the same arguments, and also tries the servers that this client has
 // learned of, since those that it was given may have been replaced long ago.
 //
 // The new session is with the same cell, never with another of the same name, whose
@@ -132,7 +131,7 @@ func (c *Client) Redial(ctx context.Context) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	connector.dialer, connector.book.replicas = c.connector.dialer, slices.Clone(c.connector.book.replicas)
+	connector.dialer, connector.book = c.connector.dialer, c.connector.book.clone()
 	return open(ctx, c.cell, c.options, connector)
 }
 

@@ -12,3 +12,6 @@ func (c *Client) LocksWithContexts() int {
 	defer c.driver.mu.Unlock()
 	return len(c.driver.contexts.byLock)
 }
+
+// KnownProxies returns the proxies that a client had been told of. It must have been shut down.
+func (c *Client) KnownProxies() []string { return c.connector.book.proxies }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/expect"
 	"github.com/tallowmere/bastion/internal/test/testcell"
@@ -147,6 +149,26 @@ func TestRedialSaysThatItsCellHasBeenRestoredThoughOnlyOneAddressLeadsThere(t *t
 	old := endedSession(ctx, t, r, namedCell(t, "prod.1"))
 	r.routes.Store("b:1", namedCell(t, "prod.2"))
 	expect.That(old.Redial(ctx)).Fails(t, bastion.ErrInvalid)
+}
+
+// The replicas are behind a firewall, and the one address that was given has been retired.
+func TestRedialTriesTheProxiesThatTheClientKnew(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
+	defer cancel()
+	cell, r := namedCell(t, "prod"), &router{}
+	p := expect.That(proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: []string{cell}, Logger: slog.New(slog.DiscardHandler)})).OK(t)
+	defer p.Close()
+	r.routes.Store("given:1", cell)
+	var old *bastion.Client
+	expect.Eventually(t, "a client is told of the proxy", func() bool {
+		old = expect.That(bastion.Dial(ctx, "given:1", bastion.WithDialer(r.dial))).OK(t)
+		is(t, old.Close(), nil)
+		return slices.Contains(old.KnownProxies(), p.Addr())
+	})
+	r.routes.Clear()
+	r.routes.Store(p.Addr(), p.Addr())
+	is(t, expect.That(old.Redial(ctx)).OK(t).Close(), nil)
 }
 
 // A mutedConn carries a hello and a request to open a session, and then breaks.

@@ -13,42 +13,47 @@ import (
 // A WriteOption qualifies or guards a change. A guard is tested at the very
 // moment at which the change takes effect. A step takes one guard of each kind;
 // for more, Commit it with OpCheck.
-type WriteOption struct{ apply func(*pb.Op) }
+type WriteOption struct {
+	apply   func(*pb.Op)
+	invalid string // what it is, if it cannot be applied
+}
 
 // Parents makes any missing directories above the path. With it, Mkdir does
 // not mind if the directory exists.
-func Parents() WriteOption { return WriteOption{func(op *pb.Op) { op.Parents = true }} }
+func Parents() WriteOption { return WriteOption{apply: func(op *pb.Op) { op.Parents = true }} }
 
 // Ephemeral makes a file that lasts only as long as this session, and that no
 // other session may write or delete.
-func Ephemeral() WriteOption { return WriteOption{func(op *pb.Op) { op.Ephemeral = true }} }
+func Ephemeral() WriteOption { return WriteOption{apply: func(op *pb.Op) { op.Ephemeral = true }} }
 
 // IfGeneration makes a change a compare-and-swap: it fails with ErrConflict
 // unless the node has that Generation or, for 0, is absent.
-func IfGeneration(n uint64) WriteOption { return WriteOption{func(op *pb.Op) { op.IfGeneration = &n }} }
+func IfGeneration(n uint64) WriteOption { return WriteOption{apply: func(op *pb.Op) { op.IfGeneration = &n }} }
 
 // IfHeld makes a change fail with ErrStale unless the grant still stands.
-func IfHeld(s Sequencer) WriteOption { return WriteOption{func(op *pb.Op) { op.IfHeld = s.message() }} }
+func IfHeld(s Sequencer) WriteOption { return WriteOption{apply: func(op *pb.Op) { op.IfHeld = s.message() }} }
 
-func ifInstance(n uint64) WriteOption { return WriteOption{func(op *pb.Op) { op.IfInstance = n }} }
+func ifInstance(n uint64) WriteOption { return WriteOption{apply: func(op *pb.Op) { op.IfInstance = n }} }
 
 // An Op is one step of a Commit.
 type Op struct {
-	op        *pb.Op
-	lostGuard bool // an option replaced an earlier guard, which would go untested
+	op      *pb.Op
+	invalid string // what it has that would leave a guard untested
 }
 
 func newOp(kind pb.Op_Kind, path string, data []byte, opts []WriteOption) Op {
 	op := &pb.Op{Kind: kind, Path: path, Contents: bytes.Clone(data)}
-	lostGuard := false
 	for _, opt := range opts {
-		generation, held := op.IfGeneration, op.IfHeld
+		if opt.invalid != "" {
+			return Op{op, opt.invalid}
+		}
+		generation, held, acl := op.IfGeneration, op.IfHeld, op.IfAclGeneration
 		opt.apply(op)
-		if generation != nil && generation != op.IfGeneration || held != nil && held != op.IfHeld {
-			lostGuard = true
+		if generation != nil && generation != op.IfGeneration || held != nil && held != op.IfHeld || acl != 0 && acl != op.IfAclGeneration {
+			return Op{op, "two guards of one kind: give the second to an OpCheck in the same Commit"}
 		}
 	}
-	return Op{op, lostGuard}
+	return Op{op: op}
 }
 
 // OpWrite is Write as a step of a Commit.
@@ -84,8 +89,8 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (revision uint64, err er
 		if op.op == nil {
 			return 0, pb.Errorf(pb.Code_INVALID, "step %d of the commit is the zero Op", i)
 		}
-		if op.lostGuard {
-			return 0, pb.Errorf(pb.Code_INVALID, "step %d has two guards of one kind: give the second to an OpCheck in the same Commit", i)
+		if op.invalid != "" {
+			return 0, pb.Errorf(pb.Code_INVALID, "step %d has %s", i, op.invalid)
 		}
 	}
 	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {

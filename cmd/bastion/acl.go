@@ -172,14 +172,16 @@ func (g *globals) editTree(c *bastion.Client, at string, edit aclEdit, descend b
 func (e aclEdit) apply(ctx context.Context, c *bastion.Client, at string) (uint64, error) {
 	for {
 		var old bastion.Stat
+		var guards []bastion.WriteOption
 		if e.read == nil || e.write == nil || e.change == nil { // or there is no need of the right to read
 			var err error
 			if old, err = c.Stat(ctx, at); err != nil {
 				return 0, err
 			}
+			guards = append(guards, bastion.IfACLGeneration(old.ACLGeneration))
 		}
 		acl := bastion.ACL{Read: *cmp.Or(e.read, &old.ACL.Read), Write: *cmp.Or(e.write, &old.ACL.Write), Change: *cmp.Or(e.change, &old.ACL.Change)}
-		if generation, err := c.SetACL(ctx, at, acl, bastion.IfACLGeneration(old.ACLGeneration)); !errors.Is(err, bastion.ErrConflict) {
+		if generation, err := c.SetACL(ctx, at, acl, guards...); !errors.Is(err, bastion.ErrConflict) {
 			return generation, err
 		}
 	}

@@ -68,8 +68,8 @@ held until the last of them has ended.`,
 	return cmd
 }
 
-// acquire tries before it waits, so that "busy" is only ever the cell's own
-// word, however short the wait, and a silent cell is reported as silent.
+// acquire tries before it waits, and again afterwards, so that "busy" is only ever the
+// cell's latest word, however short or long the wait, and a silent cell is reported as silent.
 func (conn *connector) acquire(ctx context.Context, c *bastion.Client, want claim) (*bastion.Lock, error) {
 	opts := []bastion.LockOption{bastion.CreateIfAbsent(), bastion.LockDelay(want.delay)}
 	if want.shared {
@@ -77,16 +77,21 @@ func (conn *connector) acquire(ctx context.Context, c *bastion.Client, want clai
 	}
 	wait, cancel := context.WithTimeout(ctx, want.wait)
 	defer cancel()
-	try, cancel := context.WithTimeout(ctx, conn.timeout)
-	defer cancel()
-
-	lock, busy := c.TryAcquire(try, want.path, opts...)
-	if !errors.Is(busy, bastion.ErrBusy) || wait.Err() != nil {
-		return lock, busy
+	try := func() (*bastion.Lock, error) {
+		ctx, cancel := context.WithTimeout(ctx, conn.timeout)
+		defer cancel()
+		return c.TryAcquire(ctx, want.path, opts...)
 	}
-	lock, err := c.Acquire(wait, want.path, opts...)
-	if err != nil && wait.Err() != nil && c.State() == bastion.Safe {
-		return nil, fmt.Errorf("%w (waited %v)", busy, want.wait)
+
+	lock, err := try()
+	if !errors.Is(err, bastion.ErrBusy) || wait.Err() != nil {
+		return lock, err
+	}
+	if lock, err = c.Acquire(wait, want.path, opts...); err == nil || wait.Err() == nil {
+		return lock, err
+	}
+	if lock, err = try(); errors.Is(err, bastion.ErrBusy) { // this follows the withdrawal of the claim that waited
+		err = fmt.Errorf("%w (waited %v)", err, want.wait)
 	}
 	return lock, err
 }

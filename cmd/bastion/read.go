@@ -1,10 +1,9 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -118,17 +117,14 @@ func (g *globals) ls() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if g.out.json {
-				return g.out.print(dir, "")
-			}
-			out := bufio.NewWriter(os.Stdout)
+			out := &strings.Builder{}
 			for _, e := range dir.Entries {
 				if long {
 					fmt.Fprintf(out, "%-9s  ", kindOf(e.Dir, e.Ephemeral))
 				}
 				fmt.Fprintln(out, e.Name)
 			}
-			return out.Flush()
+			return g.out.print(dir, out.String())
 		},
 	}
 	cmd.Flags().BoolVarP(&long, "long", "l", false, "show what kind of node each name is")

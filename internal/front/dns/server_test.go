@@ -50,7 +50,7 @@ func newFixture(t *testing.T, opts ...bastion.Option) *fixture {
 	f.sessions <- f.cell.Dial(opts...)
 	f.Server = expect.That(Listen(Config{
 		Listen: "127.0.0.1:0", Zone: "Cell.test", Root: "/services", TTL: 2 * time.Second, Logger: slog.New(slog.DiscardHandler),
-		Dial: func(ctx context.Context) (*bastion.Client, error) {
+		Dial: func(ctx context.Context, _ *bastion.Client) (*bastion.Client, error) {
 			select {
 			case c := <-f.sessions:
 				return c, nil

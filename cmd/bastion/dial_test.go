@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
+	"github.com/tallowmere/bastion/internal/test/expect"
+)
+
+// "bastion dns" outlives the servers that it was given, and its sessions too.
+func TestNextSessionIsOpenedWithoutTheAddressThatWasGiven(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t)
+	const given = "gone.invalid:1"
+	first, _, _ := strings.Cut(cell.Addrs(), ",")
+	var gone atomic.Bool
+	ended := expect.That(bastion.Dial(cell.Context(), given, bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == given && !gone.Load() {
+			addr = first
+		} else if addr == given {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}))).OK(t)
+	expect.Is(t, ended.Close(), nil)
+	gone.Store(true)
+
+	conn := &connector{cell: given, timeout: timeout}
+	expect.Is(t, expect.That(conn.dialAfter(cell.Context(), ended)).OK(t).Close(), nil)
+}
+
+// The lock comes free, and is granted, while the waiter is cut off and its time runs out.
+func TestLockThatWaitsIsNotCalledBusyOnAnOldAnswer(t *testing.T) {
+	t.Parallel()
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	ctx, holder, conn := cell.Context(), cell.Dial(), &connector{timeout: timeout}
+	for wait := time.Second; ; wait *= 2 { // a slow machine may not cut it off in time
+		want, waiter := claim{path: "/" + wait.String(), wait: wait}, cell.Dial()
+		held := expect.That(holder.Acquire(ctx, want.path, bastion.CreateIfAbsent())).OK(t)
+		began, result := time.Now(), make(chan error, 1)
+		go func() {
+			_, err := conn.acquire(ctx, waiter, want)
+			result <- err
+		}()
+		expect.Eventually(t, "it waits", func() bool {
+			return len(result) > 0 || len(expect.That(holder.LockInfo(ctx, want.path)).OK(t).Waiters) > 0
+		})
+		cell.Disconnect(waiter)
+		expect.Is(t, held.Release(ctx), nil)
+		inTime := time.Since(began) < wait
+		time.Sleep(wait)
+		cell.Reconnect(waiter)
+		if err := <-result; inTime {
+			if errors.Is(err, bastion.ErrBusy) {
+				t.Errorf("of a lock that had been granted to it, it says: %v", err)
+			}
+			return
+		}
+	}
+}
