@@ -41,11 +41,24 @@ type stat struct {
 	pending uint64 // the signals that wait for this thread, with signal 1 in the lowest bit
 }
 
-// read returns a file of the process, or the empty string.
+// read returns a file of the process, or the empty string. A walk reads several for each thread of
+// the job while the lease runs out, and os.ReadFile would make twice as many system calls.
 func (p *process) read(path string) string {
-	text, err := os.ReadFile(path)
-	p.noteFailure(err)
-	return string(text)
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		p.noteFailure(err)
+		return ""
+	}
+	defer unix.Close(fd)
+	text := make([]byte, 0, 512)
+	for {
+		n, err := unix.Read(fd, text[len(text):cap(text)])
+		if n <= 0 {
+			p.noteFailure(err)
+			return string(text)
+		}
+		text = slices.Grow(text[:len(text)+n], 1)
+	}
 }
 
 // noteFailure disregards the errors that mean that a process or thread has gone, or is hidden.

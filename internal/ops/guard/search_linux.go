@@ -10,6 +10,9 @@ const catchUpRounds = 100
 // listProcesses is a variable so that a test can act between the listing and its use.
 var listProcesses = func() ([]int, error) { return numberedEntries("/proc") }
 
+// A search reports whether ok is true of every process that it finds, and false if it cannot tell.
+type search func(ok func(pid int) bool) bool
+
 func every(pids []int, ok func(pid int) bool) bool {
 	return !slices.ContainsFunc(pids, func(pid int) bool { return !ok(pid) })
 }

@@ -29,6 +29,10 @@ func startStray(t *testing.T, m mark, prefix ...string) (pid int) {
 		t.Skip("this user cannot make a PID namespace, or run the prefix")
 	}
 	m.put(pid)
+	if m != noMark && !m.isPlainlyOn(pid) {
+		killStray(pid)
+		t.Skip("no limit is free to carry a mark")
+	}
 	return pid
 }
 
@@ -124,4 +128,25 @@ func TestAnotherUserCannotKeepTheLockWithProcessesThatAreDying(t *testing.T) {
 		}
 	}
 	t.Error("each new copy of the mark keeps the lock for longer")
+}
+
+// A descendant that cannot die, as in a read from a dead disk, keeps the walks busy for ever.
+func TestStrayIsReachedThoughTheDescendantsNeverSettle(t *testing.T) {
+	job := &tree{root: os.Getpid(), mark: newJobMark()}
+	stray := startStray(t, job.mark)
+	defer killStray(stray)
+	descendant := exec.Command("sleep", "120")
+	if err := descendant.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer descendant.Wait()
+	defer descendant.Process.Kill()
+	reached := false
+	job.converge(restopPasses, func(p, _ *process) (bool, error) {
+		reached = reached || p.pid == stray
+		return true, nil
+	})
+	if !reached {
+		t.Error("the stray was left alone")
+	}
 }

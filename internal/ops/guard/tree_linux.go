@@ -31,6 +31,9 @@ const (
 	// quickReads is that bound for all other walks. A list costs a read for each thread, and they must not take long.
 	// The second read finds a child that the first skipped because an older one was reaped meanwhile.
 	quickReads = 2
+	// passesPerSearch is how often converge looks for strays although the descendants have not settled, as they may never.
+	// A search of the machine costs far more than a walk, and a guardian that is short of processor time has none to waste.
+	passesPerSearch = 5
 	// shellTimeout is how long one attempt waits for shells to stop before their jobs.
 	shellTimeout = 50 * time.Millisecond
 	// evictionTimeout is how long the lock is kept for the death of another user's strays.
@@ -110,9 +113,17 @@ func (t *tree) noteOutsiders() {
 	}
 }
 
-// walk visits the processes, parents before their children. It skips what is below one for
-// which visit returns false. It reports false if it may have missed some because a read failed, or a search could not finish.
-func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bool) {
+// A visitor is given a process and its parent, and returns whether to go on to what is below it.
+type visitor func(p, parent *process) bool
+
+// walk takes one quick look at the job. It reports false if it knows that it may have missed a process.
+func (t *tree) walk(visit visitor) (complete bool) {
+	seen, complete := t.walkDescendants(quickReads, visit)
+	return t.walkStrays(everyListedProcess, seen, visit) && complete
+}
+
+// walkDescendants visits parents before their children. It reports false if it may have missed some because a read failed.
+func (t *tree) walkDescendants(reads int, visit visitor) (seen map[int]bool, complete bool) {
 	self := readProcess(t.root)
 	seen, queue, unread := map[int]bool{}, []*process{self}, false
 	for ; len(queue) > 0; queue = queue[1:] {
@@ -128,11 +139,12 @@ func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bo
 		}
 		unread = unread || queue[0].unread
 	}
-	search := everyListedProcess
-	if reads == thoroughReads {
-		search = everyProcess
-	}
-	// Each is visited as it is found, since it may be about to fork and exit.
+	return seen, !unread
+}
+
+// walkStrays visits each as soon as it is found, since it may be about to fork and exit. We stand in for its parent.
+func (t *tree) walkStrays(search search, seen map[int]bool, visit visitor) (complete bool) {
+	self, unread := readProcess(t.root), false
 	searched := t.everyStray(search, seen, func(p *process) bool {
 		if !p.isThread() && !p.descendsFromUs() {
 			seen[p.pid] = true
@@ -150,7 +162,7 @@ func (t *tree) walk(reads int, visit func(p, parent *process) bool) (complete bo
 //
 // Without a cgroup we find those that have the job's mark, or are still in the command's process group.
 // That takes a search of the machine, since the kernel has no list of either.
-func (t *tree) everyStray(search func(ok func(pid int) bool) bool, except map[int]bool, ok func(*process) bool) bool {
+func (t *tree) everyStray(search search, except map[int]bool, ok func(*process) bool) bool {
 	okOrNoStray := func(pid int) bool {
 		p := readProcess(pid)
 		stray := p.alive() && p.inInnerNamespace()
@@ -251,15 +263,15 @@ func newestChildren(parent *process, reads int) iter.Seq[int] {
 	}
 }
 
-// converge walks the tree until two walks in a row find the same processes, and
-// act has nothing to do to any. It reports whether that happened within the given
+// converge walks the tree until two walks in a row find the same processes, and act has nothing to do to any
+// of them, nor then to any stray. It reports whether that happened within the given
 // number of walks, and which processes act was not permitted to signal.
 func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, err error)) (done bool, refused []int) {
 	var previous map[int]bool
 	for pass := range passes {
 		found, busy := map[int]bool{}, false
 		refused = nil
-		complete := t.walk(thoroughReads, func(p, parent *process) bool {
+		visit := func(p, parent *process) bool {
 			acted, err := act(p, parent)
 			switch {
 			case errors.Is(err, syscall.EPERM):
@@ -272,15 +284,19 @@ func (t *tree) converge(passes int, act func(p, parent *process) (acted bool, er
 			}
 			p.refused = parent.refused || errors.Is(err, syscall.EPERM)
 			return true
-		})
-		busy = busy || !complete
-		if !busy && previous != nil && maps.Equal(found, previous) {
-			return true, refused
 		}
-		previous = found
-		if busy {
+		seen, complete := t.walkDescendants(thoroughReads, visit)
+		settled := complete && !busy && previous != nil && maps.Equal(found, previous)
+		previous = maps.Clone(found)
+		if settled || (pass+1)%passesPerSearch == 0 {
+			complete = t.walkStrays(everyProcess, seen, visit) && complete
+		}
+		switch {
+		case busy || !complete:
 			previous = nil
 			time.Sleep(min(time.Duration(pass)*100*time.Microsecond, 5*time.Millisecond))
+		case settled:
+			return true, refused
 		}
 	}
 	return false, refused
@@ -325,7 +341,7 @@ func (t *tree) stop(passes int) (result stopResult) {
 // found them all. The guardian of a nested lock continues its own job, if its own lease allows.
 func (t *tree) resume() (complete bool) {
 	var pids []int
-	complete = t.walk(quickReads, func(p, _ *process) bool {
+	complete = t.walk(func(p, _ *process) bool {
 		if p.nested {
 			return false
 		}
@@ -343,7 +359,7 @@ func (t *tree) thaw() bool { return t.cgroup == noCgroup || t.cgroup.freeze(fals
 
 // resumeParents continues each stopped process that has a child. It leaves the job of a nested lock to that lock's guardian.
 func (t *tree) resumeParents() {
-	t.walk(quickReads, func(p, parent *process) bool {
+	t.walkDescendants(quickReads, func(p, parent *process) bool {
 		if parent.stopped() {
 			_ = syscall.Kill(parent.pid, syscall.SIGCONT)
 		}
@@ -372,7 +388,7 @@ func killIfAlive(p, _ *process) (acted bool, err error) {
 // signal sends sig once to each process outside the given group. The job of a nested lock gets it from its own holder.
 func (t *tree) signal(sig syscall.Signal, except group) {
 	var pids []int
-	t.walk(quickReads, func(p, _ *process) bool {
+	t.walk(func(p, _ *process) bool {
 		if p.group != except && !p.nested {
 			pids = append(pids, p.pid)
 		}
@@ -387,7 +403,7 @@ func (t *tree) signal(sig syscall.Signal, except group) {
 // It leaves out any group that was made outside the job, and that it merely joined.
 func (t *tree) groups() map[group][]int {
 	groups, members := map[group][]int{}, map[int]bool{}
-	t.walk(quickReads, func(p, _ *process) bool {
+	t.walk(func(p, _ *process) bool {
 		if owner := p.owner(); !slices.Contains(groups[p.group], owner) {
 			groups[p.group] = append(groups[p.group], owner)
 		}
