@@ -97,8 +97,6 @@ const (
 
 	// Once so much waits on a link, it is sent no more large answers. With twice as much, large renewals are shortened too.
 	answersBacklog = 64 << 20
-	// If there are many links, each has an equal part of this instead. It is half of a replica's memory for other servers' frames.
-	allAnswersBacklog = 1 << 30
 	// A reply or a renewal is large if it has more bytes than this.
 	largeOnLink = 4 << 10
 )
@@ -144,11 +142,11 @@ func splitBySize[M Message](messages []M) (full [][]M, rest []M) {
 	return full, messages[start:]
 }
 
-// Shed takes what is large out of a batch, if its link, one of so many, has too many bytes waiting already. Credit
-// does not bound those, since watches are answered, and KeepAlives sent, without any. A read may always
+// Shed takes what is large out of a batch, if its link has too many bytes waiting already. The share is the link's part of the replica's
+// budget for those. Credit does not bound them, since watches are answered, and KeepAlives sent, without any. A read may always
 // be refused, and is then sent again. A renewal is never left out, or its session could end (P6).
-func (d *Downlink) Shed(backlog, links int) {
-	limit := min(answersBacklog, allAnswersBacklog/max(links, 1))
+func (d *Downlink) Shed(backlog, share int) {
+	limit := min(answersBacklog, share)
 	if backlog < limit {
 		return
 	}

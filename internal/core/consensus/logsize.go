@@ -22,10 +22,10 @@ const (
 	maxScale             = 3
 )
 
-// logLimits gives the log's sizes. Its bounds are smaller on a disk that cannot spare the usual ones.
+// logLimits gives the log's sizes. Its bounds are smaller on a machine that cannot spare the usual ones.
 type logLimits struct {
 	logBytes  int // Config.LogBytes
-	diskBytes int // the most that the disk can spare for the log; zero until LimitLog is called
+	diskBytes int // the most that the disk and the memory can spare for the log; zero until LimitLog is called
 
 	fileBytes, sessionBytes int // see SetStateSize
 }
@@ -56,7 +56,7 @@ func (c logLimits) fitDisk(bytes, divisor int) int {
 	return min(bytes, c.diskBytes/divisor)
 }
 
-// LimitLog says how many bytes the disk can spare for the log. It may be called at any time.
+// LimitLog says how many bytes the disk and the memory can spare for the log. It may be called at any time.
 func (n *Node) LimitLog(bytes int) { n.log.limits.diskBytes = max(bytes, minDiskBytes) }
 
 // SetStateSize says about how many bytes of a snapshot would be files, and how many

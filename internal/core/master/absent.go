@@ -61,7 +61,7 @@ func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r 
 		r.held = true
 		rd.invalidator.absent.add(now, r)
 	default:
-		r.caller.fail(errReadsFull)
+		r.caller.fail(rd.admission.pools.errReadsFull)
 	}
 }
 

@@ -3,6 +3,7 @@ package master
 import (
 	"cmp"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -27,16 +28,6 @@ import (
 // shedding is a certain no (P8).
 
 const (
-	// The sizes of the pools, which principals share by the rule of share.Fits.
-	changesPoolBytes = 128 << 20
-	reservePoolBytes = 32 << 20
-	readsPoolBytes   = 128 << 20
-	fetchesPoolBytes = 128 << 20
-
-	// While its principal holds more than this for changes, a session may have only one
-	// accepted. So a few sessions cannot take all from the others of the same principal.
-	contendedBytes = 48 << 20
-
 	// What it takes to hold each of these, beyond its size on the wire.
 	changeOverhead = 1 << 10 // the least that a change is charged
 	opOverhead     = 192
@@ -45,12 +36,7 @@ const (
 	readOverhead   = 256
 )
 
-var (
-	errOverloaded  = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try again")
-	errChangesFull = poolFull(changesPoolBytes, "changes in progress")
-	errReadsFull   = poolFull(readsPoolBytes, "reads and watches that wait")
-	errFetchesFull = poolFull(fetchesPoolBytes, "reads that wait for the disk")
-)
+var errOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; try again")
 
 func poolFull(size int, of string) *pb.Error {
 	return pb.Errorf(pb.Code_OVERLOADED, "this principal has used its share of the master's %d MiB for %s; try again", size>>20, of)
@@ -63,10 +49,24 @@ type pools struct {
 	reserve *share.Pool // the same, for those that free something or set a quota, when changes has no room
 	reads   *share.Pool // that wait for a commit or a change; and removals of interests
 	fetches *share.Pool // reads that wait for contents
+
+	errChangesFull, errReadsFull, errFetchesFull *pb.Error
 }
 
-func newPools() pools {
-	return pools{share.NewPool(changesPoolBytes), share.NewPool(reservePoolBytes), share.NewPool(readsPoolBytes), share.NewPool(fetchesPoolBytes)}
+func newPools(b budget.Server) pools {
+	size := b.MasterPool()
+	return pools{
+		changes: share.NewPool(size), reserve: share.NewPool(b.MasterReserve()), reads: share.NewPool(size), fetches: share.NewPool(size),
+		errChangesFull: poolFull(size, "changes in progress"),
+		errReadsFull:   poolFull(size, "reads and watches that wait"),
+		errFetchesFull: poolFull(size, "reads that wait for the disk"),
+	}
+}
+
+// isContended reports whether a principal holds so much for changes that a session may have only
+// one accepted. So a few sessions cannot take all from the others of the same principal.
+func (p *pools) isContended(principal string) bool {
+	return p.changes.Held(principal) > p.changes.Size()/8*3
 }
 
 // admission decides whether the master takes on a call. It has the pools of memory,
@@ -82,9 +82,9 @@ type admission struct {
 	space  diskSpace
 }
 
-func newAdmission(st *state.State, sessionMemory int) *admission {
+func newAdmission(st *state.State, b budget.Server, sessionMemory int) *admission {
 	return &admission{
-		state: st, pools: newPools(), cpu: newCPUBudget(), memory: newSessionMemory(sessionMemory),
+		state: st, pools: newPools(b), cpu: newCPUBudget(), memory: newSessionMemory(sessionMemory),
 		rates: rateLimits{byPrincipal: map[string]*principalRates{}},
 	}
 }
@@ -104,13 +104,13 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 	if a.space.mayMisjudge(a.state, c.Change) || a.space.holdsBack(now, sess, c.Change) {
 		return nil, errDisksBehind
 	}
-	contended := ahead.ofSession && pool.Held(ch.principal) > contendedBytes
+	contended := ahead.ofSession && a.pools.isContended(ch.principal)
 	if contended || !pool.Fits(ch.principal, ch.size) {
 		pool = a.pools.reserve
 	}
 	mayUseReserve := c.Change.Frees() || c.Change.Quota != nil && sess.Admin()
 	if pool == a.pools.reserve && (!mayUseReserve || !pool.Fits(ch.principal, ch.size)) {
-		return nil, errChangesFull
+		return nil, a.pools.errChangesFull
 	}
 	if !a.cpu.admit(now, ch.principal, touchCost*a.state.TouchWork(c)) {
 		return nil, errOverloaded
@@ -153,7 +153,7 @@ func (a *admission) admitOpen(ch *change) *pb.Error {
 	var ok bool
 	ch.charge, ok = a.pools.changes.Take(ch.principal, ch.size)
 	if !ok {
-		return errChangesFull
+		return a.pools.errChangesFull
 	}
 	ch.growth = a.memory.expectSession(ch.principal)
 	return nil

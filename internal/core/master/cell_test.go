@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/relay"
@@ -43,6 +44,7 @@ type cell struct {
 	waits         master.WaitHistory
 	leases        *pb.Leases
 	sessionMemory int
+	budget        budget.Server
 	scanStep      int
 	master        *master.Master // nil while there is none
 	relay         *relay.Relay
@@ -164,7 +166,7 @@ func (c *cell) electWith(handover *pb.HandoverState, waits *master.WaitHistory) 
 	c.term++
 	c.note(nil)
 	bounds := master.LeaseBounds{Min: pb.DefaultMinSessionLease, Max: pb.DefaultMaxSessionLease}
-	cfg := master.Config{Leases: c.leases, LeaseBounds: bounds, CacherScanStep: c.scanStep, SessionMemory: c.sessionMemory}
+	cfg := master.Config{Leases: c.leases, LeaseBounds: bounds, CacherScanStep: c.scanStep, SessionMemory: c.sessionMemory, Budget: c.budget}
 	c.master = master.New(c.now, c.state.Epoch(c.term), c.state, cfg, handover, waits)
 	c.linkUp()
 }

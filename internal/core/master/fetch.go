@@ -10,13 +10,8 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 )
 
-const (
-	// maxWanted bounds the paths that stay queued after a write has answered their reads.
-	// Those that reads still wait for are fewer, for they are bounded by the pool.
-	maxWanted = fetchesPoolBytes / readOverhead
-	// fetchCost makes principals take turns, whatever the sizes of their files.
-	fetchCost = 4 << 10
-)
+// fetchCost makes principals take turns, whatever the sizes of their files.
+const fetchCost = 4 << 10
 
 // A fetchQueue is the reads that wait for contents.
 type fetchQueue struct {
@@ -25,9 +20,12 @@ type fetchQueue struct {
 }
 
 func (rd *reader) awaitContents(sess *state.Session, r read) {
-	f := &rd.fetches
-	if f.wanted.Len() >= maxWanted || !rd.park(rd.admission.pools.fetches, sess, &r) {
-		r.caller.fail(errFetchesFull)
+	f, pool := &rd.fetches, rd.admission.pools.fetches
+	// This bounds the paths that stay queued after a write has answered their reads.
+	// Those that reads still wait for are fewer, for they are bounded by the pool.
+	maxWanted := pool.Size() / readOverhead
+	if f.wanted.Len() >= maxWanted || !rd.park(pool, sess, &r) {
+		r.caller.fail(rd.admission.pools.errFetchesFull)
 		return
 	}
 	if f.waiting[r.Name] == nil {

@@ -40,7 +40,7 @@ func (rd *reader) removeInterests(now clock.Instant, r removal) {
 	r.charge, ok = rd.admission.pools.reads.Take(sess.Principal(), size)
 	switch {
 	case !ok:
-		r.caller.fail(errReadsFull)
+		r.caller.fail(rd.admission.pools.errReadsFull)
 		return
 	case !slices.ContainsFunc(r.forgets, remains) && !rd.admission.rates.admitsNoOpRemoval(now, sess.Principal(), rd.state.Accounts.Quota(sess)):
 		r.charge.Release()

@@ -51,25 +51,6 @@ func TestManyPrincipalsCannotExhaustSessionMemory(t *testing.T) {
 	})
 }
 
-func TestTheMastersPoolsSuitASmallMachine(t *testing.T) {
-	const memory, sessions = 64 << 20, 300
-	c := newTenants(t, sessions+1)
-	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: memory / 8}})
-	c.script("m0 read /mallory/x\nm0 mute")
-	contents, held := make([]byte, pb.MaxFile), 0
-	for i := range sessions {
-		if c.call(fmt.Sprint("m", i+1), txnIn(0, writeOp("/mallory/x", contents))) == nil {
-			held += len(contents)
-		}
-	}
-	knownbug.Expect(t, func() error {
-		if held > memory {
-			return fmt.Errorf("a master with %d bytes of memory holds %d of one principal's changes", memory, held)
-		}
-		return nil
-	})
-}
-
 func TestAChangeWithNoRoomForItsLaneEndsAtVersionTwo(t *testing.T) {
 	c := newTenantsAt(t, 2, 1)
 	c.master.SetSpace(master.Space{Cap: state.Footprint{Memory: 2 << 20}})

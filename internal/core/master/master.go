@@ -32,6 +32,7 @@ package master
 import (
 	"cmp"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -74,7 +75,8 @@ type Config struct {
 	CacherScanStep int         // cachers to register in one step; zero, unless a test has too few for the default
 	FanoutRate     int         // frames a second that fan-outs may take for each proxy; zero likewise
 
-	SessionMemory int // bytes for the pool of memory.go; zero, unless a test needs it smaller
+	Budget        budget.Server // for the pools of admission.go
+	SessionMemory int           // bytes for the pool of memory.go; zero, unless a test needs it smaller
 
 	// AuditedSession is the ID of the last session that was audited, if that is known. The audits go on from there.
 	AuditedSession uint64
@@ -89,7 +91,7 @@ func New(now clock.Instant, epoch uint64, st *state.State, cfg Config, handover 
 		changes:   map[requestID]*change{},
 		links:     &linkTable{},
 		sessions:  newSessionTable(now, st, cfg, handover),
-		admission: newAdmission(st, cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
+		admission: newAdmission(st, cfg.Budget, cmp.Or(cfg.SessionMemory, defaultSessionMemory)),
 		scheduler: newScheduler(),
 		batcher:   newBatcher(epoch, st),
 		waiters:   lockWaiters{state: st, byClaim: map[requestID]caller{}},

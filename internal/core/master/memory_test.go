@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -151,5 +152,26 @@ func TestAMillionSessionsOfOnePrincipalFitTheDefault(t *testing.T) {
 	const names = 250_000 * (96 + 64)
 	if each := c.state.Memory("mallory").Principal.Memory - before; each < 600 || !master.FitsByDefault(state.Weight{Memory: 1_100_000*each + names}, state.Footprint{}) {
 		t.Errorf("a session weighs %d bytes", each)
+	}
+}
+
+func TestTheMastersPoolsSuitASmallMachine(t *testing.T) {
+	const memory, sessions = 64 << 20, 300
+	small := newCell(t)
+	small.budget = budget.Replica(memory)
+	small.script("failover")
+	c := tenantsOf(small, sessions+1)
+	c.script("m0 read /mallory/x\nm0 mute")
+	contents, held := make([]byte, pb.MaxFile), 0
+	for i := range sessions {
+		if c.call(fmt.Sprint("m", i+1), txnIn(0, writeOp("/mallory/x", contents))) == nil {
+			held += len(contents)
+		}
+	}
+	if held == 0 || held > memory/4 {
+		t.Errorf("a master with %d bytes of memory holds %d of one principal's changes", memory, held)
+	}
+	if reply := c.call("a", txnIn(0, writeOp("/alice/x", contents))); reply == nil || reply.Error != nil {
+		t.Errorf("another principal's largest write is answered with %v", reply)
 	}
 }

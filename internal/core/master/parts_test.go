@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -175,7 +176,7 @@ func TestBatcherGrowsTheNextEntryWhileOthersAreInFlight(t *testing.T) {
 
 func TestAdmissionChargesOnlyForWhatItAdmits(t *testing.T) {
 	f := newFixture(1)
-	a, sess := newAdmission(f.state, defaultSessionMemory), f.opened[0]
+	a, sess := newAdmission(f.state, budget.Server{}, defaultSessionMemory), f.opened[0]
 	write := &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, 64<<10)}}}}
 	ch := &change{command: &pb.Command{Session: sess.Token, Request: 1, Change: write}}
 

@@ -92,7 +92,7 @@ func (rd *reader) awaitInterest(now clock.Instant, sess *state.Session, r read) 
 		return errDisksBehind
 	}
 	if !rd.park(rd.admission.pools.reads, sess, &r) {
-		return errReadsFull
+		return rd.admission.pools.errReadsFull
 	}
 	r.proposed, r.growth = true, rd.admission.memory.coming.Force(sess.Principal(), state.InterestGrowth(r.Name))
 	rd.batcher.addInterest(r)
@@ -130,7 +130,7 @@ func (rd *reader) read(now clock.Instant, r read) {
 		if r.Wait && rd.holdWatcher(now, sess, r, pending, noNews) {
 			return
 		}
-		noRoom = errReadsFull
+		noRoom = rd.admission.pools.errReadsFull
 	case noRoom == nil && !r.proposed:
 		noRoom = rd.awaitInterest(now, sess, r)
 		if noRoom == nil {

@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -42,7 +44,27 @@ func TestStoreThatFlushesItselfIsLeftAlone(t *testing.T) {
 
 // It may be the next master, and a follower that has been away would then need a snapshot.
 func TestReplicaWithALargeStateKeepsItsLogAtAStart(t *testing.T) {
-	const mib, entries = 1 << 20, 150
+	const entries = 150
+	r := startWithLongLog(t, entries, budget.Server{})
+	r.node.Process(r.now)
+	if kept := r.node.Status(r.now).LogBytes >> 20; kept < entries {
+		t.Errorf("it kept %d MiB of %d", kept, entries)
+	}
+}
+
+func TestTheLogSuitsASmallMachine(t *testing.T) {
+	const memory = 512 << 20
+	r := startWithLongLog(t, 150, budget.Replica(memory))
+	r.node.SetSpace(node.Space{Log: math.MaxInt, Store: math.MaxInt})
+	r.node.Process(r.now)
+	if kept := r.node.Status(r.now).LogBytes; kept > memory/8 {
+		t.Errorf("a replica with %d bytes of memory kept %d of its log", memory, kept)
+	}
+}
+
+// startWithLongLog starts a replica with 250 MiB of files, and so many entries of 1 MiB that its store has too.
+func startWithLongLog(t *testing.T, entries int, b budget.Server) *replica {
+	const mib = 1 << 20
 	c := newCell(t)
 	r := c.replicas[0]
 	r.state = state.New()
@@ -67,11 +89,8 @@ func TestReplicaWithALargeStateKeepsItsLogAtAStart(t *testing.T) {
 		disk.Entries = append(disk.Entries, &raftpb.Entry{Index: new(at.Index), Term: new(at.Term), Data: data})
 	}
 	disk.Position = at
-	if r.node, err = node.New(c.now, node.Config{Consensus: consensus.Config{Name: "a"}}, disk, r.state, r); err != nil {
+	if r.node, err = node.New(c.now, node.Config{Consensus: consensus.Config{Name: "a"}, Budget: b}, disk, r.state, r); err != nil {
 		t.Fatal(err)
 	}
-	r.node.Process(c.now)
-	if kept := r.node.Status(c.now).LogBytes / mib; kept < entries {
-		t.Errorf("it kept %d MiB of %d", kept, entries)
-	}
+	return r
 }

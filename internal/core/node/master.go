@@ -47,7 +47,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 		return
 	}
 	cfg := master.Config{
-		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession,
+		Leases: n.cfg.Leases, LeaseBounds: n.cfg.LeaseBounds, AuditedSession: n.audits.lastSession, Budget: n.cfg.Budget,
 		CacherScanStep: n.cfg.CacherScanStep, FanoutRate: n.cfg.FanoutRate, SessionMemory: n.cfg.SessionMemory,
 	}
 	n.master = master.New(now, n.state.Epoch(m.Term), n.state, cfg, n.commits.acceptHandover(now, m.Note), &n.waits)

@@ -8,6 +8,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
@@ -23,6 +24,7 @@ type Config struct {
 	LeaseBounds master.LeaseBounds
 	Seeds       []*pb.Address // the replicas, until the log says who they are
 	Release     string        // names the program; see version.Release
+	Budget      budget.Server // for the master's pools and the log
 	// Disputed is the ErrDisputed that an earlier run recorded, if any, or ErrDiskFull. The node then starts halted.
 	Disputed error
 	// Marks are those that the disk holds: see Save.

@@ -62,7 +62,7 @@ type spaceReport struct {
 // SetSpace tells the node how much room it has. A node that is never told sets no limits.
 func (n *Node) SetSpace(s Space) {
 	n.spaces.own = &s
-	n.consensus.LimitLog(s.Log)
+	n.consensus.LimitLog(min(s.Log, n.cfg.Budget.Log()))
 }
 
 // NeedsRoom reports whether this replica's store should make room at any price: the cell

@@ -11,6 +11,7 @@ package relay
 import (
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -20,11 +21,6 @@ const (
 	// Past these, any request of one connection is refused.
 	maxClientCalls = 1 << 15
 	maxClientBytes = 32 << 20
-
-	// Principals share a pool for their unanswered requests. When that has no
-	// room, those that free something or repair the cell draw on the reserve.
-	callsPoolBytes = 512 << 20
-	reserveBytes   = 32 << 20
 
 	callOverhead = 256
 	opOverhead   = 192 // in memory, though it may be two bytes on the wire
@@ -41,7 +37,6 @@ const stalledAfter = 100 * time.Millisecond
 var (
 	errOverloaded = shedReply("the cell is overloaded; try again")
 	errClientFull = shedReply("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
-	errPoolFull   = shedReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", callsPoolBytes>>20)
 	errSecondOpen = &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "a connection serves only one session; open the next on a new connection, with no secret in its hello")}
 	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
 )
@@ -53,10 +48,18 @@ func shedReply(format string, args ...any) *pb.Reply {
 }
 
 // admission decides which requests a relay keeps, and accounts for the memory of all that are unanswered.
-type admission struct{ calls, reserve *share.Pool }
+type admission struct {
+	// Principals share a pool for their unanswered requests. When that has no
+	// room, those that free something or repair the cell draw on the reserve.
+	calls, reserve *share.Pool
+	errPoolFull    *pb.Reply
+}
 
-func newAdmission() admission {
-	return admission{share.NewPool(callsPoolBytes), share.NewPool(reserveBytes)}
+func newAdmission(b budget.Server) admission {
+	return admission{
+		calls: share.NewPool(b.Calls()), reserve: share.NewPool(b.CallsReserve()),
+		errPoolFull: shedReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", b.Calls()>>20),
+	}
 }
 
 func (a admission) usedBytes() int { return a.calls.Used() + a.reserve.Used() }
@@ -78,7 +81,7 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 		charge, ok = a.reserve.Take(c.principal.GetName(), size)
 	}
 	if !ok {
-		return nil, errPoolFull
+		return nil, a.errPoolFull
 	}
 	return &call{Request: request, size: size, charge: charge, queuedAt: now}, nil
 }

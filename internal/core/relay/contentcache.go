@@ -1,11 +1,11 @@
 package relay
 
-import "github.com/tallowmere/bastion/internal/pb"
-
-const (
-	contentCacheBytes = 64 << 20
-	answerOverhead    = 384 // for each answer, and a quarter of that for each entry of a listing
+import (
+	"github.com/tallowmere/bastion/internal/budget"
+	"github.com/tallowmere/bastion/internal/pb"
 )
+
+const answerOverhead = 384 // for each answer, and a quarter of that for each entry of a listing
 
 // A contentCache keeps the last answer for each name, so that its bytes cross from the
 // master once. It answers nothing by itself, and needs no invalidation. Every read goes
@@ -14,6 +14,8 @@ const (
 //
 // It is emptied with each change of master, lest that be of a cell founded anew.
 type contentCache struct {
+	budget budget.Server
+
 	// When young is half the cache, it becomes old. What is used moves up again.
 	young, old map[string]*content
 	bytes      int // of young
@@ -52,7 +54,7 @@ func (s *contentCache) find(name string) *content {
 }
 
 func (s *contentCache) add(name string, c *content) {
-	if s.young == nil || s.bytes > contentCacheBytes/2 {
+	if s.young == nil || s.bytes > s.budget.Contents()/2 {
 		s.young, s.old, s.bytes = map[string]*content{}, s.young, 0
 	}
 	s.young[name] = c

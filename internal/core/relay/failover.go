@@ -45,7 +45,7 @@ func (r *Relay) follow() {
 		return
 	}
 	r.connectivity.outage = false
-	r.contents = contentCache{}
+	r.contents = contentCache{budget: r.contents.budget}
 	r.resend(master, epoch)
 }
 

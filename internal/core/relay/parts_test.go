@@ -51,7 +51,7 @@ func TestTheContentCacheKeepsWhatIsInUse(t *testing.T) {
 	cache.put(read("/hot"), &pb.Answer{Version: 2})
 	cache.put(read("/hot"), &pb.Answer{Version: 1})
 	cache.put(read("/cold"), &pb.Answer{Version: 1})
-	large := &pb.Answer{Version: 1, Contents: make([]byte, contentCacheBytes/4)}
+	large := &pb.Answer{Version: 1, Contents: make([]byte, cache.budget.Contents()/4)}
 	for _, name := range []string{"/a", "/b", "/c", "/d", "/e", "/f"} {
 		cache.put(read(name), large)
 		if got := cache.get(read("/hot")).GetVersion(); got != 2 {

@@ -12,6 +12,7 @@
 package relay
 
 import (
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -44,9 +45,12 @@ type Relay struct {
 	stats    Stats
 }
 
-// New returns a relay with no clients and no replicas.
-func New(out Outbox) *Relay {
-	return &Relay{out: out, clients: newClientTable(), admission: newAdmission(), cell: newCellView()}
+// New returns a relay with no clients and no replicas, and with the largest budgets.
+func New(out Outbox) *Relay { return NewWithin(out, budget.Server{}) }
+
+// NewWithin is New with the given budgets.
+func NewWithin(out Outbox, b budget.Server) *Relay {
+	return &Relay{out: out, clients: newClientTable(), admission: newAdmission(b), contents: contentCache{budget: b}, cell: newCellView()}
 }
 
 // SetID gives the proxy an id, which must be random and not zero. By it the

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -186,5 +187,19 @@ func TestOnlyItsOwnReadsWaitWhileAPrincipalsAnswersAreBackedUp(t *testing.T) {
 	w.HoldReads(nil)
 	if sent := w.callers(); !slices.Equal(sent, []uint64{0, 0, 0, 0}) {
 		t.Errorf("then sent the reads of clients %v, want all of bob's", sent)
+	}
+}
+
+func TestAProxysPoolSuitsASmallMachine(t *testing.T) {
+	const memory, sessions = 1 << 30, 3000
+	w := &recorder{refused: map[ClientID]int{}}
+	w.Relay = NewWithin(w, budget.Proxy(memory))
+	contents := make([]byte, pb.MaxFile)
+	for id := range ClientID(sessions) {
+		w.Connect(id, nil, 100+uint64(id))
+		w.ask(id, writeOf(1, contents))
+	}
+	if held := w.Stats().WaitingBytes; held < memory/16 || held > memory/8 {
+		t.Errorf("a proxy with %d bytes of memory holds %d of one principal's requests", memory, held)
 	}
 }

@@ -37,6 +37,9 @@ type Charge struct {
 // NewPool returns a pool of which nothing is taken.
 func NewPool(size int) *Pool { return &Pool{size: size, holders: map[string]*holder{}} }
 
+// Size returns how much there is, taken or not.
+func (p *Pool) Size() int { return p.size }
+
 // Used returns how much is taken.
 func (p *Pool) Used() int { return p.used }
 

@@ -23,12 +23,6 @@ func descriptors() (limit, reserve int) {
 	return limit, min(limit/4, 1000)
 }
 
-// MaxClients returns how many connections of clients this process can hold.
-func MaxClients() int {
-	limit, reserve := descriptors()
-	return limit - reserve
-}
-
 // leavesDescriptors reports whether a connection's descriptor, if it has one, is below the last quarter of the reserve.
 func leavesDescriptors(nc net.Conn) bool {
 	socket, ok := nc.(syscall.Conn)

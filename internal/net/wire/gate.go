@@ -4,16 +4,9 @@ import (
 	"net"
 	"strings"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/pb"
-)
-
-// docs/limits.md lists these.
-const (
-	maxStrangers      = 4096
-	maxStrangerMemory = 64 << 20
-	maxClientMemory   = 1 << 30
-	maxServerMemory   = 2 << 30
 )
 
 // A Gate bounds what a process holds for its callers, at all its ports together (P11).
@@ -27,6 +20,7 @@ type Gate struct {
 	// Servers are peers, proxies and administrators' commands. They share by role, and then by name.
 	Servers Budget
 
+	sizes       budget.Server
 	largeHellos *fair.CPUScheduler
 }
 
@@ -36,13 +30,22 @@ type Budget struct {
 	Memory      *fair.EvictingPool // in bytes, beyond what any idle connection takes
 }
 
-// NewGate returns a Gate with no callers. It follows changes to the limit on descriptors.
-func NewGate() *Gate {
-	g := &Gate{largeHellos: fair.NewCPUScheduler(1)}
-	g.Clients = Budget{fair.NewEvictingPool(MaxClients), fair.NewEvictingPool(fair.Fixed(maxClientMemory))}
-	g.Servers = Budget{fair.NewEvictingPool(maxServers), fair.NewEvictingPool(fair.Fixed(maxServerMemory))}
-	g.Strangers = Budget{fair.NewEvictingPool(g.maxStrangers), fair.NewEvictingPool(fair.Fixed(maxStrangerMemory))}
+// NewGate returns a Gate with no callers, and with the largest budgets. It follows changes to the limit on descriptors.
+func NewGate() *Gate { return NewGateWithin(budget.Server{}) }
+
+// NewGateWithin is NewGate with the given budgets.
+func NewGateWithin(b budget.Server) *Gate {
+	g := &Gate{sizes: b, largeHellos: fair.NewCPUScheduler(1)}
+	g.Clients = Budget{fair.NewEvictingPool(g.MaxClients), fair.NewEvictingPool(fair.Fixed(b.ClientBuffers()))}
+	g.Servers = Budget{fair.NewEvictingPool(maxServers), fair.NewEvictingPool(fair.Fixed(b.ServerBuffers()))}
+	g.Strangers = Budget{fair.NewEvictingPool(g.maxStrangers), fair.NewEvictingPool(fair.Fixed(b.StrangerBuffers()))}
 	return g
+}
+
+// MaxClients returns how many connections of clients this process has descriptors and memory for.
+func (g *Gate) MaxClients() int {
+	limit, reserve := descriptors()
+	return min(limit-reserve, g.sizes.Clients())
 }
 
 func maxServers() int {
@@ -52,9 +55,9 @@ func maxServers() int {
 
 // maxStrangers lends strangers the descriptors that clients are not using.
 func (g *Gate) maxStrangers() int {
-	_, reserve := descriptors()
+	limit, reserve := descriptors()
 	clients := g.Clients.Connections.Usage()
-	return min(maxStrangers, reserve/8+max(clients.Capacity-clients.Held, 0))
+	return min(g.sizes.Strangers(), reserve/8+max(limit-reserve-clients.Held, 0))
 }
 
 // Listener makes strangers of l's callers. Put TLS outside it.

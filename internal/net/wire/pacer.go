@@ -15,6 +15,7 @@ package wire
 import (
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -32,15 +33,16 @@ const (
 	// A client whose round trip is never less than this is left to TCP. The window would starve it.
 	distantRTT = 10 * time.Millisecond
 
-	paceBacklog = 8 << 20
-	// maxHeld is for the answers that were asked for before the backlog was reached, as a crowd of watchers' are.
-	maxHeld      = 1 << 30
+	paceBacklog  = 8 << 20
 	heldOverhead = 256 // the memory of a held frame, apart from its body
 )
 
 // A Pacer sends large frames to many connections, no faster than they arrive.
 // The zero Pacer is empty. It is not safe for concurrent use.
 type Pacer struct {
+	// Budget bounds the answers that were asked for before the backlog was reached, as a crowd of watchers' are.
+	Budget budget.Server
+
 	turns     []string           // the principals for which frames are held
 	waiting   map[string][]*Conn // their connections for which they are, oldest first
 	held      map[*Conn][]frame
@@ -112,7 +114,7 @@ func (p *Pacer) Send(out *Outbox, c *Conn, m pb.Message) {
 		out.Send(c, m, false)
 		return
 	}
-	if p.heldBytes > maxHeld && p.isBehind(c.principal()) {
+	if p.heldBytes > p.Budget.HeldAnswers() && p.isBehind(c.principal()) {
 		c.check(ErrBacklog)
 		return
 	}

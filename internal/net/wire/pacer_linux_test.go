@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -121,8 +122,13 @@ func TestOnePrincipalsBacklogHoldsBackNoOther(t *testing.T) {
 }
 
 func TestPacerHangsUpOnWhoeverHasFilledIt(t *testing.T) {
+	fillPacer(t, budget.Server{}, 1<<30)
+	fillPacer(t, budget.Proxy(1<<30), 128<<20)
+}
+
+func fillPacer(t *testing.T, b budget.Server, maxHeld int) {
 	p, out, near, _ := paced(t, 2, pb.MaxFile)
-	*p = Pacer{}
+	*p = Pacer{Budget: b}
 	bob, alice, contents := near[0], near[1], make([]byte, pb.MaxFile)
 	bob.meter.owner.Group, alice.meter.owner.Group = "bob", "alice"
 	for range 2 * maxHeld / pb.MaxFile {

@@ -114,7 +114,7 @@ func (p *Proxy) closeSessionlessConns() {
 	for clock.Sleep(p.ctx, time.Second) {
 		var conns []*wire.Conn
 		p.mu.Lock()
-		if len(p.clients) > wire.MaxClients()*7/8 {
+		if len(p.clients) > p.gate.MaxClients()*7/8 {
 			for _, id := range p.relay.SessionlessConns() {
 				conns = append(conns, p.clients[id])
 			}

@@ -3,6 +3,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,11 +13,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
 // tick is the longest that a KeepAlive waits for others to share its batch.
@@ -30,6 +33,8 @@ type Config struct {
 	Advertise string
 	// Credentials put every connection in TLS. Without them it runs in the clear.
 	Credentials *trust.Credentials
+	// MemoryBytes is the memory that the proxy may count on. By default the system is asked.
+	MemoryBytes int
 	Logger      *slog.Logger
 }
 
@@ -78,7 +83,7 @@ func Start(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := Embed(l.Addr(), "", nil, cfg.Credentials, cfg.Logger)
+	p, err := Embed(l.Addr(), "", nil, cfg.Credentials, budget.Proxy(cmp.Or(cfg.MemoryBytes, tuning.Memory())), cfg.Logger)
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -92,12 +97,13 @@ func Start(cfg Config) (*Proxy, error) {
 }
 
 // Embed runs a proxy for a caller that listens at addr, and hands it clients.
-func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Credentials, log *slog.Logger) (p *Proxy, err error) {
+func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Credentials, b budget.Server, log *slog.Logger) (p *Proxy, err error) {
 	if log == nil {
 		log = slog.Default()
 	}
 	p = &Proxy{
-		addr: addr, creds: creds, dialer: creds.ServerDialer(wire.ConnectFrom(addr)), log: log, gate: wire.NewGate(),
+		addr: addr, creds: creds, dialer: creds.ServerDialer(wire.ConnectFrom(addr)), log: log,
+		gate: wire.NewGateWithin(b), pacer: wire.Pacer{Budget: b},
 		clients: map[relay.ClientID]*wire.Conn{}, links: map[relay.LinkID]*link{},
 	}
 	if p.poller, err = wire.NewPoller(p.flush); err != nil {
@@ -106,7 +112,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.caller.Dial = p.dialer
 	p.running.Go(func() { creds.Watch(p.ctx, log) })
-	p.relay = relay.New(outbox{p})
+	p.relay = relay.NewWithin(outbox{p}, b)
 	p.router = relay.NewRouter(p.relay, network{p}, rand.Uint64()|1)
 	p.step(func() { p.join(cell, 0, replicas) })
 	p.running.Go(p.tick)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/relay"
-	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -37,7 +36,7 @@ func checkAdvertised(addr string) error {
 // registration falls back on where the proxy listens. If that is every address of
 // the machine, it takes the one from which it has reached the cell.
 func (p *Proxy) registration(advertise string, from net.Addr) relay.Registration {
-	l := relay.Registration{Addr: advertise, Hidden: advertise == Hidden, MaxClients: wire.MaxClients()}
+	l := relay.Registration{Addr: advertise, Hidden: advertise == Hidden, MaxClients: p.gate.MaxClients()}
 	if l.Addr == "" || l.Hidden {
 		host, port, _ := net.SplitHostPort(p.Addr()) // both are TCP addresses
 		if net.ParseIP(host).IsUnspecified() {

@@ -1,15 +1,12 @@
 package proxy
 
-import (
-	"github.com/tallowmere/bastion/internal/core/relay"
-	"github.com/tallowmere/bastion/internal/net/wire"
-)
+import "github.com/tallowmere/bastion/internal/core/relay"
 
 // ProxyStats is a snapshot of the proxy, for metrics.
 func (p *Proxy) ProxyStats() relay.Stats {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	v := p.relay.Stats()
-	v.MaxClients = wire.MaxClients()
+	v.MaxClients = p.gate.MaxClients()
 	return v
 }

@@ -11,12 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
 const minCacheLease = 100 * time.Millisecond
@@ -65,7 +67,7 @@ func (c *Config) complete() error {
 	c.SessionLease = cmp.Or(c.SessionLease, pb.DefaultSessionLease)
 	c.CacheLease = cmp.Or(c.CacheLease, min(pb.DefaultCacheLease, c.SessionLease/3))
 	c.Grace = cmp.Or(c.Grace, pb.DefaultGrace)
-	c.MemoryBytes = cmp.Or(c.MemoryBytes, memoryLimit())
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, tuning.Memory())
 	switch {
 	case c.Cell == "" || c.Name == "" || c.Dir == "":
 		return errors.New("a replica needs the cell's name, its own name, and a data directory")
@@ -119,6 +121,8 @@ func (c *Config) self() Member {
 
 // ListenAddr returns where the replica will listen.
 func (c *Config) ListenAddr() string { return cmp.Or(c.Listen, c.self().Addr) }
+
+func (c *Config) budget() budget.Server { return budget.Replica(c.MemoryBytes) }
 
 func (c *Config) contentsLimits() state.ContentsLimits {
 	return state.ContentsLimits{Inline: state.DefaultContentsLimits.Inline, Recent: cmp.Or(c.ContentsBytes, state.DefaultContentsLimits.Recent)}

@@ -21,7 +21,7 @@ func (e effects) Warn(text string)         { e.r.cfg.Logger.Error(text) }
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
 	conn := e.r.links[link]
 	for part := range d.Split {
-		part.Shed(conn.Queued(), len(e.r.links))
+		part.Shed(conn.Queued(), e.r.cfg.budget().LinkAnswers()/max(len(e.r.links), 1))
 		e.r.toProxies.Send(conn, part, !part.Bulk)
 	}
 }

@@ -81,8 +81,14 @@ func TestAFloodOfRenewalsDoesNotCloseALink(t *testing.T) {
 
 // A cell of a million sessions has so many proxies, and one tenant can have watchers at them all.
 func TestFloodsOfAnswersOnManyLinksCloseNone(t *testing.T) {
-	const proxies, memory = 64, 2 << 30
-	r := &Replica{links: map[master.LinkID]*wire.Conn{}}
+	floodLinks(t, 0, 2<<30)
+	floodLinks(t, 4<<30, 512<<20)
+}
+
+// floodLinks takes the machine's memory, and that which is then for the frames of servers.
+func floodLinks(t *testing.T, machine, memory int) {
+	const proxies = 64
+	r := &Replica{cfg: Config{MemoryBytes: machine}, links: map[master.LinkID]*wire.Conn{}}
 	for link := range master.LinkID(proxies) {
 		near, far := net.Pipe()
 		r.links[link] = wire.NewConn(near, wire.ServerLimits)

@@ -81,7 +81,7 @@ func start(cfg Config) (r *Replica, err error) {
 	if err := r.open(consensusConfig); err != nil {
 		return nil, errors.Join(err, r.disk.close())
 	}
-	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.Logger); err != nil {
+	if r.proxy, err = proxy.Embed(r.listener.Addr(), cfg.Cell, r.node.Replicas(), cfg.Credentials, cfg.budget(), cfg.Logger); err != nil {
 		return nil, errors.Join(err, r.listener.Close(), r.disk.close())
 	}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
@@ -123,6 +123,7 @@ func (r *Replica) open(consensusConfig consensus.Config) (err error) {
 			Leases:      r.cfg.leases(),
 			LeaseBounds: r.cfg.LeaseBounds,
 			Seeds:       r.cfg.seeds(),
+			Budget:      r.cfg.budget(),
 			Release:     release(),
 			Disputed:    dispute,
 			Marks:       r.disk.marks,

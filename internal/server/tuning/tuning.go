@@ -43,10 +43,11 @@ var (
 	Proxy   = Heap{huge: 1 << 30, percent: 75, maxGarbage: 64 << 20}
 )
 
-// Start tunes the process until ctx ends, in whatever GOMAXPROCS and GOGC have
-// left unsaid. Call it once, before the heap has grown.
+// Start tunes the process until ctx ends, in whatever GOMAXPROCS, GOGC and GOMEMLIMIT
+// have left unsaid. Call it once, before the heap has grown.
 func Start(ctx context.Context, kind Heap) {
 	ReserveHugePages(kind.huge)
+	limitGarbage(Memory())
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}

@@ -1,4 +1,4 @@
-package replica
+package tuning
 
 import (
 	"fmt"
@@ -10,10 +10,21 @@ import (
 	"strings"
 )
 
-// memoryLimit returns the least of the machine's memory, the limits of the process's control
+// givenLimit is GOMEMLIMIT, before Start can have set another.
+var givenLimit = debug.SetMemoryLimit(-1)
+
+// limitGarbage has Go collect sooner as the process nears the end of its memory. The budgets
+// bound only what is live, and garbage may otherwise be more than as much again.
+func limitGarbage(memory int) {
+	if givenLimit == math.MaxInt64 && memory != 0 {
+		debug.SetMemoryLimit(int64(memory / 8 * 7)) // the rest is for what Go does not count
+	}
+}
+
+// Memory returns the least of the machine's memory, the limits of the process's control
 // group and of those above it, and GOMEMLIMIT. It returns 0 if it can learn none of them.
-func memoryLimit() int {
-	limit := min(debug.SetMemoryLimit(-1), systemMemory(os.ReadFile))
+func Memory() int {
+	limit := min(givenLimit, systemMemory(os.ReadFile))
 	if limit == math.MaxInt64 {
 		return 0
 	}

@@ -1,7 +1,8 @@
-package replica
+package tuning
 
 import (
 	"math"
+	"runtime/debug"
 	"testing"
 )
 
@@ -16,5 +17,17 @@ func TestMemoryIsTheLeastOfTheLimits(t *testing.T) {
 		if got := systemMemory(func(name string) ([]byte, error) { return []byte(files[name]), nil }); got != want {
 			t.Errorf("%v gives %d, want %d", files, got, want)
 		}
+	}
+}
+
+func TestGarbageIsLimitedAndTheMemoryStaysTheSame(t *testing.T) {
+	if givenLimit != math.MaxInt64 {
+		t.Skip("GOMEMLIMIT is set")
+	}
+	defer debug.SetMemoryLimit(givenLimit)
+	before := Memory()
+	limitGarbage(1 << 30)
+	if limit := debug.SetMemoryLimit(-1); limit != 896<<20 || Memory() != before {
+		t.Errorf("Go's limit is %d, and the memory went from %d to %d", limit, before, Memory())
 	}
 }

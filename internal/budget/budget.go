@@ -1,0 +1,76 @@
+// Package budget divides a server's memory among the things that its callers can make it hold (P11).
+//
+// Each budget is a part of the memory, between two bounds. The lower lets the largest honest call through,
+// and the upper is more than any honest load has needed. Files and sessions are not here: they are the same
+// at every replica, and so follow the cell's cap. docs/limits.md has the sums.
+package budget
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
+	gib = 1 << 30
+)
+
+// A Server gives the budgets of one process, in bytes unless they say otherwise.
+// The zero Server is for a machine whose memory is not known, and has the upper bounds.
+type Server struct {
+	memory int // of the process
+	proxy  int // the part of that which is for serving clients
+}
+
+// Proxy returns the budgets of a proxy that has so much memory.
+func Proxy(memory int) Server { return Server{memory, memory} }
+
+// Replica returns the budgets of a replica that has so much memory. Its own proxy gets a quarter.
+func Replica(memory int) Server { return Server{memory, memory / 4} }
+
+func part(memory, divisor, least, most int) int {
+	if memory == 0 {
+		return most
+	}
+	return min(max(memory/divisor, least), most)
+}
+
+// connectionBytes is the most that package tls and we hold for a connection, beside what is charged to a budget.
+const connectionBytes = 128 * kib
+
+// Clients is the number of clients' connections. The lower bound is what a proxy is meant to
+// carry. It fits a small machine only because honest connections take far less than connectionBytes.
+func (s Server) Clients() int { return part(s.proxy, 2*connectionBytes, 20_000, 1<<20) }
+
+// Strangers is the number of connections whose callers have yet to prove who they are.
+// The fewer there are, the easier it is for one to keep out others at its address, so a replica goes by all its memory.
+func (s Server) Strangers() int { return part(s.memory, 4*connectionBytes, 1024, 4096) }
+
+// StrangerBuffers is for HTTP callers that show no certificate.
+func (s Server) StrangerBuffers() int { return part(s.proxy, 32, 16*mib, 64*mib) }
+
+// ClientBuffers is for clients' half-received frames, unsent replies and HTTP requests.
+func (s Server) ClientBuffers() int { return part(s.proxy, 4, 128*mib, gib) }
+
+// Calls is for the requests that a proxy has yet to answer.
+func (s Server) Calls() int { return part(s.proxy, 8, 64*mib, 512*mib) }
+
+// CallsReserve is for those that free something or repair the cell, when Calls has no room.
+func (s Server) CallsReserve() int { return s.Calls() / 16 }
+
+// HeldAnswers is for the large answers that wait to leave a proxy.
+func (s Server) HeldAnswers() int { return part(s.proxy, 8, 64*mib, gib) }
+
+// Contents is for the answers that a proxy keeps, so that they cross from the master only once.
+func (s Server) Contents() int { return part(s.proxy, 16, 16*mib, 64*mib) }
+
+// ServerBuffers is for a replica's half-received and unsent frames of peers and proxies.
+func (s Server) ServerBuffers() int { return part(s.memory, 8, 256*mib, 2*gib) }
+
+// LinkAnswers is the part of ServerBuffers past which a master sends its proxies no more large answers.
+func (s Server) LinkAnswers() int { return s.ServerBuffers() / 2 }
+
+// MasterPool is the size of each of the master's pools: for changes, for reads that wait, and for reads of its disk.
+func (s Server) MasterPool() int { return part(s.memory, 64, 16*mib, 128*mib) }
+
+// MasterReserve is for the changes that free something or set a quota, when their pool has no room.
+func (s Server) MasterReserve() int { return s.MasterPool() / 4 }
+
+// Log is for a replica's log, all of which is in memory too. At the upper bound the log's own limits are the lower.
+func (s Server) Log() int { return part(s.memory, 4, 128*mib, 4*gib) }

@@ -1,0 +1,50 @@
+package budget
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+func (s Server) forProxy() int {
+	const handshake = 100 * kib
+	return s.Strangers()*handshake + s.StrangerBuffers() + s.ClientBuffers() + s.Calls() + s.CallsReserve() + s.HeldAnswers() + s.Contents()
+}
+
+// forReplica counts the links up to where they are sent no answers, and the log up to where writes wait.
+func (s Server) forReplica() int {
+	filesAndSessions := s.memory / 32 * 13
+	return s.forProxy() + s.LinkAnswers()/2*3 + 3*s.MasterPool() + s.MasterReserve() + s.Log()/4*3 + filesAndSessions
+}
+
+func TestBudgetsFitTheMachine(t *testing.T) {
+	for memory := 512 * mib; memory <= 256*gib; memory += 256 * mib {
+		if sum := Proxy(memory).forProxy(); sum > memory/8*7 {
+			t.Errorf("a proxy with %d MiB has budgets of %d", memory/mib, sum/mib)
+		}
+		if sum := Replica(memory).forReplica(); memory >= 4*gib && sum > memory {
+			t.Errorf("a replica with %d MiB has budgets of %d", memory/mib, sum/mib)
+		}
+	}
+}
+
+func checkConnections(memory int) error {
+	s := Proxy(memory)
+	if sum := s.forProxy() + s.Clients()*connectionBytes; sum > memory {
+		return fmt.Errorf("a proxy with %d MiB can be made to hold %d", memory/mib, sum/mib)
+	}
+	return nil
+}
+
+func TestConnectionsFitALargeProxy(t *testing.T) {
+	for memory := 6 * gib; memory <= 256*gib; memory += gib {
+		if err := checkConnections(memory); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestConnectionsFitASmallProxy(t *testing.T) {
+	knownbug.Expect(t, func() error { return checkConnections(gib) })
+}
