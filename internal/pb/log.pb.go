@@ -962,6 +962,7 @@ type NodeRecord struct {
 	Acl           *ACL                   `protobuf:"bytes,10,opt,name=acl,proto3" json:"acl,omitempty"`
 	Writer        string                 `protobuf:"bytes,11,opt,name=writer,proto3" json:"writer,omitempty"`
 	ExternalSize  uint32                 `protobuf:"varint,12,opt,name=external_size,json=externalSize,proto3" json:"external_size,omitempty"` // the size of contents that have a record of their own, whose value they are
+	Lock          *LockRecord            `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`                                      // from cell version 3, if the path is long and its lock has no claims: see state/lockrecords.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1079,13 @@ func (x *NodeRecord) GetExternalSize() uint32 {
 		return x.ExternalSize
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetLock() *LockRecord {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
 }
 
 // From cell version 2 a lock's claims have records of their own: see state/lockrecords.go.
@@ -1580,7 +1588,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fInterestLogPage\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
-	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\xe5\x02\n" +
+	"\anumbers\x18\x03 \x03(\x04R\anumbers\"\x91\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -1597,7 +1605,8 @@ const file_log_proto_rawDesc = "" +
 	"\x03acl\x18\n" +
 	" \x01(\v2\x0f.bastion.v1.ACLR\x03acl\x12\x16\n" +
 	"\x06writer\x18\v \x01(\tR\x06writer\x12#\n" +
-	"\rexternal_size\x18\f \x01(\rR\fexternalSize\"\x92\x01\n" +
+	"\rexternal_size\x18\f \x01(\rR\fexternalSize\x12*\n" +
+	"\x04lock\x18\r \x01(\v2\x16.bastion.v1.LockRecordR\x04lock\"\x92\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1e\n" +
 	"\n" +
@@ -1681,13 +1690,14 @@ var file_log_proto_depIdxs = []int32{
 	25, // 19: bastion.v1.SessionRecord.principal:type_name -> bastion.v1.Principal
 	0,  // 20: bastion.v1.SessionRecord.ending:type_name -> bastion.v1.SessionRecord.Ending
 	26, // 21: bastion.v1.NodeRecord.acl:type_name -> bastion.v1.ACL
-	13, // 22: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
-	13, // 23: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 22: bastion.v1.NodeRecord.lock:type_name -> bastion.v1.LockRecord
+	13, // 23: bastion.v1.LockRecord.holders:type_name -> bastion.v1.ClaimRecord
+	13, // 24: bastion.v1.LockRecord.waiters:type_name -> bastion.v1.ClaimRecord
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

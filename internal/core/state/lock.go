@@ -48,6 +48,7 @@ type lock struct {
 	holders    claimQueue // one exclusive, or any number shared; in order of grant
 	waiters    claimQueue // all arrived after the holders; the first conflicts with them, unless the lock is grantable
 	split      bool       // each claim has a record of its own: see lockrecords.go
+	joinsNode  bool       // while it has no claims, it is saved in its node's record: likewise
 }
 
 // compatible reports whether a claim could hold the lock beside its present holders (P2).

@@ -7,6 +7,11 @@ package state
 // a zero byte and the claim's position. A lock is granted in order of arrival, so in
 // key order come the lock, its holders, and then its waiters. A lock that had claims
 // when the version was raised keeps its old record until it next changes.
+//
+// A lock's record outlasts its claims, and has the path in its key. Claims pay for it while
+// there are any, and then the node's footprint must. That has room only for a short path. So from
+// version 3, a lock that has a long path and no claims is saved in its node's record. Here
+// too, one that is older than that version keeps its own record until it next changes.
 
 import (
 	"encoding/binary"
@@ -23,6 +28,12 @@ const (
 	positionLen       = 8
 )
 
+// These decide which records are saved, so they are fixed for each cell version.
+const (
+	lockInNodeVersion = 3
+	longLockPath      = 128 // a node's overhead covers the record of a lock whose path is no longer
+)
+
 var errNoLock = errors.New("it is a claim on no lock")
 
 type claimKey struct {
@@ -37,6 +48,10 @@ func (k claimKey) String() string {
 // markLock notes that a lock's record must be saved. Call it before any change to the lock or its claims.
 func (lt *LockTable) markLock(l *lock) {
 	lt.changes.mark(lockKey(l.path))
+	if len(l.path) > longLockPath && lt.meta.version >= lockInNodeVersion {
+		l.joinsNode = true
+		lt.changes.mark(nodeKey(l.path))
+	}
 	if l.split || !lt.meta.boundsWork() {
 		return
 	}
@@ -71,6 +86,24 @@ func changedClaims(changed map[claimKey]*pb.ClaimRecord) []changedRecord {
 		records = append(records, r)
 	}
 	return records
+}
+
+// isInNode reports whether a lock, which may be nil, is saved in its node's record and has none of its own.
+func (l *lock) isInNode() bool { return l != nil && l.joinsNode && l.holders.len+l.waiters.len == 0 }
+
+// recordInNode returns what a node's record has of its lock, which is usually nil.
+func (lt *LockTable) recordInNode(path string) *pb.LockRecord {
+	if len(path) > longLockPath && lt.byPath[path].isInNode() {
+		return lt.byPath[path].record()
+	}
+	return nil
+}
+
+// restoreFromNode takes what recordInNode returned.
+func (lt *LockTable) restoreFromNode(path string, r *pb.LockRecord) {
+	if r != nil {
+		lt.byPath[path] = &lock{path: path, generation: r.Generation, joinsNode: true}
+	}
 }
 
 func (l *lock) record() *pb.LockRecord {

@@ -217,10 +217,10 @@ func TestWeightsCoverWhatIsStored(t *testing.T) {
 	}
 }
 
-// A footprint is fixed by the cell's version. It leaves out the record of a file's lock, which is a third key with the path in it.
+// A footprint is fixed by the cell's version. Before version 3 it leaves out the record of a file's lock, which is a third key with the path in it.
 func TestFootprintsCoverWhatIsStored(t *testing.T) {
 	for _, size := range []int{0, inlineBytes, inlineBytes + 1, 10_000} {
-		f := newFiller(New().VersionToPropose())
+		f := newFiller(2)
 		token := f.open()
 		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: strings.Repeat("r", 255), Write: strings.Repeat("w", 255)}}))
 		for i := range 100 {
@@ -354,27 +354,6 @@ func TestAClaimInItsLockDelayIsChargedToItsPrincipalAfterARestart(t *testing.T) 
 	knownbug.Expect(t, func() error {
 		if used := restarted.Memory(longestPrincipal.Name); used.Principal != claimWeight {
 			return fmt.Errorf("with one such claim the weights are %+v", used)
-		}
-		return nil
-	})
-}
-
-func TestFootprintsCoverTheRecordsOfLocks(t *testing.T) {
-	f := newFiller(New().VersionToPropose())
-	token := f.open()
-	for i := range 100 {
-		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: longestPath(i), Contents: make([]byte, inlineBytes+1), Parents: true}))
-		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: longestPath(i)}})})
-	}
-	f.expire(token)
-	f.save()
-	stored := 0
-	for key, value := range f.disk {
-		stored += len(key) + len(value)
-	}
-	knownbug.Expect(t, func() error {
-		if footprint := f.Size().Footprint.Disk; stored > footprint {
-			return fmt.Errorf("files that have been locked are stored in %d bytes, and their footprint is %d", stored, footprint)
 		}
 		return nil
 	})

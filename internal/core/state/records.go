@@ -86,10 +86,12 @@ func (s *State) record(key string) pb.Message {
 		return s.Sessions.record(rest)
 	case kindNode:
 		if n := s.tree.nodes[rest]; n != nil {
-			return n.record()
+			r := n.record()
+			r.Lock = s.Locks.recordInNode(rest)
+			return r
 		}
 	case kindLock:
-		if l := s.Locks.byPath[rest]; l != nil {
+		if l := s.Locks.byPath[rest]; l != nil && !l.isInNode() {
 			return l.record()
 		}
 	case kindQuota:

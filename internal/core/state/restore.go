@@ -114,6 +114,7 @@ func (s *State) restoreNode(path string, r *pb.NodeRecord) error {
 		listing: r.Listing, external: r.ExternalSize != 0, count: max(uint32(r.Children), r.ExternalSize), checksum: r.Checksum, contents: r.Contents,
 		acl: s.tree.sharedACL(path, r.Acl), writer: s.Accounts.account(r.Writer),
 	})
+	s.Locks.restoreFromNode(path, r.Lock)
 	return nil
 }
 

@@ -55,10 +55,24 @@ func (g *generator) exerciseRareRules() {
 		g.open(principals[0]).goWithoutLanes()
 		g.open(principals[0]).goWithoutMemory()
 		carol.tradeOverTheCap(g.open(&pb.Principal{Name: "dave"}), root)
+		root.lockALongPath()
 	}
 	if g.version >= state.MemberCapsVersion {
 		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{1: {Disk: 1}, 2: {Disk: 2, Memory: 3}}.Proto()})
 		g.propose(&pb.Batch{MemberCaps: state.MemberCaps{2: {Disk: 4, Memory: 5}, 3: {Memory: 6}}.Proto()})
+	}
+}
+
+// lockALongPath has a lock saved in its node's record and in its own by turns, on each side of the length that decides it.
+func (a testSession) lockALongPath() {
+	for _, length := range []int{128, 129} {
+		path := "/rare/" + strings.Repeat("l", length-len("/rare/"))
+		a.do(&pb.Change{Release: a.do(acquire(path))})
+		a.do(write(&pb.Op{Path: path, Contents: make([]byte, 300)}))
+		claim := a.do(acquire(path))
+		a.do(txnOf(&pb.Op{Kind: pb.Op_DELETE, Path: path}))
+		a.do(write(&pb.Op{Path: path}))
+		a.do(&pb.Change{Release: claim})
 	}
 }
 
