@@ -1159,6 +1159,7 @@ type ClaimRecord struct {
 	Number        uint64                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Tag           uint64                 `protobuf:"fixed64,7,opt,name=tag,proto3" json:"tag,omitempty"`
 	Delayed       bool                   `protobuf:"varint,8,opt,name=delayed,proto3" json:"delayed,omitempty"`
+	Payer         uint64                 `protobuf:"fixed64,9,opt,name=payer,proto3" json:"payer,omitempty"` // if its lock-delay began at cell version 3 or later, a hash of its principal's name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1248,13 @@ func (x *ClaimRecord) GetDelayed() bool {
 		return x.Delayed
 	}
 	return false
+}
+
+func (x *ClaimRecord) GetPayer() uint64 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
 }
 
 // The last failover's grace period (F2). Each session has its lease besides.
@@ -1613,7 +1621,7 @@ const file_log_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x121\n" +
 	"\aholders\x18\x02 \x03(\v2\x17.bastion.v1.ClaimRecordR\aholders\x121\n" +
-	"\awaiters\x18\x03 \x03(\v2\x17.bastion.v1.ClaimRecordR\awaiters\"\xbf\x01\n" +
+	"\awaiters\x18\x03 \x03(\v2\x17.bastion.v1.ClaimRecordR\awaiters\"\xd5\x01\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x0e\n" +
@@ -1622,7 +1630,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05delay\x18\x05 \x01(\x03R\x05delay\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03tag\x18\a \x01(\x06R\x03tag\x12\x18\n" +
-	"\adelayed\x18\b \x01(\bR\adelayedB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\adelayed\x18\b \x01(\bR\adelayed\x12\x14\n" +
+	"\x05payer\x18\t \x01(\x06R\x05payerB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once

@@ -1327,6 +1327,12 @@ func (m *ClaimRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Payer != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Payer))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Delayed {
 		i--
 		if m.Delayed {
@@ -1909,6 +1915,9 @@ func (m *ClaimRecord) SizeVT() (n int) {
 	}
 	if m.Delayed {
 		n += 2
+	}
+	if m.Payer != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5277,6 +5286,16 @@ func (m *ClaimRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Delayed = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Payer", wireType)
+			}
+			m.Payer = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Payer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

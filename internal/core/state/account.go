@@ -18,18 +18,19 @@ type AccountTable struct {
 	sessionWeight Weight // with the claims that are in their lock-delay
 
 	// delayedClaims counts those by principal. It keeps no account alive, because
-	// audits count the accounts, and a replica that has restarted does not know whose the claims are.
-	delayedClaims map[string]int
+	// audits count the accounts, and a claim's record does not have its principal's name.
+	delayedClaims map[payerID]int
 }
 
 func newAccountTable(changes *changeSet) AccountTable {
-	return AccountTable{changes: changes, byName: map[string]*account{}, quotas: map[string]*pb.Quota{}, delayedClaims: map[string]int{}}
+	return AccountTable{changes: changes, byName: map[string]*account{}, quotas: map[string]*pb.Quota{}, delayedClaims: map[payerID]int{}}
 }
 
 // An account is what the principals of one name have in the cell. It follows
 // from the rest of the state, and so has no record.
 type account struct {
 	name      string
+	id        payerID
 	sessions  []*Session // in no order
 	interests int        // of all those
 	fileUsage
@@ -58,7 +59,7 @@ func (sess *Session) Admin() bool { return sess.role == pb.Principal_ADMIN }
 func (at *AccountTable) account(principal string) *account {
 	a := at.byName[principal]
 	if a == nil {
-		a = &account{name: principal}
+		a = &account{name: principal, id: payerOf(principal)}
 		at.byName[principal] = a
 	}
 	return a

@@ -72,12 +72,13 @@ type Claim struct {
 	// but keeps others out until the master ends its lock-delay.
 	Delayed bool
 
-	payer   *account // only its name counts, and only in the lock-delay; nil if that began before a restart
-	path    string
-	session uint64 // the public ID, which outlives the session
-	shared  bool
-	number  uint64 // 0 while it waits
-	tag     uint64
+	savesPayer bool    // its lock-delay began at payerVersion or later
+	payer      payerID // only in the lock-delay; zero if that began before a restart, unless it was saved
+	path       string
+	session    uint64 // the public ID, which outlives the session
+	shared     bool
+	number     uint64 // 0 while it waits
+	tag        uint64
 
 	position   uint64 // in a split lock, it rises in order of arrival
 	prev, next *Claim // in the lock's holders or waiters
@@ -264,7 +265,7 @@ func (lt *LockTable) delay(c *Claim, payer *account, out *Outcome) {
 	l := lt.byPath[c.path]
 	lt.markLock(l)
 	c.Delayed = true
-	c.payer = payer
+	c.payer, c.savesPayer = payer.id, lt.meta.version >= payerVersion
 	lt.accounts.chargeDelayed(c, +1)
 	lt.claims.delayed.ReplaceOrInsert(c)
 	lt.markClaim(l, c)

@@ -123,10 +123,14 @@ func (q *claimQueue) records() []*pb.ClaimRecord {
 }
 
 func (c *Claim) record() *pb.ClaimRecord {
-	return &pb.ClaimRecord{
+	r := &pb.ClaimRecord{
 		Token: c.Token, Session: c.session, Id: c.ID, Shared: c.shared,
 		Delay: int64(c.Delay), Number: c.number, Tag: c.tag, Delayed: c.Delayed,
 	}
+	if c.savesPayer {
+		r.Payer = uint64(c.payer)
+	}
+	return r
 }
 
 // restore takes the record of a lock or of a claim, given the rest of its key.
@@ -167,7 +171,7 @@ func (lt *LockTable) restoreClaimRecord(path, position string, value []byte) err
 
 func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) error {
 	c := &Claim{
-		Token: r.Token, ID: r.Id, Delay: time.Duration(r.Delay), Delayed: r.Delayed,
+		Token: r.Token, ID: r.Id, Delay: time.Duration(r.Delay), Delayed: r.Delayed, payer: payerID(r.Payer), savesPayer: r.Payer != 0,
 		path: l.path, session: r.Session, shared: r.Shared, number: r.Number, tag: r.Tag, position: position,
 	}
 	if c.Granted() {

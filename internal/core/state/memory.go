@@ -9,6 +9,8 @@ package state
 // at every replica, and to change them needs no new cell version.
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -66,11 +68,24 @@ func (s *State) MemoryOf(sess *Session) Memory {
 // memoryOf takes the principal's account, or nil.
 func (at *AccountTable) memoryOf(principal string, a *account) Memory {
 	m := Memory{Cell: at.sessionWeight}
-	if a != nil {
-		m.Principal, m.Text = a.weight, a.text
+	if a == nil {
+		a = &account{id: payerOf(principal)}
 	}
-	m.Principal.add(claimWeight, at.delayedClaims[principal])
+	m.Principal, m.Text = a.weight, a.text
+	m.Principal.add(claimWeight, at.delayedClaims[a.id])
 	return m
+}
+
+// payerVersion is the first cell version in which the record of a claim in its lock-delay says who pays for it.
+const payerVersion = 3
+
+// A payerID stands for a principal in such a record, which the name would make heavier. It is never zero.
+// The hash is a strong one, so that nobody can choose a name whose claims are charged to another.
+type payerID uint64
+
+func payerOf(principal string) payerID {
+	sum := sha256.Sum256([]byte(principal))
+	return payerID(max(binary.BigEndian.Uint64(sum[:]), 1))
 }
 
 // charge adds a weight to an account, or with a sign of -1 takes it off.
@@ -80,15 +95,15 @@ func (at *AccountTable) charge(a *account, w Weight, sign int) {
 }
 
 // chargeDelayed counts a claim that begins its lock-delay, or with a sign of -1 one that ends it.
-// A claim's record does not name its principal, so one that was read back counts for the cell alone.
+// One from before payerVersion that was read back counts for the cell alone.
 func (at *AccountTable) chargeDelayed(c *Claim, sign int) {
 	at.sessionWeight.add(claimWeight, sign)
-	if c.payer == nil {
+	if c.payer == 0 {
 		return
 	}
-	at.delayedClaims[c.payer.name] += sign
-	if at.delayedClaims[c.payer.name] == 0 {
-		delete(at.delayedClaims, c.payer.name)
+	at.delayedClaims[c.payer] += sign
+	if at.delayedClaims[c.payer] == 0 {
+		delete(at.delayedClaims, c.payer)
 	}
 }
 

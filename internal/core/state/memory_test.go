@@ -345,16 +345,40 @@ func TestAClaimInItsLockDelayIsChargedToItsPrincipal(t *testing.T) {
 	}
 }
 
-func TestAClaimInItsLockDelayIsChargedToItsPrincipalAfterARestart(t *testing.T) {
-	f := newFiller(New().VersionToPropose())
+// checkPayerAfterARestart begins a lock-delay at the given version, and restarts twice at the newest.
+func checkPayerAfterARestart(t *testing.T, version uint32) error {
+	f := newFiller(version)
 	token := f.open()
 	f.claimThenDelete(token, 0)
 	f.expire(token)
-	restarted := f.reload(t)
-	knownbug.Expect(t, func() error {
-		if used := restarted.Memory(longestPrincipal.Name); used.Principal != claimWeight {
-			return fmt.Errorf("with one such claim the weights are %+v", used)
+	f.version = New().VersionToPropose()
+	f.apply(&pb.Batch{})
+	for range 2 {
+		restarted := f.reload(t)
+		if auditAll(restarted) != auditAll(f.State) {
+			t.Fatal("a replica that restarts differs from the others")
 		}
-		return nil
-	})
+		f.State = restarted
+	}
+	if own, other := f.Memory(longestPrincipal.Name), f.Memory("other"); own.Principal != claimWeight || other.Principal != (Weight{}) {
+		return fmt.Errorf("with one such claim the weights are %+v, and another principal's %+v", own, other)
+	}
+	for c := range f.Locks.Delayed(0) {
+		f.apply(&pb.Batch{Commands: []*pb.Command{{EndDelay: c.Sequencer()}}})
+		break
+	}
+	if used := f.Memory(longestPrincipal.Name); used != (Memory{}) {
+		t.Errorf("after the lock-delay the weights are %+v", used)
+	}
+	return nil
+}
+
+func TestAClaimInItsLockDelayIsChargedToItsPrincipalAfterARestart(t *testing.T) {
+	if err := checkPayerAfterARestart(t, payerVersion); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAClaimInItsLockDelayIsChargedAfterARestartAtVersionTwo(t *testing.T) {
+	knownbug.Expect(t, func() error { return checkPayerAfterARestart(t, 2) })
 }
