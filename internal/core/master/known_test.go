@@ -39,16 +39,25 @@ func TestALaterPrincipalGetsAsMuchSessionMemoryAsAnEarlier(t *testing.T) {
 	})
 }
 
-func TestManyPrincipalsCannotExhaustSessionMemory(t *testing.T) {
+// checkManyPrincipals returns an error unless so many greedy principals can each open a session.
+func checkManyPrincipals(t *testing.T, n int) error {
 	c := newCommonCell(t)
-	knownbug.Expect(t, func() error {
-		for i := range 200 {
-			if c.greedy(fmt.Sprint("hostile", i)) == 0 {
-				return fmt.Errorf("after %d principals, the next can open no session", i)
-			}
+	for i := range n {
+		if c.greedy(fmt.Sprint("hostile", i)) == 0 {
+			return fmt.Errorf("after %d principals, the next can open no session", i)
 		}
-		return nil
-	})
+	}
+	return nil
+}
+
+func TestManyPrincipalsCannotExhaustSessionMemory(t *testing.T) {
+	if err := checkManyPrincipals(t, 200); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestThousandsOfPrincipalsCannotExhaustSessionMemory(t *testing.T) {
+	knownbug.Expect(t, func() error { return checkManyPrincipals(t, 2000) })
 }
 
 func TestAChangeWithNoRoomForItsLaneEndsAtVersionTwo(t *testing.T) {

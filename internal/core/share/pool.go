@@ -8,11 +8,13 @@ package share
 //
 // A principal may hold up to three times what it leaves free. So one alone gets
 // most of the pool, and however greedy it is there is room for the next. The
-// last eighth of the pool is only for principals that hold less than a 1024th,
-// so it takes more than a hundred to exhaust it.
+// last eighth of the pool is only for principals that hold less than a 1024th.
+// Over a hundred can take that, so the last 64th is only for those that hold
+// no more than a 65,536th, and it takes about a thousand to exhaust the pool.
 func Fits(size, used, held, n int) bool {
 	free := size - used - n
-	return free >= 0 && (held < size/1024 || held+n <= 3*(free-size/8))
+	isSmall := held < size/1024 && (free >= size/64 || held <= size/65536)
+	return free >= 0 && (isSmall || held+n <= 3*(free-size/8))
 }
 
 // A Pool is a bounded amount of something, usually bytes, that principals take and give back.

@@ -66,3 +66,18 @@ func TestQueueDividesCostEquallyWhateverTheItems(t *testing.T) {
 		t.Error("an empty queue remembers principals")
 	}
 }
+
+func TestAThousandGreedyPrincipalsLeaveRoomForASession(t *testing.T) {
+	const size, piece = 2 << 30, 1280 // the pool for sessions, and a claim
+	used := 0
+	for i := range 1000 {
+		held := 0
+		for Fits(size, used+held, held, 0) {
+			held += piece
+		}
+		if held < 32<<10 {
+			t.Fatalf("principal %d got %d bytes", i, held)
+		}
+		used += held
+	}
+}
