@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -101,16 +102,22 @@ func (c *cell) checkFull() {
 	}
 }
 
-// budgets are those of docs/limits.md, in MiB.
-var budgets = map[string]int{
-	`bastion_port_held{callers="strangers",resource="bytes"}`: 64,
-	`bastion_port_held{callers="clients",resource="bytes"}`:   1024,
-	`bastion_proxy_waiting_bytes`:                             512 + 32,
-	`bastion_master_pool_bytes{pool="changes"}`:               128,
-	`bastion_master_pool_bytes{pool="reserve"}`:               32,
-	`bastion_master_pool_bytes{pool="reads"}`:                 128,
-	`bastion_master_pool_bytes{pool="fetches"}`:               128,
-	`bastion_session_memory_bytes`:                            2048,
+// budgets returns those of docs/limits.md for a server, in MiB. Those of the master are the largest, since invalidations may overfill a small pool.
+func (c *cell) budgets(p devcell.Process) map[string]int {
+	b := budget.Replica(c.memory)
+	if p.Role == "proxy" {
+		b = budget.Proxy(c.memory)
+	}
+	return map[string]int{
+		`bastion_port_held{callers="strangers",resource="bytes"}`: b.StrangerBuffers() >> 20,
+		`bastion_port_held{callers="clients",resource="bytes"}`:   b.ClientBuffers() >> 20,
+		`bastion_proxy_waiting_bytes`:                             (b.Calls() + b.CallsReserve()) >> 20,
+		`bastion_master_pool_bytes{pool="changes"}`:               128,
+		`bastion_master_pool_bytes{pool="reserve"}`:               32,
+		`bastion_master_pool_bytes{pool="reads"}`:                 128,
+		`bastion_master_pool_bytes{pool="fetches"}`:               128,
+		`bastion_session_memory_bytes`:                            2048,
+	}
 }
 
 // checkBudgets reports whether every server gives its metrics, and is within every budget.
@@ -121,10 +128,10 @@ func (c *cell) checkBudgets() bool {
 			c.t.Errorf("%s gives no metrics: %v", p.Name, err)
 			return false
 		}
-		for name, budget := range budgets {
+		for name, most := range c.budgets(p) {
 			held := figure(metrics, name) >> 20
 			c.mostHeld[name] = max(c.mostHeld[name], held)
-			if held > budget {
+			if held > most {
 				c.t.Errorf("%s holds %d MiB as %s", p.Name, held, name)
 				return false
 			}
