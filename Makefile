@@ -1,4 +1,4 @@
-.PHONY: build test upgrade-test power-test serving-test torture-test mutants model demo fencing-demo lint generate fixtures refixtures clean
+.PHONY: build test upgrade-test power-test serving-test torture-test burst-test mutants model demo fencing-demo lint generate fixtures refixtures clean
 
 build:
 	go build -o bin/bastion ./cmd/bastion
@@ -31,6 +31,11 @@ serving-test:
 # This seed once found a bug. A minute is long enough to reach a trial.
 torture-test: build
 	bin/bastion-lab torture --seed 9000000 --duration 1m
+
+# Bursts at full size against the shipped settings: no election, and a bystander is served within 5 s. It takes a minute.
+# CI does not run it, because any stall of the machine brings about an election. Run it alone after changing a port's limits.
+burst-test:
+	go test -C lab -count=1 -v ./hostile -run TestBurstsDoNotDeposeTheMaster -quiet
 
 mutants:
 	cd lab && go test -count=1 -timeout=1h ./mutants -mutants $(MUTANTFLAGS)

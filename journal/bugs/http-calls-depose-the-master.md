@@ -32,6 +32,7 @@ in `internal/front/gateway`. A slow machine cannot fail these.
 
 `TestBurstsDoNotDeposeTheMaster` in `lab/hostile` attacks real processes with the shipped settings. With those, any stall of the machine brings about an election,
 so it forbids one, and times the bystander at 5 s, only when it is given `-quiet`. CI runs it without, at a small size.
+`make burst-test` runs it with that flag. That takes nearly a minute, so it is not part of `make serving-test`.
 
 ## Cost
 

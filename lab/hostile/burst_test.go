@@ -25,7 +25,8 @@ import (
 )
 
 // -quiet gains the check that a burst causes no election; there is no gain in speed to measure. It is off because with the shipped
-// timeout any stall of the machine causes one too. Turn it on when the machine is idle. See journal/bugs/http-calls-depose-the-master.md.
+// timeout any stall of the machine causes one too. "make burst-test" turns it on, for an idle machine.
+// See journal/bugs/http-calls-depose-the-master.md.
 var quiet = flag.Bool("quiet", false, "the machine has idle cores and an idle disk: send bursts at full size, and allow no election and no call of over 5 s")
 
 // servedWithin is what P10 allows a fault to cost.

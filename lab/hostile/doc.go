@@ -5,7 +5,7 @@
 //
 //	go test ./hostile                       # small enough for two cores
 //	go test ./hostile -v -large             # at full size, with no pauses; it needs about 16 GiB
-//	go test ./hostile -v -run Bursts -quiet # shipped settings, and no election; it needs an idle machine
+//	go test ./hostile -v -run Bursts -quiet # shipped settings, and no election; it needs an idle machine (make burst-test)
 //	go test ./hostile -v -clear             # without TLS
 //	go test ./hostile -v -program=FILE      # against another build of bastion
 //	go test ./hostile -run '^$' -bench Bystander/all -benchtime 5x
