@@ -131,6 +131,43 @@ func TestStatusIsReadThoughOtherFramesComeFirst(t *testing.T) {
 	})
 }
 
+// A server that has joined no cell knows of no master, though there may be one.
+func TestStatusComesFromAServerThatHasJoinedACellIfAnyHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "silent:1" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				var hello pb.Hello
+				if wire.ReadMessage(far, &hello) != nil {
+					return
+				}
+				welcome, status := &pb.Welcome{Cell: "cell", Version: hello.Version}, &pb.CellStatus{Replicas: []*pb.ReplicaStatus{{Name: "r1"}}}
+				if addr == "member:1" {
+					welcome.CellId, status.Master = 1, "r1"
+				}
+				if wire.WriteMessage(far, welcome) == nil && wire.ReadMessage(far, &pb.ClientFrame{}) == nil {
+					_ = wire.WriteMessage(far, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Status: status}}})
+				}
+			}()
+			return near, nil
+		}
+		for cell, want := range map[string]string{"empty:1,empty:2,silent:1,member:1": "r1", "empty:1,silent:1": ""} {
+			for range 20 { // the addresses are shuffled
+				began := time.Now()
+				status, err := FetchStatus(t.Context(), cell, WithDialer(dial))
+				if took := time.Since(began); err != nil || status.Master != want || took > 2*statusTimeout {
+					t.Fatalf("after %v, the status at %s is %+v, %v", took, cell, status, err)
+				}
+			}
+		}
+	})
+}
+
 func TestAServerThatSendsAllButTheStatusIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k, err := newConnector("a:1", options{dial: func(context.Context, string) (net.Conn, error) {

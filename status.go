@@ -13,7 +13,7 @@ import (
 type Status struct {
 	Cell     string
 	CellID   string // tells apart cells of one name; empty if the server that was asked has yet to join one
-	Master   string // empty if there is none
+	Master   string // empty if there is none, or if that server cannot tell which cell is its own
 	Epoch    uint64 // rises with each new master
 	Sessions uint64
 	Spare    int // how many more replicas can fail before the cell stops; one that is unproven has failed
@@ -39,11 +39,11 @@ type ProxyStatus struct {
 // ReplicaStatus is one replica's part of a Status.
 type ReplicaStatus struct {
 	Name, Addr string
-	State      string // master, follower, candidate, behind, unproven, refused, halted, full or unreachable
+	State      string // master, follower, candidate, behind, unproven, refused, halted, full, unreachable or unverified
 	Applied    uint64 // the index of the last log entry that it has applied
 	Detail     string // what it is waiting for, or why it has halted
 
-	// What it runs, and the cell versions which that supports. They are zero if it is unreachable.
+	// What it runs, and the cell versions which that supports. They are zero if it is unreachable or unverified.
 	Release                      string
 	OldestVersion, NewestVersion int
 }
@@ -61,6 +61,8 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 	for {
 		status, err := fetchStatus(ctx, k)
 		switch {
+		case err == nil && status.CellID == "":
+			return preferJoined(ctx, k, status), nil
 		case err == nil:
 			return status, nil
 		case k.finalRefusal() != nil:
@@ -72,6 +74,18 @@ func FetchStatus(ctx context.Context, cell string, opts ...Option) (Status, erro
 			return Status{}, fmt.Errorf("%w (last attempt: %v)", unavailable(ctx), last) //nolint:errorlint // only the first gives the kind
 		}
 	}
+}
+
+// preferJoined tries the rest of the round for a server that has joined a cell, since one that has not can say little.
+func preferJoined(ctx context.Context, k *connector, unjoined Status) Status {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	for len(k.round.untried) > 0 && ctx.Err() == nil {
+		if status, err := fetchStatus(ctx, k); err == nil && status.CellID != "" {
+			return status
+		}
+	}
+	return unjoined
 }
 
 func fetchStatus(ctx context.Context, k *connector) (Status, error) {

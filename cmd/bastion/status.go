@@ -64,6 +64,9 @@ func (s cellStatus) String() string {
 	if s.Master == "" {
 		summary = fmt.Sprintf("cell %s: no master", s.Cell)
 	}
+	if s.Master == "" && s.CellID == "" {
+		summary += " is known to this server, which has yet to join a cell"
+	}
 	if s.Succession != "" {
 		summary += "\n" + s.Succession
 	}

@@ -16,7 +16,7 @@ The same could hand over, evict, vouch, raise the version or take a backup in th
 
 A command acts on a status that has no id only if the operator has given every address in it (`admin.Cell.mayActOn`). Otherwise it asks again, at any of the given addresses.
 
-`bastion status` at such a replica can still show the other cell, with an empty `cell_id`, which is a known issue. And the command is part of the program that the operator runs, so an older program keeps this bug.
+`bastion status` at such a replica [was mended later](status-shows-another-cell.md). The command is part of the program that the operator runs, so an older program keeps this bug.
 
 ## Test
 

@@ -11,7 +11,7 @@ As [for clients](client-led-to-another-cell.md). The proxy learned the members' 
 
 ## Fix
 
-A learned address must lead to the cell that the proxy last met at a given address. While no given address has told it an id, it greets no other.
+A learned address must lead to the cell of the server that named it. While no given address has told it an id, it greets no other.
 
 ## Test
 
@@ -21,5 +21,4 @@ A learned address must lead to the cell that the proxy last met at a given addre
 
 A proxy that is given only a replica with an empty disk waits until that replica has joined its cell.
 
-Independent testing found that this fix has a bug of its own, which is open. The proxy checks the addresses that the first server named against the id of the last that it met, so a stray
-can keep it from its cell (`TestStrayDoesNotKeepANewProxyFromItsCell`, which is expected to fail). We keep the fix, since writes to the wrong cell are worse.
+The first form of this fix [had a bug of its own](stray-keeps-a-proxy-from-its-cell.md).

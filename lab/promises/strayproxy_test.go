@@ -2,12 +2,7 @@
 
 package promises
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
-)
+import "testing"
 
 // The proxy is given a replica that is cut off from its peers, and then a stray of another cell.
 func TestStrayDoesNotKeepANewProxyFromItsCell(t *testing.T) {
@@ -27,10 +22,6 @@ func TestStrayDoesNotKeepANewProxyFromItsCell(t *testing.T) {
 	proxy := ours.newProcess("p")
 	proxy.args = []string{"proxy", "--cell", addrs(given, stray), "--listen", proxy.addr}
 	proxy.start()
-	knownbug.Expect(t, func() error {
-		if o := command(t, "put", "/f", "x", "--cell", proxy.addr, "--timeout", "10s"); o.status != 0 {
-			return errors.New(o.stderr)
-		}
-		return nil
-	})
+	command(t, "put", "/f", "x", "--cell", proxy.addr).exits(t, 0)
+	ours.command("get", "/f").exits(t, 0)
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const sharesAName = "which only share a name"
@@ -168,8 +167,8 @@ func TestNewClientIsNotLedToAnotherCell(t *testing.T) {
 	equal(t, "the file's generation", read(ctx, b.dial().Fetch, "/b").ok(t).Generation, generation)
 }
 
-// An operator gives only an address of the right cell. The replica there has an empty disk, so it
-// passes on what it hears at the other members' addresses, one of which is now another cell's.
+// An operator gives only an address of the right cell. The replica there has an empty disk, and it
+// hears another cell's master at the address of one of its members.
 func TestOperatorIsNotLedToAnotherCell(t *testing.T) {
 	parallel(t)
 	a, b := planTwins(t)
@@ -177,7 +176,7 @@ func TestOperatorIsNotLedToAnotherCell(t *testing.T) {
 	b.command("handover", "r3").exits(t, 0)
 	empty := a.replicas[0]
 	empty.start()
-	eventually(t, "the empty replica tells of the other cell's master", func() bool { return status(empty).Master != "" })
+	hearsAnotherCell(t, empty)
 
 	backup := filepath.Join(t.TempDir(), "backup")
 	for _, args := range [][]string{{"member", "remove", "r2"}, {"member", "remove", "r1", "r2"}, {"backup", backup}} {
@@ -195,7 +194,7 @@ func TestEmptyReplicaLeadsNoClientToAnotherCell(t *testing.T) {
 	b.found()
 	empty := a.replicas[0]
 	empty.start()
-	eventually(t, "the empty replica tells of the other cell's master", func() bool { return status(empty).Master != "" })
+	hearsAnotherCell(t, empty)
 	command(t, "put", "/strayed", "x", "--cell", empty.addr, "--timeout", "3s").refuses(t)
 	b.command("get", "/strayed").exits(t, 1)
 }
@@ -217,16 +216,25 @@ func TestStatusAtAnEmptyReplicaDoesNotShowAnotherCell(t *testing.T) {
 	parallel(t)
 	a, b := planTwins(t)
 	b.found()
+	b.command("handover", "r3").exits(t, 0)
 	empty := a.replicas[0]
 	empty.start()
-	knownbug.Expect(t, func() error {
-		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
-			if master := status(empty).Master; master != "" {
-				return fmt.Errorf("it shows the other cell's master, %s", master)
-			}
-		}
-		return nil
+	s := hearsAnotherCell(t, empty)
+	equal(t, "the master and its epoch", fmt.Sprintf("%q %d", s.Master, s.Epoch), `"" 0`)
+	for i, r := range s.Replicas {
+		equal(t, "the address of "+r.Name, r.Addr, a.replicas[i].addr)
+	}
+}
+
+// hearsAnotherCell waits until an empty replica of the first twin has a report from the second's r3, and returns its status.
+func hearsAnotherCell(t *testing.T, empty *process) (s bastion.Status) {
+	t.Helper()
+	eventually(t, "the empty replica hears the other cell", func() bool {
+		s = status(empty)
+		return len(s.Replicas) == 3 && s.Replicas[2].State != "unreachable"
 	})
+	equal(t, "the state of r3", s.Replicas[2].State, "unverified")
+	return s
 }
 
 func create(ctx context.Context, client *bastion.Client, path string) <-chan answer[uint64] {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -10,7 +11,9 @@ import (
 // A cellView is what a relay has learned of its cell from the replicas' reports.
 type cellView struct {
 	id       uint64 // zero until known
+	presumed uint64 // until then, the cell whose status is shown; zero if there is no telling
 	replicas []*pb.Address
+	fixed    bool                  // no report may change those, since any may be another cell's
 	applied  uint64                // the index as of which those are the members
 	source   string                // the replica that listed them
 	reports  map[string]*pb.Report // the last from each linked replica
@@ -20,15 +23,26 @@ type cellView struct {
 func newCellView() cellView { return cellView{reports: map[string]*pb.Report{}} }
 
 // setID forgets whatever may have come from another cell.
-func (v *cellView) setID(id uint64) {
-	v.id = id
+func (v *cellView) setID(id, presumed uint64) {
+	if v.shownID() != cmp.Or(id, presumed) {
+		v.proxies = nil
+	}
+	v.id, v.presumed = id, presumed
 	maps.DeleteFunc(v.reports, func(_ string, report *pb.Report) bool { return v.isForeign(report) })
-	v.replicas, v.applied, v.source = nil, 0, ""
+	v.replicas, v.fixed, v.applied, v.source = nil, false, 0, ""
 }
+
+// shownID returns the id of the cell that the view describes, or zero.
+func (v *cellView) shownID() uint64 { return cmp.Or(v.id, v.presumed) }
 
 // isForeign reports whether a report is known to come from another cell of the same name.
 func (v *cellView) isForeign(report *pb.Report) bool {
-	return v.id != 0 && report.CellId != 0 && report.CellId != v.id
+	return v.shownID() != 0 && report.CellId != 0 && report.CellId != v.shownID()
+}
+
+// isUnverified reports whether a report comes from a cell that may or may not be this one.
+func (v *cellView) isUnverified(report *pb.Report) bool {
+	return v.shownID() == 0 && report.CellId != 0
 }
 
 // linked returns the names of the replicas that can be heard, in order.
@@ -57,6 +71,9 @@ func (v *cellView) ownMaster() (name string, epoch uint64) {
 // most: the master may have joined while we were away, so that we have no link to it.
 // Among equals it keeps to one, since their lists differ while a cell is being moved.
 func (v *cellView) learnMembers(from, master string, report *pb.Report) {
+	if v.fixed {
+		return
+	}
 	applied := report.Status.GetApplied()
 	winsTie := from == v.source || v.reports[v.source] == nil
 	if from == master || master == "" && (applied > v.applied || applied == v.applied && winsTie) {
@@ -83,7 +100,12 @@ func (v *cellView) status(probe uint64) *pb.CellStatus {
 	master, epoch := v.newestMaster()
 	for _, a := range v.replicas {
 		rs := &pb.ReplicaStatus{Name: a.Name, Addr: a.Addr, State: "unreachable"}
-		if report := v.reports[a.Name]; report.GetProbe() >= probe && report.Status != nil {
+		switch report := v.reports[a.Name]; {
+		case report.GetProbe() < probe || report.Status == nil:
+		case v.isUnverified(report):
+			rs.State = "unverified"
+			rs.Detail = "a replica of cell " + pb.CellID(report.CellId) + " answers here; the server that was asked has yet to join a cell, and cannot tell if that is its own"
+		default:
 			rs.State, rs.Applied, rs.Detail = report.Status.State, report.Status.Applied, report.Status.Detail
 			rs.Version, rs.Program = report.Status.Version, report.Status.Program
 			status.Version = max(status.Version, rs.Version)

@@ -6,14 +6,21 @@ import "github.com/tallowmere/bastion/internal/pb"
 
 // BelongTo says which cell this is. The relay follows no master of any other (P13).
 func (r *Relay) BelongTo(cell uint64) {
-	r.cell.setID(cell)
+	r.cell.setID(cell, 0)
 	r.follow()
+}
+
+// Presume says which cell's status to show until BelongTo is called, and its members. If the cell is zero the
+// relay keeps to those members, and shows nothing that a replica of any cell says of it: their addresses may have passed to another.
+func (r *Relay) Presume(cell uint64, replicas []*pb.Address) {
+	r.cell.setID(0, cell)
+	r.cell.replicas, r.cell.fixed = replicas, cell == 0
 }
 
 // Cell returns what BelongTo was told, or zero.
 func (r *Relay) Cell() uint64 { return r.cell.id }
 
-// Replicas returns the members that the caller should keep links to; none until a replica of this cell has reported.
+// Replicas returns the members that the caller should keep links to; after BelongTo, none until a replica of this cell has reported.
 func (r *Relay) Replicas() []*pb.Address { return r.cell.replicas }
 
 // LinkDown notes that a replica can no longer be heard.

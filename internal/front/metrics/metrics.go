@@ -83,7 +83,7 @@ func (out scrape) cell(s bastion.Status) {
 	}
 	for _, r := range s.Replicas {
 		gauge(out, "replica_state", "1, for what a replica is doing as this process sees it.", 1, "replica", r.Name, "state", r.State)
-		if r.State != "unreachable" {
+		if r.State != "unreachable" && r.State != "unverified" {
 			gauge(out, "applied_index", "The last log entry that a replica has applied.", r.Applied, "replica", r.Name)
 			gauge(out, "lag_entries", "How far a replica is behind the furthest.", newest-r.Applied, "replica", r.Name)
 			gauge(out, "newest_supported_version", "The newest cell version that a replica supports.", r.NewestVersion, "replica", r.Name, "release", r.Release)

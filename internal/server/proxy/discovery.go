@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,25 +14,13 @@ import (
 // discover learns which cell this is. The proxy then serves no other for as long
 // as it runs (P13), so it waits for an answer from a server that has a master,
 // which a stray replica of another cell has not. Until then it serves only status.
-//
-// A given address may lead to any cell. But one that it has learned may since have passed to
-// another, and must lead to the cell that it last met at a given address, if that had an id.
 func (p *Proxy) discover(given []string, advertise string) {
-	var metID uint64
+	search := newCellSearch(given)
 	for attempt := 0; ; attempt++ {
-		addrs, wantID := given, metID
-		if metID != 0 {
-			addrs = p.knownAddrs(given)
-		}
-		addr := addrs[attempt%len(addrs)]
-		if slices.Contains(given, addr) {
-			wantID = 0
-		}
-		id, err := p.tryJoin(addr, advertise, wantID)
+		err := p.tryJoin(search, advertise)
 		if err == nil {
 			return
 		}
-		metID = cmp.Or(id, metID)
 		if attempt == 50 {
 			p.log.Warn("cannot reach the cell; still trying", "error", err)
 		}
@@ -68,48 +55,35 @@ func (p *Proxy) rediscover(given []string) {
 
 func sameMember(a, b *pb.Address) bool { return a.Name == b.Name && a.Addr == b.Addr }
 
-// knownAddrs returns the given addresses, and those of the replicas that the proxy has heard of.
-func (p *Proxy) knownAddrs(given []string) []string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	addrs := slices.Clone(given)
-	for _, r := range p.replicas {
-		if !slices.Contains(addrs, r.Addr) {
-			addrs = append(addrs, r.Addr)
-		}
-	}
-	return addrs
-}
-
-// tryJoin greets the server at addr, which must be of the cell wantID unless that is zero. It returns
-// the id of that server's cell, if it has one, and no error if the proxy now belongs to it.
-func (p *Proxy) tryJoin(addr, advertise string, wantID uint64) (uint64, error) {
+// tryJoin greets the next server of a search, and returns nil if the proxy now belongs to its cell.
+func (p *Proxy) tryJoin(search *cellSearch, advertise string) error {
+	to := search.next()
 	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
 	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, p.dialer, addr, &pb.Hello{})
+	nc, welcome, err := wire.Dial(ctx, p.dialer, to.addr, &pb.Hello{})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	_ = nc.Close() // we have had all that we came for
-	if wantID != 0 && welcome.CellId != wantID {
-		return 0, fmt.Errorf("%s is not a server of this cell", addr)
+	if !search.accept(to, welcome) {
+		return fmt.Errorf("%s is not a server of this cell", to.addr)
 	}
 	p.step(func() {
 		p.relay.Register(p.registration(advertise, nc.LocalAddr()))
 		if !welcome.NoMaster {
 			p.join(welcome.Cell, welcome.CellId, welcome.Replicas)
-		} else if p.cell == "" {
-			p.join(welcome.Cell, 0, welcome.Replicas)
+		} else if likely := search.likeliest(); p.cell == "" || likely.CellId != p.caller.CellID {
+			p.presume(likely.Cell, likely.CellId, likely.Replicas)
 		}
 	})
 	if welcome.NoMaster {
-		return welcome.CellId, fmt.Errorf("%s is not in touch with a master", addr)
+		return fmt.Errorf("%s is not in touch with a master", to.addr)
 	}
-	return welcome.CellId, nil
+	return nil
 }
 
 // BelongTo tells an embedded proxy the id of its replica's cell, and the members.
-// Until then it serves only status, and may have heard of another cell's members.
+// Until then it serves only status.
 func (p *Proxy) BelongTo(id uint64, replicas []*pb.Address) {
 	p.step(func() {
 		p.relay.BelongTo(id)
@@ -118,10 +92,17 @@ func (p *Proxy) BelongTo(id uint64, replicas []*pb.Address) {
 }
 
 // join starts to keep a link to each replica, so that a new master can announce
-// itself the moment that it may serve. The id may be zero. It is used under p.mu.
+// itself the moment that it may serve. It is used under p.mu.
 func (p *Proxy) join(cell string, id uint64, replicas []*pb.Address) {
 	p.cell, p.caller.Cell, p.caller.CellID = cell, cell, id
 	p.relay.BelongTo(id)
+	p.linkTo(replicas)
+}
+
+// presume is join for a proxy that is to serve only status. The id is zero if there is no telling which cell this is.
+func (p *Proxy) presume(cell string, id uint64, replicas []*pb.Address) {
+	p.cell, p.caller.Cell, p.caller.CellID = cell, cell, id
+	p.relay.Presume(id, replicas)
 	p.linkTo(replicas)
 }
 

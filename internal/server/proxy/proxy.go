@@ -114,7 +114,7 @@ func Embed(addr net.Addr, cell string, replicas []*pb.Address, creds *trust.Cred
 	p.running.Go(func() { creds.Watch(p.ctx, log) })
 	p.relay = relay.NewWithin(outbox{p}, b)
 	p.router = relay.NewRouter(p.relay, network{p}, rand.Uint64()|1)
-	p.step(func() { p.join(cell, 0, replicas) })
+	p.step(func() { p.presume(cell, 0, replicas) })
 	p.running.Go(p.tick)
 	p.running.Go(p.closeSessionlessConns)
 	return p, nil

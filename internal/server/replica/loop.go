@@ -36,6 +36,7 @@ func (r *Replica) loop() {
 	for began := clock.Now(); r.ctx.Err() == nil; {
 		now := clock.Now()
 		more := r.node.Process(now)
+		r.publishCell() // before any report says that this replica has joined
 		if at := r.node.Deadline(); at != alarmAt && now < at && at < now.Add(tick) {
 			alarmAt = at
 			alarm.Reset(at.Sub(now))
@@ -100,9 +101,15 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.node.Busy(now, r.cpu.busyPeriod(now))
 	r.crawl.measure(r.inputs.now)
 	r.peers.connect(r.ctx, r.node.Replicas())
-	if cell := r.node.Cell(); r.cell.Swap(cell) != cell {
-		r.proxy.BelongTo(cell, r.node.Replicas())
-	}
+	r.publishCell()
 	r.status.Store(r.node.Status(now))
 	r.publishMetrics(now)
+}
+
+// publishCell tells the other goroutines, and the replica's own proxy, once the node has joined a cell.
+func (r *Replica) publishCell() {
+	if cell := r.node.Cell(); r.cell.Load() != cell {
+		r.cell.Store(cell)
+		r.proxy.BelongTo(cell, r.node.Replicas())
+	}
 }

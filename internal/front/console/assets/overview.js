@@ -32,6 +32,7 @@ export function overview({viewer, status, pulse, holdups, busiest}) {
 function verdict({Master, Spare, Replicas, Refusals, Succession}, pulse, slow) {
   const say = (tone, headline, ...text) => el(`div.verdict.${tone}`, el("strong", headline), el("span", text),
     pulse && quiet(`${plural(pulse.nodes, "node")} · ${bytes(pulse.bytes)} · ${count(pulse.interests)} cached or watched`));
+  if (Replicas?.some(r => r.State === "unverified")) return say("bad", "Not in a cell", "This server has yet to join a cell, and cannot tell how its own is. Ask a member.");
   if (!Master) return say("bad", "No master", "Requests wait, and clients keep their locks through the grace period.");
   const margin = `${Master} is master. The cell ${Spare ? `can take ${plural(Spare, "more failure")}` : "cannot take another failure"}.${Succession ? ` ${Succession}.` : ""}`;
   if (Refusals?.length) return say("warn", "A replica is refused", Refusals[0], ". ", margin);
