@@ -49,6 +49,7 @@ type Call struct {
 	sends      int  // how often it has been sent
 	moves      int  // how many connections have ended with it in flight
 	unanswered bool // it was sent on this connection, and that has not been answered
+	sentAt     clock.Instant
 	backoff    time.Duration
 }
 
@@ -180,7 +181,7 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 		f.Requests = append(f.Requests, c.request)
 		size += c.size
 		c.sends++
-		c.unanswered = true
+		c.unanswered, c.sentAt = true, t.lease.now
 		replyDue = replyDue || !c.mayBlock
 	}
 	if f != nil {
