@@ -185,7 +185,7 @@ func (x *exchange) holds() bool {
 	if x.overtaken.Err() != nil || x.responding {
 		return false
 	}
-	if x.held == nil && mustHold(x.request, x.header) {
+	if x.held == nil && mustHold(x.w, x.request, x.header) {
 		x.publishHeader()
 		x.held = &heldResponse{isHead: x.request.Method == http.MethodHead}
 	}

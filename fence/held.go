@@ -3,6 +3,7 @@ package fence
 import (
 	"errors"
 	"net/http"
+	"reflect"
 )
 
 // Some responses look whole wherever they are broken off. The header is all of the answer to HEAD, and
@@ -13,12 +14,18 @@ import (
 const maxHeld = 8 << 20
 
 // errTooLongToHold is the answer to a request whose response could be neither held nor safely begun.
-var errTooLongToHold = errors.New("the request has run, but a response of over 8 MiB needs HTTP/1.1 or a declared length")
+var errTooLongToHold = errors.New("the request has run, but a response of over 8 MiB needs HTTP/1.1, or a declared length and no middleware that wraps the writer")
 
 // mustHold reports whether the response to r, which begins with header, is to be held.
-// That includes HTTP/1.0 with a declared length, if it fits, because middleware that compresses removes the length.
-func mustHold(r *http.Request, header http.Header) bool {
-	return r.Method == http.MethodHead || !r.ProtoAtLeast(1, 1) && declaredLength(header) <= maxHeld
+// Over HTTP/1.0 a declared length makes it safe to send to w only if no middleware can remove that, as one that compresses does.
+func mustHold(w http.ResponseWriter, r *http.Request, header http.Header) bool {
+	return r.Method == http.MethodHead || !r.ProtoAtLeast(1, 1) && (declaredLength(header) <= maxHeld || !isServersOwn(w))
+}
+
+// isServersOwn reports whether w is the writer that net/http made. Any method by which to ask could be a wrapper's too.
+func isServersOwn(w http.ResponseWriter) bool {
+	t := reflect.TypeOf(w)
+	return t.Kind() == reflect.Pointer && t.Elem().PkgPath() == "net/http" && t.Elem().Name() == "response"
 }
 
 // A heldResponse is what a handler has written. Its header is already in the server's writer.

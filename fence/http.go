@@ -33,7 +33,8 @@ func Attach(r *http.Request, s bastion.Sequencer) { r.Header.Set(Header, s.Strin
 // So that it can be broken off, a response of known length is completed only when next has returned.
 //
 // A response to HEAD or over HTTP/1.0 would look whole even so, and does not begin until next has returned.
-// Over HTTP/1.0 a body of more than 8 MiB must declare its length; otherwise writing it fails, and the answer is 505.
+// Over HTTP/1.0 a body of more than 8 MiB must declare its length, and no middleware outside the Guard may wrap
+// the ResponseWriter, since it could remove that length. Otherwise writing the body fails, and the answer is 505.
 func (g *Guard) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(Header) == "" {

@@ -328,6 +328,40 @@ func TestResponseThatNeedsNoEndingIsNotWholeIfItIsOvertaken(t *testing.T) {
 	})
 }
 
+// A lengthRemover drops the declared length, as the writers of middleware that rewrites bodies do.
+type lengthRemover struct{ http.ResponseWriter }
+
+func (w lengthRemover) WriteHeader(status int) {
+	w.Header().Del("Content-Length")
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func TestLongResponseOverHTTP10IsNotWholeThoughMiddlewareRemovesItsLength(t *testing.T) {
+	t.Parallel()
+	written, answered := make(chan struct{}), make(chan string)
+	fenced := durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/first" {
+			return
+		}
+		w.Header().Set("Content-Length", fmt.Sprint(9<<20))
+		w.WriteHeader(http.StatusOK)
+		w.Write(make([]byte, 100_000))
+		close(written)
+		<-r.Context().Done()
+	}))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fenced.ServeHTTP(lengthRemover{w}, r) }))
+	t.Cleanup(server.Close)
+	go func() {
+		answer, err := ask(server, http.MethodPut, "HTTP/1.0")
+		answered <- fmt.Sprint(answer, err)
+	}()
+	<-written
+	expect.Equal(t, expect.That(send(server, http.MethodPut, exclusive(2).String(), nil)).OK(t), http.StatusOK)
+	if answer := <-answered; !strings.HasPrefix(answer, "409") {
+		t.Errorf("the former holder got the status and length %s", answer)
+	}
+}
+
 func TestHeldResponseArrivesIfItIsNotOvertaken(t *testing.T) {
 	t.Parallel()
 	const tooLong = 8<<20 + 1

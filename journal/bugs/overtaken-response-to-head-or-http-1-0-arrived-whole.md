@@ -15,11 +15,14 @@ A handler that sets `Transfer-Encoding: identity` has the same effect over HTTP/
 The guard holds such a response in memory until the handler has returned, so an overtaken request gets 409. It removes `Transfer-Encoding: identity`, so that the body goes in chunks.
 To reset the connection would not do, since middleware often hides it.
 
+At first a body that declared more than the guard can hold was passed on at once. Independent testing noted that middleware could remove that length, and a test then got a whole 200 with a hundredth of its body.
+The guard cannot learn of that before the response has begun. So it now passes such a body on only to the server's own writer.
+
 ## Test
 
-`TestResponseThatNeedsNoEndingIsNotWholeIfItIsOvertaken` and `TestHeldResponseArrivesIfItIsNotOvertaken`.
+`TestResponseThatNeedsNoEndingIsNotWholeIfItIsOvertaken`, `TestLongResponseOverHTTP10IsNotWholeThoughMiddlewareRemovesItsLength` and `TestHeldResponseArrivesIfItIsNotOvertaken`.
 
 ## Cost
 
 A fenced handler cannot stream over HTTP/1.0, and must return before a `HEAD` is answered. Each such request can hold 8 MiB.
-Over HTTP/1.0 a longer body must declare its length. Otherwise the answer is 505, although the handler has run.
+Over HTTP/1.0 a longer body must declare its length, and no middleware outside the guard may wrap the writer, even one that only logs. Otherwise the answer is 505, although the handler has run.
