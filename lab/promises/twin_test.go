@@ -184,6 +184,7 @@ func TestOperatorIsNotLedToAnotherCell(t *testing.T) {
 		equal(t, "the number of the other cell's members", len(status(b.replicas[2]).Replicas), 3)
 		out.refuses(t)
 		equal(t, "whether it says why: "+out.stderr, strings.Contains(out.stderr, "yet to join a cell"), true)
+		equal(t, "whether it is in doubt: "+out.stderr, strings.Contains(out.stderr, "may or may not"), false)
 	}
 }
 

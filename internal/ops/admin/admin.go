@@ -30,6 +30,11 @@ var (
 	errNoCell   = pb.Errorf(pb.Code_OVERLOADED, "the server that answered has yet to join a cell; give --cell the addresses of the members")
 )
 
+// An unsentError ended an attempt before that had asked the cell for any change.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
 // A Cell is one to operate. Its methods try, through failovers, until they are done or ctx ends.
 type Cell struct {
 	Addrs       string             // of any of its replicas or proxies, with commas
@@ -106,6 +111,7 @@ func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {
 // retry makes attempts, each with a fresh status, until one succeeds or the cell says no.
 func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) error {
 	var last error
+	kind := bastion.ErrUnavailable // until a request may have arrived
 	for ok := true; ok; ok = clock.Sleep(ctx, pause) {
 		status, err := bastion.FetchStatus(ctx, c.Addrs, bastion.WithDialer(c.dialer()))
 		if err != nil {
@@ -121,8 +127,11 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 		if last = attempt(status); !isTransient(last) {
 			return last
 		}
+		if _, unsent := errors.AsType[unsentError](last); !unsent {
+			kind = bastion.ErrUnknownOutcome
+		}
 	}
-	return fmt.Errorf("%w: %w (last attempt: %v)", bastion.ErrUnknownOutcome, ctx.Err(), last) //nolint:errorlint // only the first gives the kind
+	return fmt.Errorf("%w: %w (last attempt: %v)", kind, ctx.Err(), last) //nolint:errorlint // only the first gives the kind
 }
 
 // mayActOn reports whether a status is known to describe the cell that the operator means (P13). A server that has
@@ -153,14 +162,14 @@ func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r
 	addr := statusOf(status, replica).Addr
 	switch {
 	case replica == "":
-		return nil, nil, errNoMaster
+		return nil, nil, unsentError{errNoMaster}
 	case addr == "":
 		return nil, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
 	}
 	caller := wire.Caller{Dial: c.dialer(), Cell: status.Cell, CellID: pb.ParseCellID(status.CellID)}
 	nc, err := caller.Call(ctx, &pb.Address{Name: replica, Addr: addr}, pb.Hello_ADMIN)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, unsentError{err}
 	}
 	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
 	_ = nc.SetDeadline(time.Now().Add(replyDeadline)) // if that fails, so does what follows

@@ -1,12 +1,16 @@
 package admin
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
@@ -28,5 +32,48 @@ func TestAddingAReplicaThatHaltsFailsWithItsReason(t *testing.T) {
 	_, err = Cell{Addrs: cell.Addrs()}.AddMember(withLongTimeout(t), cfg.Name, addr)
 	if err == nil || !strings.Contains(err.Error(), "its reason") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Each command is stopped once it has made its attempts, so that none depends on a timeout.
+func TestACommandIsInDoubtOnlyIfItHasSentARequest(t *testing.T) {
+	t.Parallel()
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	c := Cell{Addrs: cell.Addrs()}
+	ask := func(status bastion.Status, name string) error {
+		_, err := c.ask(t.Context(), status, name, &pb.AdminRequest{Locate: true})
+		return err
+	}
+	noMaster := func(status bastion.Status) error { return ask(status, "") }
+	unreachable := func(status bastion.Status) error {
+		status.Replicas = []bastion.ReplicaStatus{{Name: "r", Addr: "no port"}}
+		return ask(status, "r")
+	}
+	h := handover{}
+	noHandover := func(bastion.Status) error { return h.attempt(bastion.Status{}, nil) }
+	handedOver := func(bastion.Status) error { return h.attempt(bastion.Status{Master: "a", Epoch: 1}, func() error { return nil }) }
+	for i, test := range []struct {
+		attempts []func(bastion.Status) error
+		want     error
+	}{
+		{[]func(bastion.Status) error{noMaster, unreachable, noHandover}, bastion.ErrUnavailable},
+		{[]func(bastion.Status) error{handedOver, noHandover, noMaster}, bastion.ErrUnknownOutcome},
+	} {
+		ctx, cancel := context.WithCancel(withLongTimeout(t))
+		made := 0
+		err := c.retry(ctx, func(status bastion.Status) error {
+			attempt := test.attempts[min(made, len(test.attempts)-1)]
+			made++
+			if made >= len(test.attempts) {
+				cancel()
+			}
+			return attempt(status)
+		})
+		cancel()
+		if !errors.Is(err, test.want) || errors.Is(err, bastion.ErrUnknownOutcome) != errors.Is(test.want, bastion.ErrUnknownOutcome) {
+			t.Errorf("command %d ended with %v", i, err)
+		}
 	}
 }
