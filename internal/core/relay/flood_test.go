@@ -1,0 +1,93 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// A narrowLink is a world whose link to the master carries 1 Mbit/s of calls.
+type narrowLink struct {
+	*world
+	batches []*pb.Uplink // on their way, oldest first
+	carried int          // of the first
+}
+
+func (l *narrowLink) ToReplica(name string, batch *pb.Uplink) {
+	if batch.IsBulk() {
+		l.batches = append(l.batches, batch)
+	}
+	l.world.ToReplica(name, batch)
+}
+
+// carry runs for a moment, and returns the calls that the master has then taken.
+func (l *narrowLink) carry() (taken []*pb.Call) {
+	l.run(10 * time.Millisecond)
+	l.carried += 1250
+	for len(l.batches) > 0 && l.carried >= l.batches[0].SizeVT() {
+		taken = append(taken, l.batches[0].Calls...)
+		l.batches, l.carried = l.batches[1:], 0
+		l.Receive(l.route("r1").active.id, &pb.Downlink{Epoch: 1, Taken: 1})
+	}
+	return taken
+}
+
+// waitBesideAFlood returns how long a small write takes to reach the master, so long after another principal began to send large ones.
+func waitBesideAFlood(after time.Duration) time.Duration {
+	l := &narrowLink{world: newWorld()}
+	l.relay.out, l.narrow, l.dialsFail = l, true, true
+	l.relay.Register(Registration{Addr: "proxy:1"})
+	write := func(id ClientID, principal string, contents []byte) {
+		l.relay.Connect(id, &pb.Principal{Name: principal}, 200+uint64(id))
+		l.relay.FromClient(l.now, id, &pb.ClientFrame{Requests: []*pb.Request{writeOf(1, contents)}})
+	}
+	large := make([]byte, 250_000)
+	for id := range ClientID(60) {
+		write(2+id, "mallory", large)
+	}
+	for end := l.now.Add(after); l.now < end; {
+		l.carry()
+	}
+	began := l.now
+	write(bystander, "alice", nil)
+	isBystanders := func(c *pb.Call) bool { return ClientID(c.Client) == bystander }
+	for arrived := false; !arrived && l.now.Sub(began) < time.Minute; {
+		arrived = slices.ContainsFunc(l.carry(), isBystanders)
+	}
+	return l.now.Sub(began)
+}
+
+func TestAFloodKeepsLittleOnALinkThatIsKnownToBeNarrow(t *testing.T) {
+	for _, after := range []time.Duration{30 * time.Second, 31 * time.Second} {
+		if waited := waitBesideAFlood(after); waited > 5*time.Second {
+			t.Errorf("%v into the flood, a small write waited for %v", after, waited)
+		}
+	}
+}
+
+func TestANarrowLinkIsForgottenOnceItIsWide(t *testing.T) {
+	w := newWorld()
+	w.narrow = true
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{writeOf(1, nil)}})
+	w.run(2 * time.Second)
+	w.narrow = false
+	w.Closed(w.route("r1").active.id)
+	if took := w.until(func() bool { return !w.relay.uplink.priority.narrow }); took < 5*time.Second || took > 7*time.Second {
+		t.Errorf("the link counted as narrow for %v more", took)
+	}
+}
+
+// The proxy fills its window before it can know that the link is narrow.
+func TestKnownIssueStartOfAFloodFillsANarrowLink(t *testing.T) {
+	waited := waitBesideAFlood(time.Second)
+	knownbug.Expect(t, func() error {
+		if waited > 5*time.Second {
+			return fmt.Errorf("a small write waited for %v", waited)
+		}
+		return nil
+	})
+}
