@@ -53,7 +53,9 @@ func TestACommandIsInDoubtOnlyIfItHasSentARequest(t *testing.T) {
 	}
 	h := handover{}
 	noHandover := func(bastion.Status) error { return h.attempt(bastion.Status{}, nil) }
-	handedOver := func(bastion.Status) error { return h.attempt(bastion.Status{Master: "a", Epoch: 1}, func() error { return nil }) }
+	handedOver := func(bastion.Status) error {
+		return h.attempt(bastion.Status{Master: "a", Epoch: 1}, func() error { return nil })
+	}
 	for i, test := range []struct {
 		attempts []func(bastion.Status) error
 		want     error
