@@ -1,5 +1,6 @@
 """The rules that lie outside the core: threads, the clock and forks. The test plays the cell, on a real socket."""
 
+import contextlib
 import ctypes
 import importlib.util
 import io
@@ -28,21 +29,39 @@ from .cell import PATIENCE, eventually
 LEASES = m.Leases(session=1200 * SECOND, cache=400 * SECOND, grace=4500 * SECOND)
 
 
+class Listener:
+    """Gives each connection to a function, on one thread.
+
+    Only that thread closes the socket. Otherwise a later listener could get its descriptor, and this thread take its callers.
+    """
+
+    def __init__(self, take):
+        self._sock, self._stopped = socket.create_server(("127.0.0.1", 0)), False
+        self.address = self._sock.getsockname()
+        threading.Thread(target=self._accept, args=[take], daemon=True).start()
+
+    def _accept(self, take):
+        with self._sock, contextlib.suppress(OSError):
+            while True:
+                take(self._sock.accept()[0])
+
+    def stop(self):
+        if not self._stopped:
+            self._stopped = True
+            with contextlib.suppress(OSError):  # not every system allows it
+                self._sock.shutdown(socket.SHUT_RDWR)
+
+
 class FakeCell:
     """Opens a session, answers every read with version 1, and grants every lock but /busy. It renews nothing."""
 
     def __init__(self):
-        self.listener = socket.create_server(("127.0.0.1", 0))
         self.hellos, self.keep_alives, self.changes, self.acks = queue.Queue(), queue.Queue(), queue.Queue(), queue.Queue()
-        threading.Thread(target=self.accept, daemon=True).start()
+        self.listener = Listener(self.take)
 
-    def accept(self):
-        try:
-            while True:
-                self.sock, _ = self.listener.accept()
-                threading.Thread(target=self.serve, args=[self.sock], daemon=True).start()
-        except OSError:
-            pass  # the test is over
+    def take(self, sock):
+        self.sock = sock
+        threading.Thread(target=self.serve, args=[sock], daemon=True).start()
 
     def serve(self, sock):
         def receive(kind):
@@ -81,8 +100,8 @@ class DriverTest(unittest.TestCase):
         self.slept, real_now = 0, _clock.now  # the test adds to it, as a suspension would
         self.patch(_clock, "now", lambda: real_now() + self.slept * SECOND)
         self.cell = FakeCell()
-        self.addCleanup(self.cell.listener.close)
-        self.client = bastion.connect("127.0.0.1:%d" % self.cell.listener.getsockname()[1])
+        self.addCleanup(self.cell.listener.stop)
+        self.client = bastion.connect("127.0.0.1:%d" % self.cell.listener.address[1])
         self.addCleanup(self.client._driver.abandon)
         self.client.read("/f")
         self.lock = self.client.lock("/lock")

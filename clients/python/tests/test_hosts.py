@@ -1,6 +1,5 @@
 """Host names whose name servers or addresses are silent."""
 
-import contextlib
 import socket
 import sys
 import threading
@@ -12,7 +11,7 @@ from bastion import _connection, _hosts
 from bastion._core import messages as m
 
 from .cell import PATIENCE, eventually
-from .test_driver import FakeCell
+from .test_driver import FakeCell, Listener
 
 
 class HostsTest(unittest.TestCase):
@@ -43,7 +42,7 @@ class HostsTest(unittest.TestCase):
 
     def cell(self):
         cell = FakeCell()
-        self.addCleanup(cell.listener.close)
+        self.addCleanup(cell.listener.stop)
         return cell
 
     def connect(self, address):
@@ -57,27 +56,19 @@ class HostsTest(unittest.TestCase):
         with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.socket() as filler, socket.socket() as refusing:
             filler.connect(full.getsockname())
             refusing.bind(("127.0.0.1", 0))
-            self.connect(self.host("all", full.getsockname(), refusing.getsockname(), self.cell().listener.getsockname()))
+            self.connect(self.host("all", full.getsockname(), refusing.getsockname(), self.cell().listener.address))
 
     def closing_server(self):
         """Return the address of a server that accepts connections, and hangs up on each."""
-        listener = socket.create_server(("127.0.0.1", 0))
-        self.addCleanup(listener.close)
-        self.addCleanup(listener.shutdown, socket.SHUT_RDWR)
-
-        def serve():
-            with contextlib.suppress(OSError):
-                while True:
-                    listener.accept()[0].close()
-
-        threading.Thread(target=serve, daemon=True).start()
-        return listener.getsockname()
+        listener = Listener(socket.socket.close)
+        self.addCleanup(listener.stop)
+        return listener.address
 
     def test_servers_of_a_name_that_are_hung_or_fail_the_handshake_do_not_hide_a_sound_one(self):
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         self.patch(_hosts, "_failed_at", {})
         with socket.create_server(("127.0.0.1", 0)) as hung:
-            self.connect(self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.getsockname()))
+            self.connect(self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.address))
 
     @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
     def test_a_slow_answer_joins_the_dial_of_an_old_address_that_is_silent(self):
@@ -93,26 +84,26 @@ class HostsTest(unittest.TestCase):
             _hosts._resolve((self.host("cell", full.getsockname()).removesuffix(":1"), 1))
             self.answering.clear()
             self.patch(_hosts, "_begin_connecting", answer_once_dialling)
-            self.connect(self.host("cell", self.cell().listener.getsockname()))
+            self.connect(self.host("cell", self.cell().listener.address))
 
     def test_a_spare_replica_is_reached_while_the_name_servers_are_silent(self):
         first, spare = self.cell(), self.cell()
-        self.connect(self.host("first", first.listener.getsockname()))
-        address = self.host("spare", spare.listener.getsockname())
+        self.connect(self.host("first", first.listener.address))
+        address = self.host("spare", spare.listener.address)
         first.send(replicas=[m.Address(addr=address)])
         eventually(lambda: address.removesuffix(":1") in self.asked)
         self.answering.clear()
-        first.listener.shutdown(socket.SHUT_RDWR)
+        first.listener.stop()
         first.sock.shutdown(socket.SHUT_RDWR)
         spare.hellos.get(timeout=PATIENCE)
 
     def test_a_name_outlasts_a_failure_to_look_it_up_and_is_followed_when_it_moves(self):
         old, new = self.cell(), self.cell()
-        address = self.host("cell", old.listener.getsockname())
+        address = self.host("cell", old.listener.address)
         self.connect(address)
         self.names[address.removesuffix(":1")] = socket.gaierror(socket.EAI_AGAIN, "no name server answers")
         self.connect(address)
-        self.host("cell", new.listener.getsockname())
-        old.listener.shutdown(socket.SHUT_RDWR)
+        self.host("cell", new.listener.address)
+        old.listener.stop()
         self.connect(address)
         self.assertFalse(new.hellos.empty())
