@@ -42,11 +42,26 @@ That was [a bug](bugs/replica-said-it-was-full-while-files-were-being-removed.md
 ## Elections' tests beside every other package
 
 Several tests of `election` failed together, with sessions in jeopardy or expired, in two of three runs of the whole module under the race detector. They passed whenever the package ran with few others.
-Each runs a cell of three with leases of 3 s inside the test's process, and they began while all other packages were being compiled and run, thirty-two at a time. We take that for starvation, though we did not trace it.
+Each runs a cell of three with leases of 3 s inside the test's process, and they began while all other packages were being compiled and run, thirty-two at a time.
 `make test` now runs the public packages first, three at a time. No test's limits have changed.
+
+We then traced it, with all 19 tests at once on three cores. The cause is want of CPU.
+
+- Under the race detector an idle cell of three takes 0.2 to 0.3 of a core, so the package's 20 cells ask for about five. With three cores it passed. With about one, beside spinning processes, it failed in the same way.
+- Then 700 to 1,300 goroutines were waiting to run at any moment. Masters lost office because their followers' answers came too late: one run had 86 elections.
+- It is not the disk. It failed with the data in a tmpfs too.
+- No master expired a session that it had heard from within the lease. The nine expiries of that run came at least 3.04 s after the last KeepAlive that a master took, if any did. The other clients gave up by themselves, at the end of their grace periods.
+
+The root package has as many cells, and fails alike with 32 tests at once on a share of three cores. So allow a core for every three cells that a package runs at once.
 
 ## A removed replica that called before it was stopped
 
 `TestRunbook` failed once because status still named r5 just after its replacement. The runbook removes a member and then stops it, and r5 had called in between,
 which status rightly reports for a few seconds. The test now allows that one line at first, checks that r5 has stopped, and gives status about 10 s to stop naming it.
 An independent review asked for that check and that bound, without which the test was less strict than before.
+
+## A fake cell that answered the next test's client
+
+In Python, `DriverTest` hung for ever in `setUp`: its lock had been granted, but its fake cell had seen no request. Each test closed its listener while a thread was still in `accept`.
+If that call was restarted, as it is after the process has been stopped, it used the same descriptor, which was by then the next test's listener. The client was not at fault.
+Now a test only shuts its listener down, and the thread closes it. No assertion has changed. With the process stopped about three times a second, 3 runs of 3 failed before, and none of 76 after.
