@@ -170,5 +170,5 @@ func (c *certsCommand) printIssued(a *authority.Authority, list []authority.Issu
 		}
 		certs, rows = append(certs, cert), append(rows, strings.Join([]string{cert.Dir, cert.Role, expires, cert.Serial}, "\t"))
 	}
-	return c.out.print(map[string]any{"certificates": certs}, table(rows...)+next)
+	return c.out.print(map[string]any{"cell": a.Cell(), "certificates": certs}, table(rows...)+next)
 }

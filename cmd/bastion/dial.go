@@ -77,17 +77,6 @@ func (conn *connector) dial(ctx context.Context) (*bastion.Client, error) {
 	return c, err
 }
 
-// dialAfter opens a session in place of one that has ended, or the first if that is nil. It keeps to the same cell,
-// at whatever addresses it has learned, unless those that it was given now lead to another, as after a restore.
-func (conn *connector) dialAfter(ctx context.Context, ended *bastion.Client) (*bastion.Client, error) {
-	if ended != nil {
-		if c, err := ended.Redial(ctx); !errors.Is(err, bastion.ErrInvalid) {
-			return c, err
-		}
-	}
-	return conn.dial(ctx)
-}
-
 func shutDown(c *bastion.Client, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()

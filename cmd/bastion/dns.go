@@ -9,7 +9,7 @@ import (
 )
 
 func (g *globals) dns() *cobra.Command {
-	cfg := dns.Config{Dial: g.conn.dialAfter}
+	cfg := dns.Config{Dial: g.conn.dial}
 	cmd := &cobra.Command{
 		Use:   "dns",
 		Short: "Answer DNS queries for leaders and groups",

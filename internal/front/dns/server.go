@@ -33,8 +33,8 @@ type Config struct {
 	Zone   string
 	Root   string        // the directory that the zone stands for
 	TTL    time.Duration // for which others may keep an answer, and so how stale it may get
-	// Dial opens a session: at the start, and again in place of each that ends. At the start, ended is nil.
-	Dial   func(ctx context.Context, ended *bastion.Client) (*bastion.Client, error)
+	// Dial opens the first session. Later ones are with the same cell, at whatever addresses it has by then.
+	Dial   func(context.Context) (*bastion.Client, error)
 	Logger *slog.Logger
 }
 
@@ -78,7 +78,7 @@ func (s *Server) Addr() string { return s.tcp.Addr().String() }
 func (s *Server) Serve(ctx context.Context) error {
 	closePorts := func() { _, _ = s.udp.Close(), s.tcp.Close() }
 	defer closePorts()
-	c, err := s.cfg.Dial(ctx, nil)
+	c, err := s.cfg.Dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,9 +111,15 @@ func (s *Server) keepSession(ctx context.Context) {
 			return
 		}
 		s.cfg.Logger.Warn("the session has ended; answering SERVFAIL until there is another")
-		if next, err := s.cfg.Dial(ctx, c); err == nil {
+		next, err := c.Redial(ctx)
+		if err == nil {
 			s.client.Store(next)
-		} else if !clock.Sleep(ctx, redialPause) {
+			continue
+		}
+		if errors.Is(err, bastion.ErrInvalid) {
+			s.cfg.Logger.Error("another cell has taken this one's addresses; restart this server if it should answer for that one", "error", err)
+		}
+		if !clock.Sleep(ctx, redialPause) {
 			return
 		}
 	}

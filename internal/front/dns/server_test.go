@@ -30,14 +30,13 @@ type fixture struct {
 	t        *testing.T
 	ctx      context.Context
 	cell     *bastiontest.Cell
-	sessions chan *bastion.Client // for the server to take
-	timeouts atomic.Int32         // how often a question has had to be asked again
+	timeouts atomic.Int32 // how often a question has had to be asked again
 }
 
 // maxTimeouts is how many questions a test may have to ask again. TestAnswers asks more than that many.
 const maxTimeouts = 10
 
-// start gives every session a lease that no stall of the test will outlast. opts are for the server's first.
+// start gives every session a lease that no stall of the test will outlast. opts are for the server's.
 func start(t *testing.T, opts ...bastion.Option) *fixture {
 	t.Parallel()
 	return newFixture(t, opts...)
@@ -45,19 +44,12 @@ func start(t *testing.T, opts ...bastion.Option) *fixture {
 
 func newFixture(t *testing.T, opts ...bastion.Option) *fixture {
 	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Second))
-	f := &fixture{t: t, cell: cell, sessions: make(chan *bastion.Client, 1)}
+	f := &fixture{t: t, cell: cell}
 	f.ctx = f.cell.Context()
-	f.sessions <- f.cell.Dial(opts...)
+	first := f.cell.Dial(opts...)
 	f.Server = expect.That(Listen(Config{
 		Listen: "127.0.0.1:0", Zone: "Cell.test", Root: "/services", TTL: 2 * time.Second, Logger: slog.New(slog.DiscardHandler),
-		Dial: func(ctx context.Context, _ *bastion.Client) (*bastion.Client, error) {
-			select {
-			case c := <-f.sessions:
-				return c, nil
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			}
-		},
+		Dial: func(context.Context) (*bastion.Client, error) { return first, nil },
 	})).OK(t)
 	done := make(chan error)
 	go func() { done <- f.Serve(t.Context()) }()
@@ -222,9 +214,35 @@ func TestLeaderIsCurrentOrTheServerFails(t *testing.T) {
 	<-old.Done()
 	f.fails(q)
 	f.cell.FailOver()
-	f.sessions <- f.cell.Dial()
+	f.cell.Reconnect(old)
 	expect.Eventually(t, "the server has a new session", func() bool { return f.client.Load() != old })
 	expect.Equal(t, f.ask(q), "NOERROR, 10.0.0.3")
+}
+
+// By the time that its session ends, the address that it was given leads to another cell.
+func TestNextSessionIsWithTheSameCell(t *testing.T) {
+	t.Parallel()
+	ours, other := bastiontest.Start(t), bastiontest.Start(t)
+	ctx, opened := ours.Context(), 0
+	expect.That(ours.Dial().Create(ctx, "/ours", nil)).OK(t)
+	s := expect.That(Listen(Config{
+		Listen: "127.0.0.1:0", Zone: "cell.test", Root: "/", Logger: slog.New(slog.DiscardHandler),
+		Dial: func(ctx context.Context) (*bastion.Client, error) {
+			if opened++; opened > 1 {
+				return bastion.Dial(ctx, other.Addrs())
+			}
+			return bastion.Dial(ctx, ours.Addrs())
+		},
+	})).OK(t)
+	done := make(chan error)
+	go func() { done <- s.Serve(t.Context()) }()
+	t.Cleanup(func() { expect.Is(t, <-done, nil) })
+
+	expect.Eventually(t, "it has a session", func() bool { return s.client.Load() != nil })
+	first := s.client.Load()
+	expect.Is(t, first.Close(), nil)
+	expect.Eventually(t, "it has another", func() bool { return s.client.Load() != first })
+	expect.That(s.client.Load().Fetch(ctx, "/ours")).OK(t)
 }
 
 func TestLongAnswersNeedEDNSOrTCP(t *testing.T) {

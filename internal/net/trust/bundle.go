@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -74,6 +75,19 @@ func parseBundle(f files) (b *bundle, err error) {
 		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
 	}
 	return b, nil
+}
+
+// alsoRevoking returns a bundle that heeds another RevokedFile too, or b itself if that adds nothing or cannot be parsed.
+func (b *bundle) alsoRevoking(text string) *bundle {
+	text = b.files[RevokedFile] + "\n" + text
+	revoked, err := ParseRevoked(text)
+	if err != nil || len(revoked) == len(b.revoked) {
+		return b
+	}
+	next := *b
+	next.files, next.revoked = maps.Clone(b.files), revoked
+	next.files[RevokedFile] = text
+	return &next
 }
 
 // ownCertificate returns the holder's certificate, in PEM. A renewal replaces two files, and may be cut short between them.
@@ -165,7 +179,7 @@ func (b *bundle) verify(shown []*x509.Certificate, use x509.ExtKeyUsage) (chain,
 	for _, cert := range shown[1:] {
 		intermediates.AddCert(cert)
 	}
-	chains, err := shown[0].Verify(x509.VerifyOptions{Roots: b.pool, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{use}})
+	chains, err := shown[0].Verify(x509.VerifyOptions{CurrentTime: steadyTime(), Roots: b.pool, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{use}})
 	if err != nil {
 		return nil, err
 	}
@@ -207,6 +221,7 @@ func expiry(c chain) time.Time {
 // config is what both ends have in common. journal/tls.md has the cost of each choice.
 func (b *bundle) config() *tls.Config {
 	return &tls.Config{
+		Time:                        steadyTime,
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{b.certificate},
 		DynamicRecordSizingDisabled: true, // a frame is of no use until all of it has come

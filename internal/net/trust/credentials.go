@@ -55,16 +55,18 @@ func (c *Credentials) reload() error {
 		return err
 	}
 	b, err := parseBundle(f)
-	switch {
-	case err != nil:
-		return err
-	case c.bundle == nil:
-		c.self = b.self
-	case b.self != c.self:
-		return fmt.Errorf("%s now names %v, not %v; that takes a restart", CertificateFile, b.self, c.self)
+	if err == nil && c.bundle != nil && b.self != c.self {
+		err = fmt.Errorf("%s now names %v, not %v; that takes a restart", CertificateFile, b.self, c.self)
 	}
-	c.bundle = b
-	return nil
+	switch {
+	case err == nil && c.bundle == nil:
+		c.self, c.bundle = b.self, b
+	case err == nil:
+		c.bundle = b
+	case c.bundle != nil: // a revocation must not wait for the other files to be put right
+		c.bundle = c.bundle.alsoRevoking(f[RevokedFile])
+	}
+	return err
 }
 
 // Expires returns when they will be of no more use, unless they are renewed.

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/authority"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestATicketIsGoodAtEveryServer(t *testing.T) {
@@ -183,4 +184,33 @@ func TestThoseWhoStallInAHandshakeDelayNobody(t *testing.T) {
 		t.Fatalf("the client got in only once the others had been given up: %v", err)
 	}
 	wantClosed(t, first)
+}
+
+func TestWallClockThatHasGoneBackRefusesNobody(t *testing.T) {
+	c := newCell(t)
+	p1, alice := c.serve("p1"), c.load("client", "alice")
+	trust.ShiftWallClock(-2 * time.Hour)
+	defer trust.ShiftWallClock(0)
+	p1.want(t, alice.ClientDialer(plain), "alice,resumed=false")
+}
+
+// Nothing tells a clock that has jumped from one that has been put right, and an expired certificate must be refused.
+func TestWallClockThatJumpsPastTheCertificatesEndKeepsItsConnections(t *testing.T) {
+	c := newCell(t)
+	p1, alice := c.serve("p1"), c.load("client", "alice")
+	conn := p1.want(t, alice.ServerDialer(plain), "alice,resumed=false")
+	alice.ReviewAt(time.Now().Add(2 * authority.DefaultLifetime))
+	knownbug.Expect(t, func() error { return conn.SetDeadline(time.Time{}) })
+}
+
+func TestRevocationIsHeededThoughOtherFilesAreUnusable(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	p1, alice := c.serve("p1"), c.unaware("alice")
+	conn := p1.want(t, alice, "alice,resumed=false")
+	c.write("p1", trust.KeyFile, "damaged")
+	expect.That(c.Revoke("alice")).OK(t)
+	wantClosedWithin(t, conn, 30*time.Second)
+	_, _, err := p1.call(t, alice)
+	wantError(t, err, "refused our certificate")
 }

@@ -23,6 +23,7 @@ import (
 const (
 	pause         = 20 * time.Millisecond // between attempts
 	replyDeadline = 7 * time.Second       // above the longest that a replica takes to say no
+	statusWait    = 3 * time.Second       // above the longest that a server takes to give a status
 )
 
 var (
@@ -96,9 +97,33 @@ func (c Cell) Evict(ctx context.Context, session uint64) error {
 // so, acknowledged writes may be lost.
 func (c Cell) Vouch(ctx context.Context, name string) error {
 	return c.retry(ctx, func(status bastion.Status) error {
+		if status.Master == "" && statusOf(status, name).Addr == "" {
+			status = c.statusNaming(ctx, name, status)
+		}
 		_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
 		return err
 	})
+}
+
+// statusNaming asks at every address for a status of the same cell that has the replica, and failing that returns
+// the one that it was given. With no master, that may come from a server that has missed a change of members.
+func (c Cell) statusNaming(ctx context.Context, replica string, known bastion.Status) bastion.Status {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	addrs := strings.Split(c.Addrs, ",")
+	answers := make(chan bastion.Status, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			status, _ := bastion.FetchStatus(ctx, addr, bastion.WithDialer(c.dialer()), bastion.WithPlacement(bastion.Pinned)) // zero if it fails
+			answers <- status
+		}()
+	}
+	for range addrs {
+		if s := <-answers; s.CellID != "" && s.CellID == known.CellID && statusOf(s, replica).Addr != "" {
+			return s
+		}
+	}
+	return known
 }
 
 func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {

@@ -79,3 +79,36 @@ func TestACommandIsInDoubtOnlyIfItHasSentARequest(t *testing.T) {
 		}
 	}
 }
+
+// One address leads to a member that was down while another was added, and that now reaches nobody.
+func TestVouchDoesNotBelieveAnOldListOfMembers(t *testing.T) {
+	t.Parallel()
+	cell, err := testcell.Start(3, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	_, err = cell.AwaitHealthy()
+	must(t, err)
+	ctx, ports := withLongTimeout(t), testcell.PortsFor(t)
+	start := func(cfg replica.Config) {
+		r, err := replica.Start(cfg)
+		must(t, err)
+		t.Cleanup(func() { must(t, r.Close()) })
+	}
+	must(t, cell.Replicas[2].Close())
+	joiner := cell.Configs[0]
+	joiner.Name, joiner.Dir = "joiner", t.TempDir()
+	joiner.Members = append(slices.Clone(joiner.Members), replica.Member{Name: joiner.Name, Addr: ports.Addr(0)})
+	start(joiner)
+	_, err = Cell{Addrs: cell.Addrs()}.AddMember(ctx, joiner.Name, ports.Addr(0))
+	must(t, err)
+	must(t, cell.Replicas[0].Close())
+	must(t, cell.Replicas[1].Close())
+
+	stale := cell.Configs[2]
+	stale.Members = slices.Clone(stale.Members)
+	stale.Members[2].Addr = ports.Addr(1) // where the joiner does not look for it
+	start(stale)
+	for range 10 {
+		must(t, Cell{Addrs: ports.Addr(1) + "," + ports.Addr(0)}.Vouch(ctx, joiner.Name))
+	}
+}

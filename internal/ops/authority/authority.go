@@ -94,6 +94,9 @@ func Open(dir string) (*Authority, error) {
 
 func (a *Authority) own(name string) string { return filepath.Join(a.dir, home, name) }
 
+// Cell returns the name of the cell in its certificates.
+func (a *Authority) Cell() string { return a.pair.Leaf.Subject.Organization[0] }
+
 // Dir returns the directory of a holder's credentials.
 func (a *Authority) Dir(name string) string { return filepath.Join(a.dir, name) }
 
@@ -121,7 +124,7 @@ func (a *Authority) Issue(r Request) (Issued, error) {
 	if latest, ok := a.latest(r.Name); ok && !revoked[latest.Serial] {
 		r.inherit(latest)
 	}
-	id, err := trust.NewIdentity(a.pair.Leaf.Subject.Organization[0], cmp.Or(r.Role, "client"), r.Name)
+	id, err := trust.NewIdentity(a.Cell(), cmp.Or(r.Role, "client"), r.Name)
 	if err != nil {
 		return Issued{}, err
 	}

@@ -2,6 +2,7 @@
 package diag
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,14 +16,17 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
 	retryPause = 50 * time.Millisecond // between attempts
-	// attemptTimeout is how long one address may be silent before the next is tried.
+	// attemptTimeout is how long a server may leave a question unanswered before the next is tried.
 	attemptTimeout = 2 * time.Second
+	// headStart is how long one address may be silent before the next is dialled beside it.
+	headStart = 200 * time.Millisecond
 )
 
 // A Client is a connection for questions, made when it is needed and made again
@@ -42,9 +46,8 @@ func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, erro
 	var last error
 	for ok := true; ok; ok = clock.Sleep(ctx, retryPause) {
 		reply, err := c.attempt(ctx, q)
-		_, malformed := errors.AsType[*net.AddrError](err)
 		switch {
-		case malformed, errors.Is(err, bastion.ErrPermission): // it is our address or credentials, and would be again
+		case isFinal(err):
 			return nil, err
 		case err != nil:
 			c.Close()
@@ -61,18 +64,15 @@ func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, erro
 }
 
 func (c *Client) attempt(ctx context.Context, q *pb.Question) (*pb.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
 	if c.conn == nil {
-		addr := c.Addrs[c.next%len(c.Addrs)]
-		c.next++
-		nc, welcome, err := wire.Dial(ctx, c.Dial, addr, &pb.Hello{Principal: c.Principal})
+		nc, err := c.connect(ctx)
 		if err != nil {
-			c.learn(welcome)
 			return nil, err
 		}
 		c.conn = wire.NewConn(nc, wire.ClientLimits)
 	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
 	defer context.AfterFunc(ctx, c.conn.Hangup)()
 	c.attempts++
 	c.conn.Send(&pb.ClientFrame{Requests: []*pb.Request{{Id: c.attempts, Question: q}}}, false)
@@ -85,6 +85,65 @@ func (c *Client) attempt(ctx context.Context, q *pb.Question) (*pb.Reply, error)
 			return f.Replies[0], nil
 		}
 	}
+}
+
+// A dialResult is the answer of the address at some place in a round.
+type dialResult struct {
+	place   int
+	conn    net.Conn
+	welcome *pb.Welcome
+	err     error
+}
+
+// connect goes once round the addresses, and returns the first connection that is made. Any one
+// may have passed to a server that we cannot trust, so a refusal counts only if nobody lets us in.
+func (c *Client) connect(ctx context.Context) (conn net.Conn, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	addrs, first := c.Addrs, c.next
+	results, started, untrusted := make(chan dialResult), 0, 0
+	for pending := 0; pending > 0 || conn == nil && started < len(addrs); {
+		var impatience <-chan time.Time
+		if conn == nil && started < len(addrs) {
+			go func(place int) { results <- c.dial(ctx, addrs, place) }(first + started)
+			started, pending, impatience = started+1, pending+1, time.After(headStart)
+		}
+		select {
+		case <-impatience:
+		case r := <-results:
+			pending--
+			switch {
+			case r.err == nil && conn == nil:
+				conn, c.next = r.conn, r.place+1
+				cancel()
+			case r.err == nil:
+				_ = r.conn.Close()
+			case trust.IsUntrusted(r.err) && untrusted < len(addrs)/2: // the others may only be down
+				untrusted++
+				err = cmp.Or(err, errors.New(r.err.Error()))
+			case !isFinal(err):
+				c.learn(r.welcome)
+				err = r.err
+			}
+		}
+	}
+	if conn != nil {
+		return conn, nil
+	}
+	return nil, err
+}
+
+func (c *Client) dial(ctx context.Context, addrs []string, place int) dialResult {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	conn, welcome, err := wire.Dial(ctx, c.Dial, addrs[place%len(addrs)], &pb.Hello{Principal: c.Principal})
+	return dialResult{place, conn, welcome, err}
+}
+
+// isFinal reports whether the fault is in our addresses or credentials, and so would come again.
+func isFinal(err error) bool {
+	_, malformed := errors.AsType[*net.AddrError](err)
+	return malformed || errors.Is(err, bastion.ErrPermission)
 }
 
 // learn adds the replicas that a refusal names, as when a proxy sends an administrator to them.

@@ -1,11 +1,7 @@
 package main
 
 import (
-	"context"
 	"errors"
-	"net"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,28 +9,6 @@ import (
 	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
-
-// "bastion dns" outlives the servers that it was given, and its sessions too.
-func TestNextSessionIsOpenedWithoutTheAddressThatWasGiven(t *testing.T) {
-	t.Parallel()
-	cell := bastiontest.Start(t)
-	const given = "gone.invalid:1"
-	first, _, _ := strings.Cut(cell.Addrs(), ",")
-	var gone atomic.Bool
-	ended := expect.That(bastion.Dial(cell.Context(), given, bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		if addr == given && !gone.Load() {
-			addr = first
-		} else if addr == given {
-			return nil, net.ErrClosed
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
-	}))).OK(t)
-	expect.Is(t, ended.Close(), nil)
-	gone.Store(true)
-
-	conn := &connector{cell: given, timeout: timeout}
-	expect.Is(t, expect.That(conn.dialAfter(cell.Context(), ended)).OK(t).Close(), nil)
-}
 
 // The lock comes free, and is granted, while the waiter is cut off and its time runs out.
 func TestLockThatWaitsIsNotCalledBusyOnAnOldAnswer(t *testing.T) {
