@@ -49,6 +49,8 @@ type pools struct {
 	reserve *share.Pool // the same, for those that free something or set a quota, when changes has no room
 	reads   *share.Pool // that wait for a commit or a change; and removals of interests
 	fetches *share.Pool // reads that wait for contents
+	// restoring has the ephemeral files that wait after a restore. A fleet's would otherwise keep its other changes out for minutes.
+	restoring *share.Pool
 
 	errChangesFull, errReadsFull, errFetchesFull *pb.Error
 }
@@ -57,6 +59,7 @@ func newPools(b budget.Server) pools {
 	size := b.MasterPool()
 	return pools{
 		changes: share.NewPool(size), reserve: share.NewPool(b.MasterReserve()), reads: share.NewPool(size), fetches: share.NewPool(size),
+		restoring:      share.NewPool(size),
 		errChangesFull: poolFull(size, "changes in progress"),
 		errReadsFull:   poolFull(size, "reads and watches that wait"),
 		errFetchesFull: poolFull(size, "reads that wait for the disk"),
@@ -138,6 +141,12 @@ func (a *admission) admit(now clock.Instant, sess *state.Session, ch *change, ah
 func (a *admission) release(ch *change) {
 	ch.charge.Release()
 	a.memory.arrived(ch.command.Session, &ch.growth)
+}
+
+// chargeTo moves a change's charge to another pool, before its invalidation has added to it.
+func (ch *change) chargeTo(pool *share.Pool) {
+	ch.charge.Release()
+	ch.charge = pool.Force(ch.principal, ch.size)
 }
 
 // admitOpen charges for the opening of a session, or returns why it may not be opened.

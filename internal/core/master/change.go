@@ -62,6 +62,10 @@ func (m *Master) change(from caller, sess *state.Session, c *pb.Command) {
 		replaceWithRefusal(c, refusal)
 	}
 	ch := &change{command: c, caller: from, accepted: m.now}
+	if m.restore.mustWait(m.now, c.Change) && !m.admission.pools.restoring.Fits(sess.Principal(), commandWeight(c)) {
+		from.fail(errOverloaded)
+		return
+	}
 	ahead := changesAhead{ofSession: m.scheduler.hasChanges(c.Session), toDeleted: m.invalidator.deletesPendingName(c.Change)}
 	touches, retry := m.admission.admit(m.now, sess, ch, ahead)
 	if retry != nil {
@@ -99,7 +103,9 @@ func (m *Master) invalidate(ch *change, touches []string) {
 		m.restore.hold(ch)
 		return
 	}
-	if len(touches) > 0 && m.restore.holdIfEphemeral(m.now, ch) {
+	if len(touches) > 0 && m.restore.mustWait(m.now, ch.command.Change) {
+		ch.chargeTo(m.admission.pools.restoring)
+		m.restore.holdEphemeral(ch)
 		return
 	}
 	if m.invalidator.begin(m.now, ch, touches) {

@@ -227,6 +227,7 @@ func (m *Master) Tick(now clock.Instant) {
 	m.delays.queueEnded(now, &m.steps.queue)
 	m.expireSessions()
 	for _, held := range m.restore.releaseEphemeral(now) {
+		held.chargeTo(m.admission.pools.changes)
 		m.invalidate(held, m.state.Touches(held.command))
 	}
 	for _, ch := range m.steps.start(m.state, m.batcher.stepWork) {

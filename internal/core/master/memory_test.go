@@ -175,3 +175,35 @@ func TestTheMastersPoolsSuitASmallMachine(t *testing.T) {
 		t.Errorf("another principal's largest write is answered with %v", reply)
 	}
 }
+
+func TestEphemeralFilesThatWaitAfterARestoreKeepNoOtherChangeOut(t *testing.T) {
+	const sessions = 600
+	small := newCell(t)
+	small.budget = budget.Replica(64 << 20)
+	small.script("restore\nadvance 10s")
+	c := tenantsOf(small, sessions)
+	var waiting []uint64
+	contents := make([]byte, pb.MaxFile/8)
+	for i := range sessions {
+		op := writeOp(fmt.Sprint("/mallory/", i), contents)
+		op.Ephemeral = true
+		if c.call(fmt.Sprint("m", i), txnIn(0, op)) == nil {
+			waiting = append(waiting, c.lastID)
+		}
+	}
+	if len(waiting) == 0 || len(waiting) == sessions {
+		t.Fatalf("%d of %d files wait, and the rest must be sent again", len(waiting), sessions)
+	}
+	if reply := c.call("m0", txnIn(1, writeOp("/mallory/plain", contents))); reply == nil || reply.Error != nil {
+		t.Errorf("a permanent file is answered with %v", reply)
+	}
+	c.advance(pb.MaxSessionLease)
+	for _, id := range waiting {
+		if reply := c.replies[id]; reply == nil || reply.Error != nil {
+			t.Fatalf("after the wait, an ephemeral file is answered with %v", reply)
+		}
+	}
+	if backlog := c.master.Backlog(); backlog != (master.Backlog{}) {
+		t.Errorf("the master is left with %+v", backlog)
+	}
+}

@@ -59,14 +59,13 @@ func (w *restoreWait) release() []*change {
 	return held
 }
 
-// holdIfEphemeral keeps back a change that may make an ephemeral file while one of the old cell's could still be owned, and reports whether it did.
-func (w *restoreWait) holdIfEphemeral(now clock.Instant, ch *change) bool {
-	if now >= w.ephemeralAt || !slices.ContainsFunc(ch.command.Change.GetTxn().GetOps(), (*pb.Op).GetEphemeral) {
-		return false
-	}
-	w.heldEphemeral = append(w.heldEphemeral, ch)
-	return true
+// mustWait reports whether a change may make an ephemeral file while one of the old cell's could still be owned.
+func (w *restoreWait) mustWait(now clock.Instant, c *pb.Change) bool {
+	return now < w.ephemeralAt && slices.ContainsFunc(c.GetTxn().GetOps(), (*pb.Op).GetEphemeral)
 }
+
+// holdEphemeral keeps back such a change.
+func (w *restoreWait) holdEphemeral(ch *change) { w.heldEphemeral = append(w.heldEphemeral, ch) }
 
 // releaseEphemeral returns those changes, once their wait is over.
 func (w *restoreWait) releaseEphemeral(now clock.Instant) (held []*change) {
