@@ -22,7 +22,7 @@ const standIns = `
 	bastion() {
 		did "$@" || return
 		case $1 in
-		status) echo "it can take 2 more failures" ;;
+		status) echo "cell prod: master r1; it can take 2 more failures"; printf '%s master\n' ${LISTED-r1 r5} ;;
 		backup) echo backup >$2 ;;
 		certs) [[ $2 != init || $3 != --dir ]] || cp -r certs $4 ;;
 		esac
@@ -78,6 +78,7 @@ func TestRunbookStopsAtAnError(t *testing.T) {
 		"the backup before raising fails":   {"FAIL=^backup", "job Finish an upgrade", "raise-version"},
 		"a server misses the new authority": {"DOWN=r3", "job Replace the authority", "certs issue"},
 		"a new member is not added":         {"FAIL='^member add'", "job Replace a replica", "certs revoke"},
+		"the old member is not removed":     {"FAIL='^member remove'", "job Replace a replica", "certs revoke"},
 		"the backup to restore is bad":      {"FAIL=^verify", "job Restore", "systemctl stop"},
 		"a restore is typed twice":          {"on r1 'mkdir /var/lib/bastion/prod.1'", "echo >prod.backup; job Restore", "systemctl stop"},
 		"an earlier salvage left its files": {"(salvage_all salvaged)", salvage, restores},
@@ -97,6 +98,21 @@ func TestRunbookStopsAtAnError(t *testing.T) {
 				t.Errorf("it goes on to %q:\n%s", c.step, done)
 			}
 		})
+	}
+}
+
+func TestReplacementThatIsTypedAgainAfterTheRemovalRevokesTheOldMember(t *testing.T) {
+	t.Parallel()
+	if done := typeIn(t, "install; FAIL='^member remove' LISTED='r1 r6'; job Replace a replica"); !strings.Contains(done, "certs revoke r5") {
+		t.Errorf("it does only this:\n%s", done)
+	}
+}
+
+func TestRestoredCellIsFoundedWithTheSamePlan(t *testing.T) {
+	t.Parallel()
+	done := typeIn(t, "PLAN=--require-proof; job Install; echo >prod.backup; job Restore")
+	if strings.Count(done, "init --require-proof") != 5 || strings.Count(done, "--incarnation 1 --require-proof") != 5 {
+		t.Errorf("it does this:\n%s", done)
 	}
 }
 

@@ -214,3 +214,11 @@ func TestRevocationIsHeededThoughOtherFilesAreUnusable(t *testing.T) {
 	_, _, err := p1.call(t, alice)
 	wantError(t, err, "refused our certificate")
 }
+
+func TestRevocationIsNotLostInAnUnendedLine(t *testing.T) {
+	c := newCell(t)
+	alice := c.issue("client", "alice", time.Hour)
+	c.write("authority", trust.RevokedFile, "# edited by hand")
+	expect.That(c.Revoke("alice")).OK(t)
+	expect.Equal(t, expect.That(trust.ParseRevoked(c.read("authority", trust.RevokedFile))).OK(t)[alice.Serial], true)
+}

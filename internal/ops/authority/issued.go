@@ -116,6 +116,9 @@ func (a *Authority) Revoke(nameOrSerial string) ([]Issued, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(lines) > 0 && lines[len(lines)-1] != '\n' { // it has been edited by hand
+		lines = append(lines, '\n')
+	}
 	for i, issued := range list {
 		if list[i].Revoked = true; !issued.Revoked {
 			lines = fmt.Appendf(lines, "%s %v\n", issued.Serial, issued.Identity)
