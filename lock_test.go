@@ -36,7 +36,8 @@ func TestAnAcquireThatGivesUpSaysWhetherItsClaimWasSent(t *testing.T) {
 // The cell may have granted the claim meanwhile, and then its lock-delay keeps others out.
 func TestAnAcquireThatEndsWithItsSessionSaysWhetherItsClaimWasSent(t *testing.T) {
 	t.Parallel()
-	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Minute))
+	// A stall of the machine can cause a failover, which rightly earns the waiter a grace period. That must fit in Expire's wait.
+	cell := bastiontest.Start(t, bastiontest.Leases(time.Minute, 10*time.Second))
 	ctx, holder := cell.Context(), cell.Dial()
 	for path, ending := range map[string]struct {
 		end  func(*bastion.Client)

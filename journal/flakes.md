@@ -65,3 +65,12 @@ An independent review asked for that check and that bound, without which the tes
 In Python, `DriverTest` hung for ever in `setUp`: its lock had been granted, but its fake cell had seen no request. Each test closed its listener while a thread was still in `accept`.
 If that call was restarted, as it is after the process has been stopped, it used the same descriptor, which was by then the next test's listener. The client was not at fault.
 Now a test only shuts its listener down, and the thread closes it. No assertion has changed. With the process stopped about three times a second, 3 runs of 3 failed before, and none of 76 after.
+
+## A wait for an expiry that a failover outlasted
+
+`TestAnAcquireThatEndsWithItsSessionSaysWhetherItsClaimWasSent` failed 4 runs of 5 when its process was stopped now and then for up to 0.7 s. It waits a minute for a session of 5 s to expire,
+in a cell whose grace period was a minute. But a master that stalls for 50 to 200 ms [loses office](../docs/failover.md#the-election-timeout), and the next rightly keeps every session for a lease and a grace period (F2).
+The cell's grace period is now 10 s. No assertion has changed.
+
+To find other tests that assume one master, we made each replica's loop sleep once for 450 ms, at a random time from 30 ms to 4.5 s after it became master.
+That change, which was not committed, also made this test fail before its repair, and not after.
