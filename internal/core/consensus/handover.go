@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -70,6 +71,17 @@ func (n *Node) HandOver(now clock.Instant, to string, note []byte) error {
 func (n *Node) IsUnconfirmedSuccessor(now clock.Instant, name string, since clock.Instant) bool {
 	successor, err := n.leader.chooseSuccessor(now, name)
 	return err == nil && (successor.heard <= since || successor.inDoubt)
+}
+
+// LacksFitSuccessor reports whether HandOver would refuse only because the voter named, or every other voter
+// if name is empty, is not fit at this moment. A voter that is well may be so after a stall, or under a new master.
+func (n *Node) LacksFitSuccessor(now clock.Instant, name string) bool {
+	if !n.leader.serving(now) || n.leader.tracker.successor(now, name) != nil {
+		return false
+	}
+	return slices.ContainsFunc(n.leader.tracker.sorted(), func(f *progress) bool {
+		return (name == "" || name == f.name) && n.leader.log.position.members.isVoter(f.name)
+	})
 }
 
 // Resign is HandOver for a master that is unfit to go on. It waits for nothing, so

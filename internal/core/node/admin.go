@@ -50,16 +50,19 @@ var errMoving = errors.New("the cell has been moved, and its new addresses are n
 
 var errUncommitted = errors.New("the eviction is on its way to the log")
 
-// successorWait is how long a request to hand over waits for word from the replica that it names.
+// successorWait is how long a request to hand over waits for word from a fit successor.
 const successorWait = 2 * time.Second
 
 // Administer answers an operator's request, other than for a backup, that came at askedAt.
 // It returns nil, and does nothing, until the master lease covers that moment,
-// or a successor that it names has been heard from since: call it again.
+// or a successor is fit and, if it is named, has been heard from since: call it again.
 func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.AdminReply {
 	leaves := r.HandOver != nil && *r.HandOver != n.cfg.Consensus.Name // which even a master that cannot commit may do
 	if n.serving(now) && !leaves && !r.Vouch && !n.consensus.Mastership(now).Holds(askedAt) {
 		n.consensus.EnsureLease(now, askedAt)
+		return nil
+	}
+	if leaves && now.Sub(askedAt) < successorWait && n.consensus.LacksFitSuccessor(now, *r.HandOver) {
 		return nil
 	}
 	// A replica that has just died still looks fit, and the mastership would then go to one that was not named.

@@ -187,3 +187,47 @@ func TestHandoverToAReplicaThatHasJustDiedLeavesTheMasterInPlace(t *testing.T) {
 		t.Errorf("for a replica that lives, the answer is %v", reply)
 	}
 }
+
+// A successor that is well may be silent for a moment, and a new master has yet to hear from its slowest follower.
+func TestHandoverWaitsForASuccessorThatIsLate(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		named, newTerm bool
+		late           time.Duration
+		want           pb.Code
+	}{
+		{name: "after a stall", named: true, late: time.Second},
+		{name: "under a new master", named: true, newTerm: true, late: 20 * time.Millisecond},
+		{name: "any successor", late: 100 * time.Millisecond},
+		{name: "too late", named: true, late: 2100 * time.Millisecond, want: pb.Code_CONFLICT},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCell(t)
+			master := c.awaitMaster()
+			c.run(2 * time.Second)
+			others := slices.DeleteFunc(slices.Clone(c.replicas), func(r *replica) bool { return r == master })
+			late, to := others[0], ""
+			if test.named {
+				to = late.name
+			}
+			late.paused, others[1].paused = true, !test.named
+			if test.newTerm {
+				master.administer(&pb.AdminRequest{HandOver: &others[1].name})
+				c.run(20 * time.Millisecond)
+				master = c.awaitMaster()
+			} else {
+				c.run(300 * time.Millisecond)
+			}
+			var reply *pb.AdminReply
+			for askedAt := c.now; reply == nil; c.run(time.Millisecond) {
+				late.paused = c.now.Sub(askedAt) < test.late
+				reply = master.node.Administer(c.now, askedAt, &pb.AdminRequest{HandOver: &to})
+			}
+			late.paused = false
+			c.run(time.Second)
+			if reply.Error.GetCode() != test.want || (c.awaitMaster() == late) != (reply.Error == nil) {
+				t.Errorf("the answer is %v, and the master is %s", reply, c.awaitMaster().name)
+			}
+		})
+	}
+}
