@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -64,6 +65,7 @@ type Config struct {
 type Cell struct {
 	Replicas, Proxies []*Server
 	failed            chan error
+	claim             net.Listener // keeps other cells out of its subnet
 }
 
 // Start founds a cell and starts its servers. It does not wait for them to answer.
@@ -71,8 +73,10 @@ func Start(cfg Config) (*Cell, error) {
 	if cfg.Replicas+cfg.Proxies > maxProcesses {
 		return nil, fmt.Errorf("one machine can run %d servers at most", maxProcesses)
 	}
-	// A subnet of its own keeps this cell clear of any other on the machine.
-	subnet := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(127)), byte(rand.N(256)), 0})
+	subnet, claim, err := claimSubnet()
+	if err != nil {
+		return nil, err
+	}
 	nodes := func(prefix string, n int) (list []Node) {
 		for i := range n {
 			subnet = subnet.Next()
@@ -81,11 +85,12 @@ func Start(cfg Config) (*Cell, error) {
 		}
 		return list
 	}
-	c := &Cell{failed: make(chan error, 1)}
+	c := &Cell{failed: make(chan error, 1), claim: claim}
 	replicas := nodes("r", cfg.Replicas)
 	for _, node := range replicas {
 		found := cfg.Found(node, replicas)
 		if out, err := Command(found).CombinedOutput(); err != nil {
+			_ = claim.Close()
 			return nil, fmt.Errorf("%v: %w\n%s", found, err, out)
 		}
 		c.Replicas = append(c.Replicas, &Server{Node: node, argv: cfg.Serve(node, replicas), slowable: cfg.SlowDisks, ownGroup: cfg.OwnGroups, cores: cfg.Cores, failed: c.failed})
@@ -98,6 +103,17 @@ func Start(cfg Config) (*Cell, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// claimSubnet finds a loopback subnet that no other cell on the machine has, and holds it by listening at its first address.
+func claimSubnet() (subnet netip.Addr, claim net.Listener, err error) {
+	for range 100 {
+		subnet = netip.AddrFrom4([4]byte{127, byte(1 + rand.N(127)), byte(rand.N(256)), 0})
+		if claim, err = net.Listen("tcp", netip.AddrPortFrom(subnet, port).String()); err == nil {
+			return subnet, claim, nil
+		}
+	}
+	return subnet, nil, fmt.Errorf("no loopback subnet is free: %w", err)
 }
 
 func (c *Cell) start(cfg Config) (err error) {
@@ -147,6 +163,7 @@ func (c *Cell) Stop() {
 			_ = setMTU(loopbackMTU) // for the next cell; it could be set before
 		}
 	}
+	_ = c.claim.Close() // it may have been stopped already
 }
 
 // RemoveData removes the replicas' disks, and leaves the logs.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -159,6 +160,19 @@ func TestKillKeepsTheDiskAndWipeDoesNot(t *testing.T) {
 	}
 	expect(s.Restart(), 2)
 	expect(errors.Join(s.Wipe(), s.Restart()), 1)
+}
+
+// Among so many subnets that are drawn at random, two are all but sure to be the same.
+func TestSubnetIsNotGivenTwice(t *testing.T) {
+	taken := map[netip.Addr]bool{}
+	for range 800 {
+		subnet, claim, err := claimSubnet()
+		if err != nil || taken[subnet] {
+			t.Fatalf("got %v, which is taken: %v; error %v", subnet, taken[subnet], err)
+		}
+		defer claim.Close()
+		taken[subnet] = true
+	}
 }
 
 func TestPause(t *testing.T) {
