@@ -44,6 +44,9 @@ func (h meteredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close") // before its time runs out in the middle of a request
 	}
 
+	if r.Trailer == nil && r.TransferEncoding != nil {
+		r.Trailer = http.Header{} // so that copies of the request see the trailers that were not announced
+	}
 	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
 	r.Body, r.TLS = body, c.tls
 	out := meteredWriter{w, c}

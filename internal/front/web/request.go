@@ -46,7 +46,20 @@ func readRequest(r *http.Request) (req request, err error) {
 	if len(req.body) > bastion.MaxFileSize {
 		return req, fmt.Errorf("%w: a file holds at most %d bytes", bastion.ErrTooLarge, bastion.MaxFileSize)
 	}
+	if !reads {
+		return req, checkTrailers(r)
+	}
 	return req, nil
+}
+
+// checkTrailers refuses a change that has a condition after its body, where it would guard nothing.
+func checkTrailers(r *http.Request) error {
+	for name := range r.Trailer {
+		if strings.HasPrefix(name, "If-") || name == sequencerHeader {
+			return fmt.Errorf("%w: give %s as a header, and not as a trailer", bastion.ErrInvalid, name)
+		}
+	}
+	return nil
 }
 
 // checkChange refuses a PUT or DELETE that asks for something that we would not
@@ -64,7 +77,9 @@ func checkChange(r *http.Request, p preconditions) error {
 		return fmt.Errorf("%w: files have no dates; use If-Match in place of If-Unmodified-Since", bastion.ErrInvalid)
 	case slices.ContainsFunc(p.noneMatch, malformed): // it would match nothing, and so guard nothing
 		return fmt.Errorf("%w: If-None-Match must be * or a list of ETags with their double quotes", bastion.ErrInvalid)
-	case r.URL.RawQuery != "":
+	case r.Method == http.MethodPut && !r.ProtoAtLeast(1, 1) && !has("Content-Length"): // package http would take its body for empty
+		return fmt.Errorf("%w: a PUT over HTTP/1.0 must have a Content-Length", bastion.ErrInvalid)
+	case r.URL.RawQuery != "", r.URL.ForceQuery:
 		return fmt.Errorf("%w: a change takes no query; give conditions as headers, and write a ? in a path as %%3F", bastion.ErrInvalid)
 	}
 	return nil
