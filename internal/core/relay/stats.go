@@ -1,6 +1,10 @@
 package relay
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // Stats are what a relay has done, and what it has in hand. A copy is a snapshot.
 type Stats struct {
@@ -11,6 +15,8 @@ type Stats struct {
 	Clients, WaitingBytes int
 	Via                   string // the follower through which it reaches the master, if any
 	MaxClients            int    // filled in by whoever owns the sockets
+
+	CutOffFor time.Duration // how long it has been cut off from the cell; zero if it is not
 }
 
 // Stats takes constant time.
@@ -18,6 +24,9 @@ func (r *Relay) Stats() Stats {
 	s := r.stats
 	s.Clients, s.WaitingBytes = r.clients.len(), r.admission.usedBytes()
 	s.Via = r.connectivity.via
+	if r.connectivity.cutOff {
+		s.CutOffFor = r.now.Sub(r.connectivity.cutOffAt)
+	}
 	return s
 }
 

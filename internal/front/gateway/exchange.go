@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -42,10 +43,14 @@ func (s service) dial(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.Welco
 	return nc, welcome, err
 }
 
-// run returns nil once the question is answered. It gives up when ctx ends, or
-// the proxy has been without a master for the gateway's timeout. It leaves
+// run returns nil once the question is answered. It gives up when ctx ends, when the proxy
+// is cut off, or when it has been without a master for the gateway's timeout. It leaves
 // invalidations unacknowledged: whether a cache has obeyed is not for it to say (L4).
 func (s service) run(ctx context.Context, x exchange) error {
+	return caller.UntilCutOff(ctx, s.CutOffFor, func(ctx context.Context) error { return s.converse(ctx, x) })
+}
+
+func (s service) converse(ctx context.Context, x exchange) error {
 	nc, _, err := s.dial(ctx, &pb.Hello{Session: x.session})
 	if err != nil {
 		return err

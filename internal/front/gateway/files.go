@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -20,8 +21,10 @@ var (
 
 // withPooledSession calls f with the gateway's own session for the caller. What becomes of
 // that session is no news for the caller, who might take it for its own.
-func (s service) withPooledSession(ctx context.Context, f func(*bastion.Client) error) error {
-	err := s.Sessions.Use(ctx, callerOf(ctx), f)
+func (s service) withPooledSession(ctx context.Context, f func(context.Context, *bastion.Client) error) error {
+	err := caller.UntilCutOff(ctx, s.CutOffFor, func(ctx context.Context) error {
+		return s.Sessions.Use(ctx, callerOf(ctx), func(c *bastion.Client) error { return f(ctx, c) })
+	})
 	lapsed := errors.Is(err, bastion.ErrJeopardy) || errors.Is(err, bastion.ErrExpired)
 	if lapsed && !errors.Is(err, bastion.ErrUnknownOutcome) {
 		return errNoMaster
@@ -33,7 +36,7 @@ func (s service) withPooledSession(ctx context.Context, f func(*bastion.Client) 
 func (s service) forward(ctx context.Context, r *pb.Request) (reply *pb.Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	err = s.withPooledSession(ctx, func(c *bastion.Client) error {
+	err = s.withPooledSession(ctx, func(ctx context.Context, c *bastion.Client) error {
 		reply, err = wire.Forward(ctx, c, r)
 		return err
 	})

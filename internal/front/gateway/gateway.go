@@ -40,6 +40,8 @@ type Config struct {
 	Sessions *caller.SessionPool
 	Ready    func() error  // nil while the process can serve
 	Timeout  time.Duration // for all but the calls that are meant to wait
+	// CutOffFor says how long the process has been cut off from the cell, which ends every call but Frames.
+	CutOffFor func() time.Duration
 }
 
 // service implements api.BastionHandler.

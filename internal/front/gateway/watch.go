@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func (s service) Watch(ctx context.Context, r *api.WatchRequest, stream *connect.ServerStream[api.Node]) error {
-	return s.follow(ctx, r, func(w watch) error {
+	return s.follow(ctx, r, func(ctx context.Context, w watch) error {
 		for known := r.Known; ; {
 			node, err := w.next(ctx, known)
 			if err != nil {
@@ -26,7 +27,7 @@ func (s service) Watch(ctx context.Context, r *api.WatchRequest, stream *connect
 }
 
 func (s service) Poll(ctx context.Context, r *api.WatchRequest) (node *api.Node, err error) {
-	err = s.follow(ctx, r, func(w watch) error {
+	err = s.follow(ctx, r, func(ctx context.Context, w watch) error {
 		node, err = w.next(ctx, r.Known)
 		return err
 	})
@@ -41,10 +42,12 @@ type watch struct {
 	children bool
 }
 
-func (s service) follow(ctx context.Context, r *api.WatchRequest, f func(watch) error) error {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout) // only to start
+func (s service) follow(ctx context.Context, r *api.WatchRequest, f func(context.Context, watch) error) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return s.withPooledSession(ctx, func(c *bastion.Client) error {
+	starting := time.AfterFunc(s.Timeout, cancel) // only the start has a timeout
+	defer starting.Stop()
+	return s.withPooledSession(ctx, func(ctx context.Context, c *bastion.Client) error {
 		start := c.Watch
 		if r.Children {
 			start = c.WatchChildren
@@ -54,12 +57,15 @@ func (s service) follow(ctx context.Context, r *api.WatchRequest, f func(watch) 
 			return err
 		}
 		defer w.Close()
-		return f(watch{w, c, r.Children})
+		if !starting.Stop() {
+			return errNoMaster
+		}
+		return f(ctx, watch{w, c, r.Children})
 	})
 }
 
-// next waits for a state other than the known one. It fails if the gateway is
-// cut off, for the caller would take its silence to mean that nothing changes.
+// next waits for a state other than the known one. It fails if the gateway's session is in
+// jeopardy, for the caller would take its silence to mean that nothing changes.
 func (w watch) next(ctx context.Context, known *uint64) (*api.Node, error) {
 	for {
 		state, _, changed := w.client.Lease()

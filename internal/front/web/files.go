@@ -27,9 +27,10 @@ const (
 // were it a cacher, the death of this process would hold up writes to every
 // file it had served (C2).
 type files struct {
-	sessions *caller.SessionPool
-	timeout  time.Duration
-	listings *fair.DutyCycle // by principal
+	sessions  *caller.SessionPool
+	timeout   time.Duration
+	cutOffFor func() time.Duration
+	listings  *fair.DutyCycle // by principal
 }
 
 type method func(context.Context, *bastion.Client, http.ResponseWriter, request) error
@@ -77,7 +78,9 @@ func (f *files) run(serve method, w http.ResponseWriter, r *http.Request) error 
 	req.principal = principal.Name
 	ctx, cancel := context.WithTimeout(r.Context(), f.timeout)
 	defer cancel()
-	return f.sessions.Use(ctx, principal, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
+	return caller.UntilCutOff(ctx, f.cutOffFor, func(ctx context.Context) error {
+		return f.sessions.Use(ctx, principal, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
+	})
 }
 
 // get tests a sequencer after the read. A grant that stands then stood during the read too.

@@ -89,14 +89,15 @@ func newHandler(cfg Config, sessions *caller.SessionPool) http.Handler {
 	mux.Handle("GET /metrics", metricsOf(cfg))
 	mux.Handle("GET /livez", probe(func() error { return nil }))
 	mux.Handle("GET /readyz", probe(cfg.Server.Ready))
-	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout})
+	cutOffFor := func() time.Duration { return cfg.Server.ProxyStats().CutOffFor }
+	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout, CutOffFor: cutOffFor})
 	if cfg.Pprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	files := &files{sessions: sessions, timeout: cfg.Timeout, listings: fair.NewDutyCycle(0)}
+	files := &files{sessions: sessions, timeout: cfg.Timeout, cutOffFor: cutOffFor, listings: fair.NewDutyCycle(0)}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The mux would redirect a malformed path to a tidy one, and so to another file.
 		if strings.HasPrefix(r.URL.Path, filesPrefix+"/") {

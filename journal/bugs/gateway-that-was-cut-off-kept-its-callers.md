@@ -1,0 +1,32 @@
+# A gateway that was cut off kept its callers for 11 s
+
+## How it showed
+
+Independent testing of the real programs cut a follower off from its peers, and not from clients. A `Watch`, a `Poll` and a `GET` at its HTTP address said nothing for 11 s,
+though four replicas were well (R30). A watcher cannot set a deadline of its own, because silence is what no news looks like. Go and Python watchers at the same follower had the change within 4 s.
+
+## Cause
+
+The proxy knew within a second that it was cut off, and told its clients to leave. But the gateway's own sessions are pinned to it, and the calls with a ticket did not heed that either.
+So a request ended only with the server's `--timeout`, or with the lease of the gateway's session.
+
+## Fix
+
+Every request that needs the cell runs under `caller.UntilCutOff`, which cancels it once the server has been cut off for 2 s. The session then says, as for any cancellation, whether a change had been sent.
+So the answer is 503 or `UNAVAILABLE` only if none was, and otherwise 504 or `UNKNOWN_OUTCOME`. `Frames` is left alone, since its client hears the proxy's advice.
+
+The test is that of being cut off, and not that of having no master, as `/readyz` has. A server that reaches a majority waits through an election, since no other would do better.
+
+Each request gets at least a second. To refuse at once would make a watcher spin during an outage, and would refuse requests just before the server connected again.
+A caller loses that second at each further server that is cut off.
+
+A server whose link is only congested still keeps its callers, up to `--timeout`, since its calls are getting through.
+
+## Tests
+
+`TestEveryRequestEndsAtAGatewayThatIsCutOff`, `TestARequestEndsOnlyWhenItsServerHasLongBeenCutOff` and `TestARequestThatIsCutOffKeepsItsOutcome`.
+
+## Cost
+
+While a majority of the replicas are down, requests fail after 1 to 2.3 s, where they used to wait for about 10. A replica also counts as cut off if the master has taken none of its calls for 2 s,
+so a stall of 4 s fails its HTTP requests. A change without a ticket that is ended in either way has an unknown outcome, where a longer wait might have told.
