@@ -25,7 +25,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Generic, NamedTuple, TypeVar
 
-from . import _clock, errors
+from . import _clock, _threads, errors
 from ._core.addresses import AddressBook
 from ._core.cache import Answer
 from ._core.calls import Call
@@ -120,7 +120,11 @@ class Driver:
         self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease)
         self.connector = Connector(book, rand)
         self.link = Link(self.session, self.connector, transport, self._selector, self.post)
-        threading.Thread(target=self._run, name="bastion", daemon=True).start()
+        try:
+            _threads.start(self._run, "bastion")
+        except RuntimeError as e:
+            self._selector.close()
+            raise errors.LimitExceeded(f"a client needs a thread: {e}") from e
 
     # For any thread.
 

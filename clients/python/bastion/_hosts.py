@@ -21,7 +21,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from . import errors
+from . import _threads, errors
 from ._core.addresses import ONLY_SERVER, Server, split_address
 
 # In seconds.
@@ -127,7 +127,7 @@ class _Lookup:
         lookup = _pending.setdefault(new._key, new)
         if lookup is new:
             try:
-                threading.Thread(target=new._run, name="bastion-lookup", daemon=True).start()
+                _threads.start(new._run, "bastion-lookup")
             except RuntimeError:
                 new._end()
                 raise

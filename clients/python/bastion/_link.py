@@ -3,11 +3,10 @@
 import logging
 import selectors
 import socket
-import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import _hosts, _tls
+from . import _hosts, _threads, _tls
 from ._connection import Attempt, Connection, Dialer
 from ._core import codec, messages
 from ._core.connector import Connector
@@ -134,7 +133,7 @@ class Link:
                 attempt.connection.close()
 
         try:
-            threading.Thread(target=run, name="bastion-dial", daemon=True).start()
+            _threads.start(run, "bastion-dial")
         except RuntimeError as e:  # the process can start no more threads just now
             self._connector.failed(address, e)
 

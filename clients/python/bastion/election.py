@@ -17,7 +17,7 @@ from concurrent import futures
 from types import TracebackType
 from typing import NamedTuple, TypeVar
 
-from . import _clock, errors
+from . import _clock, _threads, errors
 from ._core.lease import State
 from ._core.protocol import check_path
 from .client import Client
@@ -309,7 +309,10 @@ def _in_background(call: Callable[[], T]) -> futures.Future[T]:
         except Exception as e:
             outcome.set_exception(e)
 
-    threading.Thread(target=run, name="bastion-election", daemon=True).start()
+    try:
+        _threads.start(run, "bastion-election")
+    except RuntimeError as e:
+        raise errors.LimitExceeded(f"the call needs a thread, and has not been made: {e}") from e
     return outcome
 
 

@@ -49,7 +49,7 @@ class PermissionDenied(Error):
 
 
 class LimitExceeded(Error):
-    """The call would go over a quota, or one of the cell's limits."""
+    """The call would go over a quota, one of the cell's limits, or this process's limit on threads."""
 
 
 # Bad input, which changes nothing.

@@ -18,7 +18,7 @@ from concurrent import futures
 from unittest import mock
 
 import bastion
-from bastion import _clock, election, op
+from bastion import _clock, _threads, election, op
 from bastion._connection import Connection, _framed, _read_exactly, _size
 from bastion._core import codec
 from bastion._core import messages as m
@@ -129,6 +129,37 @@ class DriverTest(unittest.TestCase):
         self.client._driver.post(lambda: None)
         self.assertTrue(frozen.wait(PATIENCE))
         return thaw
+
+    def refuse_threads(self, spares):
+        """Start no more threads for the package, as Python 3.12 starts none while a program exits."""
+        self.patch(_threads, "_idle", {})
+        self.patch(_threads, "SPARES", spares)
+        _threads.start(lambda: None, "first")
+        start = threading.Thread.start
+
+        def refuse(thread):
+            if thread.name.startswith("bastion"):
+                raise RuntimeError("can't create new thread at interpreter shutdown")
+            start(thread)
+
+        self.patch(threading.Thread, "start", refuse)
+
+    def test_a_client_connects_again_when_no_thread_can_be_started(self):
+        self.refuse_threads(spares=1)
+        link = self.client._driver.link
+        for times in 1, 2:  # so the spare is used twice
+            self.client._driver.post(lambda: link.hang_up("for the test"))
+            eventually(lambda: link.reconnects >= times)
+
+    def test_a_leader_resigns_when_no_thread_can_be_started(self):
+        self.refuse_threads(spares=8)
+        self.assertRaises(bastion.UnknownOutcome, election.Term(self.client, "/lock", self.lock).resign, timeout=0)
+        eventually(lambda: self.cell.changes.get(timeout=PATIENCE).release)
+
+    def test_a_call_that_can_get_no_thread_raises_an_error_of_ours(self):
+        self.refuse_threads(spares=0)
+        self.assertRaises(bastion.LimitExceeded, election.Term(self.client, "/lock", self.lock).resign)
+        self.assertRaises(bastion.LimitExceeded, bastion.connect, "127.0.0.1:1")
 
     def test_a_holder_that_wakes_knows_before_the_driver_has_run(self):
         guard = self.lock.guard()
