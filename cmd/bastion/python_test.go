@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -100,6 +101,27 @@ func TestPythonWinsAnElectionAgainstGo(t *testing.T) {
 	python.wantExit(0)
 	if term := <-second; term == nil || term.Sequencer().Number <= won.Number {
 		t.Fatal("Go did not succeed Python")
+	}
+}
+
+func TestPythonExampleConnectsAfterARenewalThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	python, c := findPython(t), startCell(t, "--tls")
+	issue := func(name string) string {
+		start(t, "bastion", "certs", "issue", "--dir", filepath.Dir(c.Certs), name).wantExit(0)
+		return filepath.Join(filepath.Dir(c.Certs), name)
+	}
+	torn := t.TempDir()
+	if err := os.CopyFS(torn, os.DirFS(issue("ann"))); err != nil {
+		t.Fatal(err)
+	}
+	const connect = `import sys, cell; cell.Cell(sys.argv[1])` // even the schema needs a certificate
+	for keyOf, status := range map[string]int{"ann": 0, "bob": 1} {
+		key := must(os.ReadFile(filepath.Join(issue(keyOf), "tls.key")))
+		if err := os.WriteFile(filepath.Join(torn, "tls.key"), key, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		start(t, "env", "BASTION_CERTS="+torn, "PYTHONPATH=../../examples/python", python, "-B", "-c", connect, c.Processes[0].HTTP).wantExit(status)
 	}
 }
 

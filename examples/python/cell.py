@@ -3,6 +3,8 @@
 import itertools
 import os
 import pathlib
+import re
+import ssl
 import time
 
 import grpc
@@ -83,8 +85,26 @@ def _channel(address):
     options = [("grpc.use_local_subchannel_pool", 1)]  # or a new channel would share the failed connection of an old one
     if not os.environ.get("BASTION_CERTS"):
         return grpc.insecure_channel(address, options)
-    files = (pathlib.Path(os.environ["BASTION_CERTS"], name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))
-    return grpc.secure_channel(address, grpc.ssl_channel_credentials(*files), options)
+    return grpc.secure_channel(address, _credentials(pathlib.Path(os.environ["BASTION_CERTS"])), options)
+
+
+def _credentials(directory):
+    authority, key, certificate = ((directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt"))
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(directory / "tls.crt", directory / "tls.key")
+    except ssl.SSLError:
+        # A renewal that was cut short has replaced only the key, whose file has its certificate too.
+        if _holder(key) is None or _holder(key) != _holder(certificate):
+            raise
+        certificate = key[key.index(b"-----BEGIN CERTIFICATE-----") :]
+    return grpc.ssl_channel_credentials(authority, key, certificate)
+
+
+def _holder(pem):
+    """Returns the URI that the first certificate in a file names, or None. In DER its length comes just before it."""
+    block = re.search(rb"-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", pem, re.DOTALL)
+    uri = block and re.search(rb"(.)(bastion://.*)", ssl.PEM_cert_to_DER_cert(block[0].decode()), re.DOTALL)
+    return uri and uri[2][: uri[1][0]]
 
 
 def _reflect(channel):

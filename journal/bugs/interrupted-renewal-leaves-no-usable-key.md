@@ -14,6 +14,7 @@ The key and the certificate are two files, which are renamed one after the other
 the certificate in `tls.key` stands in for it, provided that both name the same holder. The runbook sends `tls.crt` last.
 
 Independent testing then found that the Python client still failed on such a directory. It now falls back in the same way (`test_credentials_load_after_a_renewal_that_was_cut_short`).
+So does `examples/python/cell.py`, which had the same fault (`TestPythonExampleConnectsAfterARenewalThatWasCutShort`).
 
 ## Test
 
@@ -21,5 +22,5 @@ Independent testing then found that the Python client still failed on such a dir
 
 ## Cost
 
-`tls.key` has a second PEM block, which other programs pass over. Those programs, and the Python client, still need the interrupted command to be repeated.
+`tls.key` has a second PEM block, which other programs pass over. Those programs still need the interrupted command to be repeated.
 Credentials from another authority are protected only if they are laid out in the same way.
