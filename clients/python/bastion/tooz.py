@@ -200,7 +200,8 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
         self._mutexes: dict[bytes, threading.Lock] = {}
         self._last_changes: dict[bytes, futures.Future[Any]] = {}  # of each membership; see _change
         self._leaving: set[bytes] = set()  # groups whose leave has yet to be confirmed
-        self._terms: dict[bytes, election.Term] = {}
+        # By client too, since a thread may record a term after another has replaced the session that it was lost with.
+        self._terms: dict[tuple[Client | None, bytes], election.Term] = {}
 
     def _start(self) -> None:
         try:
@@ -242,7 +243,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def _replace(self, lost: Client, deadline: int) -> None:
         client = lost.reopen(timeout=remaining(deadline))
         if self._client is lost:
-            self._client, self._terms = client, {}
+            self._terms, self._client = {}, client  # in this order, or a term of the new client could be dropped
         else:  # the coordinator was stopped meanwhile
             client.close(timeout=remaining(deadline))
 
@@ -430,20 +431,20 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             with _tooz_errors():
                 client, path = self._client_by(deadline), self._election(group_id)
                 # The leader's file is cached, so a candidate that is not needed costs the cell nothing.
-                if _key(group_id) in self._terms or election.current(client, path, timeout=remaining(deadline)):
+                if (client, _key(group_id)) in self._terms or election.current(client, path, timeout=remaining(deadline)):
                     continue
                 try:
                     term = election.campaign(client, path, _quote(self._member_id), wait=False, timeout=remaining(deadline))
                 except errors.Busy:
                     continue
-                self._terms[_key(group_id)] = term
+                self._terms[client, _key(group_id)] = term
             began = _clock.now()
             hooks.run(coordination.LeaderElected(group_id, self._member_id))
             deadline += _clock.now() - began  # the application's time is its own
 
     def stand_down_group_leader(self, group_id: Name) -> bool:
         self._forget_parent()
-        term = self._terms.pop(_key(group_id), None)
+        term = self._terms.pop((self._client, _key(group_id)), None)
         if term:
             with _tooz_errors(), contextlib.suppress(errors.Expired, errors.Closed):
                 term.resign(timeout=self.timeout)

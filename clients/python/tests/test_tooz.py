@@ -10,7 +10,7 @@ from unittest import mock
 from urllib import parse
 
 import bastion
-from bastion import _clock
+from bastion import _clock, election
 from bastion._core.protocol import SECOND
 
 from .cell import PATIENCE, Cell, eventually, needs_cell
@@ -60,6 +60,22 @@ class ToozTest(unittest.TestCase):
         driver.run_watchers()
         self.assertTrue(driver.stand_down_group_leader("group"))
         self.assertIsNone(driver.get_leader(b"group").get())
+
+    def test_a_candidate_whose_session_is_replaced_just_as_it_wins_campaigns_again(self):
+        driver, campaign = self.start(b"a"), election.campaign
+        driver.watch_elected_as_leader(b"group", lambda event: None)
+
+        def win_and_lose(*args, **kwargs):
+            term = campaign(*args, **kwargs)
+            self.lose_session(driver)
+            driver.heartbeat()  # as another thread might
+            return term
+
+        with mock.patch.object(election, "campaign", win_and_lose):
+            driver.run_elect_coordinator()
+        driver.run_elect_coordinator()
+        self.assertEqual(driver.get_leader(b"group").get(), b"a")
+        self.assertTrue(driver.stand_down_group_leader(b"group"))
 
     def test_a_group_whose_join_timed_out_but_took_effect_is_joined_again(self):
         from tooz import coordination
