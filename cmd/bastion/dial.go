@@ -86,6 +86,16 @@ func shutDown(c *bastion.Client, timeout time.Duration) error {
 // closeSession closes a session that holds no lock. If that fails, it expires by itself.
 func closeSession(c *bastion.Client) { _ = shutDown(c, closeTimeout) }
 
+// withdraw closes a session that has published an address at a path, and says so if the address may remain.
+func withdraw(c *bastion.Client, path, address string) {
+	if c.Err() != nil {
+		return // the command reports the loss
+	}
+	if err := shutDown(c, closeTimeout); err != nil {
+		fmt.Fprintf(os.Stderr, "bastion: %s may stay in %s until the session expires: %v\n", address, path, err)
+	}
+}
+
 // untilInterrupted runs a task in a session of its own. It is no failure if
 // the user stops it, or stops reading.
 func (conn *connector) untilInterrupted(task func(context.Context, *bastion.Client) error) error {

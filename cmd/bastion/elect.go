@@ -61,6 +61,7 @@ state: "leading" and the sequencer, "jeopardy" (pause; it may pass), or "lost" (
 }
 
 func (g *globals) lead(ctx context.Context, c *bastion.Client, want candidacy) error {
+	defer withdraw(c, want.path, want.address)
 	term, err := want.win(ctx, c)
 	if err != nil {
 		return err

@@ -41,6 +41,19 @@ func TestElectResignsWhenItsReaderLeaves(t *testing.T) {
 	c.bastion("leader", "/primary").wantFailure(exitNo, "no leader")
 }
 
+func TestAnAddressThatCouldNotBeWithdrawnIsReported(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--session-lease=1m", "--grace=10m")
+	leader, member := c.bastion("elect", "/primary", "a:1"), c.bastion("join", "/index", "a:1")
+	leader.stdout.await(t, "leading")
+	member.stdout.await(t, " is in ")
+	kill(t, c.Processes[0].PID, syscall.SIGKILL)
+	leader.signal(syscall.SIGTERM)
+	member.signal(syscall.SIGTERM)
+	leader.wantFailure(exitDone, "a:1 may stay in /primary")
+	member.wantFailure(exitDone, "a:1 may stay in /index")
+}
+
 func TestDig(t *testing.T) {
 	t.Parallel()
 	testcell.Tool(t, "dig")

@@ -22,6 +22,7 @@ It prints a line once it has joined. If its session expires it exits with 3; run
 		Args:    pathArgs(2, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
 			return g.conn.untilInterrupted(func(ctx context.Context, c *bastion.Client) error {
+				defer withdraw(c, args[0], args[1])
 				if _, err := group.Join(ctx, c, args[0], args[1]); err != nil {
 					return err
 				}
