@@ -9,8 +9,9 @@ import (
 )
 
 // A Handle is bound to one instance of a node. Once that is deleted every call
-// fails with ErrGone, even if the name is used again. It holds nothing at the
-// cell, and need not be closed.
+// fails with ErrGone, even if the name is used again. But the ACL of the node
+// that now has the name is tested first, and may give ErrPermission. A Handle
+// holds nothing at the cell, and need not be closed.
 type Handle struct {
 	client   *Client
 	path     string

@@ -111,6 +111,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [review-of-the-reviews](runs/review-of-the-reviews.md) | on the fixes that four of those reviews made |
 | [review-of-later-fixes](runs/review-of-later-fixes.md) | on the fixes that four more made |
 | [recorded-check-11bb407](runs/recorded-check-11bb407.md) | the promises, checked on forty seeds and with more requests and faults: no wrong answer, and four long waits |
+| [testing-clients-again](runs/testing-clients-again.md) | a second independent testing of the clients and connectors, at `c540377c` |
 | [testing-replicas](runs/testing-replicas.md), [testing-clients](runs/testing-clients.md), [testing-operators-tools](runs/testing-operators-tools.md) | independent testing of the real programs at `11bb407`; what became of each find is in [bugs/](bugs) |
 | [testing-five-fixes](runs/testing-five-fixes.md) | an attempt to break the first fixes of those finds, which broke two |
 | [testing-network-fixes](runs/testing-network-fixes.md), [testing-lock-sentry](runs/testing-lock-sentry.md), [testing-client-fixes](runs/testing-client-fixes.md), [testing-operator-fix-and-tests](runs/testing-operator-fix-and-tests.md), [testing-cache-wait-fixes](runs/testing-cache-wait-fixes.md), [testing-odd-voters](runs/testing-odd-voters.md), [testing-second-fixes](runs/testing-second-fixes.md), [testing-proxy-and-dial-fixes](runs/testing-proxy-and-dial-fixes.md), [testing-last-fixes](runs/testing-last-fixes.md) | attempts to break the later fixes, each with a check of the tests that they changed |

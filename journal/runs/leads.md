@@ -17,6 +17,7 @@ Reviews had noted each of these, from reading or from one sighting. Each was the
 | A command that sent nothing says that its change may take effect. | [Fixed](../bugs/command-in-doubt-though-it-sent-nothing.md). |
 | One tenant's flood of narrow links keeps others waiting. | [Fixed in part](../bugs/flood-fills-a-narrow-link.md): see the README. |
 | A backup whose source fails exits 2. | [Fixed](../bugs/broken-backup-blames-the-input.md). |
+| A handle fails with `ErrPermission`, and not `ErrGone`. | No bug: see below. |
 
 ## A crash before a doubt is synced
 
@@ -33,3 +34,9 @@ It is so. In the master's scripted cell, a principal with a quota of one write a
 But `writes` counts [changes and lock requests](../../docs/access.md), and no quota is promised for reads. To count them would stop the caches of an honest
 fleet from filling. What P11 needs is bounded by [other limits](../../docs/limits.md): the interests that a principal holds by its share of session memory, and
 the rate at which they are logged by the disks' allowance, past half of which it is 1 MiB of names a second.
+
+## A handle, and a new node that the caller may not use
+
+It is so. A file was deleted and made again with an ACL that shut out the holder of a handle, whose `Read` and `Write` then failed with `ErrPermission`.
+That answer is true, and the handle reaches nothing of the new node. The cell tells a node's instance only to those who may read or write it, and [tests the ACL before any guard](../../docs/access.md).
+`ErrGone` would tell a principal with no right to a node whether it had been replaced.
