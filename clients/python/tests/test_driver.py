@@ -23,6 +23,7 @@ from bastion._connection import Connection, _framed, _read_exactly, _size
 from bastion._core import codec
 from bastion._core import messages as m
 from bastion._core.protocol import SECOND
+from bastion._driver import Driver
 
 from .cell import PATIENCE, eventually
 
@@ -300,10 +301,25 @@ class DriverTest(unittest.TestCase):
         self.assertIsInstance(raised.exception, bastion.UnknownOutcome)
 
     def test_an_interrupted_wait_withdraws_its_claim(self):
-        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.default_int_handler))
-        threading.Thread(target=lambda: (self.cell.changes.get(), os.kill(os.getpid(), signal.SIGUSR1))).start()
-        self.assertRaises(KeyboardInterrupt, self.client.lock, "/busy")
-        self.assertTrue(self.cell.changes.get(timeout=PATIENCE).release)
+        interrupted = []
+
+        def interrupt(_, frame):
+            if not interrupted and frame.f_code is Driver.wait.__code__:  # in a finalizer, Python would drop the exception
+                interrupted.append(True)
+                raise KeyboardInterrupt
+
+        def signal_until_interrupted():
+            self.cell.changes.get(timeout=PATIENCE)
+            eventually(lambda: interrupted or signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, interrupt))
+        signaller = threading.Thread(target=signal_until_interrupted)
+        signaller.start()
+        self.addCleanup(signaller.join)
+        self.assertRaises(KeyboardInterrupt, self.client.lock, "/busy", timeout=PATIENCE)
+        while (change := self.cell.changes.get(timeout=PATIENCE)).acquire:
+            pass  # the claim has been sent again
+        self.assertTrue(change.release)
 
     def test_a_bug_in_the_driver_ends_the_session(self):
         with self.assertLogs("bastion", "ERROR"):
