@@ -74,3 +74,5 @@ The cell's grace period is now 10 s. No assertion has changed.
 
 To find other tests that assume one master, we made each replica's loop sleep once for 450 ms, at a random time from 30 ms to 4.5 s after it became master.
 That change, which was not committed, also made this test fail before its repair, and not after.
+No other test failed for it, in three to five runs of each package that has a cell of several replicas. Of `cmd/bastion` those ran only a few of the tests of `bastion lock`.
+With the process stopped for up to 0.7 s, the repaired test passed more than 30 runs, and failed none.
