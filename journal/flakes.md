@@ -76,3 +76,9 @@ To find other tests that assume one master, we made each replica's loop sleep on
 That change, which was not committed, also made this test fail before its repair, and not after.
 No other test failed for it, in three to five runs of each package that has a cell of several replicas. Of `cmd/bastion` those ran only a few of the tests of `bastion lock`.
 With the process stopped for up to 0.7 s, the repaired test passed more than 30 runs, and failed none.
+
+## Python's cells on ports that were taken
+
+Twice `bastion dev` exited before a Python test could use its cell, and its message was thrown away. We infer that a port was taken: Python held a block of ports by its last, as Go does,
+but did not look whether anything listened on the others, and at the time other programs had ports in 9 of the 227 blocks. With a listener put in the block it failed in the same way.
+Now it passes over such a block, and reports what `bastion dev` said if that exits.
