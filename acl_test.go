@@ -2,12 +2,14 @@ package bastion_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // dialAs returns a client that is no administrator.
@@ -103,4 +105,20 @@ func TestNoGuardOfAnACLGoesUntested(t *testing.T) {
 	changed(t, bastion.ErrInvalid)(c.SetACL(ctx, dir, before.ACL, wrong, right))
 	changed(t, bastion.ErrConflict)(c.SetACL(ctx, dir, before.ACL, wrong))
 	changed(t, nil)(c.SetACL(ctx, dir, before.ACL, right))
+}
+
+func TestHandleIsGoneThoughItsSuccessorIsForbidden(t *testing.T) {
+	ctx, admin, dir := dial(t)
+	path := dir + "/f"
+	changed(t, nil)(admin.Commit(ctx, bastion.OpCreate(path, nil), bastion.OpSetACL(path, bastion.ACL{Read: bastion.Everyone})))
+	handle, err := dialAs(ctx, t, "alice").Open(ctx, path)
+	is(t, err, nil)
+	changed(t, nil)(admin.Commit(ctx, bastion.OpDelete(path), bastion.OpCreate(path, nil), bastion.OpSetACL(path, bastion.ACL{})))
+	knownbug.Expect(t, func() error {
+		if _, err := handle.Read(ctx); !errors.Is(err, bastion.ErrGone) {
+			is(t, err, bastion.ErrPermission)
+			return err
+		}
+		return nil
+	})
 }

@@ -28,12 +28,18 @@ func Ephemeral() WriteOption { return WriteOption{apply: func(op *pb.Op) { op.Ep
 
 // IfGeneration makes a change a compare-and-swap: it fails with ErrConflict
 // unless the node has that Generation or, for 0, is absent.
-func IfGeneration(n uint64) WriteOption { return WriteOption{apply: func(op *pb.Op) { op.IfGeneration = &n }} }
+func IfGeneration(n uint64) WriteOption {
+	return WriteOption{apply: func(op *pb.Op) { op.IfGeneration = &n }}
+}
 
 // IfHeld makes a change fail with ErrStale unless the grant still stands.
-func IfHeld(s Sequencer) WriteOption { return WriteOption{apply: func(op *pb.Op) { op.IfHeld = s.message() }} }
+func IfHeld(s Sequencer) WriteOption {
+	return WriteOption{apply: func(op *pb.Op) { op.IfHeld = s.message() }}
+}
 
-func ifInstance(n uint64) WriteOption { return WriteOption{apply: func(op *pb.Op) { op.IfInstance = n }} }
+func ifInstance(n uint64) WriteOption {
+	return WriteOption{apply: func(op *pb.Op) { op.IfInstance = n }}
+}
 
 // An Op is one step of a Commit.
 type Op struct {

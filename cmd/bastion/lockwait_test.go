@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ func TestLockThatWaitsIsNotCalledBusyOnAnOldAnswer(t *testing.T) {
 		time.Sleep(wait)
 		cell.Reconnect(waiter)
 		if err := <-result; inTime {
-			if errors.Is(err, bastion.ErrBusy) {
+			if err != nil {
 				t.Errorf("of a lock that had been granted to it, it says: %v", err)
 			}
 			return

@@ -15,6 +15,8 @@ On a cell that really is overloaded, it could end a wait of any length early.
 
 That write no longer names a deadline, so it waits its turn as the claim does. It still ends with the context. The fault test is unchanged.
 
+Independent testing then found the same in `election.Campaign`, in 7 calls of 6,400. It makes its directory in the same way now (`TestCampaignThatMakesItsDirectoryIsNotShed`).
+
 ## Test
 
 `TestAcquireThatCreatesItsFileIsNotShed` failed 20 runs of 20 without the fix, and passed 20 of 20 with it.

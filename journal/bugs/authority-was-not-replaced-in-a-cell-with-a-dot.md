@@ -10,7 +10,7 @@ To drop a restore's number, the runbook cut the cell's name at its first dot, an
 
 ## Fix
 
-The runbook takes the name from the old authority, through a new field of `bastion certs list --json`. And a process whose other files are unusable now still heeds what `revoked` adds.
+The runbook takes the name from the old authority, through a new field of `bastion certs list --json`. And a process whose other files are unusable now still heeds what `revoked` adds. At first that missed files that could not be read at all, as independent testing showed.
 
 ## Test
 

@@ -10,7 +10,9 @@ The command took the list of members from whichever server answered first. With 
 
 ## Fix
 
-If there is no master and the name is missing, it asks at every given address, and uses any status of the same cell that has the name.
+A missing name is a definite no only if the status has a master, or most of its replicas have answered. Otherwise the command asks again, at another address.
+
+A first fix asked at every address for 3 s, and took silence for agreement. Independent testing showed the bug again with replicas that came back later than that.
 
 ## Test
 
@@ -18,4 +20,4 @@ If there is no master and the name is missing, it asks at every given address, a
 
 ## Cost
 
-With no master, a mistyped name takes up to 3 s to be refused.
+With half of the replicas down, a mistyped name is reported only at the timeout.

@@ -6,20 +6,22 @@ Independent testing of the real programs found it. In TLS, a master's clock was 
 
 ## Cause
 
-Certificates are dated an hour before their issue, and that date was held against the local wall clock.
+Certificates were dated an hour before their issue, and that date is held against the local wall clock.
 
 ## Fix
 
-Dates are judged by a time that does not go back while the process runs: the later of the wall clock, and its reading at the start plus the time since.
+Certificates and authorities are now good from 1970. The date of issue, from which the warning near their end is reckoned, is in the subject.
 
-A first fix judged a certificate as of its own date if that was later than the clock. It passed its test and failed the original case, because Go's TLS server checks a caller's dates before we see them. It would also have let a server start with a clock that is far behind, and then refuse callers.
+Two earlier fixes failed:
+- To judge a certificate as of its own date passed its test and failed the original case, because Go's TLS server checks a caller's dates before we see them.
+- To judge dates by a time that never goes back within a process passed that case. But independent testing started a replica with its clock ten days ahead, and it then refused certificates near their end for good.
 
-Three cases stay open. A server that starts with a clock over an hour behind, and whose own certificate is older still, refuses certificates that were issued since. A machine whose clock jumps past the certificates' end trusts nobody. It cannot tell that from a clock that has been put right, after which expired certificates must be refused; to count only by the monotonic clock would let a process that started with a slow clock accept them for good. And the Python client leaves dates to OpenSSL, which can skip the check of the start only together with that of the end.
+Two cases stay open. Certificates and authorities from an earlier release keep their dates until they are replaced. And a machine whose clock jumps past the certificates' end trusts nobody. It cannot tell that from a clock that has been put right, after which expired certificates must be refused.
 
 ## Test
 
-`TestWallClockThatHasGoneBackRefusesNobody`. `TestWallClockThatJumpsPastTheCertificatesEndKeepsItsConnections` is expected to fail.
+`TestWallClockThatHasGoneBackRefusesNobody`, and `TestNewCertificateIsNotNearItsEnd` for the warning. `TestWallClockThatHasGoneBackRefusesNoCertificateOfAnEarlierRelease` and `TestWallClockThatJumpsPastTheCertificatesEndKeepsItsConnections` are expected to fail.
 
 ## Cost
 
-A process that started with its clock ahead takes certificates to end that much sooner, until it is restarted.
+A server of the previous release that is given such a certificate warns daily that it is near its end.

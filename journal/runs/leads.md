@@ -17,7 +17,7 @@ Reviews had noted each of these, from reading or from one sighting. Each was the
 | A command that sent nothing says that its change may take effect. | [Fixed](../bugs/command-in-doubt-though-it-sent-nothing.md). |
 | One tenant's flood of narrow links keeps others waiting. | [Fixed in part](../bugs/flood-fills-a-narrow-link.md): see the README. |
 | A backup whose source fails exits 2. | [Fixed](../bugs/broken-backup-blames-the-input.md). |
-| A handle fails with `ErrPermission`, and not `ErrGone`. | No bug: see below. |
+| A handle fails with `ErrPermission`, and not `ErrGone`. | Real, and open: see below, and the README. |
 
 ## A crash before a doubt is synced
 

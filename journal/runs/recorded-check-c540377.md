@@ -134,4 +134,5 @@ Storage was read only in part.
 
 ## What became of these
 
-The [dropped guards](../bugs/guard-of-an-acl-went-untested.md) were then mended, and the page on upgrading now gives the cache lease.
+The [dropped guards](../bugs/guard-of-an-acl-went-untested.md) were then mended, and the page on upgrading now gives the cache lease. [The waits at a narrow proxy](../bugs/small-calls-wait-behind-other-clients-uploads.md) were traced, and are a known issue.
+An independent review found the check's change weaker in one step, and [made it as strict](testing-clients-and-tools-fixes.md).

@@ -134,3 +134,18 @@ func TestAProxyIsCongestedIfCallsQueueForItsLink(t *testing.T) {
 		t.Error("its calls have waited for 2 s, and it does not say so")
 	}
 }
+
+// Other clients' uploads fill the queue into the proxy, so the master's small batches come whole, but seconds late.
+// That is all that the proxy sees, and it is what a busy master shows too.
+func TestKnownIssueProxyWhoseMastersAnswersAreOnlyLateKeepsItsClients(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	w.run(5 * time.Second)
+	knownbug.Expect(t, func() error {
+		if pong := w.relay.pong(); !pong.Congested && !pong.CutOff {
+			return fmt.Errorf("a call has waited 5 s, and its client is told %v", pong)
+		}
+		return nil
+	})
+}

@@ -222,7 +222,7 @@ func TestLeaderIsCurrentOrTheServerFails(t *testing.T) {
 // By the time that its session ends, the address that it was given leads to another cell.
 func TestNextSessionIsWithTheSameCell(t *testing.T) {
 	t.Parallel()
-	ours, other := bastiontest.Start(t), bastiontest.Start(t)
+	ours, other := bastiontest.Start(t, bastiontest.Leases(time.Minute, time.Second)), bastiontest.Start(t)
 	ctx, opened := ours.Context(), 0
 	expect.That(ours.Dial().Create(ctx, "/ours", nil)).OK(t)
 	s := expect.That(Listen(Config{

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -28,17 +29,18 @@ const (
 // files are a directory's contents, by name.
 type files map[string]string
 
-func readFiles(dir string) (files, error) {
-	f := files{}
+// readFiles returns those that it could read, even with an error.
+func readFiles(dir string) (f files, failure error) {
+	f = files{}
 	for _, name := range []string{AuthorityFile, CertificateFile, KeyFile, RevokedFile, TicketFile} {
 		text, err := os.ReadFile(filepath.Join(dir, name))
 		optional := name == RevokedFile || name == TicketFile
 		if err != nil && !(optional && errors.Is(err, fs.ErrNotExist)) {
-			return nil, err
+			failure = cmp.Or(failure, err)
 		}
 		f[name] = string(text)
 	}
-	return f, nil
+	return f, failure
 }
 
 // A bundle is one reading of a directory. It never changes.
@@ -179,7 +181,7 @@ func (b *bundle) verify(shown []*x509.Certificate, use x509.ExtKeyUsage) (chain,
 	for _, cert := range shown[1:] {
 		intermediates.AddCert(cert)
 	}
-	chains, err := shown[0].Verify(x509.VerifyOptions{CurrentTime: steadyTime(), Roots: b.pool, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{use}})
+	chains, err := shown[0].Verify(x509.VerifyOptions{Roots: b.pool, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{use}})
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +223,6 @@ func expiry(c chain) time.Time {
 // config is what both ends have in common. journal/tls.md has the cost of each choice.
 func (b *bundle) config() *tls.Config {
 	return &tls.Config{
-		Time:                        steadyTime,
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{b.certificate},
 		DynamicRecordSizingDisabled: true, // a frame is of no use until all of it has come

@@ -51,10 +51,13 @@ func (c *Credentials) current() (b *bundle, loadErr error) {
 
 func (c *Credentials) reload() error {
 	f, err := readFiles(c.dir)
-	if err != nil || c.bundle != nil && maps.Equal(f, c.bundle.files) {
-		return err
+	var b *bundle
+	if err == nil {
+		if c.bundle != nil && maps.Equal(f, c.bundle.files) {
+			return nil
+		}
+		b, err = parseBundle(f)
 	}
-	b, err := parseBundle(f)
 	if err == nil && c.bundle != nil && b.self != c.self {
 		err = fmt.Errorf("%s now names %v, not %v; that takes a restart", CertificateFile, b.self, c.self)
 	}

@@ -17,6 +17,3 @@ func (c *Credentials) StopReloading() {
 	defer c.mu.Unlock()
 	c.readAt = time.Now().Add(time.Hour)
 }
-
-// ShiftWallClock makes the wall clock seem to have jumped, for the whole process.
-func ShiftWallClock(by time.Duration) { wallShift.Store(int64(by)) }

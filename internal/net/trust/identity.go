@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -70,4 +71,18 @@ func (id Identity) Principal() *pb.Principal { return &pb.Principal{Name: id.Nam
 // IsServer reports whether its holder may take connections.
 func (id Identity) IsServer() bool {
 	return id.Role == pb.Principal_PROXY || id.Role == pb.Principal_REPLICA
+}
+
+// SetIssued dates a certificate that is about to be signed. It is good from 1970, so that no machine refuses it
+// because its own wall clock is behind: a master would stay in office meanwhile. The subject has the real date.
+func SetIssued(template *x509.Certificate, at time.Time) {
+	template.NotBefore, template.Subject.SerialNumber = time.Unix(0, 0), at.UTC().Format(time.RFC3339)
+}
+
+// issued returns when a certificate was made, whoever made it.
+func issued(cert *x509.Certificate) time.Time {
+	if at, err := time.Parse(time.RFC3339, cert.Subject.SerialNumber); err == nil {
+		return at
+	}
+	return cert.NotBefore
 }

@@ -1,10 +1,16 @@
 package trust_test
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/net/trust"
@@ -186,12 +192,39 @@ func TestThoseWhoStallInAHandshakeDelayNobody(t *testing.T) {
 	wantClosed(t, first)
 }
 
+// loadIn2000 holds a certificate to the rules for a caller's, in a bubble whose wall clock shows the year 2000.
+func loadIn2000(t *testing.T, dir string) (err error) {
+	synctest.Test(t, func(*testing.T) { _, err = trust.Load(dir) })
+	return err
+}
+
 func TestWallClockThatHasGoneBackRefusesNobody(t *testing.T) {
 	c := newCell(t)
-	p1, alice := c.serve("p1"), c.load("client", "alice")
-	trust.ShiftWallClock(-2 * time.Hour)
-	defer trust.ShiftWallClock(0)
-	p1.want(t, alice.ClientDialer(plain), "alice,resumed=false")
+	c.issue("client", "alice", time.Hour)
+	must(t, loadIn2000(t, c.Dir("alice")))
+}
+
+func TestWallClockThatHasGoneBackRefusesNoCertificateOfAnEarlierRelease(t *testing.T) {
+	c := newCell(t)
+	c.issue("client", "alice", time.Hour)
+	pair := func(name string) tls.Certificate {
+		return expect.That(tls.X509KeyPair([]byte(c.read(name, trust.CertificateFile)), []byte(c.read(name, trust.KeyFile)))).OK(t)
+	}
+	signer, old := pair("authority"), pair("alice").Leaf
+	old.NotBefore = time.Now().Add(-time.Hour)
+	der := expect.That(x509.CreateCertificate(rand.Reader, old, signer.Leaf, old.PublicKey, signer.PrivateKey)).OK(t)
+	c.write("alice", trust.CertificateFile, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})))
+	expect.That(trust.Load(c.Dir("alice"))).OK(t)
+	knownbug.Expect(t, func() error { return loadIn2000(t, c.Dir("alice")) })
+}
+
+func TestNewCertificateIsNotNearItsEnd(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	p1 := c.serve("p1")
+	c.issue("", "p1", time.Hour)
+	expect.Eventually(t, "it has looked at both", p1.logged("reloaded"))
+	expect.Equal(t, p1.logged("near its end")(), false)
 }
 
 // Nothing tells a clock that has jumped from one that has been put right, and an expired certificate must be refused.
@@ -205,14 +238,22 @@ func TestWallClockThatJumpsPastTheCertificatesEndKeepsItsConnections(t *testing.
 
 func TestRevocationIsHeededThoughOtherFilesAreUnusable(t *testing.T) {
 	t.Parallel()
-	c := newCell(t)
-	p1, alice := c.serve("p1"), c.unaware("alice")
-	conn := p1.want(t, alice, "alice,resumed=false")
-	c.write("p1", trust.KeyFile, "damaged")
-	expect.That(c.Revoke("alice")).OK(t)
-	wantClosedWithin(t, conn, 30*time.Second)
-	_, _, err := p1.call(t, alice)
-	wantError(t, err, "refused our certificate")
+	for name, spoil := range map[string]func(string) error{
+		"damaged": func(file string) error { return os.WriteFile(file, []byte("rubbish"), 0o600) },
+		"missing": os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCell(t)
+			p1, alice := c.serve("p1"), c.unaware("alice")
+			conn := p1.want(t, alice, "alice,resumed=false")
+			must(t, spoil(filepath.Join(c.Dir("p1"), trust.KeyFile)))
+			expect.That(c.Revoke("alice")).OK(t)
+			wantClosedWithin(t, conn, 30*time.Second)
+			_, _, err := p1.call(t, alice)
+			wantError(t, err, "refused our certificate")
+		})
+	}
 }
 
 func TestRevocationIsNotLostInAnUnendedLine(t *testing.T) {

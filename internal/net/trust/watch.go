@@ -127,7 +127,7 @@ func (n *changeLogger) update(b *bundle, loadErr error) {
 		n.log.Warn("cannot reload the credentials; keeping the last", "error", loadErr)
 	}
 
-	life := b.expires.Sub(b.certificate.Leaf.NotBefore)
+	life := b.expires.Sub(issued(b.certificate.Leaf))
 	if today := dayOf(time.Now()); time.Until(b.expires) < life/10 && today != n.warnedDay {
 		n.warnedDay = today
 		n.log.Warn("the certificate is near its end; renew it with 'bastion certs issue'", "expires", b.expires)

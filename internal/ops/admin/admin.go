@@ -23,7 +23,6 @@ import (
 const (
 	pause         = 20 * time.Millisecond // between attempts
 	replyDeadline = 7 * time.Second       // above the longest that a replica takes to say no
-	statusWait    = 3 * time.Second       // above the longest that a server takes to give a status
 )
 
 var (
@@ -97,33 +96,23 @@ func (c Cell) Evict(ctx context.Context, session uint64) error {
 // so, acknowledged writes may be lost.
 func (c Cell) Vouch(ctx context.Context, name string) error {
 	return c.retry(ctx, func(status bastion.Status) error {
-		if status.Master == "" && statusOf(status, name).Addr == "" {
-			status = c.statusNaming(ctx, name, status)
+		if statusOf(status, name).Addr == "" && mayBeOutOfDate(status) {
+			return unsentError{pb.Errorf(pb.Code_OVERLOADED, "the server that answered knows no replica %q, but reaches too few others to be sure", name)}
 		}
 		_, err := c.ask(ctx, status, name, &pb.AdminRequest{Vouch: true})
 		return err
 	})
 }
 
-// statusNaming asks at every address for a status of the same cell that has the replica, and failing that returns
-// the one that it was given. With no master, that may come from a server that has missed a change of members.
-func (c Cell) statusNaming(ctx context.Context, replica string, known bastion.Status) bastion.Status {
-	ctx, cancel := context.WithTimeout(ctx, statusWait)
-	defer cancel()
-	addrs := strings.Split(c.Addrs, ",")
-	answers := make(chan bastion.Status, len(addrs))
-	for _, addr := range addrs {
-		go func() {
-			status, _ := bastion.FetchStatus(ctx, addr, bastion.WithDialer(c.dialer()), bastion.WithPlacement(bastion.Pinned)) // zero if it fails
-			answers <- status
-		}()
-	}
-	for range addrs {
-		if s := <-answers; s.CellID != "" && s.CellID == known.CellID && statusOf(s, replica).Addr != "" {
-			return s
+// mayBeOutOfDate reports whether a status may come from a server that has missed a change of members.
+func mayBeOutOfDate(status bastion.Status) bool {
+	silent := 0
+	for _, r := range status.Replicas {
+		if r.State == "unreachable" {
+			silent++
 		}
 	}
-	return known
+	return status.Master == "" && 2*silent >= len(status.Replicas)
 }
 
 func (c Cell) askMaster(ctx context.Context, r *pb.AdminRequest) error {

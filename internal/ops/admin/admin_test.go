@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -110,5 +111,10 @@ func TestVouchDoesNotBelieveAnOldListOfMembers(t *testing.T) {
 	start(stale)
 	for range 10 {
 		must(t, Cell{Addrs: ports.Addr(1) + "," + ports.Addr(0)}.Vouch(ctx, joiner.Name))
+	}
+	briefly, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if err := (Cell{Addrs: ports.Addr(1)}).Vouch(briefly, joiner.Name); !errors.Is(err, bastion.ErrUnavailable) {
+		t.Errorf("when only that member answers: %v", err)
 	}
 }

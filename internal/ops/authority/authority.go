@@ -32,7 +32,6 @@ const (
 	DefaultLifetime = 365 * 24 * time.Hour
 
 	authorityLifetime = 10 * DefaultLifetime
-	clockSkew         = time.Hour // a certificate is good at once on a machine whose clock is behind
 	home              = "authority"
 	// seedFile holds the ticket secret that does not expire, from which each
 	// server's is derived. It never leaves the authority's directory.
@@ -192,7 +191,8 @@ func sign(template *x509.Certificate, signer *tls.Certificate) (certPEM, keyPEM 
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.BasicConstraintsValid = time.Now().Add(-clockSkew), true
+	trust.SetIssued(template, time.Now())
+	template.BasicConstraintsValid = true
 	cert, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return nil, nil, err
