@@ -89,6 +89,35 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
+// awaitMaster returns a status that names one. The cell has the shipped timeouts, so any stall may bring about an election.
+func awaitMaster(t *testing.T) (status bastion.Status) {
+	t.Helper()
+	admin := bastion.WithCredentials(must(bastion.LoadCredentials(ca.Dir("admin"))))
+	eventually(t, "there is a master", func() bool {
+		status = must(bastion.FetchStatus(within(t), servers[1].Addr, admin))
+		return status.Master != ""
+	})
+	return status
+}
+
+// underOneMaster runs an attempt that a change of master may spoil. Its error is excused only if there was one, and then it is run again.
+func underOneMaster(t *testing.T, attempt func(bastion.Status) error) {
+	t.Helper()
+	eventually(t, "a master lasts through an attempt", func() bool {
+		before := awaitMaster(t)
+		err := attempt(before)
+		if err == nil {
+			return true
+		}
+		time.Sleep(time.Second) // a status may be so old
+		if awaitMaster(t).Epoch == before.Epoch {
+			t.Fatal(err)
+		}
+		t.Log("trying again under another master:", err)
+		return false
+	})
+}
+
 func wantForbidden(t *testing.T, what string, err error) {
 	t.Helper()
 	if !errors.Is(err, bastion.ErrPermission) {

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -13,32 +14,38 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// linkToMaster returns a function that makes calls as a proxy does, in any session's name.
-func (c caller) linkToMaster(t *testing.T) func(token uint64, r *pb.Request) *pb.Reply {
-	status := must(bastion.FetchStatus(within(t), servers[1].Addr, bastion.WithCredentials(must(bastion.LoadCredentials(ca.Dir("admin"))))))
-	master := status.Replicas[slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == status.Master })]
-	conn := wire.NewConn(must(c.greet(t, master.Addr, &pb.Hello{Role: pb.Hello_PROXY})), wire.ServerLimits)
-	return func(token uint64, r *pb.Request) *pb.Reply {
+// callMaster makes a call as a proxy does, in any session's name.
+func (c caller) callMaster(t *testing.T, token uint64, r *pb.Request) (reply *pb.Reply) {
+	underOneMaster(t, func(status bastion.Status) error {
+		master := status.Replicas[slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == status.Master })]
+		conn := wire.NewConn(must(c.greet(t, master.Addr, &pb.Hello{Role: pb.Hello_PROXY})), wire.ServerLimits)
+		defer conn.Close()
 		conn.Send(&pb.Uplink{Epoch: status.Epoch, Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}}, false)
 		for {
 			d := &pb.Downlink{}
-			check(conn.Receive(d))
+			if err := conn.Receive(d); err != nil {
+				return err
+			}
 			if len(d.Replies) > 0 {
-				return d.Replies[0].Reply
+				reply = d.Replies[0].Reply
+				return nil
+			}
+			if d.Report != nil && awaitMaster(t).Epoch != status.Epoch {
+				return errors.New("the master has changed")
 			}
 		}
-	}
+	})
+	return reply
 }
 
 func TestAProxysKeyMakesNoAdministrator(t *testing.T) {
 	root := &pb.Principal{Name: "admin", Role: pb.Principal_ADMIN}
 	token := pb.Token(entryPoint{server: servers[0]}.enter(t, holder("admin"), &pb.Hello{}).open(t, nil).Secret, root)
 	for c, allowed := range map[caller]bool{newHolder("proxy", "stolen"): false, holder("r1"): true} {
-		call := c.linkToMaster(t)
 		for what, reply := range map[string]*pb.Reply{
-			"a new session": call(0, &pb.Request{Id: 1, Open: &pb.Open{Nonce: rand.Uint64(), Principal: root}}),
-			"a question":    call(0, &pb.Request{Id: 2, Question: &pb.Question{Sessions: &pb.SessionCursor{}}}),
-			"a quota":       call(token, &pb.Request{Id: 3, Change: &pb.Change{Quota: &pb.Quota{Principal: "nobody", Files: 1}}}),
+			"a new session": c.callMaster(t, 0, &pb.Request{Id: 1, Open: &pb.Open{Nonce: rand.Uint64(), Principal: root}}),
+			"a question":    c.callMaster(t, 0, &pb.Request{Id: 2, Question: &pb.Question{Sessions: &pb.SessionCursor{}}}),
+			"a quota":       c.callMaster(t, token, &pb.Request{Id: 3, Change: &pb.Change{Quota: &pb.Quota{Principal: "nobody", Files: 1}}}),
 		} {
 			if allowed {
 				check(reply.Error.Err())

@@ -2,6 +2,7 @@ package security
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -85,46 +86,52 @@ func TestAStolenSecretIsOfNoUseInACall(t *testing.T) {
 func TestNobodyAcknowledgesForAnother(t *testing.T) {
 	atEveryDoor(t, func(t *testing.T, d entryPoint) {
 		t.Parallel()
-		v, mallory := newVictim(t, d), newHolder("client", "mallory")
-		accomplice := d.enter(t, mallory, &pb.Hello{})
-		accomplice.open(t, nil)
-		cachers := []*rawConn{v.rawConn, accomplice}
-		lapse := time.After(pb.MaxCacheLease) // the leases that are renewed below last at least until then
-		for _, l := range cachers {
-			l.send(&pb.ClientFrame{KeepAlive: 1})
-			if a := l.ask(&pb.Request{Read: &pb.Read{Name: v.path, Interest: 1}}).Answer; !a.GetCacheable() {
-				t.Fatalf("the answer may not be cached: %v", a)
-			}
-		}
-		thief := d.enter(t, mallory, &pb.Hello{Session: v.secret, Principal: &pb.Principal{Name: v.name}})
-		thief.send(&pb.ClientFrame{KeepAlive: 1 << 62}) // to be taken for the session's newest connection
-
-		written := make(chan error, 1)
-		go func() { written <- errOf(v.admin.Write(within(t), v.path, []byte("new"))) }()
-		var ack *pb.Ack
-		for _, l := range cachers {
-			told := l.await(func(f *pb.ServerFrame) bool { return len(f.Invalidations) > 0 }).Invalidations[0]
-			ack = &pb.Ack{Epoch: told.Epoch, Id: told.Id}
-		}
-		for _, l := range []*rawConn{thief, accomplice} {
-			l.send(&pb.ClientFrame{Acks: []*pb.Ack{ack, ack}, Forgets: []*pb.Forget{{Name: v.path, Interest: 1}}})
-		}
-		select {
-		case err := <-written:
-			t.Fatalf("the write did not wait for the victim: %v", err)
-		case <-time.After(time.Second):
-		}
-		v.send(&pb.ClientFrame{Acks: []*pb.Ack{ack}})
-		select {
-		case err := <-written:
-			check(err)
-		case <-lapse:
-			t.Fatal("the victim's own acknowledgement did not count")
-		}
-		// A lapse would come only a moment after that timer, so the master is asked too.
-		slowWrites := d.atReplica().enter(t, holder("admin"), &pb.Hello{}).ask(&pb.Request{Question: &pb.Question{SlowWrites: true}}).Diagnostics.GetSlowWrites()
-		if !slices.ContainsFunc(slowWrites.GetRecent(), func(h *pb.SlowWrite) bool { return h.Name == v.path && !h.Lapsed }) {
-			t.Errorf("the write did not end with the victim's acknowledgement: %v", slowWrites)
-		}
+		underOneMaster(t, func(bastion.Status) error { return acknowledgeForAnother(t, d) })
 	})
+}
+
+// acknowledgeForAnother returns an error if the victim's own acknowledgement has not ended the write, which only the master that asked for it can tell.
+func acknowledgeForAnother(t *testing.T, d entryPoint) error {
+	v, mallory := newVictim(t, d), newHolder("client", "mallory")
+	accomplice := d.enter(t, mallory, &pb.Hello{})
+	accomplice.open(t, nil)
+	cachers := []*rawConn{v.rawConn, accomplice}
+	lapse := time.After(pb.MaxCacheLease) // the leases that are renewed below last at least until then
+	for _, l := range cachers {
+		l.send(&pb.ClientFrame{KeepAlive: 1})
+		if a := l.ask(&pb.Request{Read: &pb.Read{Name: v.path, Interest: 1}}).Answer; !a.GetCacheable() {
+			t.Fatalf("the answer may not be cached: %v", a)
+		}
+	}
+	thief := d.enter(t, mallory, &pb.Hello{Session: v.secret, Principal: &pb.Principal{Name: v.name}})
+	thief.send(&pb.ClientFrame{KeepAlive: 1 << 62}) // to be taken for the session's newest connection
+
+	written := make(chan error, 1)
+	go func() { written <- errOf(v.admin.Write(within(t), v.path, []byte("new"))) }()
+	var ack *pb.Ack
+	for _, l := range cachers {
+		told := l.await(func(f *pb.ServerFrame) bool { return len(f.Invalidations) > 0 }).Invalidations[0]
+		ack = &pb.Ack{Epoch: told.Epoch, Id: told.Id}
+	}
+	for _, l := range []*rawConn{thief, accomplice} {
+		l.send(&pb.ClientFrame{Acks: []*pb.Ack{ack, ack}, Forgets: []*pb.Forget{{Name: v.path, Interest: 1}}})
+	}
+	select {
+	case err := <-written:
+		t.Fatalf("the write did not wait for the victim: %v", err)
+	case <-time.After(time.Second):
+	}
+	v.send(&pb.ClientFrame{Acks: []*pb.Ack{ack}})
+	select {
+	case err := <-written:
+		check(err)
+	case <-lapse:
+		return errors.New("the victim's own acknowledgement did not count")
+	}
+	// A lapse would come only a moment after that timer, so the master is asked too.
+	slowWrites := d.atReplica().enter(t, holder("admin"), &pb.Hello{}).ask(&pb.Request{Question: &pb.Question{SlowWrites: true}}).Diagnostics.GetSlowWrites()
+	if !slices.ContainsFunc(slowWrites.GetRecent(), func(h *pb.SlowWrite) bool { return h.Name == v.path && !h.Lapsed }) {
+		return fmt.Errorf("the write did not end with the victim's acknowledgement: %v", slowWrites)
+	}
+	return nil
 }

@@ -88,9 +88,14 @@ func TestStrangersMayOnlyProbe(t *testing.T) {
 		}
 		prober := showing("", tls.Certificate{})
 		for _, call := range [][3]string{{"GET", "/livez"}, {"GET", "/readyz"}, {"POST", "/grpc.health.v1.Health/Check", "{}"}} {
-			if status, answer := prober.request(t, server, call[0], call[1], call[2]); status != http.StatusOK {
-				t.Errorf("%v: %d %s", call, status, answer)
-			}
+			eventually(t, server.Name+" is ready", func() bool { // which it is not during an election
+				status, answer := prober.request(t, server, call[0], call[1], call[2])
+				unready := call[1] == "/readyz" && status == http.StatusServiceUnavailable
+				if status != http.StatusOK && !unready {
+					t.Errorf("%v: %d %s", call, status, answer)
+				}
+				return !unready
+			})
 		}
 		if status, _ := prober.request(t, server, "GET", "/livez/../metrics", ""); status != http.StatusUnauthorized {
 			t.Errorf("metrics by way of a probe: %d", status)
