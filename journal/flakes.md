@@ -82,3 +82,31 @@ With the process stopped for up to 0.7 s, the repaired test passed more than 30 
 Twice `bastion dev` exited before a Python test could use its cell, and its message was thrown away. We infer that a port was taken: Python held a block of ports by its last, as Go does,
 but did not look whether anything listened on the others, and at the time other programs had ports in 9 of the 227 blocks. With a listener put in the block it failed in the same way.
 Now it passes over such a block, and reports what `bastion dev` said if that exits.
+
+## The lab's tests, with servers that stall
+
+The tests of `lab/promises`, `lab/security` and `lab/snippets` were read for what a legal timing could break, and run while each server was frozen, every few seconds, for up to 0.4 to 2 s.
+A stall of a quarter of the election timeout, 50 ms as shipped, can bring about an election. No run showed a wrong answer.
+
+| what failed | cause | change |
+|---|---|---|
+| `TestLoadThroughHandovers`, `TestCopiedDirectoryMakesNoSecondMaster`, `TestCellsOfOneNameServeOnlyTheirOwn` | A handover was refused at once if its successor was a moment late. | In the system: [it waits](bugs/handover-refused-a-successor-that-was-late.md). |
+| `TestNobodyAcknowledgesForAnother` | Only the master that asked for an acknowledgement counts it, and lists the write as slow. | If those two checks fail and the epoch has changed, it starts again. A write that does not wait is never excused. |
+| `TestAProxysKeyMakesNoAdministrator` | It took one status, which named no master. Its raw link would not have followed a new one either. | It waits for a master, and calls again only if the epoch has changed. |
+| `TestRunbook`, with a stall forced after the installation | One status had to say "2 more failures", but a replica that is silent for 0.2 s counts as failed. | Status has 100 tries. |
+| `TestLoadThroughHandovers`, with a stall forced after a handover | The successor lost office before the test had looked. | It accepts a master who says that it took over from that successor, which was silent or slow. |
+
+These were found by reading, and not seen to fail:
+
+- `TestStrangersMayOnlyProbe` wanted 200 from `/readyz`, which rightly gives 503 during an election. It waits through that answer alone.
+- `TestRollingUpgradeUnderLoad` wanted one status to say what every replica supports. It asks again only if one was unreachable.
+- `TestLoadThroughShrinkingAndRestart` asked twice who was master, and could have chosen one replica twice.
+- The lab drew each cell's subnet at random from 32,512, and did not claim it, so two cells could have had one. It now does: `TestSubnetIsNotGivenTwice`.
+
+Left alone:
+
+- `TestBystanderIsServedBesideAHostileTenant` forbids any election, which is its point. By reading, a stall of its master alone for 0.5 to 2 s would fail it.
+- With every server frozen for two fifths of the time, `TestCacheSurvivesALapse` never got its cache filled, and `TestDeadWaiterAndDeadSharerBlockNobody` waited in vain for an expiry.
+- Two cases of `TestReplicaOfAnEarlierCellIsNeverElected` once lost their masters within the same half second, with nothing in the logs, and never settled. That suggests a signal from outside, but we did not show it.
+  It did not recur in 27 more cases. A failed test now says of each server whether it was running, stopped or gone, and how it ended.
+- The stall of `TestLoadOnSmallCells/1` did not recur in 12 runs, with its replica frozen for most of the time. Nor did that of `TestLoadThroughCombinedFaults`, in one run on busy cores.

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tallowmere/bastion"
 )
 
 func TestLoadThroughHandovers(t *testing.T) {
@@ -18,7 +21,7 @@ func TestLoadThroughHandovers(t *testing.T) {
 	for i := range 10 {
 		next := c.replicas[(i+1)%5]
 		c.command("handover", next.name).exits(t, 0)
-		equal(t, "the master", c.master().name, next.name)
+		c.wantMasterOrPredecessor(next)
 		if i%3 == 0 {
 			l.advance()
 		}
@@ -28,6 +31,20 @@ func TestLoadThroughHandovers(t *testing.T) {
 	kill(dead)
 	c.command("handover", dead.name, "--timeout", "3s").refuses(t)
 	l.finish()
+}
+
+// wantMasterOrPredecessor requires that a replica is master, or that the master took over from it. A stall can cost it its office at once.
+func (c *cell) wantMasterOrPredecessor(r *process) {
+	c.t.Helper()
+	var s bastion.Status
+	eventually(c.t, "there is a master", func() bool {
+		s = status(c.replicas...)
+		return s.Master != ""
+	})
+	stalled := regexp.MustCompile(" ago: " + r.name + " (fell silent|resigned because .*slow)")
+	if s.Master != r.name && !stalled.MatchString(s.Succession) {
+		c.t.Fatalf("the master is %s, want %s: %s", s.Master, r.name, s.Succession)
+	}
 }
 
 func TestLoadThroughRollingRestart(t *testing.T) {
@@ -119,7 +136,8 @@ func TestLoadThroughShrinkingAndRestart(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)
 	l := startLoad(c)
-	old := []*process{c.master(), c.except(c.master())[0]}
+	master := c.master()
+	old := []*process{master, c.except(master)[0]}
 	if alone := c.command("member", "remove", old[0].name).exits(t, 1); !strings.Contains(alone.stderr, "odd number") {
 		t.Fatalf("member remove complained %q", alone.stderr)
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -95,17 +96,32 @@ func start(ps ...*process) {
 	}
 }
 
+var runState = regexp.MustCompile(`State:.*`)
+
+// state tells a server that was silent from one that was stopped or had gone.
+func (p *process) state() string {
+	switch {
+	case p.cmd == nil:
+		return "never started"
+	case !p.running():
+		return p.cmd.ProcessState.String()
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.cmd.Process.Pid)) // it may be exiting
+	return string(runState.Find(status))
+}
+
 var crash = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE).{0,1000}.{0,1000}`)
 
 // finish ends the process with its test, which fails if the process ever panicked.
 func (p *process) finish() {
+	state := p.state()
 	p.stop()
 	log, _ := os.ReadFile(p.log) // absent if it never ran
 	if trace := crash.Find(log); trace != nil {
 		p.t.Errorf("%s crashed:\n%s", p.name, trace)
 	}
 	if p.t.Failed() {
-		p.t.Logf("end of the log of %s:\n%s", p.name, log[max(0, len(log)-2000):])
+		p.t.Logf("end of the log of %s (%s):\n%s", p.name, state, log[max(0, len(log)-2000):])
 	}
 }
 

@@ -127,6 +127,20 @@ func (s *site) run(status int, words, program string, args ...string) {
 	}
 }
 
+// awaitInStatus waits until a program's status has the words. It asks again only if a replica has not answered,
+// as when it stalls for 0.4 s, since what that one supports is then unknown.
+func (s *site) awaitInStatus(words, program string) {
+	s.t.Helper()
+	s.await("status to say "+words, func(bastion.Status) bool {
+		out, err := exec.Command(program, "status", "--cell", s.addrs, "--timeout", testcell.Timeout.String()).CombinedOutput()
+		said := strings.Contains(string(out), words)
+		if (err != nil || !said) && !strings.Contains(string(out), "unreachable") {
+			s.t.Fatalf("bastion status: want %q, got %v:\n%s", words, err, out)
+		}
+		return err == nil && said
+	})
+}
+
 // wantNothingSetAside also checks that no server has exited by itself.
 func (s *site) wantNothingSetAside() {
 	s.t.Helper()

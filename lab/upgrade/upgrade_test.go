@@ -30,7 +30,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	u.roll(u.next, u.Replicas[:4])
 	u.run(1, fmt.Sprintf("r5 supports cell version %v, not %d", version.Cell, nextVersion), u.next, "raise-version")
 	u.roll(u.next, u.Replicas[4:])
-	u.run(0, fmt.Sprint("every replica supports version ", nextVersion), u.shipped, "status")
+	u.awaitInStatus(fmt.Sprint("every replica supports version ", nextVersion), u.shipped)
 	u.run(1, "run the upgraded program", u.shipped, "raise-version")
 
 	u.goBack()
