@@ -18,6 +18,9 @@ import (
 // a server that is down.
 const port = 17400
 
+// claimPort holds a subnet. It is not port, at which the same address has the shards' board.
+const claimPort = port - 1
+
 // maxProcesses is how many fit in one /24.
 const maxProcesses = 254
 
@@ -109,7 +112,7 @@ func Start(cfg Config) (*Cell, error) {
 func claimSubnet() (subnet netip.Addr, claim net.Listener, err error) {
 	for range 100 {
 		subnet = netip.AddrFrom4([4]byte{127, byte(1 + rand.N(127)), byte(rand.N(256)), 0})
-		if claim, err = net.Listen("tcp", netip.AddrPortFrom(subnet, port).String()); err == nil {
+		if claim, err = net.Listen("tcp", netip.AddrPortFrom(subnet, claimPort).String()); err == nil {
 			return subnet, claim, nil
 		}
 	}
