@@ -93,6 +93,7 @@ A stall of a quarter of the election timeout, 50 ms as shipped, can bring about 
 | `TestLoadThroughHandovers`, `TestCopiedDirectoryMakesNoSecondMaster`, `TestCellsOfOneNameServeOnlyTheirOwn` | A handover was refused at once if its successor was a moment late. | In the system: [it waits](bugs/handover-refused-a-successor-that-was-late.md). |
 | `TestNobodyAcknowledgesForAnother` | Only the master that asked for an acknowledgement counts it, and lists the write as slow. | If those two checks fail and the epoch has changed, it starts again. A write that does not wait is never excused. |
 | `TestAProxysKeyMakesNoAdministrator` | It took one status, which named no master. Its raw link would not have followed a new one either. | It waits for a master, and calls again only if the epoch has changed. |
+| The same, once in 20 runs on busy cores | Its call overtook the news of its link in the replica's loop, and was dropped. | It calls once the replica has reported on that link. |
 | `TestRunbook`, with a stall forced after the installation | One status had to say "2 more failures", but a replica that is silent for 0.2 s counts as failed. | Status has 100 tries. |
 | `TestLoadThroughHandovers`, with a stall forced after a handover | The successor lost office before the test had looked. | It accepts a master who says that it took over from that successor, which was silent or slow. |
 

@@ -20,8 +20,7 @@ func (c caller) callMaster(t *testing.T, token uint64, r *pb.Request) (reply *pb
 		master := status.Replicas[slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == status.Master })]
 		conn := wire.NewConn(must(c.greet(t, master.Addr, &pb.Hello{Role: pb.Hello_PROXY})), wire.ServerLimits)
 		defer conn.Close()
-		conn.Send(&pb.Uplink{Epoch: status.Epoch, Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}}, false)
-		for {
+		for sent := false; ; {
 			d := &pb.Downlink{}
 			if err := conn.Receive(d); err != nil {
 				return err
@@ -30,7 +29,12 @@ func (c caller) callMaster(t *testing.T, token uint64, r *pb.Request) (reply *pb
 				reply = d.Replies[0].Reply
 				return nil
 			}
-			if d.Report != nil && awaitMaster(t).Epoch != status.Epoch {
+			switch {
+			case d.Report == nil:
+			case !sent: // a call that comes before the replica has taken the link up is dropped
+				conn.Send(&pb.Uplink{Epoch: status.Epoch, Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}}, false)
+				sent = true
+			case awaitMaster(t).Epoch != status.Epoch:
 				return errors.New("the master has changed")
 			}
 		}
