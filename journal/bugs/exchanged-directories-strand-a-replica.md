@@ -19,6 +19,8 @@ A file that only earlier releases have used is kept, since no directory names it
 Our first fix erased the file only if the mark named another path. Independent testing found that a moved directory was still stranded if the one that took its path was empty,
 or was an old copy from that path, since neither knows that it was moved.
 
+Our second fix [erased a good proof](upgrade-on-a-full-disk-erases-the-proof.md) if the first start after an upgrade did not get as far as its mark.
+
 A directory is still stranded while a copy of itself runs at its old path, with the same mark. That is as it should be, since the copy may have inherited the proof. Stop the copy, and restart the replica.
 
 ## Test
@@ -27,4 +29,4 @@ A directory is still stranded while a copy of itself runs at its old path, with 
 
 ## Cost
 
-A replica whose first start after an upgrade ends before it has written its mark, as on a full disk, loses its proof. It is then admitted again, as after a reboot.
+None.

@@ -78,13 +78,18 @@ func (d *Dir) EraseOtherWitness(own *WitnessFile) error {
 // it before a proof goes into w. It may be called while the Log and Store are in use.
 func (d *Dir) MarkWitness(w *WitnessFile) error {
 	switch mark, marked, err := d.peekMark(); {
-	case w == nil && !marked, err == nil && mark.names(w):
+	case w == nil && !marked:
 		return nil
 	case w == nil:
 		return d.removeDurably(markName)
+	case err != nil || !mark.names(w):
+		if err := d.root.writeTempLabel(markName, w.mark); err != nil {
+			return err
+		}
+		if err := d.root.commitLabel(markName); err != nil {
+			return err
+		}
 	}
-	if err := d.root.writeTempLabel(markName, w.mark); err != nil {
-		return err
-	}
-	return d.root.commitLabel(markName)
+	w.noteDataTree()
+	return nil
 }

@@ -147,3 +147,29 @@ func TestOnlyAnotherDirectorysWitnessIsVacated(t *testing.T) {
 		})
 	}
 }
+
+// The first start of this release ends before it has written its mark, as a standby on a full disk does.
+func TestEarlierReleasesWitnessIsKeptUntilADirectoryHasNamedIt(t *testing.T) {
+	s := newWitnessSite(t)
+	s.must(os.Truncate(s.file, witnessLabelSize+8*4))
+	dir, err := OpenDir(s.data, Identity{"cell", "r1"}, Options{})
+	s.must(err)
+	defer func() { s.must(dir.Close()) }()
+	for start, marks := range []bool{false, false, true, true} {
+		s.must(dir.VacateWitness(s.file))
+		w, err := OpenWitness(s.folder, s.data, 4)
+		s.must(err)
+		if w.Load(3) != 7 {
+			t.Errorf("start %d finds no proof", start)
+		}
+		if marks {
+			s.must(dir.MarkWitness(w))
+		}
+		s.must(w.Close())
+	}
+	s.must(dir.MarkWitness(nil)) // it is now like another directory at that path
+	s.must(dir.VacateWitness(s.file))
+	if _, err := os.Stat(s.file); err == nil {
+		t.Error("a file that a directory has named is left to another")
+	}
+}

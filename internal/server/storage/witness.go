@@ -12,7 +12,9 @@ package storage
 // so each start removes those whose data directories are gone.
 
 import (
+	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -28,6 +30,15 @@ type WitnessFile struct {
 	mapping []byte
 	words   []atomic.Uint64 // the part of mapping that follows the label
 	mark    witnessMark
+
+	dataTree fileTree // in which the data directory is
+}
+
+// noteDataTree records dataTree after the words. It is no part of the label, so that earlier releases still take the file
+// for their own. It also says that a directory has named the file, so it must follow the mark: see VacateWitness.
+func (w *WitnessFile) noteDataTree() {
+	// Without the note the file is only taken for an earlier release's.
+	_ = binary.Write(io.NewOffsetWriter(w.file, int64(len(w.mapping))), binary.LittleEndian, w.dataTree)
 }
 
 // InPlace reports whether the file is still where the next process will look for it.

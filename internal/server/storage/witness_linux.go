@@ -233,8 +233,15 @@ func EraseWitness(path string) error {
 
 // attach maps the file, and empties it unless its label is the right one.
 func (w *WitnessFile) attach(dataPath string, words int) error {
-	label, err := w.label(dataPath, words)
+	absolute, err := filepath.Abs(dataPath)
 	if err != nil {
+		return err
+	}
+	label, err := w.label(absolute, words)
+	if err != nil {
+		return err
+	}
+	if w.dataTree, err = treeOf(absolute); err != nil {
 		return err
 	}
 	// With its pages allocated now, a full tmpfs is an error here and not a signal later.
@@ -250,28 +257,11 @@ func (w *WitnessFile) attach(dataPath string, words int) error {
 		clear(w.mapping) // first, so that the right label is never found over the wrong words
 		copy(w.mapping, label)
 	}
-	if err := w.noteDataTree(dataPath, int64(size)); err != nil {
-		return errors.Join(err, unix.Munmap(w.mapping))
-	}
 	w.words = unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&w.mapping[witnessLabelSize])), words)
 	return nil
 }
 
-// noteDataTree records, after the words, in which tree the data directory is. It is no part
-// of the label, so that earlier releases still take the file for their own.
-func (w *WitnessFile) noteDataTree(dataPath string, offset int64) error {
-	absolute, err := filepath.Abs(dataPath)
-	if err != nil {
-		return err
-	}
-	tree, err := treeOf(absolute)
-	if err != nil {
-		return err
-	}
-	return binary.Write(io.NewOffsetWriter(w.file, offset), binary.LittleEndian, tree)
-}
-
-// notedTree reads what noteDataTree recorded in the file with this label. It reports false if only earlier releases have used the file.
+// notedTree reads what noteDataTree recorded in the file with this label. It reports false if no directory has named the file.
 func (l witnessLabel) notedTree(file *os.File) (tree fileTree, ok bool) {
 	note := io.NewSectionReader(file, int64(witnessLabelSize+8*l.Words), int64(binary.Size(tree)))
 	err := binary.Read(note, binary.LittleEndian, &tree)
@@ -279,11 +269,7 @@ func (l witnessLabel) notedTree(file *os.File) (tree fileTree, ok bool) {
 }
 
 // label returns the bytes with which the file should begin.
-func (w *WitnessFile) label(dataPath string, words int) ([]byte, error) {
-	absolute, err := filepath.Abs(dataPath)
-	if err != nil {
-		return nil, err
-	}
+func (w *WitnessFile) label(absolute string, words int) ([]byte, error) {
 	text, err := json.Marshal(witnessLabel{witnessFormat, words, w.mark.BootID, w.mark.Inode, []byte(absolute)})
 	if err != nil {
 		return nil, err
@@ -329,7 +315,7 @@ func isOrphaned(file *os.File) bool {
 	// A directory that we cannot see may be another container's, or on a disk that is not mounted.
 	noted, ok := label.notedTree(file)
 	if !ok {
-		return true // an earlier release made it
+		return true // an earlier release made it, or it has never had a proof
 	}
 	tree, err := treeOf(string(label.Data))
 	return err == nil && tree == noted

@@ -43,6 +43,7 @@ func (s *witnessSite) open(data string) *WitnessFile {
 	s.t.Helper()
 	w, err := OpenWitness(s.folder, data, 4)
 	s.must(err)
+	w.noteDataTree() // as when its directory names it
 	return w
 }
 
