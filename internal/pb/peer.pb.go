@@ -242,7 +242,7 @@ type PeerMessage struct {
 	Repeated bool `protobuf:"varint,40,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// On HEARTBEAT_REPLY: the master is much slower to answer pings than the other replicas.
 	Complaint bool `protobuf:"varint,41,opt,name=complaint,proto3" json:"complaint,omitempty"`
-	// On HEARTBEAT_REPLY: the sender's disk or store is too far behind for it to take more entries.
+	// On HEARTBEAT_REPLY: the sender's disk is full, or it or its store is too far behind for it to take more entries.
 	Backlogged bool `protobuf:"varint,42,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	// On TIMEOUT_NOW and RESIGN: the sender has given up its lease, and has this note for its successor.
 	Released bool   `protobuf:"varint,43,opt,name=released,proto3" json:"released,omitempty"`

@@ -573,7 +573,7 @@ var table = []mutant{
 	{"odd voters", "a voter is removed alone", catcher{"consensus", "TestVoterIsNotRemovedWithNobodyInItsPlace"},
 		in("consensus/voters.go", "rest.hasOddVoters(), ", "rest.voters() > 0, ")},
 	{"odd voters", "a learner that could not serve replaces a voter", catcher{"consensus", "TestLearnerThatCouldNotServeGetsNoVote"},
-		in("consensus/voters.go", "f.isFit && ", "")},
+		in("consensus/voters.go", "f.isFit() && ", "")},
 	{"odd voters", "no version turns the rule on", catcher{"node", "TestVotersAreKeptOddFromVersionThree"},
 		in("node/node.go", ">= oddVotersVersion", "< 0*oddVotersVersion")},
 	{"rejoin", "a replica votes in its present term", catcher{"consensus", "TestRolledBackMasterDoesNotLeadItsTermAgain"},

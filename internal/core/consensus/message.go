@@ -102,7 +102,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 // reportHealth adds to the reply to a heartbeat what the master needs to judge itself, and to choose a successor.
 func (n *Node) reportHealth(now clock.Instant, msg *pb.PeerMessage) {
 	msg.Complaint, msg.ProbesFail, msg.Reaches = n.peers.complains(), n.probes.complains(now), n.probes.reaches(now)
-	msg.Backlogged, msg.HasRoom, msg.Sick = n.log.backlogged(), n.log.hasAmpleRoom(), now < n.follower.sickUntil
+	msg.Backlogged, msg.HasRoom, msg.Sick = n.log.backlogged() || n.self.diskFull, n.log.hasAmpleRoom(), now < n.follower.sickUntil
 	msg.Idle = n.log.writes.hasNoneBefore(now.Add(-n.cfg.normalDelay()))
 	msg.InDoubt = n.self.inDoubt
 	msg.Narrow = n.probes.allNarrow && n.cfg.ElectionTimeout >= DefaultElectionTimeout // a shorter one needs every repeat

@@ -238,6 +238,10 @@ func (n *Node) MemberID() uint64 { return n.self.identity.member }
 // votes, but cannot serve. So it is not counted as spare, and is the last choice of successor.
 func (n *Node) SetInDoubt(inDoubt bool) { n.self.inDoubt = inDoubt }
 
+// SetDiskFull says whether this replica waits for room on its disk. It then still answers heartbeats, and
+// in a quiet cell is not far behind for many minutes. But it is not counted as spare, and is given no vote or mastership.
+func (n *Node) SetDiskFull(full bool) { n.self.diskFull = full }
+
 // FromMember reports whether msg comes from a present member of this cell.
 func (n *Node) FromMember(msg *pb.PeerMessage) bool {
 	return msg.Cell == n.self.identity.cell && n.log.position.HasMember(msg.From, msg.FromId)

@@ -31,9 +31,12 @@ type progress struct {
 	narrow                               bool
 	reaches                              []string
 
-	inDoubt bool // likewise: see Node.SetInDoubt
-	isFit   bool // it has replied to a heartbeat, and was then neither in doubt nor backlogged
+	inDoubt  bool // likewise: see Node.SetInDoubt
+	reported bool // it has replied to a heartbeat
 }
+
+// isFit reports whether f has said that it is neither in doubt nor backlogged.
+func (f *progress) isFit() bool { return f.reported && !f.inDoubt && !f.backlogged }
 
 func (f *progress) peer() peer { return peer{f.name, f.id, f.run} }
 
@@ -52,7 +55,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
-		f.inDoubt, f.isFit = msg.InDoubt, !msg.InDoubt && !msg.Backlogged
+		f.inDoubt, f.reported = msg.InDoubt, true
 		f.narrow = msg.Narrow
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches
 		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter) // a release that does not say cannot be waited for
@@ -199,6 +202,11 @@ func (t *progressTracker) keepsUp(now clock.Instant, f *progress) bool {
 	return t.counts(f) && t.answers(now, f) && !t.isFarBehind(f)
 }
 
+// takesEntries reports whether f keeps up, and has not said that its disk or store is stuck.
+func (t *progressTracker) takesEntries(now clock.Instant, f *progress) bool {
+	return t.keepsUp(now, f) && !f.backlogged
+}
+
 func (t *progressTracker) isFarBehind(f *progress) bool {
 	return f.match < t.log.tail.base || t.log.tail.bytesAfter(f.match)-t.log.tail.bytesAfter(t.log.position.Index) > maxInflightBytes
 }
@@ -233,11 +241,11 @@ func (t *progressTracker) supportedUntil(now clock.Instant, timeout time.Duratio
 // is negative if too few keep up as it is.
 func (t *progressTracker) spare(now clock.Instant, members membership) int {
 	count := 0
-	if members.isVoter(t.cfg.Name) {
+	if members.isVoter(t.cfg.Name) && !t.self.diskFull {
 		count++
 	}
 	for _, f := range t.sorted() {
-		if members.isVoter(f.name) && t.keepsUp(now, f) {
+		if members.isVoter(f.name) && t.takesEntries(now, f) {
 			count++
 		}
 	}
@@ -277,7 +285,7 @@ func (t *progressTracker) isBetterPlaced(f, other *progress) bool {
 func (t *progressTracker) successor(now clock.Instant, name string) *progress {
 	var best *progress
 	for _, f := range t.sorted() {
-		fit := t.log.position.members.isVoter(f.name) && t.keepsUp(now, f) && !f.backlogged
+		fit := t.log.position.members.isVoter(f.name) && t.takesEntries(now, f)
 		if fit && (name == "" || name == f.name) && (best == nil || t.isBetterPlaced(f, best)) {
 			best = f
 		}

@@ -54,16 +54,44 @@ func (n *Node) RemoveMember(now clock.Instant, names ...string) error {
 	if err != nil {
 		return err
 	}
-	tooFew := n.leader.tracker.spare(now, members) < 0
-	switch {
-	case tooFew && now.Sub(n.leader.began) < n.cfg.ElectionTimeout:
-		return ErrBusy // it may not have heard from them all yet
-	case tooFew:
-		return fmt.Errorf("without %s too few replicas would be up and proven: bring the others back first", strings.Join(names, " and "))
-	case slices.Contains(names, n.cfg.Name) && present.voters() > 1:
+	if err := n.leader.checkRemoval(now, names, members); err != nil {
+		return err
+	}
+	if slices.Contains(names, n.cfg.Name) && present.voters() > 1 {
 		return ErrMasterLeaves // a sole voter has nobody to hand over to, so it steps down once it has been swapped out
 	}
 	return n.proposeMembers(now, members)
+}
+
+// checkRemoval returns an error if the members that remain might not be able to serve.
+//
+// No sound voter may leave while one in doubt stays, even if the rest are a majority. They may be
+// copies, which together weigh no more in an audit than the one wrong state, so that all would fall into doubt (V4).
+// That also keeps a master that leaves from handing over to a voter in doubt, which would hand back.
+func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining membership) error {
+	t, isNew := &ld.tracker, now.Sub(ld.began) < ld.cfg.ElectionTimeout
+	soundLeaves, inDoubt, unheard := slices.Contains(names, ld.cfg.Name), "", false
+	for _, f := range t.sorted() {
+		switch {
+		case !ld.log.position.members.isVoter(f.name):
+		case slices.Contains(names, f.name):
+			soundLeaves = soundLeaves || t.answers(now, f) && !f.inDoubt && !f.backlogged
+		case t.answers(now, f) && f.inDoubt:
+			inDoubt = f.name
+		case !f.reported:
+			unheard = true
+		}
+	}
+	tooFew, leaving := t.spare(now, remaining) < 0, strings.Join(names, " and ")
+	switch {
+	case isNew && (tooFew || inDoubt != "" || soundLeaves && unheard):
+		return ErrBusy // it may not have heard from them all yet
+	case tooFew:
+		return fmt.Errorf("without %s too few replicas would be up and proven, with room on their disks: bring the others back first", leaving)
+	case soundLeaves && inDoubt != "":
+		return fmt.Errorf("the state of %s is in doubt, and without %s the others might not outweigh it: repair or replace %[1]s first", inDoubt, leaving)
+	}
+	return nil
 }
 
 // MoveMembers proposes new addresses for the members named. A nil error means what it does for AddMember.

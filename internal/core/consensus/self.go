@@ -15,6 +15,7 @@ type localReplica struct {
 	runInfo
 	repaired bool // it was lost, and the Write that says otherwise is under way or done
 	inDoubt  bool // see Node.SetInDoubt
+	diskFull bool // see Node.SetDiskFull
 
 	keepsVotersOdd bool // see Node.KeepVotersOdd
 

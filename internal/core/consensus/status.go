@@ -48,7 +48,7 @@ type Status struct {
 	Refusals []string
 
 	// Spare is how many more voters can fail before commits stop. Only a master
-	// can tell, and it counts no follower that is silent, unproven, far behind or in doubt.
+	// can tell, and it counts no follower that is silent, unproven, far behind, stuck or in doubt.
 	Spare int
 	// Succession is how this replica came to be master, or zero if it is not.
 	Succession Succession
@@ -91,13 +91,13 @@ func (n *Node) Status(now clock.Instant) Status {
 	return s
 }
 
-// votersInDoubt counts, at a master, those that keep up with the log but could not serve.
+// votersInDoubt counts, at a master, those that spare has counted, but that could not serve.
 func (n *Node) votersInDoubt(now clock.Instant) (count int) {
-	if n.self.inDoubt {
+	if n.self.inDoubt && !n.self.diskFull {
 		count++
 	}
 	for _, f := range n.leader.tracker.followers {
-		if f.inDoubt && n.log.position.members.isVoter(f.name) && n.leader.tracker.keepsUp(now, f) {
+		if f.inDoubt && n.log.position.members.isVoter(f.name) && n.leader.tracker.takesEntries(now, f) {
 			count++
 		}
 	}

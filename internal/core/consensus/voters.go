@@ -36,7 +36,7 @@ func (n *Node) KeepVotersOdd(on bool) { n.self.keepsVotersOdd = on }
 // is in doubt or stuck could not stand in for the sound voter that it might replace.
 func (ld *leader) readyLearners(now clock.Instant) (names []string) {
 	for _, m := range ld.log.position.members {
-		if f := ld.tracker.followers[m.Name]; m.Learner && f != nil && f.state == proven && f.isFit && ld.tracker.keepsUp(now, f) {
+		if f := ld.tracker.followers[m.Name]; m.Learner && f != nil && f.state == proven && f.isFit() && ld.tracker.keepsUp(now, f) {
 			names = append(names, m.Name)
 		}
 	}

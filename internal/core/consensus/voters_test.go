@@ -126,6 +126,10 @@ func TestLearnerThatCouldNotServeGetsNoVote(t *testing.T) {
 			func(_ *cell, _, learner *replica) { learner.node.SetInDoubt(true) },
 			func(learner *replica) { learner.node.SetInDoubt(false) },
 		},
+		"its disk is full": {
+			func(_ *cell, _, learner *replica) { learner.node.SetDiskFull(true) },
+			func(learner *replica) { learner.node.SetDiskFull(false) },
+		},
 		"its store is stuck": {
 			func(c *cell, master, learner *replica) { c.fillLogs(master, learner) },
 			func(learner *replica) { learner.noFlush = false },

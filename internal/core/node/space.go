@@ -62,6 +62,7 @@ type spaceReport struct {
 // SetSpace tells the node how much room it has. A node that is never told sets no limits.
 func (n *Node) SetSpace(s Space) {
 	n.spaces.own = &s
+	n.consensus.SetDiskFull(s.Stuck)
 	n.consensus.LimitLog(min(s.Log, n.cfg.Budget.Log()))
 }
 

@@ -69,3 +69,19 @@ func TestMembersCapsAreNotLoggedBeforeVersionThree(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaWhoseDiskIsFullIsNotSpare(t *testing.T) {
+	c := newCell(t)
+	master := c.awaitMaster()
+	full := c.replicas[0]
+	if full == master {
+		full = c.replicas[1]
+	}
+	for want, stuck := range []bool{true, false} {
+		full.node.SetSpace(node.Space{Log: math.MaxInt, Store: math.MaxInt, Stuck: stuck})
+		c.run(time.Second)
+		if spare := int(master.node.Status(c.now).Spare); spare != want {
+			t.Errorf("with a disk that is full: %v, %d are spare", stuck, spare)
+		}
+	}
+}
