@@ -33,7 +33,8 @@ func (dw *diskWriter) writeGroup(group []consensus.Write) error {
 		if err := dw.write(w); err != nil {
 			return err
 		}
-		sync = sync || w.Sync
+		// Only a sync frees what was compacted, and a follower that awaits a snapshot may have no other.
+		sync = sync || w.Sync || w.Compact != 0
 	}
 	if !sync {
 		return nil

@@ -344,6 +344,24 @@ func TestLogReusesSegmentsAndBoundsSpares(t *testing.T) {
 	write(200, 20)
 }
 
+func TestLogGivesBackTheRoomThatLargeSyncsTook(t *testing.T) {
+	disk := newLogDisk()
+	opts := testOptions(disk)
+	l := newLogScript(0, 0).reopen(t, opts)
+	const entries = 2 * maxSpares
+	for index := range uint64(entries) {
+		appendSynced(l, index+1, make([]byte, 10*opts.SegmentSize))
+	}
+	appendSynced(l, entries+1, nil)
+	check(l.Compact(entries + 1))
+	check(l.Sync())
+	size, err := folder{disk, testPath}.size(isReplicaData)
+	check(err)
+	if size > maxSpares*opts.SegmentSize*3/2 {
+		t.Errorf("an empty log with segments of %d bytes takes %d", opts.SegmentSize, size)
+	}
+}
+
 func TestLogSyncDoesNotWaitForRecycling(t *testing.T) {
 	stuck := make(chan struct{})
 	opts := testOptions(newLogDisk().mem)

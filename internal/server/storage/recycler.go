@@ -117,7 +117,7 @@ func (r *segmentRecycler) work() {
 }
 
 func (r *segmentRecycler) retire(id segmentID) error {
-	if r.newest-r.opened < maxSpares {
+	if r.newest-r.opened < maxSpares && !r.isOvergrown(id) {
 		r.newest++
 		return r.dir.rename(id.name(), r.newest.name())
 	}
@@ -125,6 +125,13 @@ func (r *segmentRecycler) retire(id segmentID) error {
 		return err
 	}
 	return r.dir.sync()
+}
+
+// isOvergrown reports whether a segment is too large to keep as a spare. One sync can take a small disk's segment to many
+// times its size, and a file that is reused never shrinks. So such spares would come to take the room that a snapshot needs.
+func (r *segmentRecycler) isOvergrown(id segmentID) bool {
+	info, err := r.dir.fs.Stat(r.dir.join(id.name()))
+	return err == nil && info.Size() > r.segmentSize*3/2
 }
 
 // openNext opens the next segment, whose name is then durable. If there is no
