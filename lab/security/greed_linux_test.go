@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"testing"
@@ -51,31 +52,31 @@ func TestCallersLeaveAReplicaDescriptorsOfItsOwn(t *testing.T) {
 	replica := servers[0]
 	limitDescriptors(t, replica, limit)
 	fill := func(what string, connect func() error) {
-		for connect() == nil {
+		for range limit { // a caller does not always see that it has been refused
+			if connect() != nil {
+				return
+			}
 			if len(must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", replica.PID)))) >= limit-1 {
 				t.Fatalf("%s have taken every descriptor", what)
 			}
 		}
 	}
 	stranger, alice := showing("", tls.Certificate{}), newHolder("client", "alice")
-	fill("strangers on the HTTP port", func() error {
-		nc, err := stranger.dial(within(t), replica.HTTP)
+	keep := func(nc net.Conn, err error) error {
 		if err == nil {
 			t.Cleanup(func() { nc.Close() })
 		}
 		return err
-	})
+	}
+	fill("strangers on the HTTP port", func() error { return keep(stranger.dial(within(t), replica.HTTP)) })
+	// On a small machine those have run out of memory with places left. These need no memory, and take the rest.
+	fill("silent strangers on the HTTP port", func() error { return keep(net.Dial("tcp", replica.HTTP)) })
+	_ = keep(stranger.dial(within(t), replica.HTTP)) // whatever becomes of this one, all before it have been accepted
 	fill("clients", func() error { return errOf(alice.greet(t, replica.Addr, &pb.Hello{})) })
 	if _, err := holder("p1").greet(t, replica.Addr, &pb.Hello{Role: pb.Hello_PROXY}); err != nil {
 		t.Errorf("a proxy is kept out: %v", err)
 	}
-	fill("callers that say nothing", func() error {
-		nc, err := alice.dial(within(t), replica.Addr)
-		if err == nil {
-			t.Cleanup(func() { nc.Close() })
-		}
-		return err
-	})
+	fill("callers that say nothing", func() error { return keep(alice.dial(within(t), replica.Addr)) })
 }
 
 func TestOneAddressCannotTakeEveryPlace(t *testing.T) {
