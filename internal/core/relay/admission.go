@@ -7,6 +7,9 @@ package relay
 //
 // A caller that will wait for ever is never shed: it would only send again,
 // and that costs more than to hold its call. master/admission.go has the steps after this one.
+//
+// A call that only finds no room is refused but not shed, and its caller sends it
+// again after a pause. A full pool says nothing of how long the wait will be.
 
 import (
 	"time"
@@ -35,16 +38,14 @@ const backlogCalls = 8
 const stalledAfter = 100 * time.Millisecond
 
 var (
-	errOverloaded = shedReply("the cell is overloaded; try again")
-	errClientFull = shedReply("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
+	errOverloaded = &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED, Message: "the cell is overloaded; try again", Shed: true}}
+	errClientFull = noRoomReply("a connection may have %d requests, or %d MiB of them, unanswered; try again", maxClientCalls, maxClientBytes>>20)
 	errSecondOpen = &pb.Reply{Error: pb.Errorf(pb.Code_INVALID, "a connection serves only one session; open the next on a new connection, with no secret in its hello")}
 	errNotAdmin   = &pb.Reply{Error: pb.Errorf(pb.Code_PERMISSION, "only an administrator may ask that")}
 )
 
-func shedReply(format string, args ...any) *pb.Reply {
-	err := pb.Errorf(pb.Code_OVERLOADED, format, args...)
-	err.Shed = true
-	return &pb.Reply{Error: err}
+func noRoomReply(format string, args ...any) *pb.Reply {
+	return &pb.Reply{Error: pb.Errorf(pb.Code_OVERLOADED, format, args...)}
 }
 
 // admission decides which requests a relay keeps, and accounts for the memory of all that are unanswered.
@@ -58,7 +59,7 @@ type admission struct {
 func newAdmission(b budget.Server) admission {
 	return admission{
 		calls: share.NewPool(b.Calls()), reserve: share.NewPool(b.CallsReserve()),
-		errPoolFull: shedReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", b.Calls()>>20),
+		errPoolFull: noRoomReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", b.Calls()>>20),
 	}
 }
 

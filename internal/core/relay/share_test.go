@@ -203,3 +203,23 @@ func TestAProxysPoolSuitsASmallMachine(t *testing.T) {
 		t.Errorf("a proxy with %d bytes of memory holds %d of one principal's requests", memory, held)
 	}
 }
+
+// The libraries fail a change that is shed, however far off its deadline is. One that is only refused they send again.
+func TestACallThatFindsNoRoomIsNotShed(t *testing.T) {
+	contents := make([]byte, pb.MaxFile)
+	for bound, clients := range map[string]uint64{"a connection may have": 1, "share of the proxy's 64 MiB": 1000} {
+		w := &recorder{refused: map[ClientID]int{}}
+		w.Relay = NewWithin(w, budget.Proxy(512<<20))
+		for id := range clients {
+			w.Connect(ClientID(id), nil, 100+id)
+		}
+		for id := uint64(1); len(w.refused) == 0; id++ {
+			write := writeOf(id, contents)
+			write.Timeout = int64(20 * time.Second)
+			w.ask(ClientID(id%clients), write)
+		}
+		if err := w.last.Replies[0].Error; err.Shed || !strings.Contains(err.Message, bound) {
+			t.Errorf("at the bound %q, a write with 20 s to wait was told %q, and shed is %v", bound, err.Message, err.Shed)
+		}
+	}
+}
