@@ -29,10 +29,13 @@ Two other fixes were considered and not built:
 A lock from before the raise keeps its own record until it next changes or its file is deleted. No new one can be added. To move them all would be one long step at every replica.
 
 This mends the disk only. In memory a lock still has its own copy of the path, which the footprint does not count. By estimate the files can so take half as much again as the cap in memory, which is an eighth of it.
+In a test, 2,000 empty files with the longest paths, each written twice and locked once, held 6.9 MB. Their footprint was 5.1 MB, and without the locks they held 4.6.
+The two fixes above have the same faults here. To give the lock the node's own string has not been tried: a node does not keep its path, and the lock's fields would still be uncounted.
 
 ## Test
 
-`TestFootprintsCoverTheRecordsOfLocks` and `TestLocksAreSavedAlikeThroughRaisesAndRestarts` in `core/state`. `TestFootprintsCoverTheRecordsOfLocksAtVersionTwo` is expected to fail.
+`TestFootprintsCoverTheRecordsOfLocks` and `TestLocksAreSavedAlikeThroughRaisesAndRestarts` in `core/state`. `TestFootprintsCoverWhatIsStored` has the longest ACL names.
+`TestFootprintsCoverTheRecordsOfLocksAtVersionTwo`, `TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise` and `TestFootprintsCoverTheMemoryOfLocks` are expected to fail.
 
 ## Cost
 

@@ -16,6 +16,10 @@ import (
 
 // checkLockedFiles writes, locks and releases files, and returns an error if they are stored in more than their footprint.
 func checkLockedFiles(version uint32, pathLen, size int) error {
+	return checkStored(lockedFiles(version, pathLen, size))
+}
+
+func lockedFiles(version uint32, pathLen, size int) *filler {
 	f := newFiller(version)
 	token := f.open()
 	for i := range 100 {
@@ -27,6 +31,10 @@ func checkLockedFiles(version uint32, pathLen, size int) error {
 		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: path}})})
 	}
 	f.expire(token)
+	return f
+}
+
+func checkStored(f *filler) error {
 	f.save()
 	stored := 0
 	for key, value := range f.disk {
@@ -50,6 +58,44 @@ func TestFootprintsCoverTheRecordsOfLocks(t *testing.T) {
 
 func TestFootprintsCoverTheRecordsOfLocksAtVersionTwo(t *testing.T) {
 	knownbug.Expect(t, func() error { return checkLockedFiles(2, name.MaxPath, inlineBytes+1) })
+}
+
+func TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise(t *testing.T) {
+	f := lockedFiles(2, name.MaxPath, inlineBytes+1)
+	f.version = lockInNodeVersion
+	for range 100 { // in case the records move a few at a time
+		f.apply(&pb.Batch{})
+	}
+	if f.meta.version != lockInNodeVersion {
+		t.Fatalf("the cell is at version %d", f.meta.version)
+	}
+	knownbug.Expect(t, func() error { return checkStored(f) })
+}
+
+// A file that has been overwritten has its path in two strings, and its lock has a third.
+func TestFootprintsCoverTheMemoryOfLocks(t *testing.T) {
+	const files = 2000
+	f := newFiller(New().VersionToPropose())
+	token := f.open()
+	heapBefore := liveHeap()
+	for i := range files {
+		for range 2 {
+			f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: longestPath(i), Parents: true}))
+		}
+		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: longestPath(i)}})})
+		f.TakeChanges()
+		f.Saved()
+	}
+	held := liveHeap() - heapBefore
+	if len(f.Locks.byPath) != files {
+		t.Fatalf("there are %d locks", len(f.Locks.byPath))
+	}
+	knownbug.Expect(t, func() error {
+		if footprint := f.Size().Footprint.Memory; held > footprint {
+			return fmt.Errorf("%d files that have been locked hold %d bytes, and their footprint is %d", files, held, footprint)
+		}
+		return nil
+	})
 }
 
 // lengthen gives a random batch long paths in place of all but those of lists.

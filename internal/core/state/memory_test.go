@@ -219,8 +219,14 @@ func TestWeightsCoverWhatIsStored(t *testing.T) {
 
 // A footprint is fixed by the cell's version. Before version 3 it leaves out the record of a file's lock, which is a third key with the path in it.
 func TestFootprintsCoverWhatIsStored(t *testing.T) {
+	for version := uint32(2); version <= New().VersionToPropose(); version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { testFootprintsCoverWhatIsStored(t, version) })
+	}
+}
+
+func testFootprintsCoverWhatIsStored(t *testing.T, version uint32) {
 	for _, size := range []int{0, inlineBytes, inlineBytes + 1, 10_000} {
-		f := newFiller(2)
+		f := newFiller(version)
 		token := f.open()
 		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: strings.Repeat("r", 255), Write: strings.Repeat("w", 255)}}))
 		for i := range 100 {
@@ -231,7 +237,12 @@ func TestFootprintsCoverWhatIsStored(t *testing.T) {
 		for key, value := range f.disk {
 			all += len(key) + len(value)
 		}
-		if footprint := f.Size().Footprint.Disk; all-locks > footprint || locks > footprint/2 || all > footprint*4/3 {
+		footprint := f.Size().Footprint.Disk
+		most := footprint
+		if version < lockInNodeVersion {
+			most = footprint * 4 / 3 // see TestFootprintsCoverTheRecordsOfLocksAtVersionTwo
+		}
+		if all-locks > footprint || locks > footprint/2 || all > most {
 			t.Errorf("files of %d bytes are stored in %d and their locks in %d, and their footprint is %d", size, all-locks, locks, footprint)
 		}
 	}
