@@ -40,6 +40,8 @@ Package tls keeps a connection's buffers at the largest size that they have had,
 ## Cost
 
 The main job at a tenth of its size, with replicas of 1 GiB and one proxy of 512 MiB, had no failed operation and lost no session. It was not run at full size on small machines.
+[Independent testing](../runs/testing-memory-budgets.md) found replicas of 1 GiB or less slower under large writes, and that those of 512 MiB outgrow their machines.
+The smaller pool also [made bursts of writes fail](full-proxy-failed-writes-at-once.md), which is fixed.
 
 A small server refuses calls, and closes connections that hold much, sooner than it did. That matters most for HTTP and gRPC, whose connections are charged 192 KiB each.
 A proxy with under 2 GiB has room for fewer strangers, so it is easier for one to keep out others at its address.

@@ -25,7 +25,8 @@ func size() (memory int, o orders, pause string) {
 	return 2 << 30, orders{Claims: 500, Interests: 1000}, "200ms"
 }
 
-// memoryBound is the one in docs/limits.md, for a server that has so much memory and whose followers keep up.
+// memoryBound catches a server that grows without limit. It is far above the budgets of docs/limits.md, which are checked
+// one by one, because resident memory includes garbage, and that depends on how busy the machine is.
 func memoryBound(p devcell.Process, memory int) int {
 	if p.Role == "proxy" {
 		return 3686 << 20
