@@ -1,4 +1,4 @@
-# A client stayed with a proxy whose replies trickled in
+# A client stays with a proxy whose replies trickle in
 
 ## How it showed
 
@@ -7,30 +7,32 @@ waited 8.3 s for a small file, though two other proxies were well. That fault wa
 
 ## Cause
 
-The bytes of a large frame count as an answer for as long as the lease allows, so the client looked for no other server.
+The bytes of a large frame count as an answer for as long as the lease allows, so the client looks for no other server.
 
 ## Fix
 
-A client cannot tell whose end of the link is narrow, except by trying. Once a call has waited for 2 s while bytes trickle, it searches for another server, and keeps its connection meanwhile (`session/trickle.go`, and the same in Python).
-A move starts every call again, so three things bound it:
+This bug is open. One fix was made, and undone.
 
-- After two searches that did not help, it takes its own link to be the narrow one. It searches no more until no call has waited so for ten minutes.
-- A search lasts 1.5 s, since its handshakes may share that link.
-- Idle clients stay, and so do those that only watch. A proxy that says that it is busy is allowed 4 s more, as it is for a pong, lest a whole fleet move.
+A client cannot tell whose end of the link is narrow, except by trying. So once a call had waited for 2 s while bytes trickled, it looked for another server. After two moves that did not help, it stayed.
+With the real programs and 1 Mbit/s out of the proxy, the longest small read fell from 8.7 s to 2.0 s.
 
-With the real programs and `tc`, one session read four files of 256 KiB and one of 4 kB for 20 s:
+Independent testing then tried a client whose own link is narrow. Each move threw away 2 s of progress and a handshake. Every command is a new session, so trying again did not help.
+These are a `get` and a `put` of 250 KB, three of each, with default flags and a round trip of 20 ms:
 
-| 1 Mbit/s | longest small read, before | after | large reads, before and after | connections, before and after |
-|---|---|---|---|---|
-| out of its proxy | 8.7 s | 2.0 s | 10, 352 | 1, 2 |
-| into the client | 8.7 s | 9.3 s | 10, 10 | 1, 3 |
+| the client's link, and its queue | without the fix | with it |
+|---|---|---|
+| 500 kbit/s, 200 ms | all took 4.3 s | 2 timed out, and the rest took about 10 s |
+| 500 kbit/s, 1 s, TLS | all took 4.4 s | all timed out |
+| 350 kbit/s, 200 ms | all took 6.1 s | 4 timed out |
+
+Python's reads suffered likewise. That is worse than the bug, because it needs no fault in the cell.
+
+It has not been tried to move only when a call waits behind another, or to stay when the frame on its way will soon be whole.
 
 ## Test
 
-`TestClientLeavesAProxyWhoseRepliesTrickle`, `TestClientLeavesOneNarrowProxyAfterAnother` and `test_a_call_that_waits_behind_slow_frames_searches_twice`.
-`TestClientWhoseOwnLinkIsNarrowMovesOnlyTwice`, `TestSearchesBesideATrickleAreFewAndShort` and `TestSlowFramesMoveNoClientUnlessACallWaitsLongBehindThem` guard the bounds.
-`TestAClientStaysWhileAFrameIsSlowlyOnItsWay` forbade any search. It now allows those two, and still forbids the client to hang up before its lease requires it.
+`TestKnownIssueClientStaysWithAProxyWhoseRepliesTrickle` is expected to fail. `TestAClientStaysWhileAFrameIsSlowlyOnItsWay` forbids what the undone fix did.
 
 ## Cost
 
-On a narrow link of the client's own, the first slow call can take about 4 s longer, and the client connects twice more.
+None.

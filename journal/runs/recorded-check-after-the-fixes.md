@@ -21,7 +21,7 @@ reboots of the whole cell with a damaged witness mark (2), an unreadable log (5)
 
 In 95305 one proxy could send only 1 Mbit/s for 13 s, while every other server was well. On one Go session **a read of 4 kB waited 8.3 s (R26), and watchers were late seven times, by up to 10.4 s (R24).**
 That session has a 30 s lease, and also reads files of 256 KiB and long listings. It was not lost. The same fault was drawn three more times without a failure.
-By reading, the bytes of a large reply count as an answer (`session/monitor.go`), so the client stays with that proxy. This was not traced or repeated, nor tried on earlier commits. It [has since been fixed](../bugs/client-stays-while-replies-trickle.md).
+By reading, the bytes of a large reply count as an answer (`session/monitor.go`), so the client stays with that proxy. This was not traced or repeated, nor tried on earlier commits. It is now a known issue.
 Those seeds were added because of the 4.99 s below.
 
 ## Longest waits, in seconds, while service was owed

@@ -39,22 +39,6 @@ class Monitor(SessionTest):
             self.session.monitor.search_request = None
             self.step(self.session.connected)
 
-    def trickle(self, seconds):
-        """Return each change in the search that so many seconds of slow bytes bring, and when."""
-        began, changes = self.now, []
-        while self.now - began < seconds * SECOND:
-            self.now += SECOND // 10
-            self.receive(receiving=True)
-            if request := self.session.monitor.search_request:
-                changes.append((request, (self.now - began) / SECOND))
-            self.session.monitor.search_request = None
-        return changes
-
-    def test_a_call_that_waits_behind_slow_frames_searches_twice(self):
-        self.assertEqual(self.trickle(1), [])
-        self.read("/f")
-        self.assertEqual(self.trickle(9), [(Search.MASTER, 2), (Search.STOP, 3.5), (Search.MASTER, 5.5), (Search.STOP, 7)])
-
     def test_an_idle_session_searches_less_in_a_long_outage(self):
         began, searches = self.now, {Search.REPLICA: [], Search.FEW_REPLICAS: [], None: []}
         while self.now - began < 50 * SECOND:

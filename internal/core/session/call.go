@@ -49,7 +49,6 @@ type Call struct {
 	sends      int  // how often it has been sent
 	moves      int  // how many connections have ended with it in flight
 	unanswered bool // it was sent on this connection, and that has not been answered
-	sentAt     clock.Instant
 	backoff    time.Duration
 }
 
@@ -181,7 +180,7 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 		f.Requests = append(f.Requests, c.request)
 		size += c.size
 		c.sends++
-		c.unanswered, c.sentAt = true, t.lease.now
+		c.unanswered = true
 		replyDue = replyDue || !c.mayBlock
 	}
 	if f != nil {

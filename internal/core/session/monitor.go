@@ -24,7 +24,7 @@ import (
 //     And if we have stalled, a move would take us longer than a KeepAlive does.
 //
 // A large frame on a slow link holds up all that is behind it, so its bytes count as an answer too.
-// search.go says how a session in a hurry leaves sooner than this, and trickle.go when it leaves in spite of such bytes.
+// search.go says how a session in a hurry leaves sooner than this.
 const (
 	pingAfter     = 400 * time.Millisecond
 	pingAgain     = 2 * time.Second // after a pong
@@ -57,7 +57,6 @@ type connMonitor struct {
 	renewedAt   clock.Instant // when that came
 	lastChance  clock.Instant // to move, and still be renewed in time; zero once it has passed
 	leftBlocked bool          // it has once left a connection on which a slow frame was holding up the renewal
-	trickle     trickleDetector
 
 	up             bool
 	calledAt       clock.Instant // when it last sent a call to which a reply is due
@@ -109,9 +108,8 @@ func (m *connMonitor) connected(now clock.Instant, renewalTimeout time.Duration,
 	*m = connMonitor{
 		idlePing: old.idlePing, unread: old.unread,
 		moves: old.moves, lag: old.lag, lease: old.lease, renewedAt: old.renewedAt, leftBlocked: old.leftBlocked,
-		up: true, renewalTimeout: renewalTimeout, search: searchState{fewAt: old.search.fewAt}, trickle: old.trickle,
+		up: true, renewalTimeout: renewalTimeout, search: searchState{fewAt: old.search.fewAt},
 	}
-	m.trickle.since = 0
 	if now < old.lastChance {
 		m.lastChance = old.lastChance
 	}

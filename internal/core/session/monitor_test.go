@@ -346,22 +346,17 @@ func TestAnIdleClientLeavesAHungProxyWithinAShortLease(t *testing.T) {
 	}
 }
 
-// Its pings and KeepAlives are stuck behind the frame, or their answers are. It looks twice for a better server, and finds none.
+// Its pings and KeepAlives are stuck behind the frame, or their answers are.
 func TestAClientStaysWhileAFrameIsSlowlyOnItsWay(t *testing.T) {
 	s, began := opened(time.Minute, pb.DefaultCacheLease)
 	s.Read(began, "/f", false, func(*Answer, error) {})
-	allowed := []Search{SearchMaster, StopSearch, SearchMaster, StopSearch}
 	for now := began; now.Sub(began) < time.Minute; now = now.Add(10 * time.Millisecond) {
 		s.Flush(func(*pb.ClientFrame, bool) {})
 		if now.Sub(began)%(250*time.Millisecond) == 0 {
 			s.Receive(now, &pb.ServerFrame{Receiving: true})
 		}
 		hungUp := now >= s.Deadline() && s.Tick(now)
-		search := s.TakeSearch()
-		if len(allowed) > 0 && search == allowed[0] {
-			search, allowed = NoSearch, allowed[1:]
-		}
-		if hungUp || search != NoSearch {
+		if hungUp || s.TakeSearch() != NoSearch {
 			if stayed := now.Sub(began); stayed != 50*time.Second {
 				t.Errorf("it gave up after %v, and not when its lease was about to end", stayed)
 			}

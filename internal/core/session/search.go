@@ -32,7 +32,7 @@ const (
 	NoSearch            Search = iota // go on as before
 	StopSearch                        // the proxy has answered after all
 	SearchAnyServer                   // the proxy is silent
-	SearchMaster                      // it is cut off from the cell, congested, or on a narrow link: find a server that has a master
+	SearchMaster                      // it is cut off from the cell, or congested: find a server that has a master
 	SearchReplicas                    // other proxies have none either: find a replica that has one
 	SearchFewReplicas                 // likewise, but no call waits and it has long been so: try only enough to meet any majority
 	SearchNewConnection               // the lease is nearly over: connect as after a break, if need be to the same server
@@ -43,7 +43,6 @@ type searchState struct {
 	request Search        // that the caller has yet to take
 	active  Search        // the one that was last begun, unless it has been stopped
 	began   clock.Instant // when that was
-	keepFor time.Duration // from then, while a call waits, though frames come
 
 	fewAt clock.Instant // when SearchFewReplicas may next begin; it outlasts a connection
 }
@@ -57,7 +56,7 @@ func (s *searchState) take() Search {
 // begin does nothing if such a search began lately, and so may still be dialling.
 func (s *searchState) begin(now clock.Instant, search Search) {
 	if search != s.active || now.Sub(s.began) >= searchAgain {
-		s.request, s.active, s.began, s.keepFor = search, search, now, 0
+		s.request, s.active, s.began = search, search, now
 	}
 }
 
@@ -75,17 +74,8 @@ func (s *searchState) received(now clock.Instant, f *pb.ServerFrame, d demand, p
 	case (f.CutOff || d.congested) && d.opened:
 		s.begin(now, SearchMaster)
 	case s.active == SearchNewConnection && f.Renewal == nil: // a pong does not save the lease
-	case d.replyDue && now.Sub(s.began) < s.keepFor:
 	case s.active != NoSearch:
 		s.request, s.active = StopSearch, NoSearch
-	}
-}
-
-// trickled notes a frame that is slowly on its way, after received has. See trickleDetector.report.
-func (m *connMonitor) trickled(now, calledAt clock.Instant) {
-	if m.search.active == NoSearch && m.trickle.report(now, calledAt, m.slack()) {
-		m.search.begin(now, SearchMaster)
-		m.search.keepFor = trickleSearchFor
 	}
 }
 

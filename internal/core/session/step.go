@@ -63,9 +63,6 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 	d := s.demand()
 	d.congested = f.Congested && !s.calls.keepsMoving()
 	s.monitor.received(s.lease.now, f, d)
-	if f.Receiving && d.opened {
-		s.monitor.trickled(s.lease.now, s.calls.oldestDue())
-	}
 }
 
 // invalidate stops trusting a name, or all of them, then acknowledges.

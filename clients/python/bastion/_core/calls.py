@@ -50,7 +50,6 @@ class Call:
     sends: int = 0
     moves: int = 0  # how many connections have ended with it in flight
     unanswered: bool = False  # it was sent on this connection, and that has not been answered
-    sent_at: int = 0
     backoff: int = 0
 
 
@@ -173,7 +172,7 @@ class CallTable:
             frames[-1].requests.append(call.request)
             size += call.size
             call.sends += 1
-            call.unanswered, call.sent_at = True, self._leases.now
+            call.unanswered = True
             reply_due = reply_due or not call.may_block
         return frames, reply_due
 
@@ -194,10 +193,6 @@ class CallTable:
     def keeps_moving(self) -> bool:
         """Report whether some call has been started again so often that the next proxy is unlikely to do better."""
         return any(not call.may_block and call.moves >= MAX_CONGESTED_MOVES for call in self._in_flight.values())
-
-    def oldest_due(self) -> int:
-        """Return when the oldest call that is due a reply was sent on this connection, or NEVER."""
-        return min((call.sent_at for call in self._in_flight.values() if call.unanswered and not call.may_block), default=NEVER)
 
     def retry_if_due(self) -> None:
         if self._leases.now >= self.retry_at:

@@ -17,7 +17,7 @@ one. Whichever answers first wins, so a wrong guess costs only a dial.
 import enum
 from dataclasses import dataclass
 
-from . import messages, trickle
+from . import messages
 from .protocol import MILLISECOND, NEVER, SECOND
 
 PING_AFTER = 400 * MILLISECOND
@@ -44,7 +44,7 @@ class Search(enum.Enum):
 
     STOP = enum.auto()  # nothing: the proxy has answered after all
     ANY_SERVER = enum.auto()  # the proxy is silent
-    MASTER = enum.auto()  # it is cut off from the cell, congested, or on a narrow link: find a server that has a master
+    MASTER = enum.auto()  # it is cut off from the cell: find a server that has a master
     REPLICA = enum.auto()  # other proxies have none either: find a replica that has one
     FEW_REPLICAS = enum.auto()  # likewise, but no call waits and it has long been so: try only enough to meet any majority
 
@@ -65,7 +65,6 @@ class _Connection:
     cannot_open: bool = False  # there is no session yet, and the last frame said that none can be opened here
     search: Search | None = None  # that is under way
     search_began: int = 0
-    keep_search_for: int = 0  # from then, while a call waits, though frames come
 
     quiet_until: int = 0  # we ping unless we hear something by then
     pinged_at: int = 0
@@ -85,7 +84,6 @@ class Monitor:
         self.left_blocked = False  # it has once left a connection on which a slow frame was holding up the renewal
         self.search_request: Search | None = None  # that the caller has yet to take
         self._conn = _Connection(MAX_RENEWAL_TIMEOUT)
-        self._trickle = trickle.Detector()
         self._moves = 0  # since a renewal last came promptly
         self._lag = 0  # the latest that our timer has been since then, or MAX_LAG if the proxy was busy
         self._lease = 0  # that the latest renewal granted; zero until the session is open
@@ -103,7 +101,6 @@ class Monitor:
         if now >= self._last_chance:
             self._last_chance = 0
         self.up, self.search_request, self._conn = True, None, _Connection(renewal_timeout)
-        self._trickle.connected()
         self.sent_keep_alive(now)  # an Open counts as one
         if not self._lease:
             self._conn.last_keep_alive = 0
@@ -149,14 +146,8 @@ class Monitor:
             self._search_replicas(now, reply_due)
         elif (frame.cut_off or congested) and self._lease:
             self._begin_search(now, Search.MASTER)
-        elif conn.search and not (reply_due and now - conn.search_began < conn.keep_search_for):
+        elif conn.search:
             self.search_request, conn.search = Search.STOP, None
-
-    def trickled(self, now: int, called_at: int) -> None:
-        """Note a frame that is slowly on its way, after received has."""
-        if self._lease and not self._conn.search and self._trickle.report(now, called_at, self._slack()):
-            self._begin_search(now, Search.MASTER)
-            self._conn.keep_search_for = trickle.SEARCH_FOR
 
     def deadline(self, reply_due: bool) -> int:
         return min(_after(self._conn.quiet_until, 0), self._leave_at(), self._search_at(reply_due))
@@ -204,7 +195,7 @@ class Monitor:
     def _begin_search(self, now: int, search: Search) -> None:
         conn = self._conn
         if search is not conn.search or now - conn.search_began >= SEARCH_AGAIN:  # or the last may still be dialling
-            self.search_request, conn.search, conn.search_began, conn.keep_search_for = search, search, now, 0
+            self.search_request, conn.search, conn.search_began = search, search, now
 
     def _leave_at(self) -> int:
         conn = self._conn

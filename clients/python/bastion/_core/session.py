@@ -133,8 +133,6 @@ class Session:
             self._keep_alive()  # the renewal timeout on this proxy runs from then
         congested = frame.congested and not self._calls.keeps_moving()
         self.monitor.received(self.leases.now, frame, self._calls.replies_due > 0, congested=congested)
-        if frame.receiving:
-            self.monitor.trickled(self.leases.now, self._calls.oldest_due())
 
     def flush(self, send: Callable[[messages.ClientFrame, bool], None]) -> None:
         """End a step, and pass on each frame to be sent, with whether it is urgent and may overtake others (L5)."""
