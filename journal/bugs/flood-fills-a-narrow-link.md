@@ -1,4 +1,4 @@
-# One tenant's large writes kept others waiting on a proxy's narrow link
+# One tenant's large writes keep others waiting on a proxy's narrow link
 
 ## How it showed
 
@@ -6,28 +6,43 @@ Found by independent testing of the real programs. One tenant flooded three prox
 
 ## Cause
 
-Principals take turns at the proxy, but four batches of over 512 KiB each could be on the link ahead of the next turn. That is 16 to 24 s at 1 Mbit/s.
+Principals take turns at the proxy, but four batches of over 512 KiB each can be on the link ahead of the next turn. That is 16 to 24 s at 1 Mbit/s.
 
 ## Fix
 
-Once batches have been slow to cross the link for a second, and for 5 s after the last such, the proxy sends no more changes while 32 KiB of them are out. A batch is full at that size too.
+This bug is open. A fix was made and undone, and a second form of it failed too.
 
+**The first form.** Once batches had been slow to cross the link for a second, and for 5 s after the last such, the proxy sent no more changes while 32 KiB of them were out.
 With the real programs and `tc`, 48 writers of 250 KB flooded three proxies for 50 s, beside three writers of another principal. Each row is one or two runs.
 
-| link | small write, before | after: at first | after: from then on | large writes, before and after |
+| link | small write, without the fix | with it: at first | with it: from then on | large writes, without and with |
 |---|---|---|---|---|
 | 1 Mbit/s | up to 43 s | up to 24 s | mostly 4.2 to 4.8 s, and up to 10 s | 11, 56 |
 | 2 Mbit/s | 3 to 20 s | up to 12 s | about 2.2 s, and up to 4.9 s | 53, 104 |
 | 20 Mbit/s | mostly 1 to 2 s | up to 3.2 s | mostly under 1 s | 1,142, 665 |
 
-**A part of this bug is open.** What is sent before the link is known to be narrow cannot be called back. A call is never divided, so a small one still waits for two large ones, and so do KeepAlives.
-Idle clients therefore dialled about as often as before at 1 and 2 Mbit/s. To begin every flood slowly, or to send batches in fragments, has not been tried.
+Independent testing then found that links which were not narrow set it off. One tenant's large reads did, for as long as they lasted, because slow replies counted as slow batches.
+So did a long round trip, probably through TCP's slow start.
+
+**The second form** counted only batches that were slow to reach the master, and began only once a batch of changes had been out for 2 s.
+It cured those two cases and still helped on a narrow link, but a longer round trip set it off again. These are the longest writes, with the real programs:
+
+| the proxy's link, and the load | no fix | first form | second form |
+|---|---|---|---|
+| 2 Mbit/s; a small write beside 16 writers of 250 KB | 15.6 s | not run | 5.1 and 7.2 s |
+| 100 Mbit/s to the proxy; 40 writers of 50 KB beside another tenant's large reads | 0.8 s | 6.9 s | 0.5 s |
+| no limit, a round trip of 300 ms; 20 to 24 writers of 250 KB | 2.4 s | 5.8 s | 2.6 s |
+| the same at 400 ms | 3.1 s | not run | 6.5 s |
+| 10 Mbit/s, a round trip of 80 ms; bursts of 20 writes of 250 KB | 5.3 s | not run | 7.0 s |
+
+Those waits are worse than the bug, because they need no fault. A fixed window of 32 KiB passes one large write in each round trip, however wide the link is.
+
+It has not been tried to size the window by the measured rate and round trip, or to send batches in fragments.
 
 ## Test
 
-`TestAFloodKeepsLittleOnALinkThatIsKnownToBeNarrow` and `TestANarrowLinkIsForgottenOnceItIsWide`. `TestKnownIssueStartOfAFloodFillsANarrowLink` is expected to fail.
-The copy of a slow call that is sent again now waits at the proxy, and not on the link, so `TestKnownIssueSlowCallIsSentAgainBehindItself` looks in both places.
+`TestKnownIssueFloodFillsANarrowLink` is expected to fail.
 
 ## Cost
 
-On such a link large changes go one at a time, each after the master has taken the last. At 20 Mbit/s that cost the flood about 40% of its writes.
+None.

@@ -15,7 +15,7 @@ Reviews had noted each of these, from reading or from one sighting. Each was the
 | Clients stay with the proxy of a replica whose system calls crawl. | Not shown. With 2 to 60 ms added to each reading of its clock, 12 writers on that proxy waited for 2.6 s at most, in 12 trials. |
 | Over HTTP/1.0, middleware can remove the length of a fenced body of over 8 MiB. | [Fixed](../bugs/overtaken-response-to-head-or-http-1-0-arrived-whole.md). |
 | A command that sent nothing says that its change may take effect. | [Fixed](../bugs/command-in-doubt-though-it-sent-nothing.md). |
-| One tenant's flood of narrow links keeps others waiting. | [Fixed in part](../bugs/flood-fills-a-narrow-link.md): see the README. |
+| One tenant's flood of narrow links keeps others waiting. | [Open](../bugs/flood-fills-a-narrow-link.md): a fix was made, and undone. See the README. |
 | A backup whose source fails exits 2. | [Fixed](../bugs/broken-backup-blames-the-input.md). |
 | A handle fails with `ErrPermission`, and not `ErrGone`. | Real, and open: see below, and the README. |
 

@@ -61,29 +61,9 @@ func waitBesideAFlood(after time.Duration) time.Duration {
 	return l.now.Sub(began)
 }
 
-func TestAFloodKeepsLittleOnALinkThatIsKnownToBeNarrow(t *testing.T) {
-	for _, after := range []time.Duration{30 * time.Second, 31 * time.Second} {
-		if waited := waitBesideAFlood(after); waited > 5*time.Second {
-			t.Errorf("%v into the flood, a small write waited for %v", after, waited)
-		}
-	}
-}
-
-func TestANarrowLinkIsForgottenOnceItIsWide(t *testing.T) {
-	w := newWorld()
-	w.narrow = true
-	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{writeOf(1, nil)}})
-	w.run(2 * time.Second)
-	w.narrow = false
-	w.Closed(w.route("r1").active.id)
-	if took := w.until(func() bool { return !w.relay.uplink.priority.narrow }); took < 5*time.Second || took > 7*time.Second {
-		t.Errorf("the link counted as narrow for %v more", took)
-	}
-}
-
-// The proxy fills its window before it can know that the link is narrow.
-func TestKnownIssueStartOfAFloodFillsANarrowLink(t *testing.T) {
-	waited := waitBesideAFlood(time.Second)
+// Principals take turns at the proxy, but a full window of large batches is on the link ahead of the next turn.
+func TestKnownIssueFloodFillsANarrowLink(t *testing.T) {
+	waited := max(waitBesideAFlood(time.Second), waitBesideAFlood(30*time.Second))
 	knownbug.Expect(t, func() error {
 		if waited > 5*time.Second {
 			return fmt.Errorf("a small write waited for %v", waited)

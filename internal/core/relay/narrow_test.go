@@ -58,8 +58,8 @@ func TestKnownIssueSlowCallIsSentAgainBehindItself(t *testing.T) {
 				w.relay.Connect(id, nil, 100)
 				s.Connected(w.now)
 			}
-			if u := &w.relay.uplink; u.priority.inflight+u.turns[classPriority].Len() > 1 {
-				return fmt.Errorf("after %v the call was on the link, or waiting for it, twice", w.now.Sub(began))
+			if w.relay.uplink.priority.inflight > 1 {
+				return fmt.Errorf("after %v the call was on the link twice", w.now.Sub(began))
 			}
 		}
 		return nil

@@ -72,8 +72,6 @@ type Router struct {
 	// unservedRounds counts the rounds in which the relay was waiting though some replica had a master. It starts again
 	// when a master takes calls, or answers while none are out, and not with a new master or a new link.
 	unservedRounds int
-	// narrowUntil is the round until which few bytes of changes may be out. That too outlasts a link and a master.
-	narrowUntil int
 }
 
 // NewRouter returns a router with no links. The id must be random, and not zero.
@@ -236,13 +234,9 @@ func (r *Router) closeIf(rt *route, unwanted func(*link) bool) {
 func (r *Router) updateLinkState() {
 	links, failedLinks := linkState{stalled: true}, 0
 	if rt := r.route(r.relay.Master()); rt != nil && rt.active != nil {
-		if rt.slowness >= narrowSlowness {
-			r.narrowUntil = r.round + narrowRounds
-		}
 		failedLinks, links.congested = rt.failedLinks, r.isCongested(rt)
 		links.via, links.stalled = rt.active.via, rt.isRacing() || failedLinks >= stalledAfterLinks || rt.missedRounds >= cutOffAfterMissed
 	}
-	r.relay.uplink.priority.narrow = r.round < r.narrowUntil
 	if links.stalled {
 		links.cutOff = failedLinks >= cutOffAfterLinks || r.missesMaster()
 		// Clients try only the replicas that are named, so none is unless they could hold the master.

@@ -69,8 +69,7 @@ func (r *Router) callsWait(stalled bool) bool {
 const (
 	slownessPerRound = 3
 	narrowSlowness   = 40
-	maxReportGap     = 8   // rounds: the time for a packet at 30 kbit/s, below which a link is taken for dead
-	narrowRounds     = 100 // for which a narrow link is remembered, so that a pause or a new connection lets no flood onto it
+	maxReportGap     = 8 // rounds: the time for a packet at 30 kbit/s, below which a link is taken for dead
 )
 
 // noteSlowBatch counts a report for all the rounds since the last, unless that was long ago.

@@ -294,7 +294,6 @@ func (u *uplink) takeCalls(now clock.Instant, b *callBatch, contents *contentCac
 			k.sent, w.queuedAt = true, k.queuedAt
 			b.calls = append(b.calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion()})
 			size += k.size
-			w.nextBytes += k.size
 			return k.size
 		})
 	}

@@ -28,9 +28,6 @@ const (
 	minBytesPerSecond   = 2 << 20
 	sharedBatchInterval = 4 * time.Millisecond
 
-	// narrowBytes is how much may be out, and in one batch, while the link is narrow. A call is never divided, so one more may go.
-	narrowBytes = 32 << 10
-
 	// stuckAfter is longer than any round trip at which a cell still serves.
 	stuckAfter = 2 * time.Second
 
@@ -44,33 +41,17 @@ type batchWindow struct {
 	sentAt     clock.Instant              // of the latest
 	inflightAt [maxInflight]clock.Instant // when each of those that are out was sent, oldest first
 	queuedAt   clock.Instant              // when the last call to be sent had come to the proxy
-
-	bytes     [maxInflight]int // of the calls in each batch that is out, and then zeros
-	nextBytes int              // likewise of the batch in the making
-	narrow    bool             // batches have long been slow to cross the link
 }
 
 func (w *batchWindow) sent(now clock.Instant) {
 	w.inflightAt[w.inflight], w.sentAt = now, now
-	w.bytes[w.inflight], w.nextBytes = w.nextBytes, 0
 	w.inflight++
 }
 
 func (w *batchWindow) taken(batches int) {
 	batches = min(batches, w.inflight)
 	copy(w.inflightAt[:], w.inflightAt[batches:])
-	copy(w.bytes[:], w.bytes[batches:])
 	w.inflight -= batches
-	clear(w.bytes[w.inflight:])
-}
-
-// isFull reports whether no batch may be sent until the master has taken one.
-func (w *batchWindow) isFull() bool {
-	out := 0
-	for _, bytes := range w.bytes {
-		out += bytes
-	}
-	return w.inflight == maxInflight || w.narrow && out >= narrowBytes
 }
 
 // isStuck reports whether the master has yet to take a batch that was sent long ago.
@@ -80,26 +61,20 @@ func (w *batchWindow) isStuck(now clock.Instant) bool {
 
 // isBacklogged is isStuck, but also counts the time for which calls wait at the proxy while the window is full.
 func (w *batchWindow) isBacklogged(now clock.Instant) bool {
-	sentLate := w.sentAt.Sub(w.queuedAt) >= stuckAfter/2
-	takenLate := w.narrow && now.Sub(w.queuedAt) >= stuckAfter // nothing is sent while such a window drains
-	return w.isStuck(now) || w.isFull() && (sentLate || takenLate)
+	return w.isStuck(now) || w.inflight == maxInflight && w.sentAt.Sub(w.queuedAt) >= stuckAfter/2
 }
 
 // open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
 func (w *batchWindow) open(now clock.Instant, shared bool, principals int) bool {
-	return !w.isFull() && (!shared || w.inflight < max(principals, 1) || now.Sub(w.sentAt) >= sharedBatchInterval)
+	return w.inflight < maxInflight && (!shared || w.inflight < max(principals, 1) || now.Sub(w.sentAt) >= sharedBatchInterval)
 }
 
 // limit returns the size at which the next batch is full, if so many principals have calls for it.
 func (w *batchWindow) limit(now clock.Instant, shared bool, principals int) int {
-	most := maxBatchBytes
-	if w.narrow {
-		most = narrowBytes
-	}
 	if !shared {
-		return most
+		return maxBatchBytes
 	}
 	elapsed := min(max(now.Sub(w.sentAt), 0), time.Second) // a frame may bear an earlier time than the last Tick
 	assured := int(elapsed * minBytesPerSecond / time.Second)
-	return min(principals*(sharedBatchBytes+assured), most)
+	return min(principals*(sharedBatchBytes+assured), maxBatchBytes)
 }
