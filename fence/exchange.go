@@ -200,8 +200,10 @@ func (x *exchange) respond(op func() error) error {
 	if !x.responding {
 		x.publishHeader()
 		x.unwritten = declaredLength(x.header)
-		if x.w.Header().Get("Transfer-Encoding") == "identity" {
-			x.w.Header().Del("Transfer-Encoding") // without chunks, a body that is broken off looks whole
+		// With neither chunks nor a length, a body that is broken off looks whole. "identity" asks
+		// for no chunks. HTTP/1.0 has none, and any other encoding makes the server drop the length.
+		if x.w.Header().Get("Transfer-Encoding") == "identity" || !x.request.ProtoAtLeast(1, 1) {
+			x.w.Header().Del("Transfer-Encoding")
 		}
 	}
 	x.responding = true

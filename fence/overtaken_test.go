@@ -362,6 +362,33 @@ func TestLongResponseOverHTTP10IsNotWholeThoughMiddlewareRemovesItsLength(t *tes
 	}
 }
 
+// The server drops a declared length in favour of an encoding, though HTTP/1.0 has none.
+func TestLongResponseOverHTTP10IsNotWholeThoughItsHandlerAsksForChunks(t *testing.T) {
+	t.Parallel()
+	written, answered := make(chan struct{}), make(chan string)
+	server := httptest.NewServer(durable(t, t.TempDir(), nil).Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/first" {
+			return
+		}
+		w.Header().Set("Content-Length", fmt.Sprint(9<<20))
+		w.Header().Set("Transfer-Encoding", "chunked")
+		w.Write(make([]byte, 100_000))
+		close(written)
+		<-r.Context().Done()
+	})))
+	t.Cleanup(server.Close)
+	go func() {
+		answer, err := ask(server, http.MethodPut, "HTTP/1.0")
+		if err != nil {
+			answer = "broken"
+		}
+		answered <- answer
+	}()
+	<-written
+	expect.Equal(t, expect.That(send(server, http.MethodPut, exclusive(2).String(), nil)).OK(t), http.StatusOK)
+	expect.Equal(t, <-answered, "broken")
+}
+
 func TestHeldResponseArrivesIfItIsNotOvertaken(t *testing.T) {
 	t.Parallel()
 	const tooLong = 8<<20 + 1

@@ -18,9 +18,12 @@ To reset the connection would not do, since middleware often hides it.
 At first a body that declared more than the guard can hold was passed on at once. Independent testing noted that middleware could remove that length, and a test then got a whole 200 with a hundredth of its body.
 The guard cannot learn of that before the response has begun. So it now passes such a body on only to the server's own writer.
 
+[Further testing](../runs/testing-proxy-and-fence-fixes.md) found that the server itself drops the length if the handler also sets `Transfer-Encoding: chunked`. HTTP/1.0 has no such header, so the guard now removes it, and the length stays.
+
 ## Test
 
-`TestResponseThatNeedsNoEndingIsNotWholeIfItIsOvertaken`, `TestLongResponseOverHTTP10IsNotWholeThoughMiddlewareRemovesItsLength` and `TestHeldResponseArrivesIfItIsNotOvertaken`.
+`TestResponseThatNeedsNoEndingIsNotWholeIfItIsOvertaken`, `TestLongResponseOverHTTP10IsNotWholeThoughMiddlewareRemovesItsLength`,
+`TestLongResponseOverHTTP10IsNotWholeThoughItsHandlerAsksForChunks` and `TestHeldResponseArrivesIfItIsNotOvertaken`.
 
 ## Cost
 
