@@ -11,7 +11,7 @@ As [for clients](client-led-to-another-cell.md). The proxy learned the members' 
 
 ## Fix
 
-A learned address must lead to the cell of the server that named it. While no given address has told it an id, it greets no other.
+A learned address must lead to the cell of the server that named it. Until every given address has told it [the same id](stray-led-a-proxy-to-another-cell.md), it greets no other.
 
 ## Test
 
@@ -21,4 +21,4 @@ A learned address must lead to the cell of the server that named it. While no gi
 
 A proxy that is given only a replica with an empty disk waits until that replica has joined its cell.
 
-The first form of this fix [had a bug of its own](stray-keeps-a-proxy-from-its-cell.md).
+A stray [can keep a new proxy waiting](stray-keeps-a-proxy-from-its-cell.md). We keep the fix, since writes to the wrong cell are worse.

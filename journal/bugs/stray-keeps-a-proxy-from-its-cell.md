@@ -1,4 +1,4 @@
-# A stray replica kept a new proxy from its cell
+# A stray replica keeps a new proxy from its cell
 
 ## How it showed
 
@@ -6,17 +6,15 @@ Found by independent testing of the real programs. A proxy was given a replica t
 
 ## Cause
 
-[An earlier fix](proxy-led-to-another-cell.md) held the addresses that the first server had named to the id that the last one had told.
+At first, [an earlier fix](proxy-led-to-another-cell.md) held the addresses that the first server had named to the id that the last one had told. Now the proxy waits on purpose.
 
-## Fix
+## Why it stays open
 
-The proxy keeps each address with the id of the server that named it (`cellSearch`). That alone would let one stray lead it to the stray's own cell whenever the right one was between masters.
-So it does not seek the members of a cell that is outnumbered among the given addresses that have answered. In a tie it seeks both, since nothing tells it which the operator meant.
+The proxy sees two servers of two cells, neither with a master, and one of them has peers that do. It sees just the same if the stray's peers have the master, and its own cell has none.
+Any rule that joins in the first case joins the wrong cell in the second. We tried one: it sought the cell that most answers led to, and both in a tie, and [a write went to the other cell](stray-led-a-proxy-to-another-cell.md).
+
+The wait ends when a given server has a master, or when `--cell` is corrected. The proxy's log says where each address leads.
 
 ## Test
 
-`TestStrayDoesNotKeepANewProxyFromItsCell` and `TestWhichCellANewProxyJoins`.
-
-## Cost
-
-None was seen. As before, a proxy that is given an address of another cell may join that cell.
+`TestStrayDoesNotKeepANewProxyFromItsCell`, which is expected to fail.

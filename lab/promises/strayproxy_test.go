@@ -2,7 +2,12 @@
 
 package promises
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
 
 // The proxy is given a replica that is cut off from its peers, and then a stray of another cell.
 func TestStrayDoesNotKeepANewProxyFromItsCell(t *testing.T) {
@@ -22,6 +27,10 @@ func TestStrayDoesNotKeepANewProxyFromItsCell(t *testing.T) {
 	proxy := ours.newProcess("p")
 	proxy.args = []string{"proxy", "--cell", addrs(given, stray), "--listen", proxy.addr}
 	proxy.start()
-	command(t, "put", "/f", "x", "--cell", proxy.addr).exits(t, 0)
-	ours.command("get", "/f").exits(t, 0)
+	knownbug.Expect(t, func() error {
+		if o := command(t, "put", "/f", "x", "--cell", proxy.addr, "--timeout", "10s"); o.status != 0 {
+			return errors.New(o.stderr)
+		}
+		return nil
+	})
 }

@@ -8,9 +8,10 @@ import (
 
 // A cellSearch chooses the servers that a new proxy greets, until one has a master.
 //
-// A given address may lead to any cell. But one that a server has named may since have passed to
-// another, so it must lead to that server's own cell (P13). If the given addresses lead to
-// several cells, one that is outnumbered there is taken for a stray's, and its members are not sought.
+// A given address may be a stray's, which would name the members of another cell. So the search
+// goes beyond the given addresses only once every one of them has answered with the same cell's id.
+// One that is silent, or has joined no cell, may be the only one that is right. An address
+// that a server has named may since have passed to another cell, so it must lead to that id too (P13).
 type cellSearch struct {
 	given []string
 	met   []*pb.Welcome       // the latest from each given address; nil until it has answered
@@ -25,7 +26,13 @@ type target struct {
 }
 
 func newCellSearch(given []string) *cellSearch {
-	return &cellSearch{given: given, met: make([]*pb.Welcome, len(given)), named: map[uint64][]string{}}
+	s := &cellSearch{named: map[uint64][]string{}}
+	for _, addr := range given {
+		if !slices.Contains(s.given, addr) {
+			s.given, s.met = append(s.given, addr), append(s.met, nil)
+		}
+	}
+	return s
 }
 
 // next returns whom to greet. Rounds of the given addresses and of the named ones take turns.
@@ -45,17 +52,14 @@ func (s *cellSearch) next() target {
 	return to
 }
 
+// namedTargets returns none while there is any doubt which cell is meant.
 func (s *cellSearch) namedTargets() (targets []target) {
-	most := s.votes(s.likeliest())
-	for _, welcome := range s.met {
-		if s.votes(welcome) < most {
-			continue
-		}
-		for _, addr := range s.named[welcome.GetCellId()] {
-			if to := (target{addr, welcome.CellId}); !slices.Contains(targets, to) {
-				targets = append(targets, to)
-			}
-		}
+	id := s.met[0].GetCellId()
+	if slices.ContainsFunc(s.met, func(w *pb.Welcome) bool { return w.GetCellId() != id }) {
+		return nil
+	}
+	for _, addr := range s.named[id] {
+		targets = append(targets, target{addr, id})
 	}
 	return targets
 }
@@ -77,22 +81,31 @@ func (s *cellSearch) accept(from target, welcome *pb.Welcome) bool {
 	return true
 }
 
-// likeliest returns an answer from the cell that the most given addresses lead to, or nil if none has answered.
-func (s *cellSearch) likeliest() (best *pb.Welcome) {
+// presumed returns the answer whose members status is to show, and their cell's id.
+// That is zero if the given addresses that have answered lead to no cell, or to several.
+func (s *cellSearch) presumed() (shown *pb.Welcome, id uint64) {
 	for _, welcome := range s.met {
-		if best == nil || s.votes(welcome) > s.votes(best) {
-			best = welcome
+		switch {
+		case shown == nil, shown.CellId == 0 && welcome.GetCellId() != 0:
+			shown = welcome
+		case welcome.GetCellId() != 0 && welcome.CellId != shown.CellId:
+			return shown, 0
 		}
 	}
-	return best
+	return shown, shown.GetCellId()
 }
 
-// votes returns how many given addresses lead to the cell of an answer, which may be nil or have none.
-func (s *cellSearch) votes(of *pb.Welcome) (n int) {
-	for _, welcome := range s.met {
-		if of.GetCellId() != 0 && welcome.GetCellId() == of.CellId {
-			n++
+// answers says where each given address leads, so that an operator can see why the proxy waits.
+func (s *cellSearch) answers() (lines []string) {
+	for i, welcome := range s.met {
+		switch {
+		case welcome == nil:
+			lines = append(lines, s.given[i]+" has not answered")
+		case welcome.CellId == 0:
+			lines = append(lines, s.given[i]+" has joined no cell")
+		default:
+			lines = append(lines, s.given[i]+" is of cell "+pb.CellID(welcome.CellId))
 		}
 	}
-	return n
+	return lines
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -22,7 +23,7 @@ func (p *Proxy) discover(given []string, advertise string) {
 			return
 		}
 		if attempt == 50 {
-			p.log.Warn("cannot reach the cell; still trying", "error", err)
+			p.log.Warn("cannot reach the cell; still trying", "error", err, "given", strings.Join(search.answers(), "; "))
 		}
 		if !clock.Sleep(p.ctx, 50*time.Millisecond) {
 			return
@@ -72,8 +73,8 @@ func (p *Proxy) tryJoin(search *cellSearch, advertise string) error {
 		p.relay.Register(p.registration(advertise, nc.LocalAddr()))
 		if !welcome.NoMaster {
 			p.join(welcome.Cell, welcome.CellId, welcome.Replicas)
-		} else if likely := search.likeliest(); p.cell == "" || likely.CellId != p.caller.CellID {
-			p.presume(likely.Cell, likely.CellId, likely.Replicas)
+		} else if shown, id := search.presumed(); p.cell == "" || id != p.caller.CellID {
+			p.presume(shown.Cell, id, shown.Replicas)
 		}
 	})
 	if welcome.NoMaster {
