@@ -2,10 +2,13 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func (c *cell) wantRefusal(master *replica, want string, leaving ...string) {
@@ -85,4 +88,17 @@ func TestNewMasterDoesNotLeaveBeforeItHasHeardOfADoubt(t *testing.T) {
 	c.intercept = nil
 	c.run(timeout)
 	c.wantRefusal(next, "in doubt", next.name, master.name)
+}
+
+func TestKnownIssueVoterWhoseSyncHangsCountsAsSpareInAQuietCell(t *testing.T) {
+	c, master, rest := oddCell(t, 5)
+	rest[0].syncTime = time.Hour
+	c.write(master, 1)
+	c.run(10 * time.Second)
+	knownbug.Expect(t, func() error {
+		if spare := master.status().Spare; spare != 1 {
+			return fmt.Errorf("%d are spare", spare)
+		}
+		return nil
+	})
 }
