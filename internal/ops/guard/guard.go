@@ -42,6 +42,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -61,6 +62,13 @@ type mark uint64
 
 const noMark mark = 0
 
+// A sentry is the holder's handle on that process (see startSentry).
+type sentry struct {
+	forGuardian []*os.File  // a timer for the guardian to set, and a pipe that its death closes
+	ready       <-chan bool // yields once: true when the sentry has its threads, or false if it failed before that
+	dismiss     func()
+}
+
 // A StartError means that the command could not be started.
 type StartError struct {
 	Status int // as shells have it: 127 if not found, otherwise 126
@@ -68,6 +76,12 @@ type StartError struct {
 }
 
 func (e *StartError) Error() string { return e.Reason }
+
+// A Session is the part of a [bastion.Client] that says whether its locks are safe.
+type Session interface {
+	Lease() (state bastion.State, left time.Duration, changed <-chan struct{})
+	Err() error
+}
 
 // A Command is a program to run under a lock, with this process's standard streams.
 type Command struct {
@@ -101,27 +115,31 @@ type Result struct {
 
 // Run runs the command under the client's lease, and returns when the whole job has
 // ended, so that the caller may release the lock. A process may call it once.
-func Run(client *bastion.Client, cmd Command) (Result, error) {
+func Run(client Session, cmd Command) (Result, error) {
 	reserveThreads(holderThreads)
 	c := noCgroup
 	if !cmd.NoCgroup {
 		c = newCgroup()
 	}
 	m := newJobMark()
-	sentry, dismiss := startSentry(c, m) // before adoptOrphans, so that it is no part of the job
-	defer dismiss()
+	sentry, err := startSentry(c, m) // before adoptOrphans, so that it is no part of the job
+	if err != nil {
+		c.remove()
+		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("starting the sentry process: %v", err)}
+	}
+	defer sentry.dismiss()
 	defer c.remove()
 	below, err := adoptOrphans()
 	if err != nil {
 		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("the command was not run, since it could not have been stopped: %v", err)}
 	}
-	link, guardian, err := startGuardian(cmd, sentry)
+	link, guardian, err := startGuardian(cmd, sentry.forGuardian)
 	if err != nil {
 		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("starting the guardian process: %v", err)}
 	}
 	defer link.close()
 	below.setGuardian(guardian.Pid)
-	h := &holder{client: client, cmd: cmd, link: link, guardian: guardian, job: below, cgroup: c, mark: m, state: bastion.Safe, tty: openTerminal()}
+	h := &holder{client: client, cmd: cmd, link: link, guardian: guardian, sentry: sentry, job: below, cgroup: c, mark: m, state: bastion.Safe, tty: openTerminal()}
 	defer h.tty.close()
 	h.notices = startNotices(cmd.Notify)
 	defer h.notices.flush()

@@ -9,14 +9,20 @@ import (
 	"time"
 )
 
-const guardianArg = "guardian"
+const (
+	guardianArg       = "guardian"
+	promptGuardianArg = "prompt-guardian"
+)
 
-// TestMain makes this binary a guardian too, whose launcher stops on its way until it is continued.
+// TestMain makes this binary a holder or a guardian too. Under guardianArg the launcher stops on its way until it is continued.
 func TestMain(m *testing.M) {
-	if len(os.Args) < 3 || os.Args[1] != guardianArg {
+	if len(os.Args) == 2 && os.Args[1] == holderArg {
+		os.Exit(runHolder())
+	}
+	if len(os.Args) < 3 || os.Args[1] != guardianArg && os.Args[1] != promptGuardianArg {
 		os.Exit(m.Run())
 	}
-	if os.Args[2] == launchArg {
+	if os.Args[1] == guardianArg && os.Args[2] == launchArg {
 		continued := make(chan os.Signal, 1)
 		signal.Notify(continued, syscall.SIGCONT)
 		group(os.Getpid()).signal(syscall.SIGSTOP)

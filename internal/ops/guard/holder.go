@@ -15,15 +15,20 @@ const leftoverNoticeDelay = time.Second
 
 // holder is the side of the link that has the session.
 type holder struct {
-	client   *bastion.Client
+	client   Session
 	cmd      Command
 	link     *link
 	guardian *os.Process
+	sentry   sentry
 	job      *tree  // includes the guardian
 	cgroup   cgroup // for the job
 	mark     mark   // for the job
 	state    bastion.State
 	notices  notices
+
+	// mayLaunch is sentry.ready while the launcher waits, and otherwise nil. The wait has no
+	// time limit, since a busy machine is no reason to refuse a job. A signal or the loss of the lock ends it.
+	mayLaunch <-chan bool
 
 	tty      terminal
 	group    group              // the command's; zero before it has started and after it has ended
@@ -46,6 +51,13 @@ func (h *holder) supervise() (Result, error) {
 			changed = h.sendLease()
 		case sig := <-h.cmd.Signals:
 			h.forward(sig.(syscall.Signal))
+		case ready := <-h.mayLaunch:
+			if !ready {
+				h.abort()
+				return Result{}, &StartError{statusCannotRun, "the command was not run, since the sentry process failed to start; 'ulimit -u' or pids.max may be too low"}
+			}
+			h.mayLaunch = nil
+			h.launch(h.group)
 		case <-h.leftoverNotice:
 			h.notices.post("the command has ended, but processes that it started are still running; the lock is held until they end")
 		case r, ok := <-reports:
@@ -63,7 +75,8 @@ func (h *holder) supervise() (Result, error) {
 func (h *holder) handle(r report) {
 	switch {
 	case r.Started != 0:
-		h.launch(r.Started)
+		h.group, h.mayLaunch = r.Started, h.sentry.ready
+		h.job.setGroup(h.group)
 	case r.Stopped != 0:
 		h.followStop(r.Stopped)
 	case r.Unstoppable != nil:
@@ -78,8 +91,6 @@ func (h *holder) handle(r report) {
 
 // launch prepares the terminal for the command's process, and then lets it become the command.
 func (h *holder) launch(g group) {
-	h.group = g
-	h.job.setGroup(g)
 	joined := h.cgroup
 	if joined.add(int(g)) != nil {
 		joined = noCgroup
@@ -106,7 +117,7 @@ func (h *holder) commandEnded() {
 		h.listener = nil
 	}
 	h.reclaimTerminal()
-	h.group, h.borrowed = 0, 0
+	h.group, h.borrowed, h.mayLaunch = 0, 0, nil
 	h.job.setGroup(0) // we do not look often enough to see its number go to another group
 }
 
@@ -170,6 +181,7 @@ func (h *holder) send(o directive) {
 // abort ends the job without relying on the guardian, which may be frozen. Its
 // death closes the link, and that leads to killJob unless the job had already ended.
 func (h *holder) abort() {
+	h.mayLaunch = nil
 	h.job.noteOutsiders()
 	_ = h.guardian.Kill() // first, or it would report the job's death as the command's own
 	h.job.kill()

@@ -7,7 +7,6 @@ package guard
 import (
 	"cmp"
 	"errors"
-	"os"
 	"syscall"
 	"time"
 
@@ -72,7 +71,11 @@ func (cgroup) remove()       {}
 func newJobMark() mark { return noMark }
 func (mark) put(int)   {}
 
-func startSentry(cgroup, mark) ([]*os.File, func()) { return nil, func() {} }
+func startSentry(cgroup, mark) (sentry, error) {
+	ready := make(chan bool, 1)
+	ready <- true
+	return sentry{ready: ready, dismiss: func() {}}, nil
+}
 
 type watchdog struct{}
 

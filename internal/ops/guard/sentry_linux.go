@@ -53,20 +53,19 @@ func init() {
 	}
 }
 
-// startSentry returns the files that the guardian must hold: a timer for it to set, and a pipe that its death closes.
-// If the sentry cannot be started, the job runs without one.
+// startSentry does not wait for the sentry, which gets ready while the guardian starts.
 //
 // A cgroup gets a shell as a second sentry. That has no timer, but survives the killing of all that run our program's file.
-func startSentry(c cgroup, m mark) (forGuardian []*os.File, dismiss func()) {
+func startSentry(c cgroup, m mark) (sentry, error) {
 	fd, err := unix.TimerfdCreate(sharedClock, unix.TFD_CLOEXEC)
 	if err != nil {
-		return nil, func() {}
+		return sentry{}, err
 	}
 	timer := os.NewFile(uintptr(fd), "sentry's timer")
 	input, pipe, err := os.Pipe()
 	if err != nil {
 		_ = timer.Close()
-		return nil, func() {}
+		return sentry{}, err
 	}
 	defer input.Close()
 
@@ -76,6 +75,11 @@ func startSentry(c cgroup, m mark) (forGuardian []*os.File, dismiss func()) {
 		env = append(env, fmt.Sprint("HOLDER=", os.Getpid()))
 	}
 	sentries := []*exec.Cmd{selfCommand([]string{sentryName})}
+	output, err := sentries[0].StdoutPipe()
+	if err != nil {
+		_, _ = timer.Close(), pipe.Close()
+		return sentry{}, err
+	}
 	if c != noCgroup {
 		sentries = append(sentries, exec.Command("/bin/sh", "-c", sentryScript))
 	}
@@ -83,16 +87,21 @@ func startSentry(c cgroup, m mark) (forGuardian []*os.File, dismiss func()) {
 	for _, cmd := range sentries {
 		cmd.Env, cmd.Dir, cmd.Stdin, cmd.ExtraFiles = env, "/", input, []*os.File{timer}
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-		if cmd.Start() == nil {
+		if cmd.Start() == nil { // a failure closes its output
 			started = append(started, cmd)
 		}
 	}
-	return []*os.File{timer, pipe}, func() {
+	ready := make(chan bool, 1)
+	go func() {
+		n, _ := output.Read(make([]byte, 1))
+		ready <- n == 1
+	}()
+	return sentry{forGuardian: []*os.File{timer, pipe}, ready: ready, dismiss: func() {
 		for _, cmd := range started {
 			group(cmd.Process.Pid).signal(syscall.SIGKILL)
 			_ = cmd.Wait()
 		}
-	}
+	}}, nil
 }
 
 func (l sentryLink) setTimer(setting *unix.ItimerSpec) {
@@ -109,6 +118,7 @@ func runSentry(c cgroup, m mark, holder int) {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2)
 	_ = os.WriteFile("/proc/self/comm", []byte(sentryName), 0)
 	reserveThreads(sentryThreads)
+	_, _ = syscall.Write(syscall.Stdout, []byte("\n")) // says that we are ready; fails only if the holder is dead
 	if guardianFails() {
 		c.kill()
 		killMarked(m, 1)
