@@ -56,6 +56,7 @@ func (conn *connector) runHolding(path string, job guardedCommand, acquire func(
 	if err != nil {
 		return err
 	}
+	guard.UseSmallThreads()
 	signals := guard.CatchSignals()
 	c, lock, err := conn.awaitGrant(signals, acquire)
 	if exitStatus(err) == guard.SignalStatus(syscall.SIGINT) {

@@ -17,6 +17,8 @@ The same job then kept its lock and its exit status in 36 runs of 36, with and w
 The numbers are a count of the goroutines that can be in a system call, with some to spare. They are not a proof: the C library's resolver, for one, takes a thread for each lookup that hangs.
 A process that needs more still crashes, and the job is then killed, so it does not run without the lock.
 
+At first the job could [start before the sentry had its threads](job-starts-before-its-sentry.md), and the threads [took too much address space](spare-threads-use-up-the-address-space.md).
+
 ## Test
 
 `TestJobThatUsesUpTheLimitOnProcessesKeepsItsLock` lowers the limits of holder and guardian to zero, and then passes through jeopardy. Without the fix it failed in 4 runs of 4.

@@ -19,6 +19,10 @@ func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == holderArg {
 		os.Exit(runHolder())
 	}
+	if len(os.Args) == 2 && os.Args[1] == threadsArg {
+		printSpacePerThread()
+		return
+	}
 	if len(os.Args) < 3 || os.Args[1] != guardianArg && os.Args[1] != promptGuardianArg {
 		os.Exit(m.Run())
 	}

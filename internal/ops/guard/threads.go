@@ -20,6 +20,7 @@ const (
 
 // reserveThreads leaves the runtime with at least n threads for goroutines to run on. It never ends an idle one.
 func reserveThreads(n int) {
+	UseSmallThreads()
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessors))
 	var locked, unlocked sync.WaitGroup
 	locked.Add(n)
