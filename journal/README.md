@@ -115,6 +115,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [testing-replicas](runs/testing-replicas.md), [testing-clients](runs/testing-clients.md), [testing-operators-tools](runs/testing-operators-tools.md) | independent testing of the real programs at `11bb407`; what became of each find is in [bugs/](bugs) |
 | [testing-memory-budgets](runs/testing-memory-budgets.md) | an attempt to break the budgets for memory and the records of locks, on real servers that were shown small machines |
 | [testing-proxy-and-fence-fixes](runs/testing-proxy-and-fence-fixes.md) | an attempt to break five changes to clients, proxies and commands, with four finds |
+| [testing-guard-fixes](runs/testing-guard-fixes.md) | an attempt to break the changes to `bastion lock` and its guard, which found a race and a regression |
 | [testing-five-fixes](runs/testing-five-fixes.md) | an attempt to break the first fixes of those finds, which broke two |
 | [testing-membership-fixes](runs/testing-membership-fixes.md) | an attempt to break the fixes to membership, witnesses, caps and reclaims, which found four bugs |
 | [testing-network-fixes](runs/testing-network-fixes.md), [testing-lock-sentry](runs/testing-lock-sentry.md), [testing-client-fixes](runs/testing-client-fixes.md), [testing-operator-fix-and-tests](runs/testing-operator-fix-and-tests.md), [testing-cache-wait-fixes](runs/testing-cache-wait-fixes.md), [testing-odd-voters](runs/testing-odd-voters.md), [testing-second-fixes](runs/testing-second-fixes.md), [testing-proxy-and-dial-fixes](runs/testing-proxy-and-dial-fixes.md), [testing-last-fixes](runs/testing-last-fixes.md) | attempts to break the later fixes, each with a check of the tests that they changed |

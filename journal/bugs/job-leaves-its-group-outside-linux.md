@@ -22,8 +22,9 @@ No search would make the flag unnecessary:
 
 ## Test
 
-`TestCommandIsRefusedWhereOnlyItsGroupCanBeStopped` runs everywhere. `TestCommandRunsOutsideLinuxOnlyIfItMayEscape` is built only for other systems, and replaces the expected failure.
-It was run on Linux, with their code in place of Linux's. For macOS and FreeBSD the code was compiled and vetted, and not run.
+`TestCommandIsRefusedWhereOnlyItsGroupCanBeStopped` runs everywhere. `TestCommandRunsOutsideLinuxOnlyIfItMayEscape` is built only for other systems.
+So is `TestStepInAnotherGroupIsStoppedOutsideLinux`, which is expected to fail, and shows the escape that remains under `--allow-escape`.
+Both were run on Linux, with their code in place of Linux's. For macOS and FreeBSD the code was compiled and vetted, and not run.
 
 ## Cost
 
