@@ -127,7 +127,7 @@ class _Lookup:
         lookup = _pending.setdefault(new._key, new)
         if lookup is new:
             try:
-                _threads.start(new._run, "bastion-lookup")
+                _threads.start(new._run, "bastion-lookup", connecting=True)
             except RuntimeError:
                 new._end()
                 raise

@@ -133,7 +133,7 @@ class Link:
                 attempt.connection.close()
 
         try:
-            _threads.start(run, "bastion-dial")
+            _threads.start(run, "bastion-dial", connecting=True)
         except RuntimeError as e:  # the process can start no more threads just now
             self._connector.failed(address, e)
 

@@ -10,38 +10,49 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
-# For the whole process: enough for a new session, its dials and look-ups, and a change. Other releases need none.
-SPARES = 8 if sys.version_info[:2] == (3, 12) else 0
+# For the whole process. Other releases need none. A change keeps its spare until the cell answers, which may
+# take a dial. So dials and their look-ups have more in reserve, which no other work can take.
+SPARES, RESERVED = (8, 4) if sys.version_info[:2] == (3, 12) else (0, 0)
+
+
+class _Idle(NamedTuple):
+    shared: deque["_Spare"]
+    reserved: deque["_Spare"]
+
 
 # By process, since a forked child lacks its parent's threads. No mutex guards it, since a fork might copy that locked.
-_idle: dict[int, deque["_Spare"]] = {}
+_idle: dict[int, _Idle] = {}
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_idle.clear)  # a descendant may be given its ancestor's pid
 
 
-def start(work: Callable[[], None], name: str) -> None:
-    """Run a function on a thread of its own. Raise RuntimeError if none can be started, and no spare one is idle."""
+def start(work: Callable[[], None], name: str, *, connecting: bool = False) -> None:
+    """Run a function on a thread of its own. Raise RuntimeError if none can be started, and no spare one is idle.
+
+    Work that is connecting may use the reserve, so it must end without waiting for a session.
+    """
     idle = _spares()
     try:
         threading.Thread(target=work, name=name, daemon=True).start()
-    except RuntimeError as refusal:
-        try:
-            spare = idle.pop()
-        except IndexError:
-            raise refusal from None
-        spare.give(work)
+    except RuntimeError:
+        for pool in [idle.reserved, idle.shared] if connecting else [idle.shared]:
+            with contextlib.suppress(IndexError):
+                pool.pop().give(work)
+                return
+        raise
 
 
-def _spares() -> deque["_Spare"]:
+def _spares() -> _Idle:
     """Return this process's idle spares, which the first call starts."""
-    new: deque[_Spare] = deque()
+    new = _Idle(deque(), deque())
     idle = _idle.setdefault(os.getpid(), new)
     if idle is new:
         with contextlib.suppress(RuntimeError):  # it is too late already
-            for _ in range(SPARES):
-                idle.append(_Spare(idle))
+            for pool in [idle.shared] * SPARES + [idle.reserved] * RESERVED:
+                pool.append(_Spare(pool))
     return idle
 
 

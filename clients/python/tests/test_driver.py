@@ -18,7 +18,7 @@ from concurrent import futures
 from unittest import mock
 
 import bastion
-from bastion import _clock, _threads, election, op
+from bastion import _clock, _hosts, _threads, election, op
 from bastion._connection import Connection, _framed, _read_exactly, _size
 from bastion._core import codec
 from bastion._core import messages as m
@@ -131,10 +131,11 @@ class DriverTest(unittest.TestCase):
         self.assertTrue(frozen.wait(PATIENCE))
         return thaw
 
-    def refuse_threads(self, spares):
+    def refuse_threads(self, spares, reserved=0):
         """Start no more threads for the package, as Python 3.12 starts none while a program exits."""
         self.patch(_threads, "_idle", {})
         self.patch(_threads, "SPARES", spares)
+        self.patch(_threads, "RESERVED", reserved)
         _threads.start(lambda: None, "first")
         start = threading.Thread.start
 
@@ -151,6 +152,15 @@ class DriverTest(unittest.TestCase):
         for times in 1, 2:  # so the spare is used twice
             self.client._driver.post(lambda: link.hang_up("for the test"))
             eventually(lambda: link.reconnects >= times)
+
+    def test_changes_that_wait_leave_a_thread_for_a_dial_and_its_look_up(self):
+        self.refuse_threads(spares=2, reserved=2)
+        for error in bastion.UnknownOutcome, bastion.UnknownOutcome, bastion.LimitExceeded:  # the cell answers no release
+            self.assertRaises(error, election.Term(self.client, "/lock", self.lock).resign, timeout=0)
+        self.assertTrue(_hosts._Lookup.of(self.cell.listener.address).done.wait(PATIENCE))
+        link = self.client._driver.link
+        self.client._driver.post(lambda: link.hang_up("for the test"))
+        eventually(lambda: link.reconnects)
 
     def test_a_leader_resigns_when_no_thread_can_be_started(self):
         self.refuse_threads(spares=8)
