@@ -26,6 +26,8 @@ A server whose link is only congested still keeps its callers, up to `--timeout`
 
 `TestEveryRequestEndsAtAGatewayThatIsCutOff`, `TestARequestEndsOnlyWhenItsServerHasLongBeenCutOff` and `TestARequestThatIsCutOffKeepsItsOutcome`.
 
+After the fix `TestAWatchEndsRatherThanFallSilent` passed even if a watch ignored jeopardy, because its server was cut off too. Its server now never says that it is.
+
 ## Cost
 
 While a majority of the replicas are down, requests fail after 1 to 2.3 s, where they used to wait for about 10. A replica also counts as cut off if the master has taken none of its calls for 2 s,

@@ -10,7 +10,7 @@ The test was at fault. It sent one signal, whose `KeyboardInterrupt` was raised 
 
 ## Fix
 
-The test sends the signal until its handler has run within the wait itself, and the wait has a timeout. It still requires the `KeyboardInterrupt`, and that the next new change is a release.
+The test sends the signal until its handler has run within the wait itself, and the wait has a timeout. It still requires the `KeyboardInterrupt`, that any further `acquire` is a copy of the same claim, and that the next new change releases that claim.
 
 ## Cost
 

@@ -58,6 +58,7 @@ class FakeCell:
 
     def __init__(self):
         self.hellos, self.keep_alives, self.changes, self.acks = queue.Queue(), queue.Queue(), queue.Queue(), queue.Queue()
+        self.requests = []
         self.listener = Listener(self.take)
 
     def take(self, sock):
@@ -82,6 +83,7 @@ class FakeCell:
             sock.close()
 
     def reply(self, request):
+        self.requests.append(request)
         if request.open:
             return m.Reply(request.id, opened=m.Opened(9, 1, LEASES))
         if request.read:
@@ -328,8 +330,11 @@ class DriverTest(unittest.TestCase):
         self.addCleanup(signaller.join)
         self.assertRaises(KeyboardInterrupt, self.client.lock, "/busy", timeout=PATIENCE)
         while (change := self.cell.changes.get(timeout=PATIENCE)).acquire:
-            pass  # the claim has been sent again
-        self.assertTrue(change.release)
+            self.assertEqual(change.acquire.path, "/busy")
+        changes = [request for request in self.cell.requests if request.change]
+        claim, *copies = [(r.id, r.change) for r in changes if r.change.acquire and r.change.acquire.path == "/busy"]
+        self.assertEqual(copies, [claim] * len(copies))  # it may have been sent again, but there is no other
+        self.assertEqual(change.release, claim[0])
 
     def test_a_bug_in_the_driver_ends_the_session(self):
         with self.assertLogs("bastion", "ERROR"):

@@ -63,7 +63,10 @@ func newCell(t testing.TB, replicas int, cfg replica.Config) *cell {
 func (c *cell) startGateway(r *replica.Replica, cfg web.Config) *gateway {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	c.ok(err)
-	cfg.Cell, cfg.Server, cfg.Logger = r.Addr(), r, slog.New(slog.DiscardHandler)
+	cfg.Cell, cfg.Logger = r.Addr(), slog.New(slog.DiscardHandler)
+	if cfg.Server == nil {
+		cfg.Server = r
+	}
 	if cfg.Dial == nil {
 		cfg.Dial = r.Dialer()
 	}

@@ -7,9 +7,12 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
+	"github.com/tallowmere/bastion/internal/front/web"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
 func (c *cell) next(stream *connect.ServerStreamForClient[api.Node]) *api.Node {
@@ -44,9 +47,16 @@ func TestPollWaitsForNews(t *testing.T) {
 	equal(c, must(g.Poll(c.ctx, poll)).Version, must(g.Stat(c.ctx, &api.ReadRequest{Path: "/f"})).Version)
 }
 
+// neverCutOff is a server that does not find out that it has lost the cell.
+type neverCutOff struct{ *replica.Replica }
+
+func (neverCutOff) ProxyStats() relay.Stats { return relay.Stats{} }
+
+// Only the jeopardy of the gateway's session can end this watch.
 func TestAWatchEndsRatherThanFallSilent(t *testing.T) {
 	c := startCell(t, 3, replica.Config{SessionLease: 3 * time.Second, Grace: time.Hour})
-	stream := must(c.gateways[0].Watch(c.ctx, &api.WatchRequest{Path: "/f"}))
+	g := c.startGateway(c.Replicas[0], web.Config{Server: neverCutOff{c.Replicas[0]}, Timeout: testcell.Timeout})
+	stream := must(g.Watch(c.ctx, &api.WatchRequest{Path: "/f"}))
 	defer stream.Close()
 	c.next(stream)
 	c.kill(1)
