@@ -30,5 +30,13 @@ After the fix `TestAWatchEndsRatherThanFallSilent` passed even if a watch ignore
 
 ## Cost
 
-While a majority of the replicas are down, requests fail after 1 to 2.3 s, where they used to wait for about 10. A replica also counts as cut off if the master has taken none of its calls for 2 s,
-so a stall of 4 s fails its HTTP requests. A change without a ticket that is ended in either way has an unknown outcome, where a longer wait might have told.
+While a majority of the replicas are down, requests fail after 1 to 2.3 s, where they used to wait for about 10.
+
+A replica also counts as cut off while the oldest batch of calls that the master has yet to take is 2 s old, even if the master is taking others. [Independent testing](../runs/testing-gateway-and-python-fixes.md) showed two results:
+
+- **A replica that is slow and busy fails requests, though its calls are getting through.** Every replica was slowed, with 30 to 300 ms added to each sync, and another principal's 1,000 to 2,000 clients wrote through one follower.
+  In five runs of seven that follower failed requests: up to 13 polls, 10 writes and 4 KeepAlives in a run. Without the fix none failed in two runs, and the slowest took 4.0 s.
+  The flood alone failed none, nor did the slowness alone. No session was lost, and other gateways served throughout. That the batch's age was the cause is from reading the code.
+- **One sync that stalls for 4 s fails every request and watch,** even in a cell of one replica, where there is no other server to try. They used to wait for `--timeout`. Such a stall would also fail a test that is in an HTTP request.
+
+A change without a ticket that is ended in any of these ways has an unknown outcome, where a longer wait might have told.
