@@ -20,7 +20,11 @@ The test is that of being cut off, and not that of having no master, as `/readyz
 Each request gets at least a second. To refuse at once would make a watcher spin during an outage, and would refuse requests just before the server connected again.
 A caller loses that second at each further server that is cut off.
 
-A server whose link is only congested still keeps its callers, up to `--timeout`, since its calls are getting through.
+## Still open
+
+A server whose link is only congested still keeps its callers, up to `--timeout`, since its calls are getting through. That breaks R30, and is among the README's known issues.
+To fail those requests too has not been tried. One tenant's burst would leave others' writes in doubt. And a library stops moving a call after two moves, so that it finishes even if every link is narrow,
+but a gateway cannot know how often its caller has moved. `TestKnownIssueCongestedServerKeepsItsHTTPCallers` is expected to fail. It shows in the proxy's core that nothing tells the gateway to end the request.
 
 ## Tests
 

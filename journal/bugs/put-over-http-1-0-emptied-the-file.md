@@ -14,7 +14,12 @@ In HTTP/1.0 package http drops `Transfer-Encoding`, and takes a missing length f
 All three get 400. A trailer is refused if its name begins with `If-` or is `Bastion-Sequencer`.
 
 Over HTTP/1.1 a request with neither a length nor chunks has an empty body by definition, and `curl -X PUT` sends one, so that still writes an empty file.
-Over HTTP/2 package http discards a trailer that no `Trailer` header announced, so the server cannot refuse that one. HTTP forbids conditions in trailers (RFC 9110, section 6.5.1).
+
+## Still open
+
+Over HTTP/2 package http discards a trailer that no `Trailer` header announced, so the server cannot refuse that one. HTTP forbids conditions in trailers (RFC 9110, section 6.5.1),
+but R68 makes no exception, so this is among the README's known issues. To see the trailer the server would have to parse HTTP/2 itself, which has not been tried.
+`TestKnownIssueConditionInAnUnannouncedHTTP2TrailerIsIgnored` is expected to fail.
 
 ## Test
 

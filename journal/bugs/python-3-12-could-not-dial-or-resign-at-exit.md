@@ -30,4 +30,9 @@ They imitate the refusal, so that they run under any release.
 ## Cost
 
 Under 3.12 a process that has used the client keeps twelve idle threads, so Python warns of a later `fork` even if the client has been closed.
-A process whose first `connect` comes after the main thread has returned has no spares, and gets `LimitExceeded`.
+
+## Still open
+
+A process whose first `connect` comes when Python no longer starts threads has no spares, and gets `LimitExceeded`. The same program works under 3.11, so this breaks R105 and R118, and is among the README's known issues.
+To start the spares on import has not been tried. Every program that imports the package and then forks would get Python's warning, and a late import would still fail.
+`test_a_first_client_connects_when_no_thread_can_be_started` is expected to fail.

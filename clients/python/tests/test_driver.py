@@ -174,6 +174,12 @@ class DriverTest(unittest.TestCase):
         self.assertRaises(bastion.LimitExceeded, election.Term(self.client, "/lock", self.lock).resign)
         self.assertRaises(bastion.LimitExceeded, bastion.connect, "127.0.0.1:1")
 
+    @unittest.expectedFailure  # see "Known issues" in the README
+    def test_a_first_client_connects_when_no_thread_can_be_started(self):
+        self.refuse_threads(spares=0)  # it was too late to start any
+        client = bastion.connect("127.0.0.1:%d" % self.cell.listener.address[1], timeout=PATIENCE)
+        client._driver.abandon()
+
     def test_a_holder_that_wakes_knows_before_the_driver_has_run(self):
         guard = self.lock.guard()
         self.freeze_driver()

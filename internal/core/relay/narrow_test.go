@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -145,6 +146,24 @@ func TestKnownIssueProxyWhoseMastersAnswersAreOnlyLateKeepsItsClients(t *testing
 	knownbug.Expect(t, func() error {
 		if pong := w.relay.pong(); !pong.Congested && !pong.CutOff {
 			return fmt.Errorf("a call has waited 5 s, and its client is told %v", pong)
+		}
+		return nil
+	})
+}
+
+// A caller of the HTTP port hears no pongs. Its request is failed, so that it can go elsewhere, only if CutOffFor says so.
+func TestKnownIssueCongestedServerKeepsItsHTTPCallers(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	w.narrow, w.dialsFail = true, true // no tunnel wins a race on such a link
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	w.run(5 * time.Second)
+	if pong := w.relay.pong(); !pong.Congested {
+		t.Fatalf("it is not congested, and says %v", pong)
+	}
+	knownbug.Expect(t, func() error {
+		if w.relay.Stats().CutOffFor == 0 {
+			return errors.New("a call has waited 5 s for the link, and nothing will end an HTTP request")
 		}
 		return nil
 	})

@@ -2,6 +2,8 @@ package web
 
 import (
 	"bufio"
+	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // send returns the status of a request that is given as its bytes.
@@ -52,4 +55,49 @@ func TestAChangeThatWouldBeMisreadIsRefused(t *testing.T) {
 			t.Errorf("%q: status %d, and the file has %q (%v); want %d and %q", c.request, status, file.Data, err, c.status, c.contents)
 		}
 	}
+}
+
+// The types and flags of HTTP/2's frames (RFC 9113).
+const (
+	dataFrame, headersFrame, resetFrame, settingsFrame = 0, 1, 3, 4
+	endStream, endHeaders                              = 1, 4
+)
+
+// frame returns a frame of HTTP/2 with a payload of under 256 bytes.
+func frame(kind, flags, stream byte, payload string) string {
+	return string([]byte{0, 0, byte(len(payload)), kind, flags, 0, 0, 0, stream}) + payload
+}
+
+// fields encodes short names and values, given in turn, as HPACK's literals.
+func fields(pairs ...string) (block string) {
+	for i, s := range pairs {
+		if i%2 == 0 {
+			block += "\x00"
+		}
+		block += string([]byte{byte(len(s))}) + s
+	}
+	return block
+}
+
+// The frames are made by hand, since package http's client announces its trailers.
+func TestKnownIssueConditionInAnUnannouncedHTTP2TrailerIsIgnored(t *testing.T) {
+	s := startSite(t, 1<<30)
+	expect.That(s.direct.Write(s.ctx, "/f", []byte("old"))).OK(t)
+	nc := expect.That(new(net.Dialer).DialContext(s.ctx, "tcp", expect.That(url.Parse(s.url)).OK(t).Host)).OK(t)
+	defer nc.Close()
+	expect.That(io.WriteString(nc, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"+frame(settingsFrame, 0, 0, "")+
+		frame(headersFrame, endHeaders, 1, fields(":method", "PUT", ":scheme", "http", ":authority", "localhost", ":path", "/v1/files/f"))+
+		frame(dataFrame, 0, 1, "new")+
+		frame(headersFrame, endHeaders|endStream, 1, fields("if-none-match", "*")))).OK(t)
+	for head := make([]byte, 9); head[3] != headersFrame && head[3] != resetFrame; { // until the answer
+		expect.That(io.ReadFull(nc, head)).OK(t)
+		expect.That(io.CopyN(io.Discard, nc, int64(binary.BigEndian.Uint32(head)>>8))).OK(t)
+	}
+	file := expect.That(s.direct.Fetch(s.ctx, "/f")).OK(t)
+	knownbug.Expect(t, func() error {
+		if file.Data != "old" {
+			return fmt.Errorf("a PUT with If-None-Match: * replaced the file with %q", file.Data)
+		}
+		return nil
+	})
 }
