@@ -113,6 +113,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [recorded-check-11bb407](runs/recorded-check-11bb407.md) | the promises, checked on forty seeds and with more requests and faults: no wrong answer, and four long waits |
 | [testing-clients-again](runs/testing-clients-again.md) | a second independent testing of the clients and connectors, at `c540377c` |
 | [testing-replicas](runs/testing-replicas.md), [testing-clients](runs/testing-clients.md), [testing-operators-tools](runs/testing-operators-tools.md) | independent testing of the real programs at `11bb407`; what became of each find is in [bugs/](bugs) |
+| [testing-gateway-and-python-fixes](runs/testing-gateway-and-python-fixes.md) | an attempt to break the fixes to HTTP, the Python client and the runbook, at `f14897e6` |
 | [testing-memory-budgets](runs/testing-memory-budgets.md) | an attempt to break the budgets for memory and the records of locks, on real servers that were shown small machines |
 | [testing-proxy-and-fence-fixes](runs/testing-proxy-and-fence-fixes.md) | an attempt to break five changes to clients, proxies and commands, with four finds |
 | [testing-guard-fixes](runs/testing-guard-fixes.md) | an attempt to break the changes to `bastion lock` and its guard, which found a race and a regression |
