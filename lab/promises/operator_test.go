@@ -19,9 +19,7 @@ func TestLoadThroughHandovers(t *testing.T) {
 	c := startCell(t, roomy)
 	l := startLoad(c)
 	for i := range 10 {
-		next := c.replicas[(i+1)%5]
-		c.command("handover", next.name).exits(t, 0)
-		c.wantMasterOrPredecessor(next)
+		c.wantHandoverTo(c.replicas[(i+1)%5])
 		if i%3 == 0 {
 			l.advance()
 		}
@@ -33,17 +31,24 @@ func TestLoadThroughHandovers(t *testing.T) {
 	l.finish()
 }
 
-// wantMasterOrPredecessor requires that a replica is master, or that the master took over from it. A stall can cost it its office at once.
-func (c *cell) wantMasterOrPredecessor(r *process) {
+// wantHandoverTo hands over to a replica, which must then be seen as master. A stall can cost it its office at once,
+// so there are a few tries, but only if the master says that it took over from that replica, which was silent or slow.
+func (c *cell) wantHandoverTo(r *process) {
 	c.t.Helper()
-	var s bastion.Status
-	eventually(c.t, "there is a master", func() bool {
-		s = status(c.replicas...)
-		return s.Master != ""
-	})
 	stalled := regexp.MustCompile(" ago: " + r.name + " (fell silent|resigned because .*slow)")
-	if s.Master != r.name && !stalled.MatchString(s.Succession) {
-		c.t.Fatalf("the master is %s, want %s: %s", s.Master, r.name, s.Succession)
+	for try := 1; ; try++ {
+		c.command("handover", r.name).exits(c.t, 0)
+		var s bastion.Status
+		eventually(c.t, "there is a master", func() bool {
+			s = status(c.replicas...)
+			return s.Master != ""
+		})
+		if s.Master == r.name {
+			return
+		}
+		if try == 4 || !stalled.MatchString(s.Succession) {
+			c.t.Fatalf("at try %d the master is %s, want %s: %s", try, s.Master, r.name, s.Succession)
+		}
 	}
 }
 

@@ -100,7 +100,8 @@ func awaitMaster(t *testing.T) (status bastion.Status) {
 	return status
 }
 
-// underOneMaster runs an attempt that a change of master may spoil. Its error is excused only if there was one, and then it is run again.
+// underOneMaster runs an attempt that a change of master may spoil. Its error is excused only if there was one,
+// and no server has crashed. Then it is run again.
 func underOneMaster(t *testing.T, attempt func(bastion.Status) error) {
 	t.Helper()
 	eventually(t, "a master lasts through an attempt", func() bool {
@@ -110,7 +111,7 @@ func underOneMaster(t *testing.T, attempt func(bastion.Status) error) {
 			return true
 		}
 		time.Sleep(time.Second) // a status may be so old
-		if awaitMaster(t).Epoch == before.Epoch {
+		if awaitMaster(t).Epoch == before.Epoch || logged("panic: ") || logged("fatal error: ") {
 			t.Fatal(err)
 		}
 		t.Log("trying again under another master:", err)

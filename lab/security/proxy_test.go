@@ -14,43 +14,48 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// callMaster makes a call as a proxy does, in any session's name.
-func (c caller) callMaster(t *testing.T, token uint64, r *pb.Request) (reply *pb.Reply) {
+// callMaster makes calls as a proxy does, in any session's name, one after another on one link.
+func (c caller) callMaster(t *testing.T, calls ...*pb.Call) (replies []*pb.Reply) {
 	underOneMaster(t, func(status bastion.Status) error {
 		master := status.Replicas[slices.IndexFunc(status.Replicas, func(r bastion.ReplicaStatus) bool { return r.Name == status.Master })]
 		conn := wire.NewConn(must(c.greet(t, master.Addr, &pb.Hello{Role: pb.Hello_PROXY})), wire.ServerLimits)
 		defer conn.Close()
-		for sent := false; ; {
+		replies = nil
+		for sent := 0; len(replies) < len(calls); {
+			if sent > 0 && sent == len(replies) {
+				conn.Send(&pb.Uplink{Epoch: status.Epoch, Calls: calls[sent : sent+1]}, false)
+				sent++
+			}
 			d := &pb.Downlink{}
 			if err := conn.Receive(d); err != nil {
 				return err
 			}
-			if len(d.Replies) > 0 {
-				reply = d.Replies[0].Reply
-				return nil
-			}
 			switch {
+			case len(d.Replies) > 0:
+				replies = append(replies, d.Replies[0].Reply)
 			case d.Report == nil:
-			case !sent: // a call that comes before the replica has taken the link up is dropped
-				conn.Send(&pb.Uplink{Epoch: status.Epoch, Calls: []*pb.Call{{Client: 1, Session: token, Request: r}}}, false)
-				sent = true
+			case sent == 0: // a call that comes before the replica has taken the link up is dropped
+				conn.Send(&pb.Uplink{Epoch: status.Epoch, Calls: calls[:1]}, false)
+				sent++
 			case awaitMaster(t).Epoch != status.Epoch:
 				return errors.New("the master has changed")
 			}
 		}
+		return nil
 	})
-	return reply
+	return replies
 }
 
 func TestAProxysKeyMakesNoAdministrator(t *testing.T) {
 	root := &pb.Principal{Name: "admin", Role: pb.Principal_ADMIN}
 	token := pb.Token(entryPoint{server: servers[0]}.enter(t, holder("admin"), &pb.Hello{}).open(t, nil).Secret, root)
 	for c, allowed := range map[caller]bool{newHolder("proxy", "stolen"): false, holder("r1"): true} {
-		for what, reply := range map[string]*pb.Reply{
-			"a new session": c.callMaster(t, 0, &pb.Request{Id: 1, Open: &pb.Open{Nonce: rand.Uint64(), Principal: root}}),
-			"a question":    c.callMaster(t, 0, &pb.Request{Id: 2, Question: &pb.Question{Sessions: &pb.SessionCursor{}}}),
-			"a quota":       c.callMaster(t, token, &pb.Request{Id: 3, Change: &pb.Change{Quota: &pb.Quota{Principal: "nobody", Files: 1}}}),
-		} {
+		replies := c.callMaster(t,
+			&pb.Call{Client: 1, Request: &pb.Request{Id: 1, Open: &pb.Open{Nonce: rand.Uint64(), Principal: root}}},
+			&pb.Call{Client: 1, Request: &pb.Request{Id: 2, Question: &pb.Question{Sessions: &pb.SessionCursor{}}}},
+			&pb.Call{Client: 1, Session: token, Request: &pb.Request{Id: 3, Change: &pb.Change{Quota: &pb.Quota{Principal: "nobody", Files: 1}}}},
+		)
+		for what, reply := range map[string]*pb.Reply{"a new session": replies[0], "a question": replies[1], "a quota": replies[2]} {
 			if allowed {
 				check(reply.Error.Err())
 			} else {

@@ -90,7 +90,7 @@ func TestStrangersMayOnlyProbe(t *testing.T) {
 		for _, call := range [][3]string{{"GET", "/livez"}, {"GET", "/readyz"}, {"POST", "/grpc.health.v1.Health/Check", "{}"}} {
 			eventually(t, server.Name+" is ready", func() bool { // which it is not during an election
 				status, answer := prober.request(t, server, call[0], call[1], call[2])
-				unready := call[1] == "/readyz" && status == http.StatusServiceUnavailable
+				unready := call[1] == "/readyz" && status == http.StatusServiceUnavailable && strings.Contains(answer, "not in touch with a master")
 				if status != http.StatusOK && !unready {
 					t.Errorf("%v: %d %s", call, status, answer)
 				}

@@ -19,8 +19,8 @@ const holderIsWell = `bastion check "$(<sequencer)"; kill -0 $holder; bastion --
 // scenes say what is the case before a section of the runbook, and what must be after it.
 var scenes = map[string]struct{ before, after string }{
 	"Install": {after: `
-		# A replica that stalls for 0.2 s rightly counts as failed meanwhile.
-		for try in $(seq 100); do shown=$(bastion status); [[ $shown != *"2 more failures"* ]] || break; sleep 0.1; done; [[ $shown == *"2 more failures"* ]]`},
+		# A replica that stalls for 0.2 s rightly counts as failed meanwhile. But none that was ready may still be joining.
+		for try in $(seq 100); do shown=$(bastion status); [[ ! $shown =~ unproven|behind\ +[0-9]|joining|refused ]]; [[ $shown != *"2 more failures"* ]] || break; sleep 0.1; done; [[ $shown == *"2 more failures"* ]]`},
 	"Let a service in": {after: `
 		bastion --certs certs/scheduler lock /scheduler/leader -- sh -c 'echo $BASTION_SEQUENCER >new; mv new sequencer; exec sleep 600' >&- 2>&- &
 		holder=$!

@@ -2,6 +2,7 @@ package session_test
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -254,6 +255,21 @@ func TestNoFrameHasMoreRequestsThanAProxyTakes(t *testing.T) {
 	})
 	if _, err := pb.DecodeClientFrame(pb.Encode(all)); err == nil {
 		t.Errorf("a proxy would take all %d in one", len(all.Requests))
+	}
+}
+
+// With no time passing, the grace period cannot be what ends the session.
+func TestCellsWordEndsASessionAtOnce(t *testing.T) {
+	for name, tell := range map[string]func(*client){
+		"in a frame": func(c *client) { c.sent(); c.Receive(c.now, &pb.ServerFrame{Ended: true}) },
+		"in a reply": func(c *client) { c.answer(&pb.Reply{Error: session.ErrExpired}) },
+	} {
+		var result error
+		c := open(0)
+		c.Acquire(c.now, &pb.Acquire{Path: "/l"}, func(_ *pb.Sequencer, err error) { result = err })
+		if tell(c); !errors.Is(result, session.ErrExpired) || !errors.Is(c.Err(c.now), session.ErrExpired) {
+			t.Errorf("told %s, the claim ends with %v, and the session with %v", name, result, c.Err(c.now))
+		}
 	}
 }
 
