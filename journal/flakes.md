@@ -111,3 +111,13 @@ Left alone:
 - Two cases of `TestReplicaOfAnEarlierCellIsNeverElected` once lost their masters within the same half second, with nothing in the logs, and never settled. That suggests a signal from outside, but we did not show it.
   It did not recur in 27 more cases. A failed test now says of each server whether it was running, stopped or gone, and how it ended.
 - The stall of `TestLoadOnSmallCells/1` did not recur in 12 runs, with its replica frozen for most of the time. Nor did that of `TestLoadThroughCombinedFaults`, in one run on busy cores.
+
+## Two tests of the front ends, beside the cores' long computations
+
+A run of CI on a machine that other work held at a load of about 110 failed two tests.
+
+- `TestAReleaseThatOvertakesItsAcquireCancelsIt` was told that its gateway was cut off. A server now says so after about 4 s without progress, and that test had taken 29 s. The gateway's tests
+  now have a server that never says so, as they did before it could. The test of being cut off has the real one.
+- `TestAnAnswerIsAStateThatExisted` got the state from before its change, which is a right answer. It held back only the first copy of a request, and we infer that the client had sent it again on a new connection. It now holds every copy.
+
+`make test` also runs the cores' tests at the lowest priority, so that they do not starve those that use real time.

@@ -34,3 +34,5 @@ A writer paused for a second after a failure.
 
 While a pool stays full, refused calls cross the network again, and one can wait for seconds while newer ones get in.
 A change that is still being refused at its deadline ends with `ErrUnknownOutcome`, where it had the certain `ErrOverloaded`.
+Independent testing showed that this goes further: a change that has once been refused for room is never shed. Under overload with deadlines of 5 s, 4,110 changes ended as unknown where 342 had, with as many successes.
+That is a known issue (`TestKnownIssueChangeThatWasOnceRefusedCannotBeShed`). The fix stays, because the old bug failed writes that a healthy cell could have made.

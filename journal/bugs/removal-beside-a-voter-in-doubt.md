@@ -12,11 +12,12 @@ A removal was checked only for a majority that kept up with the log. To leave th
 
 ## Fix
 
-No sound voter is removed, or swapped out, while a voter that stays answers and is in doubt. The master always counts as sound, so it no longer hands over for such a removal.
+No sound voter is removed, or swapped out, while a voter that stays has said that it is in doubt. The master always counts as sound, so it no longer hands over for such a removal.
 A voter that is silent, full or itself in doubt can still be replaced, and one in doubt can leave together with a sound one.
 For its first election timeout, a master removes no sound voter until each one that stays has said whether it is in doubt.
 
-A voter that is down, and will be in doubt when it returns, is not noticed.
+At first the check forgot a doubt when its voter fell silent. Independent testing showed the bug again that way (`TestSoundVoterDoesNotLeaveBesideOneInDoubtThatHasFallenSilent`).
+A voter that this master has never heard, and that will be in doubt when it returns, is not noticed. Status can also overstate the margin beside a doubt, which is a known issue.
 
 ## Test
 
@@ -24,4 +25,4 @@ A voter that is down, and will be in doubt when it returns, is not noticed.
 
 ## Cost
 
-An operator must repair, replace or stop a voter in doubt before removing a sound one.
+An operator must repair or replace a voter in doubt before removing a sound one.

@@ -17,6 +17,7 @@ If the store's and the log's shares leave room for the copy, and no reader keeps
 ## Test
 
 `TestStoreIsNotFullWhileItsOldFilesAreBeingRemoved` failed 19 runs of 20 without the fix, and passed 20 of 20 with it. The fault test is unchanged.
+It failed once more with this fix alone. After the log stopped keeping oversized spare segments too, it passed 48 runs of 48 on two busy cores each, and no reclaim gave up.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The command took the list of members from whichever server answered first. With 
 
 A missing name is a definite no only if the status has a master, or most of its replicas have answered. Otherwise the command asks again, at another address.
 
-A first fix asked at every address for 3 s, and took silence for agreement. Independent testing showed the bug again with replicas that came back later than that.
+A first fix asked at every address for 3 s, and took silence for agreement. Independent testing showed the bug again with replicas that came back later than that. It showed it once more with replicas that answered from empty disks, which no longer count (`TestEmptyReplicasDoNotConfirmAListOfMembers`).
 
 ## Test
 

@@ -38,3 +38,18 @@ The same comparison was made again after the later fixes, on a machine of the sa
 | servers' CPU, s | 576, 524, 537 | 554, 575, 570 |
 | servers' memory, MiB | 13,364, 12,907, 12,809 | 7,965, 8,118, 8,028 |
 | time that the virtual CPUs waited for the host, s | 131, 32, 14 | 7, 20, 32 |
+
+## Again, at `e6a3337`
+
+This compares the fixes that followed `c540377`, among them budgets that follow the machine's memory, on a machine of the same kind. These are all the runs.
+**None had a violation, a lost session or leader, an error or an unprovoked election.**
+
+| | `c540377` | `e6a3337` |
+|---|---|---|
+| p99 of changes in the worst second | 97, 95, 168 | 83, 183, 90 |
+| steady p99 of changes | 17.4, 16.7, 26.4 | 14.4, 20.6, 17.7 |
+| p99 of the drivers' own lag | 100, 3.8, 4.2 | 3.1, 3.6, 3.7 |
+| longest wait for a silent cacher | 2,218, 2,391, 2,231 | 2,204, 2,387, 2,389 |
+| servers' CPU, s | 581, 558, 571 | 526, 557, 555 |
+| servers' memory, MiB | 8,199, 8,216, 8,269 | 8,017, 8,214, 8,155 |
+| time that the virtual CPUs waited for the host, s | 16, 23, 28 | 15, 12, 4 |

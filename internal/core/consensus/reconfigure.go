@@ -76,7 +76,7 @@ func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining memb
 		case !ld.log.position.members.isVoter(f.name):
 		case slices.Contains(names, f.name):
 			soundLeaves = soundLeaves || t.answers(now, f) && !f.inDoubt && !f.backlogged
-		case t.answers(now, f) && f.inDoubt:
+		case f.inDoubt: // even if it has fallen silent, since it may come back
 			inDoubt = f.name
 		case !f.reported:
 			unheard = true

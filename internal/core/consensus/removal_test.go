@@ -102,3 +102,27 @@ func TestKnownIssueVoterWhoseSyncHangsCountsAsSpareInAQuietCell(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSoundVoterDoesNotLeaveBesideOneInDoubtThatHasFallenSilent(t *testing.T) {
+	c, master, rest := oddCell(t, 5)
+	c.add(master)
+	rest[0].node.SetInDoubt(true)
+	c.run(timeout)
+	rest[0].crash()
+	c.run(2 * timeout)
+	c.wantRefusal(master, rest[0].name+" is in doubt", rest[1].name)
+	c.remove(master, rest[0])
+}
+
+// If two of the four sound voters are fresh copies, the loss of one original puts all in doubt (V4). The count of spare voters does not ask.
+func TestKnownIssueSpareIsOverstatedBesideAVoterInDoubt(t *testing.T) {
+	c, master, rest := oddCell(t, 5)
+	rest[0].node.SetInDoubt(true)
+	c.run(timeout)
+	knownbug.Expect(t, func() error {
+		if spare := master.status().Spare; spare > 0 {
+			return fmt.Errorf("%d are spare, whatever their states were copied from", spare)
+		}
+		return nil
+	})
+}

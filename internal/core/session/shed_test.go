@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestAfterASheddingOnlyChangesThatWouldBeShedAreRefusedUnsent(t *testing.T) {
@@ -66,4 +67,26 @@ func TestChangeTakesTheLowestFreeLane(t *testing.T) {
 	if sent, _ = s.sent(); sent[0].Change.Lane != 0 {
 		t.Errorf("with no other in flight, a change took lane %d", sent[0].Change.Lane)
 	}
+}
+
+// The session cannot tell a refusal for want of room at the proxy from the master's, after which the change may yet be made.
+func TestKnownIssueChangeThatWasOnceRefusedCannotBeShed(t *testing.T) {
+	s := open(0)
+	var got error
+	s.ChangeBy(s.now, s.now.Add(5*time.Second), &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(_ *pb.Reply, err error) { got = err })
+	for _, shed := range []bool{false, true} {
+		requests, _ := s.sent()
+		if len(requests) != 1 {
+			t.Fatalf("it has sent %v", requests)
+		}
+		s.Receive(s.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: requests[0].Id, Error: &pb.Error{Code: pb.Code_OVERLOADED, Shed: shed}}}})
+		s.now = s.now.Add(50 * time.Millisecond)
+		s.Tick(s.now)
+	}
+	knownbug.Expect(t, func() error {
+		if !errors.Is(got, session.ErrOverloaded) {
+			return errors.New("its caller is left to wait for the deadline")
+		}
+		return nil
+	})
 }

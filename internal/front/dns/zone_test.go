@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -15,10 +16,12 @@ import (
 // An interruption lets a test change the tree while one of the server's requests is on its way.
 type interruption struct {
 	name   string // that the request reads
-	change func()
+	change func() // makes the change the first time that it is called, and returns once it is made
+	made   atomic.Bool
 }
 
-// An interruptedConn holds back the first write that has the interruption's name, and lets others pass.
+// An interruptedConn holds back the writes that have the interruption's name until its change is made, and lets others pass.
+// There can be several, since a client that stalls sends its request again on a new connection.
 type interruptedConn struct {
 	net.Conn
 	next *atomic.Pointer[interruption]
@@ -26,12 +29,13 @@ type interruptedConn struct {
 
 func (c interruptedConn) Write(frames []byte) (int, error) {
 	i := c.next.Load()
-	if i == nil || !bytes.Contains(frames, []byte(i.name)) || !c.next.CompareAndSwap(i, nil) {
+	if i == nil || !bytes.Contains(frames, []byte(i.name)) || i.made.Load() {
 		return c.Conn.Write(frames)
 	}
 	held := slices.Clone(frames)
 	go func() {
 		i.change()
+		i.made.Store(true)
 		_, _ = c.Conn.Write(held)
 	}()
 	return len(frames), nil
@@ -49,11 +53,11 @@ func TestAnAnswerIsAStateThatExisted(t *testing.T) {
 	f.client.Store(interrupted)
 	c := f.cell.Dial()
 	before := func(name string, ops ...bastion.Op) {
-		next.Store(&interruption{name, func() {
+		next.Store(&interruption{name: name, change: sync.OnceFunc(func() {
 			if _, err := c.Commit(f.ctx, ops...); err != nil {
 				t.Error(err)
 			}
-		}})
+		})})
 	}
 	create := func(path, contents string) {
 		expect.That(c.Create(f.ctx, path, []byte(contents), bastion.Ephemeral(), bastion.Parents())).OK(t)

@@ -14,6 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/front/web"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -60,12 +61,18 @@ func newCell(t testing.TB, replicas int, cfg replica.Config) *cell {
 	return c
 }
 
+// neverCutOff is a server that does not find out that it has lost the cell. Gateways have one unless
+// their test says otherwise, since a process that is starved for a few seconds rightly takes itself to be cut off.
+type neverCutOff struct{ *replica.Replica }
+
+func (neverCutOff) ProxyStats() relay.Stats { return relay.Stats{} }
+
 func (c *cell) startGateway(r *replica.Replica, cfg web.Config) *gateway {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	c.ok(err)
 	cfg.Cell, cfg.Logger = r.Addr(), slog.New(slog.DiscardHandler)
 	if cfg.Server == nil {
-		cfg.Server = r
+		cfg.Server = neverCutOff{r}
 	}
 	if cfg.Dial == nil {
 		cfg.Dial = r.Dialer()

@@ -18,8 +18,8 @@ import (
 // Neither the lease nor the gateway's timeout ends before the test's own deadline does.
 func TestEveryRequestEndsAtAGatewayThatIsCutOff(t *testing.T) {
 	c := startCell(t, 3, replica.Config{SessionLease: pb.MaxSessionLease})
-	g := c.startGateway(c.Replicas[0], web.Config{Timeout: time.Hour})
-	unused := c.startGateway(c.Replicas[0], web.Config{Timeout: time.Hour}) // it has no session of its own
+	g := c.startGateway(c.Replicas[0], web.Config{Server: c.Replicas[0], Timeout: time.Hour})
+	unused := c.startGateway(c.Replicas[0], web.Config{Server: c.Replicas[0], Timeout: time.Hour}) // it has no session of its own
 	holder, waiter := c.open(g), c.open(g)
 	must(g.Acquire(c.ctx, &api.AcquireRequest{Ticket: holder(1), Path: "/lock", Create: true}))
 	stream := must(g.Watch(c.ctx, &api.WatchRequest{Path: "/f"}))

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/front/web"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -46,11 +45,6 @@ func TestPollWaitsForNews(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, func() { g.Write(c.ctx, &api.WriteRequest{Path: "/f"}) })
 	equal(c, must(g.Poll(c.ctx, poll)).Version, must(g.Stat(c.ctx, &api.ReadRequest{Path: "/f"})).Version)
 }
-
-// neverCutOff is a server that does not find out that it has lost the cell.
-type neverCutOff struct{ *replica.Replica }
-
-func (neverCutOff) ProxyStats() relay.Stats { return relay.Stats{} }
 
 // Only the jeopardy of the gateway's session can end this watch.
 func TestAWatchEndsRatherThanFallSilent(t *testing.T) {

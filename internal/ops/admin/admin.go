@@ -108,7 +108,7 @@ func (c Cell) Vouch(ctx context.Context, name string) error {
 func mayBeOutOfDate(status bastion.Status) bool {
 	silent := 0
 	for _, r := range status.Replicas {
-		if r.State == "unreachable" {
+		if r.Applied == 0 { // it is out of reach, or its disk is empty
 			silent++
 		}
 	}
@@ -138,14 +138,23 @@ func (c Cell) retry(ctx context.Context, attempt func(bastion.Status) error) err
 			last = errNoCell
 			continue
 		}
-		if last = attempt(status); !isTransient(last) {
-			return last
+		if err = attempt(status); !isTransient(err) {
+			return err
 		}
-		if _, unsent := errors.AsType[unsentError](last); !unsent {
+		if _, unsent := errors.AsType[unsentError](err); !unsent {
 			kind = bastion.ErrUnknownOutcome
+		}
+		if _, refused := errors.AsType[*pb.Error](last); !refused || !hasRunOut(ctx) { // or else this one was only cut short
+			last = err
 		}
 	}
 	return fmt.Errorf("%w: %w (last attempt: %v)", kind, ctx.Err(), last) //nolint:errorlint // only the first gives the kind
+}
+
+// hasRunOut reports whether ctx has ended. A dial can notice the deadline a moment before the context does.
+func hasRunOut(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ctx.Err() != nil || ok && !time.Now().Before(deadline)
 }
 
 // mayActOn reports whether a status is known to describe the cell that the operator means (P13). A server that has

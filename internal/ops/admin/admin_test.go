@@ -118,3 +118,33 @@ func TestVouchDoesNotBelieveAnOldListOfMembers(t *testing.T) {
 		t.Errorf("when only that member answers: %v", err)
 	}
 }
+
+func TestEmptyReplicasDoNotConfirmAListOfMembers(t *testing.T) {
+	status := bastion.Status{Replicas: []bastion.ReplicaStatus{{State: "candidate", Applied: 9}, {State: "unproven"}, {State: "unreachable"}}}
+	if !mayBeOutOfDate(status) {
+		t.Error("it believes one replica of three")
+	}
+	if status.Replicas[1].Applied = 9; mayBeOutOfDate(status) {
+		t.Error("it does not believe two of three")
+	}
+}
+
+func TestCommandThatTimesOutGivesTheCellsLastReason(t *testing.T) {
+	t.Parallel()
+	cell, err := testcell.Start(1, replica.Config{})
+	must(t, err)
+	t.Cleanup(func() { must(t, cell.Close()) })
+	ctx, cancel := context.WithCancel(withLongTimeout(t))
+	defer cancel()
+	attempts := 0
+	err = Cell{Addrs: cell.Addrs()}.retry(ctx, func(bastion.Status) error {
+		if attempts++; attempts == 1 {
+			return pb.Errorf(pb.Code_OVERLOADED, "the real reason")
+		}
+		cancel()
+		return os.ErrClosed
+	})
+	if err == nil || !strings.Contains(err.Error(), "the real reason") {
+		t.Errorf("got %v", err)
+	}
+}
