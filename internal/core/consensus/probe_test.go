@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -502,4 +503,22 @@ func TestMasterThatLosesSomePacketsCostsLittleTime(t *testing.T) {
 		c.padding = 2000
 		c.wantCommitsWithin(time.Second, 5*time.Second)
 	}
+}
+
+// A busy master takes late probes for the effect of its load, lest a flood depose it (P11).
+func TestKnownIssueBusyMasterWithAWrongMTUStays(t *testing.T) {
+	t.Parallel()
+	c, master, rest := quietCell(t, 5)
+	c.dropLarge(rest, []*replica{master})
+	c.dropLarge([]*replica{master}, rest)
+	for range 50 {
+		master.node.Busy(master.clock(), 100*time.Millisecond)
+		c.run(100 * time.Millisecond)
+	}
+	knownbug.Expect(t, func() error {
+		if master.node.leader != nil {
+			return errors.New("it is still master after 5 s")
+		}
+		return nil
+	})
 }

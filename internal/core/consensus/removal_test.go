@@ -126,3 +126,26 @@ func TestKnownIssueSpareIsOverstatedBesideAVoterInDoubt(t *testing.T) {
 		return nil
 	})
 }
+
+// Only the master that heard of a doubt knows of it.
+func TestKnownIssueNewMasterKnowsNothingOfASilentVotersDoubt(t *testing.T) {
+	c, master, rest := oddCell(t, 5)
+	c.add(master)
+	rest[0].node.SetInDoubt(true)
+	c.run(timeout)
+	c.crash(rest[0], master)
+	c.start(master)
+	c.run(20 * timeout)
+	master = c.awaitMaster()
+	c.run(10 * timeout)
+	sound := rest[1]
+	if sound == master {
+		sound = rest[2]
+	}
+	knownbug.Expect(t, func() error {
+		if master.node.RemoveMember(master.clock(), sound.name) == nil {
+			return fmt.Errorf("%s was removed beside %s, which is in doubt", sound.name, rest[0].name)
+		}
+		return nil
+	})
+}

@@ -434,3 +434,23 @@ func TestAProxyNamesTheReplicasOnceTheOtherProxiesAreCutOffToo(t *testing.T) {
 		t.Errorf("once none has, it says %v", pong)
 	}
 }
+
+// CutOffFor ends HTTP requests, and the gateway's tests have a server that never says so.
+func TestCutOffForIsZeroUnlessTheProxyIsCutOff(t *testing.T) {
+	w := newWorld()
+	w.relay.Register(Registration{Addr: "proxy:1"})
+	want := func(cutOff bool, when string) {
+		t.Helper()
+		w.run(5 * time.Second)
+		if got := w.relay.Stats().CutOffFor; (got > 0) != cutOff || got > 5*time.Second {
+			t.Errorf("%s, it has been cut off for %v", when, got)
+		}
+	}
+	want(false, "in a sound cell")
+	w.alone = true
+	want(true, "alone")
+	w.alone = false
+	want(false, "once it is back")
+	w.vacant = true
+	want(false, "during an election")
+}
