@@ -8,11 +8,11 @@ build:
 # On two cores the slowest package takes about the 10 minutes that Go would allow it.
 # The public packages go first, a few at a time. Their tests run whole cells with leases of 3 s in
 # one process, which the long computations under internal/ would starve: see journal/flakes.md.
-# For the same reason the cores, whose tests use no real time, give way to the other packages.
+# For the same reason the cores, whose tests use no real time, give way to the other packages, which also go a few at a time.
 test:
 	go test -count=1 -timeout=30m -p 3 $(TESTFLAGS) $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
-	nice -n 19 go test -count=1 -timeout=30m $(TESTFLAGS) ./internal/core/... & cores=$$!; \
-	go test -count=1 -timeout=30m $(TESTFLAGS) $$(go list ./clients/... ./cmd/... ./internal/... | grep -v /internal/core/); \
+	nice -n 19 go test -count=1 -timeout=30m -p 3 $(TESTFLAGS) ./internal/core/... & cores=$$!; \
+	go test -count=1 -timeout=30m -p 4 $(TESTFLAGS) $$(go list ./clients/... ./cmd/... ./internal/... | grep -v /internal/core/); \
 	others=$$?; wait $$cores && exit $$others
 	cd lab && go test -count=1 -timeout=30m -p $$(go run ./internal/packagelimit) $(TESTFLAGS) ./...
 

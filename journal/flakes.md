@@ -121,3 +121,7 @@ A run of CI on a machine that other work held at a load of about 110 failed two 
 - `TestAnAnswerIsAStateThatExisted` got the state from before its change, which is a right answer. It held back only the first copy of a request, and we infer that the client had sent it again on a new connection. It now holds every copy.
 
 `make test` also runs the cores' tests at the lowest priority, so that they do not starve those that use real time.
+
+That was not enough. On an otherwise idle machine four tests of `trust` then failed together, each after about 15 s, on handshakes that timed out and a certificate of 5 s that expired before it was loaded.
+Some thirty packages had been linked and started at the same moment, and the others that began then were as slow. The machine showed much waiting for processors and little for the disk.
+`make test` now runs these packages four at a time. No test has changed.
