@@ -21,7 +21,6 @@ type grant interface{ Sequencer() bastion.Sequencer }
 type guardedCommand struct {
 	argv        []string
 	allowSetuid bool
-	allowEscape bool
 }
 
 func (job *guardedCommand) addFlags(cmd *cobra.Command) {
@@ -29,28 +28,15 @@ func (job *guardedCommand) addFlags(cmd *cobra.Command) {
 	// because a process that has become another user cannot be signalled, and may run on without the lock. Turn it on only if
 	// the job needs such a program and 'sudo bastion lock' will not do. See journal/lock-descendants.md.
 	cmd.Flags().BoolVar(&job.allowSetuid, "allow-setuid", false, "let the command use sudo and the like, although another user's process cannot be stopped")
-	// --allow-escape gains a lock or elect that runs a command outside Linux; there is no gain in speed to measure. It is off because
-	// a process that leaves the command's group runs on there without the lock. Turn it on if the job starts no such process,
-	// or if the resource checks the sequencer. See journal/bugs/job-leaves-its-group-outside-linux.md.
-	cmd.Flags().BoolVar(&job.allowEscape, "allow-escape", false, "outside Linux, run the command although only its process group can be stopped")
 }
 
 // findsDescendants is a variable so that a test on Linux can see what other systems do.
 var findsDescendants = guard.FindsDescendants
 
-// checkStoppable refuses a command that could run on without the lock, unless the user has accepted that.
-func (job *guardedCommand) checkStoppable() error {
-	if findsDescendants || job.allowEscape {
-		return nil
-	}
-	return &guard.StartError{Status: exitCannotRun, Reason: "the command was not run: on this system only its process group can be stopped, " +
-		"and only while bastion runs, so a daemon or a step under timeout(1) could go on without the lock; give --allow-escape to accept that"}
-}
-
 // runHolding runs a command for as long as what acquire gets protects it.
 func (conn *connector) runHolding(path string, job guardedCommand, acquire func(context.Context, *bastion.Client) (grant, error)) error {
-	if err := job.checkStoppable(); err != nil {
-		return err
+	if !findsDescendants {
+		return &guard.StartError{Status: exitCannotRun, Reason: "the command was not run: only on Linux can all that it starts be stopped when the lock is in doubt"}
 	}
 	self, err := os.Executable()
 	if err != nil {

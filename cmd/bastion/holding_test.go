@@ -3,8 +3,6 @@ package main
 import (
 	"strings"
 	"testing"
-
-	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
 // No cell is given, since the refusal comes before the lock is asked for.
@@ -12,12 +10,17 @@ func TestCommandIsRefusedWhereOnlyItsGroupCanBeStopped(t *testing.T) {
 	t.Setenv("BASTION_CELL", "")
 	defer func(was bool) { findsDescendants = was }(findsDescendants)
 	findsDescendants = false
-	for _, line := range []string{"lock /l -- true", "elect /l address -- true"} {
+	for line, refusal := range map[string]string{
+		"lock /l -- true":                         "only on Linux",
+		"elect /l address -- true":                "only on Linux",
+		"lock --allow-escape /l -- true":          "unknown flag", // it once lifted the refusal
+		"elect --allow-escape /l address -- true": "unknown flag",
+	} {
 		root := newRoot(&printer{})
 		root.SetArgs(strings.Fields(line))
-		if err := root.Execute(); exitStatus(err) != exitCannotRun || !strings.Contains(err.Error(), "--allow-escape") {
-			t.Errorf("bastion %s: got %v, want a refusal that names the flag", line, err)
+		err := root.Execute()
+		if err == nil || !strings.Contains(err.Error(), refusal) || refusal == "only on Linux" && exitStatus(err) != exitCannotRun {
+			t.Errorf("bastion %s: got %v, want a refusal that says %q", line, err, refusal)
 		}
 	}
-	expect.Is(t, (&guardedCommand{allowEscape: true}).checkStoppable(), nil)
 }

@@ -12,9 +12,10 @@ Those systems have none of the means that find a job on Linux: a subreaper, cgro
 ## Fix
 
 Outside Linux `bastion lock` and `bastion elect` refuse to run a command, before they ask for the lock, and exit 126 with the reason. Linux does the same without `/proc`.
-`--allow-escape` accepts that only the process group is guarded, as `--allow-setuid` accepts a process that cannot be signalled. With the flag such a process still runs on.
 
-No search would make the flag unnecessary:
+The first form of this fix had a flag, `--allow-escape`, that lifted the refusal. With it the bug remained, in code that had never been run on the systems that it was for. The flag has been taken out.
+
+No search would have made it safe to run the command:
 
 - One by parentage, with ps(1), was [tried](job-outlives-holder-and-guardian.md), and missed daemons. One by session misses them too, since a daemon starts its own.
 - A mark in the environment is dropped by `env -i`, `sudo` and many daemons. It was not built.
@@ -22,10 +23,9 @@ No search would make the flag unnecessary:
 
 ## Test
 
-`TestCommandIsRefusedWhereOnlyItsGroupCanBeStopped` runs everywhere. `TestCommandRunsOutsideLinuxOnlyIfItMayEscape` is built only for other systems.
-So is `TestStepInAnotherGroupIsStoppedOutsideLinux`, which is expected to fail, and shows the escape that remains under `--allow-escape`.
-Both were run on Linux, with their code in place of Linux's. For macOS and FreeBSD the code was compiled and vetted, and not run.
+`TestCommandIsRefusedWhereOnlyItsGroupCanBeStopped` runs everywhere, and fails without the refusal or with the flag. `TestNoCommandRunsOutsideLinux` is built only for other systems.
+For macOS and FreeBSD the code was compiled and vetted, and not run.
 
 ## Cost
 
-Outside Linux every script that runs a command under `lock` or `elect` needs the flag, and so would the tests that do, which are run only on Linux. Linux ignores the flag, so one script can serve both.
+Outside Linux no command can be run under `lock` or `elect`. The other commands and the client libraries work as before. A script that gives `--allow-escape` now fails, on Linux too.

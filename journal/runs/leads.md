@@ -40,3 +40,8 @@ the rate at which they are logged by the disks' allowance, past half of which it
 It is so. A file was deleted and made again with an ACL that shut out the holder of a handle, whose `Read` and `Write` then failed with `ErrPermission`.
 That answer is true, and the handle reaches nothing of the new node. The cell tells a node's instance only to those who may read or write it, and [tests the ACL before any guard](../../docs/access.md).
 `ErrGone` would tell a principal with no right to a node whether it had been replaced.
+
+## A holder that crashes under a low `ulimit -v`
+
+It is no bug of Bastion's. Between 0.8 and 1.8 GB the Go runtime sometimes cannot reserve its heap, and the program dies. In one trial at each of nine limits, that happened to `bastion lock` of `a02c09d`
+and of `847fe015` alike, and at 1.2 and 1.3 GB even to `bastion ls`. A holder that dies keeps its lock for its lease and lock-delay, as P6 says that it must.

@@ -29,7 +29,7 @@
 //
 // All that is for Linux. On other systems the job is only the command's process
 // group, and the holder or the guardian must be running to stop it.
-// So the caller must ask the user first (see [FindsDescendants]).
+// So the caller must run no job there (see [FindsDescendants]).
 package guard
 
 import (
