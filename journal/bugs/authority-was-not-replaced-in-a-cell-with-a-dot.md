@@ -14,7 +14,7 @@ The runbook takes the name from the old authority, through a new field of `basti
 
 ## Test
 
-`TestRunbook`, whose cell's name no longer tells that of its certificates at that step, and `TestRevocationIsHeededThoughOtherFilesAreUnusable`.
+`TestRunbook`, whose cell's name no longer tells that of its certificates at that step, so that it fails with the old line. Also `TestRevocationIsHeededThoughOtherFilesAreUnusable`.
 
 ## Cost
 

@@ -53,12 +53,14 @@ The others need no prototype:
   our processes has run. A warning before the suspend, such as logind gives, does not come for a write to `/sys/power/state` or from a hypervisor.
 - **A stopped process group that is orphaned** is sent SIGCONT by the kernel, so the first process of a PID namespace runs from the death of holder and guardian until the sentry acts.
   Independent testing of the real programs saw up to 78 writes, of about 0.1 ms each, in 7 runs of 16. Only a living parent in the job's session prevents that, and it could be killed with the others.
+- **To kill the job in place of pausing it,** where it has no cgroup, would leave nothing to continue. But the holder cannot tell a failover from the loss of its lock, so any outage of a lease's length
+  would then end every such job, though its session lived. That is the mass stepping down which the grace period exists to prevent, and it breaks the promise that a paused job is continued.
 - **More sentries** only lengthen the list of processes to kill.
 - **A mark that cannot be dropped.** `su` and `runuser` reset the limits here, while `env -i` and `setpriv` did not. A hard limit can still be lowered by the job and reset by root, and would make `ulimit -x unlimited` fail.
   A namespace as a mark needs a privilege, or a user namespace with the faults above.
 - **A lock-delay** only puts the next holder off, by a minute at most. A job that runs on, or is continued or woken later, outlasts it.
 
-On Linux no fix is left to try. Other systems now [refuse to run a command](job-leaves-its-group-outside-linux.md) unless the user accepts the risk.
+On Linux no fix is left to try. Other systems now [refuse to run a command](job-leaves-its-group-outside-linux.md).
 
 ## Test
 

@@ -14,7 +14,7 @@ Such an attempt no longer replaces a reason that the cell has given.
 
 ## Test
 
-`TestCommandThatTimesOutGivesTheCellsLastReason`.
+`TestCommandThatTimesOutGivesTheCellsLastReason`. In the case that first showed the bug, 8 commands of 8 now gave the cell's reason.
 
 ## Cost
 
