@@ -72,7 +72,9 @@ func (l *largeChangePacer) admit(now clock.Instant, shared bool, c *client, k *c
 	return true
 }
 
-// release returns the calls that may go on.
+// release returns the calls that may go on. A principal that is alone gets all of its own back, unpaid for,
+// so those must pass admit again. Otherwise the master's first refusal could not stop the rest from being
+// sent and refused too, and the principal would then wait for seconds to pay for them all.
 func (l *largeChangePacer) release(now clock.Instant, shared bool) (ready []callRef) {
 	l.senders = slices.DeleteFunc(l.senders, func(s *largeSender) bool {
 		for ; len(s.held) > 0 && !s.overPace(now); s.held = s.held[1:] {
@@ -83,8 +85,8 @@ func (l *largeChangePacer) release(now clock.Instant, shared bool) (ready []call
 			}
 			if shared {
 				l.charge(now, s.principal, k, 1)
+				k.paced = true
 			}
-			k.paced = true
 			ready = append(ready, s.held[0])
 		}
 		refilled := s.refilledAt <= now // and then none is held

@@ -223,3 +223,35 @@ func TestACallThatFindsNoRoomIsNotShed(t *testing.T) {
 		}
 	}
 }
+
+// A small master takes only so much between two audits. What the proxy sends past that must not cost the principal the next allowances too.
+func TestRefusalsStopLargeChangesThatWereReleasedTogether(t *testing.T) {
+	const sessions, perSecond = 1000, 80
+	w, contents := newTenants(sessions), make([]byte, pb.MaxFile)
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, contents))
+	}
+	made, refused, now := 0, 0, clock.Instant(0)
+	for second := range 10 {
+		room := perSecond
+		for range 100 {
+			now = now.Add(10 * time.Millisecond)
+			w.Tick(now)
+			for ids := w.callers(); len(ids) > 0; ids = w.callers() {
+				taken := min(len(ids), room)
+				room, made, refused = room-taken, made+taken, refused+len(ids)-taken
+				ones := slices.Repeat([]uint64{1}, len(ids))
+				w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight, Replies: []*pb.Replies{
+					{Reply: &pb.Reply{}, Clients: ids[:taken], Ids: ones},
+					{Reply: &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED}}, Clients: ids[taken:], Ids: ones},
+				}})
+			}
+		}
+		if room > 0 {
+			t.Fatalf("in second %d the master had room for %d more writes, after %d were made and %d refused", second, room, made, refused)
+		}
+		if limit := (second + 2) * largePerSecond / refusalFactor / pb.MaxFile; refused > limit {
+			t.Errorf("by the end of second %d the master had refused %d writes, want at most %d", second, refused, limit)
+		}
+	}
+}
