@@ -28,15 +28,33 @@ Two other fixes were considered and not built:
 
 A lock from before the raise keeps its own record until it next changes or its file is deleted. No new one can be added. To move them all would be one long step at every replica.
 
-This mends the disk only. In memory a lock still has its own copy of the path, which the footprint does not count. By estimate the files can so take half as much again as the cap in memory, which is an eighth of it.
-In a test, 2,000 empty files with the longest paths, each written twice and locked once, held 6.9 MB. Their footprint was 5.1 MB, and without the locks they held 4.6.
-The two fixes above have the same faults here. To give the lock the node's own string has not been tried: a node does not keep its path, and the lock's fields would still be uncounted.
+In memory a footprint still omits a node's own ACL, of about 100 bytes, and what the allocator rounds up. 2,000 empty files with short paths, each locked once and given an ACL, held a third more than their footprint.
+Long paths that are rounded up can add a ninth. To count these would change every footprint, with the faults of the first fix above.
+
+## The same in memory
+
+A lock stayed in memory after its last claim, with its own copy of the path. 2,000 empty files, each written twice and locked once, held 1.4 to 1.7 times their footprint.
+
+A lock with no claims now keeps only its generation, in a map by node, and its node then keeps one copy of the path where it may have had two. An entry in the index of listings takes 24 bytes where it took 40.
+We also found that a directory kept the whole path of the child that made or last changed it, even once that child was deleted. It now has a copy of its own part.
+
+| bytes for each empty file, written twice and locked once | footprint | held before | held now |
+|---|---|---|---|
+| path of 32 bytes | 325 | 469 | 288 |
+| path of 1,024 bytes | 2,310 | 3,445 | 1,282 |
+
+No record, audit or answer changes, so this holds at every cell version. The code from before and after ran the same 240 random histories of 500 entries, with raises, restarts and blocked locks.
+A hash of all their replies, audits, listings and stores was the same.
+
+We tried keeping one copy of the path at every overwrite. With a million files, the search of the index nearly doubled the time to apply a write, from 6 to 11 µs.
 
 ## Test
 
 `TestFootprintsCoverTheRecordsOfLocks` and `TestLocksAreSavedAlikeThroughRaisesAndRestarts` in `core/state`. `TestFootprintsCoverWhatIsStored` has the longest ACL names.
-`TestFootprintsCoverTheRecordsOfLocksAtVersionTwo`, `TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise` and `TestFootprintsCoverTheMemoryOfLocks` are expected to fail.
+`TestFootprintsCoverTheMemoryOfLocks` and `TestADirectoryKeepsNoPartOfAChildsPath` weigh the heap.
+`TestFootprintsCoverTheRecordsOfLocksAtVersionTwo`, `TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise` and `TestKnownIssueFootprintsOmitANodesOwnACL` are expected to fail.
 
 ## Cost
 
 A node's record has one more field in cell version 3. Each change to a lock with a long path saves that record again, with up to 256 bytes of contents.
+To free a lock, or to overwrite a file whose lock is free, takes one more search of the index: up to 5 µs among a million files.

@@ -130,7 +130,7 @@ func TestSessionEndsThoughItsClaimIsTurnedAway(t *testing.T) {
 	}
 	do(s, principals[0], writeList("x", ""))
 	s.Apply(0, &pb.Batch{Commands: []*pb.Command{{Session: sess.Token, Expire: true}}})
-	if l := s.Locks.byPath[name.Root]; l.holders.len+l.waiters.len > 0 {
+	if l := s.Locks.find(name.Root); l.holders.len+l.waiters.len > 0 {
 		t.Fatalf("the lock is left with %+v", l)
 	}
 }

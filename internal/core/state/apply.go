@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -126,15 +127,16 @@ func (s *State) commit(d *draft) {
 		}
 		s.Contents.markEdit(e)
 		s.replace(e.path, e.old, e.next)
-		if e.next == nil {
-			s.Locks.prune(e.path)
-		}
 	}
 }
 
 // replace puts a node in the tree where old is, and brings the other parts in step. Either node may be nil.
 func (s *State) replace(path string, old, n *node) {
+	if n != nil && n.dir {
+		path = strings.Clone(path) // it may be part of a child's, which can be far longer than its footprint allows
+	}
 	s.tree.replace(path, old, n)
+	s.Locks.followNode(path, old, n)
 	s.Access.reloadList(path, old, n)
 	s.Accounts.chargeNode(path, old, n)
 	s.Sessions.trackEphemeral(path, old, n)

@@ -35,7 +35,7 @@ const (
 // One audit after another goes round the whole state, and none takes long.
 func (s *State) Audit(a *pb.Audit) uint64 {
 	h := &auditor{state: s, sum: xxhash.New()}
-	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(len(s.Locks.byPath)), uint64(s.Interests.topics.byName.len), uint64(s.Sessions.Len()))
+	h.numbers(uint64(len(s.tree.nodes)), uint64(s.tree.index.Len()), uint64(s.Locks.len()), uint64(s.Interests.topics.byName.len), uint64(s.Sessions.Len()))
 	h.numbers(uint64(len(s.Access.lists)), uint64(len(s.Accounts.byName)), uint64(len(s.Accounts.quotas)))
 	h.record(cellKey)
 	h.record(quotaKey(pb.Everyone))
@@ -115,7 +115,7 @@ func (h *auditor) node(path string) {
 }
 
 func (h *auditor) lock(path string) {
-	l := h.state.Locks.byPath[path]
+	l := h.state.Locks.find(path)
 	if l == nil || !h.state.meta.boundsWork() {
 		h.record(lockKey(path))
 		return

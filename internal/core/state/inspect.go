@@ -18,7 +18,7 @@ func (lt *LockTable) PermitInspect(sess *Session, path string) *pb.Error {
 
 // Inspect says who holds a lock and who waits for it.
 func (lt *LockTable) Inspect(path string) (*pb.LockInfo, *pb.Error) {
-	if l := lt.byPath[path]; l != nil {
+	if l := lt.find(path); l != nil {
 		return &pb.LockInfo{Generation: l.generation, Holders: describe(l.holders.head(maxInspected)), Waiters: describe(l.waiters.head(maxInspected))}, nil
 	}
 	if lt.tree.nodes[path] == nil {

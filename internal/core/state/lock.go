@@ -24,7 +24,8 @@ type LockTable struct {
 	accounts *AccountTable
 	sessions *SessionTable
 
-	byPath         map[string]*lock // each has a node or a claim
+	byPath         map[string]*lock   // the locks that have claims
+	idle           map[*node]idleLock // the others, by the node at their path: see idlelock.go
 	claims         claimIndex
 	promotionsLeft int // of StepLimits.Promotions, in the entry that is being applied
 }
@@ -33,6 +34,7 @@ func newLockTable(changes *changeSet, meta *cellMeta, tree *tree, access *Access
 	return LockTable{
 		changes: changes, meta: meta, tree: tree, access: access, accounts: accounts, sessions: sessions,
 		byPath: map[string]*lock{},
+		idle:   map[*node]idleLock{},
 		claims: newClaimIndex(),
 	}
 }
@@ -135,7 +137,7 @@ func (lt *LockTable) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Seque
 
 // claim grants a lock to a session that may have it, or queues the session for it.
 func (lt *LockTable) claim(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
-	l := lt.byPath[a.Path]
+	l := lt.activate(a.Path)
 	if l == nil {
 		l = &lock{path: a.Path}
 		lt.byPath[a.Path] = l
@@ -150,6 +152,7 @@ func (lt *LockTable) claim(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequenc
 		lt.markClaim(l, c)
 		lt.claims.updateGrantable(l)
 	case lt.meta.locksBlocked:
+		lt.prune(a.Path)
 		return nil, pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; 'bastion status' says how long to wait", a.Path)
 	default:
 		return nil, pb.Errorf(pb.Code_BUSY, "%s is locked", a.Path)
@@ -204,7 +207,7 @@ func (lt *LockTable) withdraw(c *Claim, out *Outcome) {
 // change of holder. The rest count against the entry's limit. If that stops it the
 // lock stays grantable, and the master proposes commands that go on.
 func (lt *LockTable) promote(path string, out *Outcome) {
-	l := lt.byPath[path]
+	l := lt.activate(path)
 	if l == nil {
 		return
 	}
@@ -283,14 +286,6 @@ func (lt *LockTable) endDelay(seq *pb.Sequencer, out *Outcome) {
 // Delayed yields the claims that are in their lock-delay, in order of grant, from that of the given number on.
 func (lt *LockTable) Delayed(from uint64) iter.Seq[*Claim] {
 	return func(yield func(*Claim) bool) { lt.claims.delayed.AscendGreaterOrEqual(&Claim{number: from}, yield) }
-}
-
-// prune forgets a lock that has neither a node nor a claim.
-func (lt *LockTable) prune(path string) {
-	if l := lt.byPath[path]; l != nil && l.holders.len+l.waiters.len == 0 && lt.tree.nodes[path] == nil {
-		delete(lt.byPath, path)
-		lt.changes.mark(lockKey(path))
-	}
 }
 
 // holder returns the granted claim that a sequencer stands for, or nil.

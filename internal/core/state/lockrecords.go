@@ -93,8 +93,11 @@ func (l *lock) isInNode() bool { return l != nil && l.joinsNode && l.holders.len
 
 // recordInNode returns what a node's record has of its lock, which is usually nil.
 func (lt *LockTable) recordInNode(path string) *pb.LockRecord {
-	if len(path) > longLockPath && lt.byPath[path].isInNode() {
-		return lt.byPath[path].record()
+	if len(path) <= longLockPath {
+		return nil
+	}
+	if l := lt.find(path); l.isInNode() {
+		return l.record()
 	}
 	return nil
 }
@@ -102,7 +105,7 @@ func (lt *LockTable) recordInNode(path string) *pb.LockRecord {
 // restoreFromNode takes what recordInNode returned.
 func (lt *LockTable) restoreFromNode(path string, r *pb.LockRecord) {
 	if r != nil {
-		lt.byPath[path] = &lock{path: path, generation: r.Generation, joinsNode: true}
+		lt.idle[lt.tree.nodes[path]] = idleLock{generation: r.Generation, joinsNode: true}
 	}
 }
 
@@ -145,10 +148,14 @@ func (lt *LockTable) restore(rest string, value []byte) error {
 	}
 	l := &lock{path: path, generation: r.Generation}
 	lt.byPath[path] = l
+	delete(lt.idle, lt.tree.nodes[path])
 	for _, claim := range slices.Concat(r.Holders, r.Waiters) {
 		if err := lt.restoreClaim(l, 0, claim); err != nil {
 			return err
 		}
+	}
+	if lt.tree.nodes[path] != nil { // or else the records of its claims follow
+		lt.prune(path)
 	}
 	return nil
 }
@@ -161,7 +168,7 @@ func (lt *LockTable) restoreClaimRecord(path, position string, value []byte) err
 	if err := decode(&r, value); err != nil {
 		return err
 	}
-	l := lt.byPath[path]
+	l := lt.activate(path)
 	if l == nil {
 		return errNoLock
 	}

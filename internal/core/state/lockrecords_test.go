@@ -40,8 +40,8 @@ func checkStored(f *filler) error {
 	for key, value := range f.disk {
 		stored += len(key) + len(value)
 	}
-	if footprint := f.Size().Footprint.Disk; stored > footprint || len(f.Locks.byPath) != 100 {
-		return fmt.Errorf("%d files that have been locked are stored in %d bytes, and their footprint is %d", len(f.Locks.byPath), stored, footprint)
+	if footprint := f.Size().Footprint.Disk; stored > footprint || f.Locks.len() != 100 {
+		return fmt.Errorf("%d files that have been locked are stored in %d bytes, and their footprint is %d", f.Locks.len(), stored, footprint)
 	}
 	return nil
 }
@@ -72,30 +72,66 @@ func TestFootprintsCoverTheRecordsOfLocksFromBeforeTheRaise(t *testing.T) {
 	knownbug.Expect(t, func() error { return checkStored(f) })
 }
 
-// A file that has been overwritten has its path in two strings, and its lock has a third.
-func TestFootprintsCoverTheMemoryOfLocks(t *testing.T) {
-	const files = 2000
+// checkHeld has a principal with a short name make so many nodes, and returns an error if they hold more memory than their footprint.
+// The number is one at which the maps have just grown, and so are at their emptiest.
+func checkHeld(makeNode func(f *filler, token uint64, i int)) error {
+	const nodes = 2000
 	f := newFiller(New().VersionToPropose())
-	token := f.open()
+	token := f.do(&pb.Command{Open: &pb.Open{Principal: &pb.Principal{Name: "alice", Role: pb.Principal_ADMIN}}}).Opened.Token
 	heapBefore := liveHeap()
-	for i := range files {
-		for range 2 {
-			f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: longestPath(i), Parents: true}))
-		}
-		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: longestPath(i)}})})
+	for i := range nodes {
+		makeNode(f, token, i)
 		f.TakeChanges()
 		f.Saved()
 	}
 	held := liveHeap() - heapBefore
-	if len(f.Locks.byPath) != files {
-		t.Fatalf("there are %d locks", len(f.Locks.byPath))
+	if footprint := f.Size().Footprint.Memory; held > footprint || len(f.tree.nodes) < nodes {
+		return fmt.Errorf("%d nodes hold %d bytes, and their footprint is %d", len(f.tree.nodes), held, footprint)
 	}
-	knownbug.Expect(t, func() error {
-		if footprint := f.Size().Footprint.Memory; held > footprint {
-			return fmt.Errorf("%d files that have been locked hold %d bytes, and their footprint is %d", files, held, footprint)
+	return nil
+}
+
+func TestFootprintsCoverTheMemoryOfLocks(t *testing.T) {
+	for _, pathLen := range []int{32, 774, name.MaxPath} { // the allocator rounds the second up to 896
+		err := checkHeld(func(f *filler, token uint64, i int) {
+			path := fmt.Sprintf("/%0*d", pathLen-1, i)
+			if pathLen > name.MaxComponent {
+				path = fmt.Sprintf("%s%04d", longestPath(0)[:pathLen-4], i)
+			}
+			for range 2 {
+				f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: path, Parents: true}))
+			}
+			f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: path}})})
+			if f.Locks.len() != i+1 {
+				t.Fatalf("there are %d locks of %d files", f.Locks.len(), i+1)
+			}
+		})
+		if err != nil {
+			t.Errorf("with paths of %d bytes: %v", pathLen, err)
 		}
-		return nil
+	}
+}
+
+func TestADirectoryKeepsNoPartOfAChildsPath(t *testing.T) {
+	err := checkHeld(func(f *filler, token uint64, i int) {
+		child := fmt.Sprintf("/%031d/%s", i, strings.Repeat("c", name.MaxComponent))
+		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: child, Parents: true}))
+		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_DELETE, Path: child}))
 	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// A footprint has the names in a node's ACL, but not the ACL itself, which most nodes share with their parent.
+func TestKnownIssueFootprintsOmitANodesOwnACL(t *testing.T) {
+	err := checkHeld(func(f *filler, token uint64, i int) {
+		path := shortPath(i)
+		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_WRITE, Path: path}))
+		f.change(token, oneOp(0, &pb.Op{Kind: pb.Op_SET_ACL, Path: path, Acl: &pb.ACL{Read: "a", Write: "b", Change: "c"}}))
+		f.change(token, &pb.Change{Release: f.change(token, &pb.Change{Acquire: &pb.Acquire{Path: path}})})
+	})
+	knownbug.Expect(t, func() error { return err })
 }
 
 // lengthen gives a random batch long paths in place of all but those of lists.
@@ -139,8 +175,8 @@ func TestLocksAreSavedAlikeThroughRaisesAndRestarts(t *testing.T) {
 				if !maps.EqualFunc(steady.disk, restarted.disk, bytes.Equal) {
 					t.Fatalf("seed %d, step %d: the stores differ", seed, step)
 				}
-				for path := range steady.Locks.byPath {
-					if steady.disk[lockKey(path)] == nil {
+				for path := range steady.tree.nodes {
+					if steady.Locks.find(path) != nil && steady.disk[lockKey(path)] == nil {
 						inNodes++
 					}
 				}

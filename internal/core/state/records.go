@@ -91,7 +91,7 @@ func (s *State) record(key string) pb.Message {
 			return r
 		}
 	case kindLock:
-		if l := s.Locks.byPath[rest]; l != nil && !l.isInNode() {
+		if l := s.Locks.find(rest); l != nil && !l.isInNode() {
 			return l.record()
 		}
 	case kindQuota:

@@ -187,8 +187,8 @@ func TestReincarnationKeepsFilesAndNothingElse(t *testing.T) {
 		same := func(a, b *node) bool {
 			return a.version() == b.version() && a.checksum == b.checksum && sameACL(a.acl, b.acl) && a.writer.name == b.writer.name
 		}
-		if !maps.EqualFunc(files, p.tree.nodes, same) || p.Sessions.Len()+len(p.Locks.byPath)+p.Interests.topics.byName.len > 0 {
-			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.Sessions.Len(), len(p.Locks.byPath))
+		if !maps.EqualFunc(files, p.tree.nodes, same) || p.Sessions.Len()+p.Locks.len()+p.Interests.topics.byName.len > 0 {
+			t.Fatalf("seed %d: %d nodes of %d, %d sessions, %d locks", seed, len(p.tree.nodes), len(files), p.Sessions.Len(), p.Locks.len())
 		}
 
 		sess := p.Apply(0, &pb.Batch{Epoch: p.Epoch(0), Commands: []*pb.Command{{Open: &pb.Open{}}}})[0].Opened

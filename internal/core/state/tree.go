@@ -1,7 +1,8 @@
 package state
 
 import (
-	"path"
+	"cmp"
+	"strings"
 
 	"github.com/google/btree"
 
@@ -70,11 +71,20 @@ func (n *node) size() int {
 
 func (n *node) sameInstance(m *node) bool { return n != nil && m != nil && n.instance == m.instance }
 
-// A child is a node's place in its parent's listing.
+// A child is a node's place in its parent's listing. It is small because the index may have room for two for each node.
 type child struct {
-	parent, base   string
+	path           string
+	baseAt         uint32
 	dir, ephemeral bool
 }
+
+func childAt(path string) child {
+	_, base := name.Split(path)
+	return child{path: path, baseAt: uint32(len(path) - len(base))}
+}
+
+func (c child) parent() string { return c.path[:max(c.baseAt-1, 1)] }
+func (c child) base() string   { return c.path[c.baseAt:] }
 
 // A tree is the files and directories. Every node but the root has its parent in the tree.
 type tree struct {
@@ -89,11 +99,19 @@ func newTree(root *node) tree {
 	return tree{
 		nodes: map[string]*node{name.Root: root},
 		index: btree.NewG(32, func(a, b child) bool {
-			if a.parent != b.parent {
-				return a.parent < b.parent
+			if order := strings.Compare(a.parent(), b.parent()); order != 0 {
+				return order < 0
 			}
-			return a.base < b.base
+			return a.base() < b.base()
 		}),
+	}
+}
+
+// sharePath frees the second string in which a node may have its path. A map keeps
+// the key of its latest assignment, and the index that with which the node was made.
+func (t *tree) sharePath(path string) {
+	if c, ok := t.index.Get(childAt(path)); ok {
+		t.nodes[c.path] = t.nodes[path]
 	}
 }
 
@@ -109,12 +127,13 @@ func (t *tree) replace(path string, old, n *node) {
 		return
 	}
 	t.indexChanges++
-	parent, base := name.Split(path)
+	c := childAt(path)
 	if old != nil {
-		t.index.Delete(child{parent: parent, base: base})
+		t.index.Delete(c)
 	}
 	if n != nil {
-		t.index.ReplaceOrInsert(child{parent, base, n.dir, n.owner != 0})
+		c.dir, c.ephemeral = n.dir, n.owner != 0
+		t.index.ReplaceOrInsert(c)
 	}
 }
 
@@ -129,16 +148,12 @@ func (n *node) stat() *pb.Stat {
 // walk visits the nodes below the root from a path on, or from the first if that is
 // empty, for as long as visit asks for more. It returns where the next walk begins.
 func (t *tree) walk(from string, visit func(path string) (more bool)) (next string) {
-	var first child
-	if from != "" {
-		first.parent, first.base = name.Split(from)
-	}
 	more := true
-	t.index.AscendGreaterOrEqual(first, func(c child) bool {
-		if at := path.Join(c.parent, c.base); more {
-			more = visit(at)
+	t.index.AscendGreaterOrEqual(childAt(cmp.Or(from, name.Root)), func(c child) bool {
+		if more {
+			more = visit(c.path)
 		} else {
-			next = at
+			next = c.path
 		}
 		return next == ""
 	})
@@ -147,14 +162,16 @@ func (t *tree) walk(from string, visit func(path string) (more bool)) (next stri
 
 func (t *tree) page(dir, after string) (entries []*pb.DirEntry, more bool) {
 	room := pageBytes
-	t.index.AscendGreaterOrEqual(child{parent: dir, base: after + "\x00"}, func(c child) bool {
-		if c.parent != dir {
+	prefix := strings.TrimSuffix(dir, "/") + "/"
+	first := child{path: prefix + after + "\x00", baseAt: uint32(len(prefix))} // after may be any string
+	t.index.AscendGreaterOrEqual(first, func(c child) bool {
+		if c.parent() != dir {
 			return false
 		}
-		room -= len(c.base) + entryOverhead
+		room -= len(c.base()) + entryOverhead
 		more = room < 0
 		if !more {
-			entries = append(entries, &pb.DirEntry{Name: c.base, Dir: c.dir, Ephemeral: c.ephemeral})
+			entries = append(entries, &pb.DirEntry{Name: c.base(), Dir: c.dir, Ephemeral: c.ephemeral})
 		}
 		return !more
 	})
