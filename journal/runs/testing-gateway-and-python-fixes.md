@@ -23,7 +23,7 @@ Independent testing of the real programs at `f14897e6`. It found no lost data an
 
 Smaller things:
 
-- A `PUT` over HTTP/1.0 with both a `Content-Length` and chunks is read by its length, and a `Content-Range` in a trailer is ignored. Both requests are malformed, and [the fix](../bugs/put-over-http-1-0-emptied-the-file.md) still covers neither.
+- A `PUT` over HTTP/1.0 with both a `Content-Length` and chunks is read by its length, and a `Content-Range` in a trailer is ignored. Both requests are malformed, and [a later fix](../bugs/put-over-http-1-0-emptied-the-file.md) refuses both.
 - A candidate that never led also [warns that its address may stay](../bugs/join-left-its-address-without-a-word.md).
 - By reading, a [restore with a `PLAN`](../bugs/restored-cell-lost-its-plan.md) waits in `each ready` until somebody vouches. The section on restores did not say so, and advised another restore if that step failed. It has been corrected.
 

@@ -43,6 +43,11 @@ func (h meteredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if c.stranger {
 		w.Header().Set("Connection", "close") // before its time runs out in the middle of a request
 	}
+	if !r.ProtoAtLeast(1, 1) && c.http10.found.Load() {
+		w.Header().Set("Connection", "close") // the rest of its body must not be taken for a request (RFC 9112, section 6.1)
+		http.Error(w, errEncodedHTTP10.Error(), http.StatusBadRequest)
+		return
+	}
 
 	if r.Trailer == nil && r.TransferEncoding != nil {
 		r.Trailer = http.Header{} // so that copies of the request see the trailers that were not announced

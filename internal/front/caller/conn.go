@@ -108,6 +108,7 @@ type meteredConn struct {
 	owner    fair.Owner
 	memory   *fair.Allocation
 	streams  streamCounter
+	http10   http10Scanner
 	open     atomic.Int32 // streams that no handler has finished
 }
 
@@ -176,9 +177,20 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	c.open.Add(int32(opened))
 	c.memory.Add(requestBytes * opened)
 	if c.streams.http1 && c.tls != nil && c.tls.NegotiatedProtocol == "h2" {
-		c.log.Printf("%v: %v", c.RemoteAddr(), errNoPreface)
-		c.drop()
-		return 0, errNoPreface
+		return 0, c.refuse(errNoPreface)
+	}
+	if c.streams.mustClose {
+		return 0, c.refuse(errTrailer)
+	}
+	if c.streams.http1 {
+		c.http10.feed(p[:n])
 	}
 	return n, err
+}
+
+// refuse logs why the connection is closed, and returns that reason.
+func (c *meteredConn) refuse(reason error) error {
+	c.log.Printf("%v: %v", c.RemoteAddr(), reason)
+	c.drop()
+	return reason
 }

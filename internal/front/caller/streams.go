@@ -17,9 +17,13 @@ type streamCounter struct {
 	header      [frameHeaderLen]byte
 	filled      int // bytes of header
 	payload     int // bytes of the current frame that have yet to come
+
+	lastStream uint32 // the highest that has been opened
+	mustClose  bool   // a trailer has come that cannot be refused otherwise
 }
 
 // feed takes the connection's next bytes, and returns the steps of work that their frames cause, and how many streams they open.
+// It changes data so that trailers are refused, and counts each as a stream, since package http may take it for one.
 func (s *streamCounter) feed(data []byte) (steps, opened int) {
 	for len(data) > 0 && !s.http1 {
 		n := 1
@@ -37,6 +41,7 @@ func (s *streamCounter) feed(data []byte) (steps, opened int) {
 			n = copy(s.header[s.filled:], data)
 			s.filled += n
 		}
+		taken := data[:n]
 		data = data[n:]
 		if s.filled == frameHeaderLen {
 			s.filled, s.payload = 0, int(s.header[0])<<16|int(s.header[1])<<8|int(s.header[2])
@@ -44,6 +49,7 @@ func (s *streamCounter) feed(data []byte) (steps, opened int) {
 			switch s.header[3] {
 			case headersFrame:
 				opened++
+				s.refuseTrailer(taken)
 			case settingsFrame, pingFrame:
 				steps += answerSteps
 			}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallowmere/bastion"
@@ -47,15 +48,32 @@ func readRequest(r *http.Request) (req request, err error) {
 		return req, fmt.Errorf("%w: a file holds at most %d bytes", bastion.ErrTooLarge, bastion.MaxFileSize)
 	}
 	if !reads {
-		return req, checkTrailers(r)
+		if err := checkLength(r, len(req.body)); err != nil {
+			return req, err
+		}
 	}
-	return req, nil
+	return req, checkTrailers(r)
 }
 
-// checkTrailers refuses a change that has a condition after its body, where it would guard nothing.
+// checkLength refuses a body that is not as long as its sender said. Package http lets
+// that pass over HTTP/2 if the stream ends with its headers, or if there are two lengths.
+func checkLength(r *http.Request, length int) error {
+	for _, text := range members(r.Header, "Content-Length") {
+		if declared, err := strconv.Atoi(text); err != nil || declared != length {
+			return fmt.Errorf("%w: Content-Length is %q, but the body has %d bytes", bastion.ErrInvalid, text, length)
+		}
+	}
+	return nil
+}
+
+// headersOnly are the fields, other than those that begin with If-, that bear on what a request does.
+var headersOnly = []string{sequencerHeader, "Range", "Content-Range", "Content-Encoding", "Content-Length", "Transfer-Encoding"}
+
+// checkTrailers refuses a request that has a condition, or says how to read its body, after that body.
 func checkTrailers(r *http.Request) error {
 	for name := range r.Trailer {
-		if strings.HasPrefix(name, "If-") || name == sequencerHeader {
+		name = http.CanonicalHeaderKey(strings.TrimSpace(name)) // in a trailer, package http allows a space before the colon
+		if strings.HasPrefix(name, "If-") || slices.Contains(headersOnly, name) {
 			return fmt.Errorf("%w: give %s as a header, and not as a trailer", bastion.ErrInvalid, name)
 		}
 	}

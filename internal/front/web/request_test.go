@@ -3,20 +3,23 @@ package web
 import (
 	"bufio"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"testing"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/test/expect"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
+
+func (s *site) connect() net.Conn {
+	return expect.That(new(net.Dialer).DialContext(s.ctx, "tcp", expect.That(url.Parse(s.url)).OK(s.t).Host)).OK(s.t)
+}
 
 // send returns the status of a request that is given as its bytes.
 func (s *site) send(request string) int {
-	nc := expect.That(new(net.Dialer).DialContext(s.ctx, "tcp", expect.That(url.Parse(s.url)).OK(s.t).Host)).OK(s.t)
+	nc := s.connect()
 	defer nc.Close()
 	expect.That(io.WriteString(nc, request)).OK(s.t)
 	response := expect.That(http.ReadResponse(bufio.NewReader(nc), nil)).OK(s.t)
@@ -43,9 +46,18 @@ func TestAChangeThatWouldBeMisreadIsRefused(t *testing.T) {
 		{chunked + "Trailer: If-Match\r\n" + chunks + "If-Match: \"1\"\r\n\r\n", 400, "old"},
 		{chunked + chunks + "if-none-match: *\r\n\r\n", 400, "old"},
 		{chunked + chunks + "Bastion-Sequencer: stale\r\n\r\n", 400, "old"},
+		{chunked + chunks + "if-none-match : *\r\n\r\n", 400, "old"},
+		{chunked + chunks + "Content-Range: bytes 3-5/6\r\n\r\n", 400, "old"},
+		{chunked + chunks + "Range: bytes=3-5\r\n\r\n", 400, "old"},
+		{chunked + chunks + "Content-Encoding: gzip\r\n\r\n", 400, "old"},
+		{chunked + chunks + "Content-Length: 6\r\n\r\n", 400, "old"},
+		{"GET" + chunked[len("PUT"):] + chunks + "Bastion-Sequencer: stale\r\n\r\n", 400, "old"},
+		{http10 + "Content-Length: 3\r\nTransfer-Encoding: chunked\r\n" + chunks + "\r\n", 400, "old"},
+		{http10 + "transfer-encoding:chunked\nContent-Length: 13\n" + chunks + "\r\n", 400, "old"},
 
 		{http10 + "Content-Length: 3\r\n\r\nnew", 204, "new"},
 		{http10 + "Content-Length: 0\r\n\r\n", 204, ""},
+		{http10 + "Content-Length: 27\r\n\r\nTransfer-Encoding: chunked\n", 204, "Transfer-Encoding: chunked\n"},
 		{chunked + chunks + "Server-Timing: none\r\n\r\n", 204, "new"},
 	} {
 		expect.That(s.direct.Write(s.ctx, "/f", []byte("old"))).OK(t)
@@ -79,25 +91,47 @@ func fields(pairs ...string) (block string) {
 	return block
 }
 
-// The frames are made by hand, since package http's client announces its trailers.
-func TestKnownIssueConditionInAnUnannouncedHTTP2TrailerIsIgnored(t *testing.T) {
-	s := startSite(t, 1<<30)
-	expect.That(s.direct.Write(s.ctx, "/f", []byte("old"))).OK(t)
-	nc := expect.That(new(net.Dialer).DialContext(s.ctx, "tcp", expect.That(url.Parse(s.url)).OK(t).Host)).OK(t)
-	defer nc.Close()
-	expect.That(io.WriteString(nc, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"+frame(settingsFrame, 0, 0, "")+
-		frame(headersFrame, endHeaders, 1, fields(":method", "PUT", ":scheme", "http", ":authority", "localhost", ":path", "/v1/files/f"))+
-		frame(dataFrame, 0, 1, "new")+
-		frame(headersFrame, endHeaders|endStream, 1, fields("if-none-match", "*")))).OK(t)
-	for head := make([]byte, 9); head[3] != headersFrame && head[3] != resetFrame; { // until the answer
+// answerOn reads frames until a stream is answered, and returns the type of the frame that does so.
+func answerOn(t *testing.T, nc net.Conn, stream byte) byte {
+	for head := make([]byte, 9); ; {
 		expect.That(io.ReadFull(nc, head)).OK(t)
 		expect.That(io.CopyN(io.Discard, nc, int64(binary.BigEndian.Uint32(head)>>8))).OK(t)
-	}
-	file := expect.That(s.direct.Fetch(s.ctx, "/f")).OK(t)
-	knownbug.Expect(t, func() error {
-		if file.Data != "old" {
-			return fmt.Errorf("a PUT with If-None-Match: * replaced the file with %q", file.Data)
+		if kind := head[3]; head[8] == stream && (kind == headersFrame || kind == resetFrame) {
+			return kind
 		}
-		return nil
-	})
+	}
+}
+
+// The frames are made by hand, since package http's client announces its trailers, and sends true lengths.
+func TestAChangeOverHTTP2ThatWouldBeMisreadIsRefused(t *testing.T) {
+	s := startSite(t, 1<<30)
+	begin := func(method string, flags, stream byte, path string, more ...string) string {
+		return frame(headersFrame, endHeaders|flags, stream, fields(":method", method, ":scheme", "http", ":authority", "localhost", ":path", filesPrefix+path)+fields(more...))
+	}
+	body := frame(dataFrame, 0, 3, "new")
+	trailer := func(pair ...string) string { return frame(headersFrame, endHeaders|endStream, 3, fields(pair...)) }
+	for name, c := range map[string]struct {
+		request string
+		answer  byte
+	}{
+		"a condition in a trailer": {begin("PUT", 0, 3, "/f") + body + trailer("if-none-match", "*"), resetFrame},
+		"after a known length":     {begin("PUT", 0, 3, "/f", "content-length", "3") + body + trailer("if-none-match", "*"), resetFrame},
+		"another one is announced": {begin("PUT", 0, 3, "/f", "trailer", "server-timing") + body + trailer("bastion-sequencer", "stale"), resetFrame},
+		"a DELETE with a trailer":  {begin("DELETE", 0, 3, "/f") + trailer("if-match", `"1"`), resetFrame},
+		"a length and no body":     {begin("PUT", endStream, 3, "/f", "content-length", "3"), headersFrame},
+		"two lengths":              {begin("PUT", 0, 3, "/f", "content-length", "3", "content-length", "6") + frame(dataFrame, endStream, 3, "new"), headersFrame},
+	} {
+		expect.That(s.direct.Commit(s.ctx, bastion.OpWrite("/f", []byte("old")), bastion.OpWrite("/other", nil))).OK(t)
+		nc := s.connect()
+		expect.That(io.WriteString(nc, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"+frame(settingsFrame, 0, 0, "")+begin("PUT", 0, 1, "/other")+c.request)).OK(t)
+		answer := answerOn(t, nc, 3)
+		expect.That(io.WriteString(nc, frame(dataFrame, endStream, 1, "unharmed"))).OK(t)
+		answerOn(t, nc, 1)
+		nc.Close()
+		file, err := s.direct.Fetch(s.ctx, "/f")
+		other := expect.That(s.direct.Fetch(s.ctx, "/other")).OK(t)
+		if answer != c.answer || file.Data != "old" || other.Data != "unharmed" {
+			t.Errorf("%s: the answer is a frame of type %d, the file has %q (%v), and another stream wrote %q", name, answer, file.Data, err, other.Data)
+		}
+	}
 }
