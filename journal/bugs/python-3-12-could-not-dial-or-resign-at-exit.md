@@ -31,8 +31,18 @@ They imitate the refusal, so that they run under any release.
 
 Under 3.12 a process that has used the client keeps twelve idle threads, so Python warns of a later `fork` even if the client has been closed.
 
-## Still open
+## A first client that came too late
 
-A process whose first `connect` comes when Python no longer starts threads has no spares, and gets `LimitExceeded`. The same program works under 3.11, so this breaks R105 and R118, and is among the README's known issues.
-To start the spares on import has not been tried. Every program that imports the package and then forks would get Python's warning, and a late import would still fail.
-`test_a_first_client_connects_when_no_thread_can_be_started` is expected to fail.
+A process whose first `connect` came when Python no longer started threads had no spares, and got `LimitExceeded`, though the same program worked under 3.11 (R105, R118).
+
+Now a spare that `threading` refuses is started with `PyThread_start_new_thread`, through `ctypes`, as a library in C would start it. That function is in Python's stable ABI.
+The rule of 3.12 guards against a thread that first runs when the interpreter is already gone, so the caller waits until the spare runs. From then on it is like any other daemon thread.
+
+Only the spares are started so. A dial is started by a daemon thread, for which the exit does not wait, so its thread could still come too late.
+To start the spares on import would make every later `fork` warn, and a late import would still fail.
+
+Under 3.12.1, 150 of 150 programs that first connected in an `atexit` handler, or after the main thread had returned, did their work and exited cleanly. Before, each of the three kinds failed.
+`test_a_first_client_connects_when_no_thread_can_be_started` runs such a program. Under other releases it imitates the refusal.
+Several workers may connect at once, so the others wait while the first starts the spares: `test_work_waits_for_the_spares_that_another_thread_is_starting`.
+
+It needs CPython with `ctypes`, and otherwise `connect` still raises `LimitExceeded`. If the first `connect` is made by a daemon thread just as the interpreter ends, a spare could come too late and crash the exit. That has not been seen.

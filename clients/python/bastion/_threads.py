@@ -2,6 +2,7 @@
 
 Python 3.12 starts no thread in an atexit handler, nor before 3.12.3 once the main thread has returned. A client must
 still be able to dial, and a leader to resign (P10). So there a few spare threads are started ahead, and wait for such work.
+If the first client comes too late for that, the spares are started through the C API, which has no such rule.
 """
 
 import contextlib
@@ -20,6 +21,7 @@ SPARES, RESERVED = (8, 4) if sys.version_info[:2] == (3, 12) else (0, 0)
 class _Idle(NamedTuple):
     shared: deque["_Spare"]
     reserved: deque["_Spare"]
+    started: threading.Event  # set once the first caller has started all that it can
 
 
 # By process, since a forked child lacks its parent's threads. No mutex guards it, since a fork might copy that locked.
@@ -38,6 +40,7 @@ def start(work: Callable[[], None], name: str, *, connecting: bool = False) -> N
     try:
         threading.Thread(target=work, name=name, daemon=True).start()
     except RuntimeError:
+        idle.started.wait()
         for pool in [idle.reserved, idle.shared] if connecting else [idle.shared]:
             with contextlib.suppress(IndexError):
                 pool.pop().give(work)
@@ -47,12 +50,16 @@ def start(work: Callable[[], None], name: str, *, connecting: bool = False) -> N
 
 def _spares() -> _Idle:
     """Return this process's idle spares, which the first call starts."""
-    new = _Idle(deque(), deque())
+    new = _Idle(deque(), deque(), threading.Event())
     idle = _idle.setdefault(os.getpid(), new)
     if idle is new:
-        with contextlib.suppress(RuntimeError):  # it is too late already
+        try:
             for pool in [idle.shared] * SPARES + [idle.reserved] * RESERVED:
                 pool.append(_Spare(pool))
+        except RuntimeError:
+            pass  # no more can be had
+        finally:
+            idle.started.set()
     return idle
 
 
@@ -62,7 +69,10 @@ class _Spare:
         self._work: deque[Callable[[], None]] = deque()
         self._given = threading.Lock()  # locked until there is work. Unlike a SimpleQueue, it suits green threads too.
         self._given.acquire()
-        threading.Thread(target=self._run, name="spare-for-bastion", daemon=True).start()
+        try:
+            threading.Thread(target=self._run, name="spare-for-bastion", daemon=True).start()
+        except RuntimeError:
+            _start_natively(self._run)
 
     def give(self, work: Callable[[], None]) -> None:
         self._work.append(work)
@@ -72,3 +82,30 @@ class _Spare:
         while self._given.acquire():
             self._work.pop()()
             self._idle.append(self)
+
+
+def _start_natively(work: Callable[[], None]) -> None:
+    """Start a daemon thread as a library in C would. Raise RuntimeError if that cannot be done.
+
+    Python 3.12's rule guards against a thread that first runs when the interpreter is already gone. So this returns
+    only once the thread runs, and the exit waits for its caller, unless that is a daemon.
+    """
+    try:
+        import ctypes  # only now, since few programs need it and some builds lack it
+
+        signature = ctypes.CFUNCTYPE(None, ctypes.c_void_p)
+        spawn = ctypes.PYFUNCTYPE(ctypes.c_long, signature, ctypes.c_void_p)(("PyThread_start_new_thread", ctypes.pythonapi))
+        running = threading.Lock()
+        running.acquire()
+
+        def run(_: object) -> None:
+            running.release()
+            work()
+
+        entry = signature(run)
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(entry))  # for good, since the thread may be within it until the process ends
+    except (ImportError, AttributeError, MemoryError, OSError) as e:
+        raise RuntimeError(f"no thread can be started through the C API: {e}") from e
+    if spawn(entry, None) == -1:
+        raise RuntimeError("the system has no thread to give")
+    running.acquire()

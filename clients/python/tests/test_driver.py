@@ -10,6 +10,7 @@ import queue
 import select
 import signal
 import socket
+import subprocess
 import sys
 import threading
 import time
@@ -174,11 +175,31 @@ class DriverTest(unittest.TestCase):
         self.assertRaises(bastion.LimitExceeded, election.Term(self.client, "/lock", self.lock).resign)
         self.assertRaises(bastion.LimitExceeded, bastion.connect, "127.0.0.1:1")
 
-    @unittest.expectedFailure  # see "Known issues" in the README
     def test_a_first_client_connects_when_no_thread_can_be_started(self):
-        self.refuse_threads(spares=0)  # it was too late to start any
-        client = bastion.connect("127.0.0.1:%d" % self.cell.listener.address[1], timeout=PATIENCE)
-        client._driver.abandon()
+        """Under 3.12 the refusal is the interpreter's own. Other releases imitate it."""
+        program = """if True:
+            import atexit, sys, threading
+
+            def refuse(thread):
+                raise RuntimeError("can't create new thread at interpreter shutdown")
+
+            @atexit.register
+            def connect():
+                import bastion
+                if sys.version_info[:2] != (3, 12):
+                    bastion._threads.SPARES, bastion._threads.RESERVED, threading.Thread.start = 8, 4, refuse
+                print(bastion.connect(sys.argv[1], timeout=float(sys.argv[2])).state.name)
+        """
+        argv = [sys.executable, "-c", program, "127.0.0.1:%d" % self.cell.listener.address[1], str(PATIENCE)]
+        ended = subprocess.run(argv, cwd=os.path.dirname(bastion.__path__[0]), capture_output=True, text=True)
+        self.assertEqual((ended.returncode, ended.stdout), (0, "SAFE\n"), ended.stderr)
+
+    def test_work_waits_for_the_spares_that_another_thread_is_starting(self):
+        self.refuse_threads(spares=0)
+        idle, ran = _threads._spares(), threading.Event()
+        self.patch(idle.started, "wait", lambda: idle.shared.append(_threads._Spare(idle.shared)))  # as that thread does meanwhile
+        _threads.start(ran.set, "bastion")
+        self.assertTrue(ran.wait(PATIENCE))
 
     def test_a_holder_that_wakes_knows_before_the_driver_has_run(self):
         guard = self.lock.guard()
