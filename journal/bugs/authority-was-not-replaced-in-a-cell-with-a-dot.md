@@ -15,6 +15,7 @@ The runbook takes the name from the old authority, through a new field of `basti
 ## Test
 
 `TestRunbook`, whose cell's name no longer tells that of its certificates at that step, so that it fails with the old line. Also `TestRevocationIsHeededThoughOtherFilesAreUnusable`.
+We undid each half of the fix for files that cannot be read, in `readFiles` and in `reload`. Each time its case of a missing key failed, and that of a damaged key passed.
 
 ## Cost
 

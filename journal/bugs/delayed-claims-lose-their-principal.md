@@ -20,6 +20,9 @@ Those claims end within a minute.
 
 `TestAClaimInItsLockDelayIsChargedToItsPrincipalAfterARestart` in `core/state`. `TestAClaimInItsLockDelayIsChargedAfterARestartAtVersionTwo` is expected to fail.
 
+The first fails if the hash is not saved, or not read back. It used to pass if a restarted replica left the hash out of the claim's record, which would make audits differ:
+its lock has no file, so no audit reached it. It now compares those records too, and fails then.
+
 ## Cost
 
 A claim's record has one more field in cell version 3, of 9 bytes, and only in its lock-delay.

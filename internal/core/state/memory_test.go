@@ -6,9 +6,12 @@ import (
 	"maps"
 	"math"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -369,6 +372,11 @@ func checkPayerAfterARestart(t *testing.T, version uint32) error {
 		if auditAll(restarted) != auditAll(f.State) {
 			t.Fatal("a replica that restarts differs from the others")
 		}
+		// No audit reaches this lock, since its file has been deleted. Those that do reach one hash its claims' records.
+		before, after := slices.Collect(f.Locks.Delayed(0))[0].record(), slices.Collect(restarted.Locks.Delayed(0))[0].record()
+		if !proto.Equal(before, after) {
+			t.Fatalf("the claim's record was %v, and after a restart is %v", before, after)
+		}
 		f.State = restarted
 	}
 	if own, other := f.Memory(longestPrincipal.Name), f.Memory("other"); own.Principal != claimWeight || other.Principal != (Weight{}) {
@@ -385,7 +393,7 @@ func checkPayerAfterARestart(t *testing.T, version uint32) error {
 }
 
 func TestAClaimInItsLockDelayIsChargedToItsPrincipalAfterARestart(t *testing.T) {
-	if err := checkPayerAfterARestart(t, payerVersion); err != nil {
+	if err := checkPayerAfterARestart(t, 3); err != nil {
 		t.Error(err)
 	}
 }
