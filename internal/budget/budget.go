@@ -31,16 +31,17 @@ func part(memory, divisor, least, most int) int {
 	return min(max(memory/divisor, least), most)
 }
 
-// connectionBytes is the most that package tls and we hold for a connection, beside what is charged to a budget.
-const connectionBytes = 128 * kib
+// ConnectionBytes is the most that package tls and we hold for a client's connection, beside what is charged to a budget.
+// An idle one takes 16 KiB, and up to 17 KiB of buffers are free.
+const ConnectionBytes = 36 * kib
 
 // Clients is the number of clients' connections. The lower bound is what a proxy is meant to
-// carry. It fits a small machine only because honest connections take far less than connectionBytes.
-func (s Server) Clients() int { return part(s.proxy, 2*connectionBytes, 20_000, 1<<20) }
+// carry. It fits a small machine only while the other budgets are not all full.
+func (s Server) Clients() int { return part(s.proxy, 256*kib, 20_000, 1<<20) }
 
 // Strangers is the number of connections whose callers have yet to prove who they are.
 // The fewer there are, the easier it is for one to keep out others at its address, so a replica goes by all its memory.
-func (s Server) Strangers() int { return part(s.memory, 4*connectionBytes, 1024, 4096) }
+func (s Server) Strangers() int { return part(s.memory, 512*kib, 1024, 4096) }
 
 // StrangerBuffers is for HTTP callers that show no certificate.
 func (s Server) StrangerBuffers() int { return part(s.proxy, 32, 16*mib, 64*mib) }

@@ -31,16 +31,25 @@ func TestBudgetsFitTheMachine(t *testing.T) {
 
 func checkConnections(memory int) error {
 	s := Proxy(memory)
-	if sum := s.forProxy() + s.Clients()*connectionBytes; sum > memory {
+	if sum := s.forProxy() + s.Clients()*ConnectionBytes; sum > memory {
 		return fmt.Errorf("a proxy with %d MiB can be made to hold %d", memory/mib, sum/mib)
 	}
 	return nil
 }
 
 func TestConnectionsFitALargeProxy(t *testing.T) {
-	for memory := 6 * gib; memory <= 256*gib; memory += gib {
+	for memory := 2560 * mib; memory <= 256*gib; memory += 512 * mib {
 		if err := checkConnections(memory); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestConnectionsFitALargeReplica(t *testing.T) {
+	for memory := 9 * gib; memory <= 256*gib; memory += 512 * mib {
+		s := Replica(memory)
+		if sum := s.forReplica() + s.Clients()*ConnectionBytes; sum > memory {
+			t.Errorf("a replica with %d MiB can be made to hold %d", memory/mib, sum/mib)
 		}
 	}
 }

@@ -26,14 +26,15 @@ Unless the operator has set `GOMEMLIMIT`, Go's limit is now seven eighths of the
 
 ## What remains
 
-Package tls keeps a connection's buffers at the largest size that they have had, so 19,000 hostile connections hold 2 GiB that no budget counts. Two remedies were worked out, and neither was built:
+What TLS kept for a hostile connection is now [freed or charged](tls-kept-what-a-caller-sent.md). But 20,000 connections still hold 0.3 GiB that no budget counts, or 0.7 if they are hostile.
+Two remedies were worked out before that fix, and neither was built:
 
 - To allow only as many connections as fit at their worst. A proxy with 1 GiB would take under 2,000 clients, and the main job puts 13,000 on each. So connections follow the memory only beyond 20,000.
 - To charge a connection for good once it has sent a large record. Honest ones that have each written one large file would then fill the budget while idle, and it would close those that are at work.
 
 ## Test
 
-`TestBudgetsFitTheMachine` and `TestConnectionsFitALargeProxy` in `budget` check the sums. `TestTheMastersPoolsSuitASmallMachine`, `TestAProxysPoolSuitsASmallMachine`, `TestTheLogSuitsASmallMachine`,
+`TestBudgetsFitTheMachine`, `TestConnectionsFitALargeProxy` and `TestConnectionsFitALargeReplica` in `budget` check the sums. `TestTheMastersPoolsSuitASmallMachine`, `TestAProxysPoolSuitsASmallMachine`, `TestTheLogSuitsASmallMachine`,
 `TestThePortsBudgetsSuitASmallMachine`, `TestPacerHangsUpOnWhoeverHasFilledIt` and `TestFloodsOfAnswersOnManyLinksCloseNone` check that each is heeded, and `lab/hostile` that real servers keep to those of their ports.
 `TestConnectionsFitASmallProxy` is expected to fail.
 

@@ -114,6 +114,14 @@ func (c *Conn) move(pool *EvictingPool, owner Owner, expiry *time.Timer) bool {
 	return moved
 }
 
+// TakeSecondPlace is for a stranger that holds more memory than one place stands for. That makes it the first of its address to be evicted.
+func (c *Conn) TakeSecondPlace() {
+	c.mu.Lock()
+	slot := c.slot
+	c.mu.Unlock() // an eviction takes it
+	slot.Add(1)
+}
+
 // stall demotes a connection that is still a stranger's, and gives it the rest of its time.
 func (c *Conn) stall() {
 	c.mu.Lock()

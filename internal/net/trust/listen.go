@@ -20,6 +20,9 @@ const (
 	// serverProtocol is offered by callers that are not clients. Anybody may say
 	// it: it only keeps a replica's links out of the queue of a crowd of clients.
 	serverProtocol = "bastion-server"
+	// largeHello is over twice the usual size. Package tls keeps a hello, parsed, until
+	// the handshake ends, and one that is made of tiny items then takes ten times its size.
+	largeHello = 5 << 10
 )
 
 // A Port says how a listener treats its callers.
@@ -127,9 +130,8 @@ func (l *listener) handshake(nc net.Conn, cfg *tls.Config) bool {
 	} else if len(state.VerifiedChains) > 0 {
 		l.creds.open.add(conn, state.VerifiedChains[0], nil)
 	}
-	records.established = true
 	select {
-	case l.ready <- &Conn{conn, records}:
+	case l.ready <- newConn(conn, records):
 		return true
 	case <-l.ctx.Done():
 		return false
@@ -163,7 +165,11 @@ func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if slices.Contains(hello.SupportedProtos, serverProtocol) {
 		first = l.servers
 	}
-	if err := hello.Conn.(*recordConn).Conn.(*pacedConn).begin(first); err != nil {
+	records := hello.Conn.(*recordConn)
+	if c := fair.ConnOf(records); c != nil && records.received > largeHello {
+		c.TakeSecondPlace()
+	}
+	if err := records.Conn.(*pacedConn).begin(first); err != nil {
 		return nil, err
 	}
 	return l.currentConfig(), nil
@@ -199,6 +205,7 @@ func (b *bundle) verifyCaller(state tls.ConnectionState) error {
 	if len(state.VerifiedChains) == 0 {
 		return nil // a caller of a web port that has shown no certificate
 	}
+	dropUnusedCertificates(state.PeerCertificates, state.VerifiedChains)
 	id, err := b.admit(state.VerifiedChains[0])
 	if err == nil && state.DidResume && !mayResume(id) {
 		return fmt.Errorf("%v: %w", id, errForgedTicket)

@@ -9,6 +9,7 @@ package trust
 // and above it a Conn notes when data comes out. If TLS asks for another record first, the last held none.
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -33,6 +34,15 @@ var ErrEmptyRecords = errors.New("the caller sends too many TLS records that hol
 type Conn struct {
 	*tls.Conn
 	records *recordConn
+
+	buffers        *tlsBuffers // may be nil
+	handshakeBytes int         // that the caller sent
+	trimmedAt      int64       // records.received when Trim last cut a buffer down
+}
+
+func newConn(conn *tls.Conn, records *recordConn) *Conn {
+	records.established = true
+	return &Conn{Conn: conn, records: records, buffers: buffersOf(conn), handshakeBytes: int(records.received), trimmedAt: records.received}
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -51,6 +61,8 @@ type recordConn struct {
 	header  [recordHeaderLen]byte
 	filled  int // bytes of header
 	payload int // bytes of the current record that have yet to be returned
+
+	received int64 // bytes in all
 
 	buffer    *[]byte // nil unless it has read ahead, so that an idle connection holds none
 	readAhead []byte  // in buffer
@@ -73,6 +85,7 @@ func (c *recordConn) Read(p []byte) (int, error) {
 		return c.takeReadAhead(p), nil
 	}
 	n, err := c.Conn.Read(p)
+	c.received += int64(n)
 	first := c.advance(p[:n])
 	if first == n {
 		return n, err
@@ -92,6 +105,19 @@ func (c *recordConn) takeReadAhead(p []byte) int {
 		c.buffer, c.readAhead = nil, nil
 	}
 	return n
+}
+
+// trim exchanges the pool's buffer, which may be large, for one that fits what has been read ahead. It returns the size of that.
+func (c *recordConn) trim() int {
+	if c.buffer == nil {
+		return 0
+	}
+	if cap(*c.buffer) > 2*len(c.readAhead) {
+		own := bytes.Clone(c.readAhead)
+		readAheadBuffers.Put(c.buffer)
+		c.buffer, c.readAhead = &own, own
+	}
+	return cap(*c.buffer)
 }
 
 // advance takes as much of data as belongs to the current record, and returns how much that is.

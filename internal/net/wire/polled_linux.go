@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/bastion/internal/net/trust"
 )
 
 const (
@@ -49,7 +51,7 @@ type polled struct {
 	frames           splitter // its take is nil once it has ended
 	allowance        int      // bytes that this visit may still read
 	more             bool     // the last read may have left some
-	charged          int      // for frames.partial
+	charged          int      // for frames.partial, and for TLS
 	bytesWithoutData int      // bytes read from the socket since any came out of what wraps it
 }
 
@@ -197,9 +199,14 @@ func (p *polled) readScheduled() bool {
 	return p.readFrames(scratch[:], visitBytes, math.MaxInt)
 }
 
-// charge accounts for the frames that have yet to be taken. It is used under p.reading.
+// charge accounts for the frames that have yet to be taken, and for what TLS holds of a client's. It is used under p.reading.
 func (p *polled) charge() {
-	if held := cap(p.frames.partial) / meterUnit * meterUnit; held != p.charged {
+	const step = 1 << 10 // finer than meterUnit, or each part of the meter's sum would have that much free
+	held := cap(p.frames.partial)
+	if secured, ok := p.conn.nc.(*trust.Conn); ok && !p.isLink() {
+		held += secured.Trim()
+	}
+	if held = held / step * step; held != p.charged {
 		p.charged = held
 		p.conn.chargeIncoming(held)
 	}

@@ -63,6 +63,9 @@ func (s *Sealer) AppendKeyUpdate(to []byte) []byte {
 	return to
 }
 
+// AppendHandshake appends one record with a part of a handshake message.
+func (s *Sealer) AppendHandshake(to, part []byte) []byte { return s.seal(to, handshakeRecord, part) }
+
 func (s *Sealer) seal(to []byte, kind byte, content []byte) []byte {
 	nonce := slices.Clone(s.iv)
 	binary.BigEndian.PutUint64(nonce[4:], binary.BigEndian.Uint64(nonce[4:])^s.records)
