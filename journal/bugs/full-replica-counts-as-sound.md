@@ -15,7 +15,7 @@ A replica whose write waits for room still answers heartbeats. The master asked 
 A replica whose status is `full` says in its replies to heartbeats that it is backlogged. Such a replica is not spare, in status or for a removal, and is given neither a vote nor the mastership.
 A master that is full does not count itself. A full voter can still be removed or replaced.
 
-A replica shows as full only once a write has failed. One that runs an earlier release, or whose sync hangs, is noticed only when its backlog has built up, as before. That is a known issue (`TestKnownIssueVoterWhoseSyncHangsCountsAsSpareInAQuietCell`).
+A replica shows as full only once a write has failed. One that runs an earlier release, or whose sync hangs, is noticed by [a later fix](voter-whose-sync-hung-counted-as-sound.md).
 
 ## Test
 

@@ -112,5 +112,8 @@ func (c Config) slowDiskTimeout() time.Duration { return 3 * c.ElectionTimeout }
 // commitTimeout is how long it bears with an entry that does not commit, though followers answer.
 func (c Config) commitTimeout() time.Duration { return max(c.quorumTimeout(), 2*time.Second) }
 
+// lagTimeout is how much later than a majority a replica may sync an entry, and still be counted on.
+func (c Config) lagTimeout() time.Duration { return c.commitTimeout() / 2 }
+
 // stuckStoreTimeout is how long it bears with a full log, which a burst of writes can cause for a while.
 func (c Config) stuckStoreTimeout() time.Duration { return min(10*c.ElectionTimeout, 2*time.Second) }

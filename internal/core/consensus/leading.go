@@ -52,6 +52,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 		n.raft.Tick()
 	}
 	n.leader.renewLease(now)
+	n.leader.tracker.advanceDue(now, n.cfg.lagTimeout()+n.peers.exchangeTime())
 	n.admitRuns(now)
 	n.leader.requestSnapshots(now)
 	if n.leader.promoteLearners(now) {

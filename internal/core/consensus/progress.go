@@ -75,6 +75,29 @@ type progressTracker struct {
 	followers map[string]*progress // one for each other member of the applied membership
 	synced    uint64               // the index of the newest entry on our own disk
 	round     uint64               // rises whenever a run is met or admitted; replies echo it
+
+	due    uint64     // a replica that keeps up has synced the entries up to this one: see advanceDue
+	notDue []commitAt // the later commits, oldest first
+}
+
+// A commitAt is a commit index, and when the master noted it.
+type commitAt struct {
+	index uint64
+	at    clock.Instant
+}
+
+// advanceDue makes an entry due at every replica once it has been committed for longer than allowed.
+//
+// A replica whose sync hangs, or that no entries reach, still answers heartbeats, and in a quiet cell is not far
+// behind for many minutes. But even an idle master commits entries, so it soon lacks one that is due.
+// The time runs from the commit, so a majority always has what is due, however slow the whole cell is.
+func (t *progressTracker) advanceDue(now clock.Instant, allowed time.Duration) {
+	for len(t.notDue) > 0 && now.Sub(t.notDue[0].at) > allowed {
+		t.due, t.notDue = t.notDue[0].index, t.notDue[1:]
+	}
+	if n := len(t.notDue); n == 0 || t.notDue[n-1].index < t.log.commit {
+		t.notDue = append(t.notDue, commitAt{t.log.commit, now})
+	}
 }
 
 // trackMembers gives the master one follower for each other member.
@@ -197,9 +220,9 @@ func (t *progressTracker) answers(now clock.Instant, f *progress) bool {
 	return f.run != 0 && now.Sub(f.heard) < t.cfg.ElectionTimeout
 }
 
-// keepsUp reports whether f is proven, and within one window of what we have applied.
+// keepsUp reports whether f is proven, has synced what is due, and is within one window of what we have applied.
 func (t *progressTracker) keepsUp(now clock.Instant, f *progress) bool {
-	return t.counts(f) && t.answers(now, f) && !t.isFarBehind(f)
+	return t.counts(f) && t.answers(now, f) && f.match >= t.due && !t.isFarBehind(f)
 }
 
 // takesEntries reports whether f keeps up, and has not said that its disk or store is stuck.
@@ -241,7 +264,7 @@ func (t *progressTracker) supportedUntil(now clock.Instant, timeout time.Duratio
 // is negative if too few keep up as it is.
 func (t *progressTracker) spare(now clock.Instant, members membership) int {
 	count := 0
-	if members.isVoter(t.cfg.Name) && !t.self.diskFull {
+	if members.isVoter(t.cfg.Name) && !t.self.diskFull && t.synced >= t.due {
 		count++
 	}
 	for _, f := range t.sorted() {

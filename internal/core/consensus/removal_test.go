@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,17 +91,57 @@ func TestNewMasterDoesNotLeaveBeforeItHasHeardOfADoubt(t *testing.T) {
 	c.wantRefusal(next, "in doubt", next.name, master.name)
 }
 
-func TestKnownIssueVoterWhoseSyncHangsCountsAsSpareInAQuietCell(t *testing.T) {
+// Such voters answer heartbeats, and in a quiet cell are not far behind.
+func TestVoterThatSyncsNoEntriesIsNotSpare(t *testing.T) {
+	t.Parallel()
+	for what, fault := range map[string]func(*cell, []*replica){
+		"its sync hangs":     func(_ *cell, rs []*replica) { rs[0].syncTime, rs[1].syncTime = forever, forever },
+		"its sync takes 4 s": func(_ *cell, rs []*replica) { rs[0].syncTime, rs[1].syncTime = 4*time.Second, 4*time.Second },
+		"no entries reach it": func(c *cell, rs []*replica) {
+			c.intercept = func(m *pb.PeerMessage) bool {
+				return m.Kind == pb.PeerMessage_APPEND && slices.Contains(rs, c.replica(m.To))
+			}
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c, master, rest := oddCell(t, 5)
+			fault(c, rest[:2])
+			c.run(1500 * time.Millisecond)
+			c.never("they were counted as spare", func() bool { return master.status().Spare != 0 })
+			c.wantRefusal(master, "too few", rest[2].name, rest[3].name)
+			if master.node.HandOver(master.clock(), rest[0].name, nil) == nil {
+				c.fail("one was given the mastership")
+			}
+			c.intercept, rest[0].syncTime = nil, master.syncTime
+			c.await("a voter that has recovered is spare", func() bool { return master.status().Spare > 0 })
+			c.add(master)
+			c.remove(master, rest[1])
+		})
+	}
+}
+
+// It has nobody to hand over to, since both followers are full.
+func TestMasterWhoseSyncHangsDoesNotCountItself(t *testing.T) {
+	c, master, rest := oddCell(t, 3)
+	master.syncTime = forever
+	for _, r := range rest {
+		r.node.SetDiskFull(true)
+	}
+	c.run(2 * time.Second)
+	if spare := master.node.leader.tracker.spare(master.clock(), master.store.at.members); spare != -2 {
+		c.fail("%d are spare", spare)
+	}
+}
+
+func TestVotersThatAreAllSlowOrFarAwayAreSpare(t *testing.T) {
+	t.Parallel()
 	c, master, rest := oddCell(t, 5)
-	rest[0].syncTime = time.Hour
-	c.write(master, 1)
-	c.run(10 * time.Second)
-	knownbug.Expect(t, func() error {
-		if spare := master.status().Spare; spare != 1 {
-			return fmt.Errorf("%d are spare", spare)
-		}
-		return nil
-	})
+	for i, r := range append(rest, master) {
+		r.syncTime = time.Duration(900+20*i) * time.Millisecond
+	}
+	c.delays[rest[0].name] = 200 * time.Millisecond
+	c.run(3 * time.Second)
+	c.never("one was not counted", func() bool { return master.status().Spare != 2 })
 }
 
 func TestSoundVoterDoesNotLeaveBesideOneInDoubtThatHasFallenSilent(t *testing.T) {

@@ -48,7 +48,7 @@ type Status struct {
 	Refusals []string
 
 	// Spare is how many more voters can fail before commits stop. Only a master
-	// can tell, and it counts no follower that is silent, unproven, far behind, stuck or in doubt.
+	// can tell, and it counts no follower that is silent, unproven, behind, stuck or in doubt.
 	Spare int
 	// Succession is how this replica came to be master, or zero if it is not.
 	Succession Succession

@@ -130,6 +130,13 @@ func TestLearnerThatCouldNotServeGetsNoVote(t *testing.T) {
 			func(_ *cell, _, learner *replica) { learner.node.SetDiskFull(true) },
 			func(learner *replica) { learner.node.SetDiskFull(false) },
 		},
+		"its sync hangs": {
+			func(c *cell, _, learner *replica) {
+				learner.syncTime = forever
+				c.run(1500 * time.Millisecond)
+			},
+			func(learner *replica) { learner.syncTime = time.Millisecond },
+		},
 		"its store is stuck": {
 			func(c *cell, master, learner *replica) { c.fillLogs(master, learner) },
 			func(learner *replica) { learner.noFlush = false },
