@@ -14,15 +14,19 @@ A removal was checked only for a majority that kept up with the log. To leave th
 
 No sound voter is removed, or swapped out, while a voter that stays has said that it is in doubt. The master always counts as sound, so it no longer hands over for such a removal.
 A voter that is silent, full or itself in doubt can still be replaced, and one in doubt can leave together with a sound one.
-For its first election timeout, a master removes no sound voter until each one that stays has said whether it is in doubt.
 
 At first the check forgot a doubt when its voter fell silent. Independent testing showed the bug again that way (`TestSoundVoterDoesNotLeaveBesideOneInDoubtThatHasFallenSilent`).
-A voter that this master has never heard, and that will be in doubt when it returns, is not noticed. Status can also overstate the margin beside a doubt, which is a known issue.
+Then it found that a new master knew nothing of that doubt. Only a voter itself knows of its doubt, so now no sound voter leaves while one that stays is silent. The command waits for it, and names it if it times out.
+To put doubts in the log instead would have needed a new cell version, and would have missed one that arises while its voter cannot be heard.
+
+The same testing found that status said "it can take 1 more failure" beside a voter in doubt and two copies, though the loss of an original then put all in doubt.
+Status now counts nobody as spare while a voter that answers is in doubt. That understates little: a majority of originals would have outvoted that voter, so a cell of five has at most two that are right.
 
 ## Test
 
-`TestSoundVoterDoesNotLeaveBesideOneInDoubt`, `TestUnsoundVoterIsReplacedBesideOneInDoubt` and `TestNewMasterDoesNotLeaveBeforeItHasHeardOfADoubt`.
+`TestSoundVoterDoesNotLeaveBesideOneInDoubt`, `TestUnsoundVoterIsReplacedBesideOneInDoubt`, `TestNewMasterDoesNotLeaveBeforeItHasHeardOfADoubt`,
+`TestSoundVoterDoesNotLeaveBesideADoubtThatANewMasterHasNotHeardOf`, `TestSoundVoterDoesNotLeaveBesideADoubtThatAroseInSilence`, `TestDeadVotersAreReplacedInTurn` and `TestNoVoterIsSpareBesideOneInDoubt`.
 
 ## Cost
 
-An operator must repair or replace a voter in doubt before removing a sound one.
+An operator must repair or replace a voter that is in doubt or down before removing a sound one. Status can understate the margin beside a doubt: in a cell of seven or more, or while an old doubt waits for audits to end it.

@@ -63,14 +63,19 @@ func (n *Node) RemoveMember(now clock.Instant, names ...string) error {
 	return n.proposeMembers(now, members)
 }
 
+// ErrVoterIsSilent is returned when a sound voter can be removed once a silent one has answered, or has been replaced.
+var ErrVoterIsSilent = errors.New("a sound voter cannot leave beside a silent one, whose state may be in doubt: start or replace that one first")
+
 // checkRemoval returns an error if the members that remain might not be able to serve.
 //
 // No sound voter may leave while one in doubt stays, even if the rest are a majority. They may be
 // copies, which together weigh no more in an audit than the one wrong state, so that all would fall into doubt (V4).
 // That also keeps a master that leaves from handing over to a voter in doubt, which would hand back.
+//
+// Only a voter itself knows of its doubt, so one that is silent may come back with one. A voter that is not sound may always leave.
 func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining membership) error {
 	t, isNew := &ld.tracker, now.Sub(ld.began) < ld.cfg.ElectionTimeout
-	soundLeaves, inDoubt, unheard := slices.Contains(names, ld.cfg.Name), "", false
+	soundLeaves, inDoubt, silent := slices.Contains(names, ld.cfg.Name), "", ""
 	for _, f := range t.sorted() {
 		switch {
 		case !ld.log.position.members.isVoter(f.name):
@@ -78,18 +83,20 @@ func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining memb
 			soundLeaves = soundLeaves || t.answers(now, f) && !f.inDoubt && !f.backlogged
 		case f.inDoubt: // even if it has fallen silent, since it may come back
 			inDoubt = f.name
-		case !f.reported:
-			unheard = true
+		case !f.reported || !t.answers(now, f):
+			silent = f.name
 		}
 	}
 	tooFew, leaving := t.spare(now, remaining) < 0, strings.Join(names, " and ")
 	switch {
-	case isNew && (tooFew || inDoubt != "" || soundLeaves && unheard):
+	case isNew && (tooFew || inDoubt != "" || soundLeaves && silent != ""):
 		return ErrBusy // it may not have heard from them all yet
 	case tooFew:
 		return fmt.Errorf("without %s too few replicas would be up and proven, with room on their disks: bring the others back first", leaving)
 	case soundLeaves && inDoubt != "":
 		return fmt.Errorf("the state of %s is in doubt, and without %s the others might not outweigh it: repair or replace %[1]s first", inDoubt, leaving)
+	case soundLeaves && silent != "":
+		return fmt.Errorf("%s does not answer: %w", silent, ErrVoterIsSilent)
 	}
 	return nil
 }

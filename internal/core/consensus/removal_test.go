@@ -2,14 +2,12 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func (c *cell) wantRefusal(master *replica, want string, leaving ...string) {
@@ -155,21 +153,26 @@ func TestSoundVoterDoesNotLeaveBesideOneInDoubtThatHasFallenSilent(t *testing.T)
 	c.remove(master, rest[0])
 }
 
-// If two of the four sound voters are fresh copies, the loss of one original puts all in doubt (V4). The count of spare voters does not ask.
-func TestKnownIssueSpareIsOverstatedBesideAVoterInDoubt(t *testing.T) {
+// If two of the four sound voters are fresh copies, the loss of one original puts all in doubt (V4).
+func TestNoVoterIsSpareBesideOneInDoubt(t *testing.T) {
 	c, master, rest := oddCell(t, 5)
-	rest[0].node.SetInDoubt(true)
-	c.run(timeout)
-	knownbug.Expect(t, func() error {
-		if spare := master.status().Spare; spare > 0 {
-			return fmt.Errorf("%d are spare, whatever their states were copied from", spare)
+	wantSpare := func(want int) {
+		t.Helper()
+		c.run(2 * timeout)
+		if spare := master.status().Spare; spare != want {
+			c.fail("%d are spare, want %d", spare, want)
 		}
-		return nil
-	})
+	}
+	c.add(master).node.SetInDoubt(true) // a learner's hash has no weight
+	wantSpare(2)
+	rest[0].node.SetInDoubt(true)
+	wantSpare(0)
+	rest[0].crash() // nor has that of a voter which is down
+	wantSpare(1)
 }
 
 // Only the master that heard of a doubt knows of it.
-func TestKnownIssueNewMasterKnowsNothingOfASilentVotersDoubt(t *testing.T) {
+func TestSoundVoterDoesNotLeaveBesideADoubtThatANewMasterHasNotHeardOf(t *testing.T) {
 	c, master, rest := oddCell(t, 5)
 	c.add(master)
 	rest[0].node.SetInDoubt(true)
@@ -183,10 +186,30 @@ func TestKnownIssueNewMasterKnowsNothingOfASilentVotersDoubt(t *testing.T) {
 	if sound == master {
 		sound = rest[2]
 	}
-	knownbug.Expect(t, func() error {
-		if master.node.RemoveMember(master.clock(), sound.name) == nil {
-			return fmt.Errorf("%s was removed beside %s, which is in doubt", sound.name, rest[0].name)
-		}
-		return nil
-	})
+	c.wantRefusal(master, rest[0].name+" does not answer", sound.name)
+	c.remove(master, rest[0])
+	c.add(master)
+	c.remove(master, sound)
+}
+
+// It takes entries and digests, but cannot say what it makes of them.
+func TestSoundVoterDoesNotLeaveBesideADoubtThatAroseInSilence(t *testing.T) {
+	c, master, rest := oddCell(t, 5)
+	c.blocked[[2]string{rest[0].name, master.name}] = true
+	rest[0].node.SetInDoubt(true)
+	c.run(2 * timeout)
+	if err := master.node.RemoveMember(master.clock(), rest[1].name, rest[2].name); !errors.Is(err, ErrVoterIsSilent) {
+		c.fail("got %v", err)
+	}
+}
+
+func TestDeadVotersAreReplacedInTurn(t *testing.T) {
+	c, master, rest := oddCell(t, 5)
+	c.crash(rest[:2]...)
+	c.run(2 * timeout)
+	for _, dead := range rest[:2] {
+		c.add(master)
+		c.remove(master, dead)
+	}
+	c.wantVoters(master, 5)
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ type Status struct {
 	Refusals []string
 
 	// Spare is how many more voters can fail before commits stop. Only a master
-	// can tell, and it counts no follower that is silent, unproven, behind, stuck or in doubt.
+	// can tell, and it counts no follower that is silent, unproven, behind or stuck. It is zero beside a voter in doubt.
 	Spare int
 	// Succession is how this replica came to be master, or zero if it is not.
 	Succession Succession
@@ -69,7 +70,9 @@ func (n *Node) Status(now clock.Instant) Status {
 	switch {
 	case n.leader != nil:
 		s.Detail, s.Succession = n.leader.describe(now), n.leader.succession()
-		s.Spare = max(n.leader.tracker.spare(now, n.log.position.members)-n.votersInDoubt(now), 0)
+		if !n.leader.tracker.hearsDoubt(now) {
+			s.Spare = max(n.leader.tracker.spare(now, n.log.position.members), 0)
+		}
 	case n.log.isFounding():
 		s.Detail = n.founder.describe()
 	default:
@@ -91,17 +94,14 @@ func (n *Node) Status(now clock.Instant) Status {
 	return s
 }
 
-// votersInDoubt counts, at a master, those that spare has counted, but that could not serve.
-func (n *Node) votersInDoubt(now clock.Instant) (count int) {
-	if n.self.inDoubt && !n.self.diskFull {
-		count++
-	}
-	for _, f := range n.leader.tracker.followers {
-		if f.inDoubt && n.log.position.members.isVoter(f.name) && n.leader.tracker.takesEntries(now, f) {
-			count++
-		}
-	}
-	return count
+// hearsDoubt reports whether the master, or a voter that answers, is in doubt.
+//
+// A majority of originals would have outvoted that voter (V4). So the others may well
+// include copies, and the loss of one original may put them all in doubt.
+func (t *progressTracker) hearsDoubt(now clock.Instant) bool {
+	return t.self.inDoubt || slices.ContainsFunc(t.sorted(), func(f *progress) bool {
+		return f.inDoubt && t.log.position.members.isVoter(f.name) && t.answers(now, f)
+	})
 }
 
 func (ld *leader) succession() Succession {

@@ -78,7 +78,8 @@ func (n *Node) Administer(now, askedAt clock.Instant, r *pb.AdminRequest) *pb.Ad
 		reply.Learner = slices.ContainsFunc(n.consensus.Position().Members(), func(m consensus.Member) bool { return m.Name == r.Add.Name && m.Learner })
 	case err == nil:
 	case errors.Is(err, errPending), errors.Is(err, errMoving), errors.Is(err, errUncommitted), errors.Is(err, errNotRaised),
-		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy), errors.Is(err, consensus.ErrLearnerNotReady):
+		errors.Is(err, consensus.ErrNotMaster), errors.Is(err, consensus.ErrBusy),
+		errors.Is(err, consensus.ErrLearnerNotReady), errors.Is(err, consensus.ErrVoterIsSilent):
 		reply.Error = pb.Errorf(pb.Code_OVERLOADED, "%v", err)
 	default:
 		reply.Error = pb.Errorf(pb.Code_CONFLICT, "%v", err)

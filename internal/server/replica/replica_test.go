@@ -34,7 +34,11 @@ func must(t *testing.T, err error) {
 }
 
 func start(t *testing.T, cfg replica.Config) (context.Context, *testcell.Cell, *bastion.Client) {
-	cell, err := testcell.Start(3, cfg)
+	return startWith(t, 3, cfg)
+}
+
+func startWith(t *testing.T, replicas int, cfg replica.Config) (context.Context, *testcell.Cell, *bastion.Client) {
+	cell, err := testcell.Start(replicas, cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, cell.Close()) })
 	ctx, cancel := context.WithTimeout(context.Background(), 2*testcell.Timeout)
@@ -115,23 +119,23 @@ func fullForOneSnapshot(dir string, failed *atomic.Bool) vfs.FS {
 }
 
 func TestReplicaThatWasAwayAnswersAMasterThatJoinedMeanwhile(t *testing.T) {
-	// The newcomer must stay master, and with one replica away a stall of any other would unseat it.
-	ctx, cell, _ := start(t, replica.Config{ElectionTimeout: 3 * time.Second})
+	// The newcomer must stay master, though the machine stalls.
+	// In a cell of four it gets a vote with nobody leaving, which no sound voter may do while another is away.
+	ctx, cell, _ := startWith(t, 4, replica.Config{ElectionTimeout: 3 * time.Second})
 	must(t, cell.Replicas[2].Close())
-	cfg, newcomer := cell.Configs[0], replica.Member{Name: "r3", Addr: testcell.PortsFor(t).Addr(0)}
+	cfg, newcomer := cell.Configs[0], replica.Member{Name: "r4", Addr: testcell.PortsFor(t).Addr(0)}
 	cfg.Name, cfg.Dir, cfg.Members = newcomer.Name, t.TempDir(), append(slices.Clone(cfg.Members), newcomer)
 	joined, err := replica.Start(cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, joined.Close()) })
 	_, err = admin.Cell{Addrs: cell.Addrs()}.AddMember(ctx, newcomer.Name, newcomer.Addr)
 	must(t, err)
-	must(t, admin.Cell{Addrs: cell.Addrs()}.RemoveMember(ctx, "r0"))
 	_, err = admin.Cell{Addrs: cell.Addrs()}.HandOver(ctx, newcomer.Name)
 	must(t, err)
 
 	must(t, cell.Restart(2))
 	_, err = cell.Await(func(s bastion.Status) bool {
-		return len(s.Replicas) == 3 && s.Master == newcomer.Name && s.Replicas[1].State == "follower"
+		return len(s.Replicas) == 5 && s.Master == newcomer.Name && s.Replicas[2].State == "follower"
 	})
 	must(t, err)
 }
