@@ -64,6 +64,7 @@ func (m *model) quorum(c configuration, t tally) bool {
 func (m *model) quorumOf(voters memberSet, t tally) bool {
 	majority := voters.count()/2 + 1
 	missing := (voters &^ t.answered).count()
-	everyVoter := m.allowsDoubt(voters) && (missing == 0 || missing == 1 && m.weakened == allButOne)
+	allowsDoubt := m.allowsDoubt(voters) || m.weakened == oneSureVoterWillDo && voters&t.sure != 0
+	everyVoter := allowsDoubt && (missing == 0 || missing == 1 && m.weakened == allButOne)
 	return (voters&t.sure).count() >= majority || everyVoter && (voters&t.notLost).count() >= majority
 }

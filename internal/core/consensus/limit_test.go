@@ -120,6 +120,52 @@ func TestOldDisksOfACellThatShrankAndGrewAgainElectNobody(t *testing.T) {
 	c.settle()
 }
 
+// shrunkenCell returns a cell that was founded as five and has three voters left, its master, and the other two.
+func shrunkenCell(t *testing.T) (*cell, *replica, []*replica) {
+	c, master, rest := oddCell(t, 5)
+	c.check(master.node.RemoveMember(master.clock(), rest[2].name, rest[3].name))
+	master.more = true
+	c.wantVoters(master, 3)
+	c.crash(rest[2:]...)
+	return c, master, rest[:2]
+}
+
+// The third has run all along, and keeps its proof. Even so, the three see just what those of the next test do.
+func TestKnownIssueShrunkenCellWaitsForAVouchAfterTwoReboots(t *testing.T) {
+	c, master, rest := shrunkenCell(t)
+	c.crash(master, rest[0])
+	c.start(master, rest[0])
+	knownbug.Expect(t, func() error {
+		if !c.within(10*timeout, c.hasMaster) {
+			return errors.New("all three voters are back, and there is no master")
+		}
+		return nil
+	})
+}
+
+func TestOldDisksOfACellThatGrewAgainElectNobodyBesideAProvenVoter(t *testing.T) {
+	c, master, rest := shrunkenCell(t)
+	three, old := []*replica{master, rest[0], rest[1]}, disksOf(master, rest[0])
+	c.addReplica()
+	c.addReplica()
+	c.split(rest[1])
+	for _, r := range c.replicas[5:] {
+		r.start()
+		c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
+		c.run(2 * timeout)
+	}
+	c.wantVoters(master, 5)
+	c.write(master, 1)
+	c.crash(master, rest[0])
+	c.split(three...)
+	master.restartWith(old[0])
+	rest[0].restartWith(old[1])
+	c.never("the three elected a master that lacks a write", leads(three...))
+	if !rest[1].proven() {
+		c.fail("the third has lost its proof")
+	}
+}
+
 func TestCellThatHasReachedItsSizeRestartsUnattended(t *testing.T) {
 	c, master, _ := plannedCell(t, 1, Plan{GrowTo: 3})
 	c.restartProcess(master) // the witness serves a cell of any size
