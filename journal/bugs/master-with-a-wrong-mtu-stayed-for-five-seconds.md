@@ -2,19 +2,29 @@
 
 ## How it showed
 
-The recorded check found it, once, in seed 120022. As a split healed, a replica whose link dropped packets over 1,400 bytes was elected. It stepped down after 5.0 s, and 25 calls waited for up to 5.9 s. Nothing was lost.
+The recorded check found it, in seed 120022. As a split healed, a replica whose link dropped packets over 1,400 bytes was elected. It stepped down after 5.0 s, and 25 calls waited for up to 5.9 s. Nothing was lost.
+
+We repeated those faults on the real programs 13 times. In all four in which that replica was elected as the split healed, it stayed for about 5 s, and calls waited for up to 6.8 s.
 
 ## Cause
 
-Not established. The same faults in the consensus package's simulated cell, with 102 timings, kept that replica in office for at most 3.3 s after the split healed. It does stay for 5 s there if it also reports that it is busy, since a busy master does not resign for failed probes. The check's machine was full, so we suspect that, but the logs do not show it.
+We first suspected that the master was busy, but added logging showed that it never was. All four followers complained within 1.3 s, and it counted only two of them.
+
+It heeded a complaint only from a follower that had acknowledged some of its entries. The two that had been split off lacked large entries, which this master could not send, so they acknowledged nothing.
+The other two were enough to commit small entries, so it did not stall either.
 
 ## Fix
 
-**This is open,** and no fix has been tried. One must not let a flood depose a master.
+A complaint about probes counts from any voter whose run has been admitted (`majorityComplains` in `consensus/fitness.go`). It still takes a majority, each of which has found that the others' links are far better.
+A complaint of slow pings, which has no such test, is counted as before.
+
+In the same case on the real programs, that master now goes after about 1 s, and the longest wait is 3.1 s.
+
+**A busy master still ignores these complaints,** lest a flood depose it. That is a known issue.
 
 ## Test
 
-`TestKnownIssueBusyMasterWithAWrongMTUStays` is expected to fail. It shows the suspected cause.
+`TestMasterThatCallsCannotReachHandsOverThoughItCannotCatchSomeFollowersUp`. `TestKnownIssueBusyMasterWithAWrongMTUStays` is expected to fail.
 
 ## Cost
 

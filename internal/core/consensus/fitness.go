@@ -111,7 +111,7 @@ func (ld *leader) resignReason(now clock.Instant) string {
 	case ld.commitsStalled(ld.cfg.commitTimeout()):
 		return stallReason
 	case now < ld.busyUntil:
-	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.complains }):
+	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.complains && ld.tracker.counts(f) }):
 		return "it answers much more slowly than the other replicas: its network is slow, or its process is short of CPU"
 	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.probesFail }):
 		return probeReason
@@ -121,10 +121,13 @@ func (ld *leader) resignReason(now clock.Instant) string {
 
 // majorityComplains reports whether a majority of the voters would do better without this master. A voter that is cut
 // off from it cannot say so, and counts if the probes of a follower that does complain get through to it.
+//
+// A voter need not have acknowledged any of this master's entries, since the fault of which it complains may keep them from it.
+// Only a complaint of slow pings waits for that, as the snapshot that the voter is being sent may be the cause.
 func (t *progressTracker) majorityComplains(now clock.Instant, complains func(*progress) bool) bool {
 	members := t.log.position.members
 	isHeard := func(f *progress) bool {
-		return complains(f) && t.answers(now, f) && members.isVoter(f.name) && t.counts(f)
+		return complains(f) && t.answers(now, f) && members.isVoter(f.name) && t.weighRun(Member{Name: f.name, ID: f.id}) == sure
 	}
 	count := 0
 	for _, f := range t.followers {

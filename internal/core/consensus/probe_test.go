@@ -122,6 +122,25 @@ func TestMasterThatCallsCannotReachHandsOverThoughItHearsOnlyABareMajority(t *te
 	}
 }
 
+// The entries that some followers lack cannot get out, so those never acknowledge anything to this master.
+func TestMasterThatCallsCannotReachHandsOverThoughItCannotCatchSomeFollowersUp(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		c, old, rest := quietCell(t, size)
+		master, behind := rest[0], rest[1:1+size/2]
+		c.dropLarge(c.replicas, behind)
+		c.padding = 2000
+		c.write(old, 1)
+		c.check(old.node.HandOver(old.clock(), master.name, nil))
+		c.await("it is elected", leads(master))
+		c.intercept = nil
+		c.dropLarge([]*replica{master}, c.replicas)
+		c.await("it serves", master.holdsLease)
+		c.wantSuccessor(master, 2*time.Second, "calls of real size")
+		c.wantNoElection(3 * time.Second)
+	}
+}
+
 func TestOneFollowersComplaintDeposesNobodyWhileOthersAreDown(t *testing.T) {
 	t.Parallel()
 	c, master, rest := quietCell(t, 5)
