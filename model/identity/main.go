@@ -57,6 +57,7 @@ func parseFlags() *options {
 	flag.IntVar(&o.emptyDisks, "empty", 0, "how many disks are empty in a cold start")
 	flag.BoolVar(&o.stepwise, "stepwise", false, "let one election at a time go vote by vote")
 	flag.BoolVar(&o.lateReplies, "late", false, "let one reply to a master at a time be delayed")
+	flag.BoolVar(&o.nameless, "nameless", false, "a lost run reports to any master, without entering its term, as an empty disk does until it is admitted")
 	flag.BoolVar(&o.witnesses, "witness", false, "let a restarted process inherit a proof from a witness")
 	flag.BoolVar(&o.leftBehind, "left", false, "with -witness: let a disk go on without its witness, and an old copy come back to it")
 	flag.BoolVar(&o.strands, "stranded", false, "with -left: let that happen on its own machine too, where it makes no disk bad")

@@ -92,7 +92,9 @@ func (m *model) admit(s *state, mem *member, from source, slot int, p proposal) 
 	if from != departed {
 		r := mem.start(from, slot)
 		r.admittedBy |= only(p.entry)
-		r.enter(p.term)
+		if !m.isNameless(r) {
+			r.enter(p.term)
+		}
 		if mem.delayed.from&r.admittedBy != 0 {
 			mem.delayed.from |= only(p.entry)
 		}
@@ -139,12 +141,16 @@ func (x *expansion) proposeChanges(p proposal) {
 	})
 }
 
+// isNameless reports whether a run may have no identity yet. Such a run answers every master, and heeds none. In
+// internal/core/consensus that is announceRun. It is still free to follow one here, as a run with a damaged disk is.
+func (m *model) isNameless(r *run) bool { return m.nameless && r.lost }
+
 // hearEchoes gives a master the reply to its current round from each run that it
 // admitted last and that is in its term. Hearing it early only lets it do more.
 func (m *model) hearEchoes(s *state, term uint8) {
 	for i := range m.size {
 		mem := &s.members[i]
-		if r := mem.admitted(mem.lastAdmission(s.terms[term].log)); r != nil && r.term == term && !m.ignores(r) {
+		if r := mem.admitted(mem.lastAdmission(s.terms[term].log)); r != nil && (r.term == term || m.isNameless(r)) && !m.ignores(r) {
 			p := mem.progressAt(term)
 			p.echoed, p.lost = true, p.lost || r.lost || r.stranded && m.weakened == strandedIsExcused
 		}

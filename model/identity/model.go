@@ -26,6 +26,7 @@ type bounds struct {
 	coldStart                  bool
 	emptyDisks                 int
 	stepwise, lateReplies      bool
+	nameless                   bool
 	witnesses, leftBehind      bool
 	strands                    bool
 	limit                      int // see limit.go

@@ -1,14 +1,12 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // awaitRefusal waits until a stray replica knows why it is refused, and the master shows it.
@@ -107,12 +105,27 @@ func TestEmptyDiskTakesNoIDFromADeposedMaster(t *testing.T) {
 	c.run(timeout)
 	c.heal()
 	c.check(master.node.AddMember(master.clock(), r.name, r.addr()))
-	knownbug.Expect(t, func() error {
-		if !c.within(10*timeout, func() bool { return master.store.at.members.isVoter(r.name) }) {
-			return fmt.Errorf("it never joins: %s", r.status().Detail)
+	if !c.within(10*timeout, func() bool { return master.store.at.members.isVoter(r.name) }) {
+		c.fail("it never joins")
+	}
+}
+
+func TestMasterThatCannotCommitDoesNotFloodAnEmptyDisk(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	c.split(rest[0])
+	rest[1].restartWith(image{})
+	appends := 0
+	c.intercept = func(m *pb.PeerMessage) bool {
+		if m.Kind == pb.PeerMessage_APPEND && m.To == rest[1].name {
+			appends++
 		}
-		return nil
-	})
+		return false
+	}
+	master.propose()
+	c.run(timeout)
+	if appends > 10 {
+		c.fail("it sent %d appends", appends)
+	}
 }
 
 func TestAddingARemovedReplicaSaysWhatToDo(t *testing.T) {

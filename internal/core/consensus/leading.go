@@ -100,7 +100,10 @@ func (n *Node) handleAppendReply(now clock.Instant, msg *pb.PeerMessage) {
 		n.leader.meetRun(f, msg)
 	}
 	f.update(now, msg)
-	n.step(now, toRaft(msg))
+	// An empty disk answers even an append as it does a heartbeat, so raft would send that append again without a pause.
+	if msg.Kind == pb.PeerMessage_APPEND_REPLY || !n.leader.tracker.awaitsAdmission(f) {
+		n.step(now, toRaft(msg))
+	}
 	if n.leader.admit(now, f.id, f.runInfo) {
 		n.drain(now)
 	}

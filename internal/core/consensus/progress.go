@@ -122,10 +122,24 @@ func (t *progressTracker) sorted() []*progress {
 	return all
 }
 
+// awaitsAdmission reports whether f's disk may be empty, and its run's admission is not yet committed.
+func (t *progressTracker) awaitsAdmission(f *progress) bool {
+	return f.state == lost && t.weighRun(Member{Name: f.name, ID: f.id}) != sure
+}
+
+// addressee names f's run only once that may take its identity from us. The commit of its admission shows that
+// it was running while the member was still one. Until then we may have been deposed, and the member removed.
+func (t *progressTracker) addressee(f *progress) peer {
+	if t.awaitsAdmission(f) {
+		return peer{name: f.name, id: f.id}
+	}
+	return f.peer()
+}
+
 // address completes a message from the master.
 func (t *progressTracker) address(msg *pb.PeerMessage) {
 	if f := t.followers[msg.To]; f != nil {
-		msg.Round, msg.ToRun = t.round, f.run
+		msg.Round, msg.ToRun = t.round, t.addressee(f).run
 		msg.Narrow = f.narrow && msg.Kind == pb.PeerMessage_HEARTBEAT
 	}
 }

@@ -30,6 +30,7 @@ type localReplica struct {
 //
 // A replica with an empty disk has no identity. It takes the one by which a
 // master first calls on its run, and keeps that for as long as it keeps its disk.
+// A master does that only once it has committed the run's admission.
 type identity struct{ cell, member uint64 }
 
 // meta returns what the log keeps beside the entries. It remembers a loss, which

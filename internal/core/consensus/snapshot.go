@@ -30,7 +30,7 @@ func (ld *leader) requestSnapshots(now clock.Instant) {
 		}
 		if f := ld.tracker.followers[ld.log.position.members.withRaftID(id).Name]; f != nil && !ld.streams[f.name] && now >= f.retryAt && ld.tracker.answers(now, f) {
 			ld.streams[f.name], f.pinned = true, ld.log.tail.base
-			ld.out.Snapshots = append(ld.out.Snapshots, SnapshotRequest{Header: ld.self.message(pb.PeerMessage_APPEND, f.peer(), ld.self.term)})
+			ld.out.Snapshots = append(ld.out.Snapshots, SnapshotRequest{Header: ld.self.message(pb.PeerMessage_APPEND, ld.tracker.addressee(f), ld.self.term)})
 		}
 	})
 }
