@@ -52,7 +52,7 @@ func (v httpsClient) call(status int, method, body string) string {
 
 func TestHTTPCallersActAsThemselves(t *testing.T) {
 	t.Parallel()
-	c := startCell(t, "--tls")
+	c := startCellWithUsualLeases(t, "--tls")
 	start(t, "bastion", "certs", "issue", "--dir", filepath.Dir(c.Certs), "ann", "bob").wantExit(0)
 	admin, ann, bob := c.httpsClient("admin"), c.httpsClient("ann"), c.httpsClient("bob")
 	admin.want(201, "PUT", "/v1/files/acl/readers", "ann")

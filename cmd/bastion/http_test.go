@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A site is one process's HTTP address.
@@ -56,6 +57,13 @@ func (s site) wantText(path, text string) {
 	}
 }
 
+// startCellWithUsualLeases is for a test in which no session is meant to end. With the short
+// leases of startCell, a disk that stalls for 3 s would rightly fail its requests.
+func startCellWithUsualLeases(t *testing.T, flags ...string) *cell {
+	t.Helper()
+	return startCell(t, append(flags, "--session-lease="+pb.DefaultSessionLease.String(), "--grace="+pb.DefaultGrace.String())...)
+}
+
 func TestHTTPPages(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "--proxies=1")
@@ -83,7 +91,7 @@ func TestHTTPPages(t *testing.T) {
 
 func TestHTTPFiles(t *testing.T) {
 	t.Parallel()
-	c := startCell(t, "--proxies=1")
+	c := startCellWithUsualLeases(t, "--proxies=1")
 	a, b := site{t, c.Processes[0].HTTP}, site{t, c.Processes[1].HTTP}
 	const f = "/v1/files/d/f"
 
@@ -123,7 +131,7 @@ func TestHTTPFiles(t *testing.T) {
 
 func TestHTTPRefusesWhatItWouldMisunderstand(t *testing.T) {
 	t.Parallel()
-	c := startCell(t)
+	c := startCellWithUsualLeases(t)
 	s := site{t, c.Processes[0].HTTP}
 	const f, past = "/v1/files/f", "Sat, 01 Jan 2000 00:00:00 GMT"
 	for _, r := range []struct {
@@ -164,7 +172,7 @@ func TestHTTPRefusesWhatItWouldMisunderstand(t *testing.T) {
 
 func TestHTTPDirectoriesHonourPreconditions(t *testing.T) {
 	t.Parallel()
-	c := startCell(t)
+	c := startCellWithUsualLeases(t)
 	s := site{t, c.Processes[0].HTTP}
 	const d = "/v1/files/d"
 	c.bastion("mkdir", "/d").wantExit(0)
@@ -192,7 +200,7 @@ func TestHTTPDirectoriesHonourPreconditions(t *testing.T) {
 
 func TestHTTPCompareAndSwapLosesNoUpdate(t *testing.T) {
 	t.Parallel()
-	c := startCell(t, "--proxies=1")
+	c := startCellWithUsualLeases(t, "--proxies=1")
 	const counter, writers, each = "/v1/files/counter", 4, 10
 	first := site{t, c.Processes[0].HTTP}
 	first.want(201, "PUT", counter, "0")
@@ -222,7 +230,7 @@ func TestHTTPCompareAndSwapLosesNoUpdate(t *testing.T) {
 
 func TestHTTPTellsOnlyOneWriterThatItCreatedAFile(t *testing.T) {
 	t.Parallel()
-	c := startCell(t)
+	c := startCellWithUsualLeases(t)
 	s := site{t, c.Processes[0].HTTP}
 	const files, writers = 10, 8
 	for file := range files {

@@ -402,7 +402,9 @@ type Report struct {
 	ProxyList *ProxyList             `protobuf:"bytes,4,opt,name=proxy_list,json=proxyList,proto3" json:"proxy_list,omitempty"` // only now and then
 	CellId    uint64                 `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`       // zero until the replica belongs to a cell
 	// The master that it is, or is in touch with, if any. A replica that names one answers pings and grants tunnels.
-	Master        string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
+	Master string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
+	// It is master, and for a second has taken no calls, or sent no answers, whichever proxy they are for.
+	Backlogged    bool `protobuf:"varint,70,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +479,13 @@ func (x *Report) GetMaster() string {
 		return x.Master
 	}
 	return ""
+}
+
+func (x *Report) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
 }
 
 // A ProxyList lists the proxies that have lately announced themselves, by address.
@@ -1096,7 +1105,7 @@ const file_link_proto_rawDesc = "" +
 	"\x04pong\x18( \x01(\bR\x04pong\x12\x18\n" +
 	"\apadding\x18) \x01(\fR\apadding\x12\x1c\n" +
 	"\treceiving\x18* \x01(\bR\treceiving\x12\x16\n" +
-	"\x06shared\x18< \x01(\bR\x06shared\"\xe9\x01\n" +
+	"\x06shared\x18< \x01(\bR\x06shared\"\x89\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -1105,7 +1114,10 @@ const file_link_proto_rawDesc = "" +
 	"proxy_list\x18\x04 \x01(\v2\x15.bastion.v1.ProxyListR\tproxyList\x12\x17\n" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12\x16\n" +
-	"\x06master\x18( \x01(\tR\x06master\">\n" +
+	"\x06master\x18( \x01(\tR\x06master\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18F \x01(\bR\n" +
+	"backlogged\">\n" +
 	"\tProxyList\x121\n" +
 	"\aproxies\x18\x01 \x03(\v2\x17.bastion.v1.ProxyStatusR\aproxies\"@\n" +
 	"\n" +

@@ -31,6 +31,7 @@ package master
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
@@ -45,6 +46,8 @@ type Master struct {
 	epoch uint64
 	state *state.State
 	now   clock.Instant // of the step being taken
+
+	roomAt clock.Instant // the last Flush that had room for calls
 
 	changes map[requestID]*change // clients' changes that are accepted and not yet applied
 
@@ -251,7 +254,18 @@ func (m *Master) Flush(send func(to LinkID, batch *pb.Downlink)) (more bool) {
 	m.admission.cpu.endTurn(m.now)
 	m.diag.endTurn()
 	reads, calls := m.batcher.hasRoom()
+	if calls {
+		m.roomAt = m.now
+	}
 	m.links.grantCredit(reads, calls)
 	m.links.flush(m.epoch, m.admission.cpu.callers.Several(m.now), send)
 	return more
+}
+
+// FullFor returns how long the log's backlog has kept the master from giving any proxy credit for calls.
+func (m *Master) FullFor() time.Duration {
+	if _, calls := m.batcher.hasRoom(); calls {
+		return 0
+	}
+	return m.now.Sub(m.roomAt)
 }

@@ -49,8 +49,9 @@ type replica struct {
 	served    []string       // the contents in its answers
 	sent      []*pb.Downlink // as master
 	pongs     []*pb.Downlink
-	damage    error // which fails a test that leaves it here
-	halt      error // likewise
+	report    *pb.Report // the latest
+	damage    error      // which fails a test that leaves it here
+	halt      error      // likewise
 }
 
 func newCell(t *testing.T) *cell { return newCellOf(t, 3) }
@@ -150,6 +151,9 @@ func (r *replica) administer(request *pb.AdminRequest) *pb.AdminReply {
 }
 
 func (r *replica) ToProxy(_ master.LinkID, d *pb.Downlink) {
+	if d.Report != nil {
+		r.report = d.Report
+	}
 	if d.Pong {
 		r.pongs = append(r.pongs, d)
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,5 +39,51 @@ func TestSessionOutlivesARenewalThatTheMasterHeld(t *testing.T) {
 	runWithProxy(pb.DefaultSessionLease)
 	if m.state.Session(token) != nil {
 		t.Error("the session is still open, a whole lease after the answer")
+	}
+}
+
+// Credit stops when the lease lapses, since answers are then held. After a burst the log's backlog stops it first, and nothing is held.
+func TestMasterSaysThatItIsBackloggedOnlyWhileDisksStall(t *testing.T) {
+	for _, burst := range []int{0, 10_000} {
+		c := newCell(t)
+		m, id := c.awaitMaster(), uint64(0)
+		send := func() {
+			id++
+			open := &pb.Request{Id: id, Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}}
+			m.node.FromProxy(c.now, link, &pb.Uplink{Epoch: m.epoch(), Calls: []*pb.Call{{Client: id, Request: open}}})
+		}
+		// call keeps the master busy, and returns how long it is since it last gave credit.
+		call := func(d time.Duration) (wait time.Duration, backlogged bool) {
+			for range d / pb.Heartbeat {
+				m.sent = nil
+				send()
+				c.run(pb.Heartbeat)
+				wait += pb.Heartbeat
+				if slices.ContainsFunc(m.sent, func(d *pb.Downlink) bool { return d.Taken > 0 }) {
+					wait = 0
+				}
+				backlogged = backlogged || m.report.Backlogged
+				if wait >= 2*time.Second && !m.report.Backlogged {
+					t.Fatalf("with a burst of %d, it has given no credit for %v, and does not say why", burst, wait)
+				}
+			}
+			return wait, backlogged
+		}
+		c.syncTime = 200 * time.Millisecond
+		if _, backlogged := call(5 * time.Second); backlogged {
+			t.Errorf("with a burst of %d, it is backlogged though the disks are only slow", burst)
+		}
+		c.syncTime = 8 * time.Second
+		for range burst {
+			send()
+		}
+		if wait, _ := call(7 * time.Second); wait < 2*time.Second {
+			t.Fatalf("with a burst of %d, credit was to stop, but did so only for %v", burst, wait)
+		}
+		c.syncTime = 0
+		call(2 * time.Second)
+		if m.report.Backlogged {
+			t.Errorf("with a burst of %d, it is still backlogged after the stall", burst)
+		}
 	}
 }

@@ -86,6 +86,15 @@ func (n *Node) Lagged(now clock.Instant, wait time.Duration) {
 	}
 }
 
+// backloggedAfter is long enough that a master which is only busy does not reach it,
+// and half the time after which a replica's proxy takes its waiting calls for stuck.
+const backloggedAfter = time.Second
+
+// isBacklogged reports whether this is a master that keeps the calls of every proxy waiting, as when disks stall.
+func (n *Node) isBacklogged(now clock.Instant) bool {
+	return n.serving(now) && max(n.outbox.wait(now), n.master.FullFor()) >= backloggedAfter
+}
+
 // report tells the proxies how this replica is. That is also how a new master
 // announces itself (F3).
 func (n *Node) report(now clock.Instant) {
@@ -95,8 +104,9 @@ func (n *Node) report(now clock.Instant) {
 	n.proxies.reportAt = now.Add(pb.Heartbeat)
 	status, replicas, proxyList := n.Status(now), n.Replicas(), n.proxies.proxyList(now)
 	followed, _ := n.consensus.WayToMaster(now)
+	backlogged := n.isBacklogged(now)
 	for _, p := range n.proxies.links {
-		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed}
+		report := &pb.Report{CellId: n.Cell(), Status: status, Replicas: replicas, Probe: p.probe, ProxyList: proxyList, Master: followed, Backlogged: backlogged}
 		n.out.ToProxy(p.link, &pb.Downlink{Report: report})
 	}
 }

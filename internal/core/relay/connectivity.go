@@ -26,6 +26,8 @@ type connectivity struct {
 	linkState
 	outage bool // the proxies that were last asked had no master either
 
+	backloggedAt clock.Instant // when the master last said that it keeps every proxy's calls waiting
+
 	// These are zero unless it is cut off.
 	cutOffAt     clock.Instant
 	peersChecked bool
@@ -39,6 +41,14 @@ func (c *connectivity) update(now clock.Instant, links linkState) {
 		c.cutOffAt = now
 	}
 	c.linkState = links
+}
+
+// cutOffFor is what ends HTTP requests. While the master is backlogged no other server could answer them, so that time does not count.
+func (c *connectivity) cutOffFor(now clock.Instant) time.Duration {
+	if !c.cutOff {
+		return 0
+	}
+	return now.Sub(max(c.cutOffAt, c.backloggedAt))
 }
 
 func (c *connectivity) needsPeerCheck() bool { return c.cutOff && !c.peersChecked }

@@ -28,6 +28,8 @@ type world struct {
 	down     string        // a follower that is not running
 	old      bool          // the master answers no pings
 
+	backlogged string // a replica that says so in its reports
+
 	callsBlock bool // a link that has carried a call passes nothing more
 	padsBlock  bool // likewise one that has carried a padded ping
 	dialsFail  bool // no new link can be made
@@ -120,7 +122,7 @@ func (w *world) answer(id LinkID, c *conn, d *pb.Downlink) {
 }
 
 func (w *world) report(id LinkID, c *conn) {
-	report := &pb.Report{Status: &pb.ReplicaStatus{}, Master: "r1"}
+	report := &pb.Report{Status: &pb.ReplicaStatus{}, Master: "r1", Backlogged: c.to == w.backlogged}
 	if c.to == "r1" {
 		report.Status.Epoch = 1
 	}

@@ -16,7 +16,7 @@ type Stats struct {
 	Via                   string // the follower through which it reaches the master, if any
 	MaxClients            int    // filled in by whoever owns the sockets
 
-	CutOffFor time.Duration // how long it has been cut off from the cell; zero if it is not
+	CutOffFor time.Duration // how long it has been cut off from the cell, since the master was last backlogged; zero if it is not
 }
 
 // Stats takes constant time.
@@ -24,9 +24,7 @@ func (r *Relay) Stats() Stats {
 	s := r.stats
 	s.Clients, s.WaitingBytes = r.clients.len(), r.admission.usedBytes()
 	s.Via = r.connectivity.via
-	if r.connectivity.cutOff {
-		s.CutOffFor = r.now.Sub(r.connectivity.cutOffAt)
-	}
+	s.CutOffFor = r.connectivity.cutOffFor(r.now)
 	return s
 }
 

@@ -55,6 +55,26 @@ func TestAReplicaWhoseCallsAreStuckSendsItsClientsAway(t *testing.T) {
 	}
 }
 
+// CutOffFor ends HTTP requests, which would wait as long at any other server.
+func TestTheTimeThatTheMasterIsBackloggedIsNotTimeCutOff(t *testing.T) {
+	for name, end := range map[string]func(*world){
+		"the master serves others again": func(w *world) { w.backlogged = "" },
+		"only a former master says so":   func(w *world) { w.backlogged = "r2" },
+		"the cell is out of reach":       func(w *world) { w.alone = true },
+	} {
+		w := newWorld()
+		w.backlogged = "r1"
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+		if w.until(func() bool { return w.relay.Stats().CutOffFor > 2*pb.Heartbeat }) < time.Minute {
+			t.Fatal("it counts as cut off while the master is backlogged")
+		}
+		end(w)
+		if took := w.until(func() bool { return w.relay.Stats().CutOffFor >= 2*time.Second }); (took - 2*time.Second).Abs() > 2*pb.Heartbeat {
+			t.Errorf("when %s, it took %v to have been cut off for 2 s", name, took)
+		}
+	}
+}
+
 // Each change of master or of link sends the calls afresh, on a link that answers pings until they block it.
 func TestNewLinksDoNotHideThatCallsAreStuck(t *testing.T) {
 	w := newWorld()

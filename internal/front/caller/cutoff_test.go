@@ -58,5 +58,9 @@ func TestARequestThatIsCutOffKeepsItsOutcome(t *testing.T) {
 		// An answer may come at the same moment.
 		expect.Is(t, ending(nil), nil)
 		expect.Is(t, ending(bastion.ErrConflict), bastion.ErrConflict)
+
+		// A caller that hangs up is not blamed on the server.
+		hungUp := UntilCutOff(t.Context(), func() time.Duration { return 0 }, func(context.Context) error { return context.Canceled })
+		expect.Is(t, hungUp, context.Canceled)
 	})
 }
