@@ -243,3 +243,23 @@ func TestATagThatAFileCouldSoonHaveDoesNotStarve(t *testing.T) {
 		return nil
 	})
 }
+
+// Until its second try is sent, this request sees just what the one above does. So that try cannot go without a guard on the generation.
+func TestATagThatAFileReachesAfterALostTryStillGuards(t *testing.T) {
+	s := startSite(t, 1<<30)
+	c := expect.That(bastion.Dial(s.ctx, s.Addr(), bastion.WithDialer(s.dial), bastion.WithPlacement(bastion.Pinned))).OK(t)
+	defer c.Close()
+	tag := expect.That(s.direct.Write(s.ctx, "/f", nil)).OK(t) + 10
+	var tries atomic.Int32
+	s.before.Store(new(func(r *pb.Request) {
+		if !isChange(r) {
+			return
+		}
+		for try := tries.Add(1); try <= 2; {
+			if generation, err := s.direct.Write(s.ctx, "/f", nil); err != nil || try == 1 || generation >= tag {
+				return
+			}
+		}
+	}))
+	expect.Is(t, put(s.ctx, c, httptest.NewRecorder(), request{path: "/f", preconditions: preconditions{noneMatch: []string{fileTag(tag)}}}), bastion.ErrConflict)
+}
