@@ -21,6 +21,8 @@ A complaint of slow pings, which has no such test, is counted as before.
 In the same case on the real programs, that master now goes after about 1 s, and the longest wait is 3.1 s.
 
 **A busy master still ignores these complaints,** lest a flood depose it. That is a known issue.
+We considered heeding them once a probe has been out for 2 s while pings are prompt, and rejected that by argument. Thousands of busy connections on a link with fair queueing
+look the same, since pings pass them and a probe gets only its share. Such a flood would depose each master in turn.
 
 ## Test
 
