@@ -10,16 +10,19 @@ should check its sequencer.
 """
 
 import contextlib
-import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent import futures
 from types import TracebackType
 from typing import NamedTuple, TypeVar
 
-from . import _clock, _threads, errors
+from . import _clock, _threads, errors, op
+from ._core import messages
+from ._core.calls import Result
 from ._core.lease import State
 from ._core.protocol import check_path
+from ._driver import Outcome
 from .client import Client
 from .lock import EXIT_TIMEOUT, Guard, Lock
 from .values import Sequencer
@@ -28,6 +31,7 @@ from .watch import Watcher
 __all__ = ["Candidate", "Leader", "Term", "campaign", "current", "observe"]
 
 T = TypeVar("T")
+_Done = Callable[[Result], None]
 
 # In seconds.
 _POLL = 0.25  # between an observer's looks at its lease, a candidate's at whether it is stopped, and tries of a write that a quota refused
@@ -87,10 +91,11 @@ class Term:
 
     def __init__(self, client: Client, path: str, lock: Lock) -> None:
         self._client, self._file, self._lock = client, _leader_file(path), lock
-        # A write that its caller has given up on may yet land, even after a later delete. So the
-        # file's changes are made one at a time and never given up: a timeout ends only the wait.
-        self._turn = threading.Lock()
-        self._resigning = self._published = False
+        self._resigning = self._resigned = False  # resign has been called; and the file has gone, and the release begun
+        # A write that its caller has given up on may yet land, even after a later delete. So the file's changes are made one
+        # at a time and never given up: a timeout ends only the wait. The driver makes them, since no other thread may be had.
+        self._changes: deque[Callable[[], None]] = deque()  # the first is under way. This and the next belong to the driver's thread.
+        self._published = False
 
     @property
     def sequencer(self) -> Sequencer:
@@ -108,41 +113,62 @@ class Term:
 
     def publish(self, address: str, *, timeout: float | None = None) -> None:
         """Tell observers where the leader is. Once the term is over it has no effect, however long it was on its way."""
+        write = messages.Txn([op.write(self._file, address, ephemeral=True, parents=True, if_held=self.sequencer)._message])
 
-        def publish() -> None:
+        def publish(done: _Done) -> None:
+            def written(result: Result) -> None:
+                self._published |= isinstance(result, messages.Reply)
+                done(result)
+
             if self._resigning:
-                raise errors.Released("the leader has resigned")
-            self._client.write(self._file, address, ephemeral=True, parents=True, if_held=self.sequencer)
-            self._published = True
+                done(errors.Released("the leader has resigned"))
+            else:
+                self._client._session.commit(write, written)
 
-        self._in_turn(publish, timeout)
+        self._in_turn(publish, _clock.deadline(timeout))
 
     def resign(self, *, timeout: float | None = None) -> None:
         """End the term, and let the next candidate lead. If the timeout passes it raises UnknownOutcome, and goes on."""
 
-        def resign() -> None:
+        def resign(done: _Done) -> None:
+            def deleted(result: Result) -> None:
+                # A session may always delete its own ephemeral file, so each of these errors means that it has gone already.
+                if isinstance(result, (messages.Reply, errors.NotFound, errors.NotDir, errors.NotEmpty, errors.PermissionDenied)):
+                    self._lock._start_release()
+                    self._published, self._resigned, result = False, True, messages.Reply()
+                done(result)
+
             if self._published:
-                # A session may always delete its own ephemeral file, so each of these means that it has gone already.
-                with contextlib.suppress(errors.NotFound, errors.NotDir, errors.NotEmpty, errors.PermissionDenied):
-                    self._client.delete(self._file)
-                self._published = False
-            self._lock.release()
+                self._client._session.commit(messages.Txn([op.delete(self._file)._message]), deleted)
+            else:
+                deleted(messages.Reply())
 
+        deadline = _clock.deadline(timeout)
         self._resigning = True
-        self._in_turn(resign, timeout)
+        if not self._resigned:
+            self._in_turn(resign, deadline)
+        self._lock.release(_clock.remaining(deadline))
 
-    def _in_turn(self, change: Callable[[], None], timeout: float | None) -> None:
-        if self._client.state.final:
-            change()  # which fails at once. In a forked child the turn may never come.
-            return
+    def _in_turn(self, change: Callable[[_Done], None], deadline: int) -> None:
+        """Have the driver begin a change once those before it have been answered, and wait for its result."""
+        driver = self._client._driver
+        outcome: Outcome[messages.Reply] = Outcome()
 
-        def run() -> None:
-            with self._turn:
-                change()
+        def enqueue() -> None:
+            self._changes.append(lambda: change(done))
+            if len(self._changes) == 1:
+                self._changes[0]()
 
+        def done(result: Result) -> None:
+            outcome.set(result)
+            self._changes.popleft()
+            if self._changes:
+                driver.post(self._changes[0])  # a callback must not call the session
+
+        driver.post(enqueue)
         try:
-            _in_background(run).result(timeout)
-        except futures.TimeoutError:
+            driver.result(outcome, deadline)
+        except errors.Unavailable:
             raise errors.UnknownOutcome("the cell has yet to confirm the change, which goes on") from None
 
     def __enter__(self) -> "Term":

@@ -23,7 +23,7 @@ from bastion import _clock, _hosts, _threads, election, op
 from bastion._connection import Connection, _framed, _read_exactly, _size
 from bastion._core import codec
 from bastion._core import messages as m
-from bastion._core.protocol import SECOND
+from bastion._core.protocol import SECOND, OpKind
 from bastion._driver import Driver
 
 from .cell import PATIENCE, eventually
@@ -158,21 +158,36 @@ class DriverTest(unittest.TestCase):
 
     def test_changes_that_wait_leave_a_thread_for_a_dial_and_its_look_up(self):
         self.refuse_threads(spares=2, reserved=2)
-        for error in bastion.UnknownOutcome, bastion.UnknownOutcome, bastion.LimitExceeded:  # the cell answers no release
-            self.assertRaises(error, election.Term(self.client, "/lock", self.lock).resign, timeout=0)
+        for _ in range(3):  # the cell answers no release
+            self.assertRaises(bastion.UnknownOutcome, election.Term(self.client, "/lock", self.lock).resign, timeout=0)
         self.assertTrue(_hosts._Lookup.of(self.cell.listener.address).done.wait(PATIENCE))
         link = self.client._driver.link
         self.client._driver.post(lambda: link.hang_up("for the test"))
         eventually(lambda: link.reconnects)
 
     def test_a_leader_resigns_when_no_thread_can_be_started(self):
-        self.refuse_threads(spares=8)
-        self.assertRaises(bastion.UnknownOutcome, election.Term(self.client, "/lock", self.lock).resign, timeout=0)
-        eventually(lambda: self.cell.changes.get(timeout=PATIENCE).release)
+        self.refuse_threads(spares=0)
+        term = election.Term(self.client, "/lock", self.lock)
+        self.assertRaises(bastion.UnknownOutcome, term.publish, "a:80", timeout=0)
+        self.assertEqual(self.cell.changes.get(timeout=PATIENCE).txn.ops[0].contents, b"a:80")
+        self.assertRaises(bastion.UnknownOutcome, term.resign, timeout=0)
+        self.answer_the_only_change()
+        self.assertEqual(self.cell.changes.get(timeout=PATIENCE).txn.ops[0].kind, OpKind.DELETE)
+        self.answer_the_only_change()
+        self.assertTrue(self.cell.changes.get(timeout=PATIENCE).release)
+
+    def test_a_resignation_takes_any_timeout(self):
+        self.patch(self.cell, "reply", lambda request: m.Reply(request.id))
+        election.Term(self.client, "/lock", self.lock).resign(timeout=float("inf"))
+
+    def answer_the_only_change(self):
+        self.sync()
+        self.client.fetch("/f")  # so the cell has read all that was sent before
+        self.assertTrue(self.cell.changes.empty())
+        self.cell.send(replies=[m.Reply([request for request in self.cell.requests if request.change][-1].id)])
 
     def test_a_call_that_can_get_no_thread_raises_an_error_of_ours(self):
         self.refuse_threads(spares=0)
-        self.assertRaises(bastion.LimitExceeded, election.Term(self.client, "/lock", self.lock).resign)
         self.assertRaises(bastion.LimitExceeded, bastion.connect, "127.0.0.1:1")
 
     def test_a_first_client_connects_when_no_thread_can_be_started(self):
