@@ -7,14 +7,15 @@ and lost its lock while the cell was well (R28). And `Term.resign` in an `atexit
 
 ## Cause
 
-That release refuses to start a thread once the main one has returned. Each dial, look-up and change of an election has a thread of its own.
+That release refuses to start a thread once the main one has returned. Each dial, look-up and change of an election had a thread of its own.
 
 ## Fix
 
 All threads are started by `_threads.start`. Under 3.12 its first call starts twelve spare ones, and work for which no thread can be started goes to one of those.
 Four are reserved for dials and look-ups, which may use the other eight too. If none is idle a dial is tried again later, and a call raises `LimitExceeded`.
 
-To do the work on the caller's thread would need no spares. But a dial would then block the thread that renews the session, and a change could not outlive its caller's timeout, which elections rely on.
+That was not enough for [resignations](python-leader-that-resigned-kept-the-lock.md) or for [dials](python-hung-dials-took-every-thread.md), and neither needs a thread any longer.
+The spares remain for new clients, look-ups, an application's own dialer, `Candidate`'s waits and tooz's changes of membership.
 
 ## A fix that failed
 
@@ -23,7 +24,7 @@ Each kept its thread until the cell answered, which needed a dial, which needed 
 
 ## Tests
 
-`test_changes_that_wait_leave_a_thread_for_a_dial_and_its_look_up`,
+`test_calls_that_wait_leave_a_thread_for_a_dialer_and_a_look_up`,
 `test_a_client_connects_again_when_no_thread_can_be_started`, `test_a_leader_resigns_when_no_thread_can_be_started` and `test_a_call_that_can_get_no_thread_raises_an_error_of_ours`.
 They imitate the refusal, so that they run under any release.
 

@@ -1,15 +1,17 @@
 """One connection to a server. Each frame is a message after its length, as four big-endian bytes."""
 
+import selectors
 import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import _tls
+from . import _threads, _tls
 from ._core import codec, messages
 from ._core.addresses import ONLY_SERVER, Server, split_address
 from ._core.protocol import MAX_FRAME
+from ._steps import Steps, Wait, when_ready, when_thread_is_free
 
 Dialer = Callable[[tuple[str, int], float], socket.socket]
 
@@ -22,7 +24,7 @@ _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class Connection:
-    """After greet it never blocks. Its methods raise OSError or Malformed when it fails."""
+    """Its socket never blocks. Its methods raise OSError or Malformed when it fails."""
 
     def __init__(self, sock: socket.socket, address: str) -> None:
         host, port = sock.getpeername()[:2]
@@ -34,15 +36,26 @@ class Connection:
         self._bulk: deque[bytes] = deque()
         self._unsent = 0  # bytes in those three
 
-    def greet(self, hello: messages.Hello) -> None:
-        """Say hello, and wait for the welcome, which may be a refusal."""
+    def greet(self, hello: messages.Hello, timeout: float) -> Steps[None]:
+        """Say hello, and wait for the welcome, which may be a refusal. The timeout is for each silence."""
+        unsent = _framed(hello)
         try:
-            self.sock.sendall(_framed(hello))
+            while unsent:
+                sent = yield from when_ready(self.sock, selectors.EVENT_WRITE, lambda: self.sock.send(unsent), timeout)
+                unsent = unsent[sent:]
         except (ConnectionError, ssl.SSLEOFError):
             pass  # the server may have said why before it hung up
-        size = _size(_read_exactly(self.sock, 4))
-        self.welcome = codec.decode(messages.Welcome, _read_exactly(self.sock, size))
-        self.sock.setblocking(False)
+        size = _size((yield from self._read_exactly(4, timeout)))
+        self.welcome = codec.decode(messages.Welcome, (yield from self._read_exactly(size, timeout)))
+
+    def _read_exactly(self, size: int, timeout: float) -> Steps[bytes]:
+        data = b""
+        while len(data) < size:
+            more = yield from when_ready(self.sock, selectors.EVENT_READ, lambda: self.sock.recv(size - len(data)), timeout)
+            if not more:
+                raise ConnectionError("the server closed the connection")
+            data += more
+        return data
 
     def send(self, frame: messages.ClientFrame, urgent: bool) -> None:
         """Queue a frame for write."""
@@ -91,7 +104,7 @@ class Connection:
         self.sock.close()
 
 
-@dataclass
+@dataclass(eq=False)
 class Attempt:
     """One attempt to connect. Exactly one of connection and error is set once run has returned."""
 
@@ -103,33 +116,56 @@ class Attempt:
     server: Server = ONLY_SERVER
     handshake_timeout: float | None = None
 
-    def run(self, dialer: Dialer, credentials: _tls.Credentials | None) -> None:
-        """Connect and say hello. This blocks."""
+    def run(self, dial: Callable[[tuple[str, int], float], Steps[socket.socket]], credentials: _tls.Credentials | None) -> Steps[None]:
+        """Connect and say hello."""
         sock = None
         try:
-            sock = dialer(split_address(self.address), DIAL_TIMEOUT)
-            sock.settimeout(self.handshake_timeout or DIAL_TIMEOUT)
+            sock = yield from dial(split_address(self.address), DIAL_TIMEOUT)
+            timeout = self.handshake_timeout or DIAL_TIMEOUT
+            sock.setblocking(False)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if sock.getsockname() == sock.getpeername():  # TCP lets a socket meet itself on a port that nobody holds
                 raise ConnectionRefusedError("connection refused")
             if credentials:
-                sock = credentials.secure(sock)
-            self.connection = Connection(sock, self.address)
-            self.connection.greet(self.hello)
+                sock = yield from credentials.secure(sock, timeout)
+            connection = Connection(sock, self.address)
+            yield from connection.greet(self.hello, timeout)
+            self.connection = connection
         except Exception as e:  # the dialer is the application's, and may raise anything
-            self.connection, self.error = None, _tls.explain(e)
-            if sock:
+            self.error = _tls.explain(e)
+        finally:
+            if sock and not self.connection:
                 sock.close()
 
 
-def _read_exactly(sock: socket.socket, size: int) -> bytes:
-    data = b""
-    while len(data) < size:
-        more = sock.recv(size - len(data))
-        if not more:
-            raise ConnectionError("the server closed the connection")
-        data += more
-    return data
+def call_dialer(dialer: Dialer, target: tuple[str, int], timeout: float, wake: Callable[[], None]) -> Steps[socket.socket]:
+    """Call the application's dialer on another thread, since it blocks. That thread calls wake, to have the driver take a step."""
+    outcome: list[socket.socket | Exception] = []
+    abandoned = False
+
+    def close_if_abandoned() -> None:
+        if abandoned and outcome and not isinstance(outcome[0], Exception):
+            outcome[0].close()
+
+    def run() -> None:
+        try:
+            outcome.append(dialer(target, timeout))
+        except Exception as e:
+            outcome.append(e)
+        close_if_abandoned()
+        wake()
+
+    try:
+        yield from when_thread_is_free(lambda: _threads.start(run, "bastion-dial", connecting=True))
+        while not outcome:
+            yield Wait()
+    except GeneratorExit:
+        abandoned = True
+        close_if_abandoned()
+        raise
+    if isinstance(outcome[0], Exception):
+        raise outcome[0]
+    return outcome[0]
 
 
 def _framed(message: messages.Hello | messages.ClientFrame) -> bytes:

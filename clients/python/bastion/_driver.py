@@ -119,7 +119,7 @@ class Driver:
         rand = random.SystemRandom()
         self.session = Session(_clock.now(), rand, self._publish, cache_bytes=cache_bytes, lease=lease)
         self.connector = Connector(book, rand)
-        self.link = Link(self.session, self.connector, transport, self._selector, self.post)
+        self.link = Link(self.session, self.connector, transport, self._selector, lambda: self.post(lambda: None))
         try:
             _threads.start(self._run, "bastion")
         except RuntimeError as e:
@@ -230,7 +230,7 @@ class Driver:
     def _run(self) -> None:
         try:
             while not self.session.finished and not self.forked:
-                due = max(min(self.session.deadline(), self.connector.deadline()), self.session.leases.now)
+                due = max(min(self.session.deadline(), self.connector.deadline(), self.link.deadline()), self.session.leases.now)
                 self._selector.select(min(max(due - _clock.now(), 0) / SECOND, MAX_WAIT))
                 self._step(due)
         except BaseException:
@@ -265,6 +265,8 @@ class Driver:
             self.link.receive(frame)
         for action in actions:
             action()
+        if not self.forked:
+            self.link.resume_attempts()
         if self.forked:  # while the step was logging, which lets other green threads run
             return
         silent = self.session.tick()

@@ -16,13 +16,14 @@ import os
 import selectors
 import socket
 import threading
-import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from . import _threads, errors
+from . import _clock, _threads, errors
 from ._core.addresses import ONLY_SERVER, Server, split_address
+from ._core.protocol import NEVER
+from ._steps import Steps, Wait, when_thread_is_free
 
 # In seconds.
 FRESH_ANSWER_WAIT = 0.05  # for a look-up, if there is an earlier answer to fall back on
@@ -40,23 +41,22 @@ _failed_at: dict[Target, int] = {}  # by IP address and port, the order in which
 _failures = itertools.count(1)
 
 
-def dial(target: Target, timeout: float, note_others: Callable[[int], None] | None = None) -> socket.socket:
+def dial(target: Target, timeout: float, note_others: Callable[[int], None], wake: Callable[[], None]) -> Steps[socket.socket]:
     """Return the first connection to be made to any of a host's addresses. The timeout begins once they are known.
 
-    note_others is then told how many servers beside one they stand for.
+    note_others is then told how many servers beside one they stand for. Any thread may call wake, to have the driver take a step.
     """
-    addresses = _get_addresses(target) if _is_ip(target[0]) else _resolve(target)
+    addresses = _get_addresses(target) if _is_ip(target[0]) else (yield from _resolve(target, wake))
     addresses = sorted(addresses, key=lambda address: _failed_at.get(address[1][:2], 0))
-    if note_others:
-        by_family = Counter(family for family, _ in set(addresses))
-        note_others(max(by_family.values(), default=1) - 1)
+    by_family = Counter(family for family, _ in set(addresses))
+    note_others(max(by_family.values(), default=1) - 1)
 
     def take_new() -> list[Address]:
         new = [address for address in _known.get(target, []) if address not in addresses]
         addresses.extend(new)
         return new
 
-    sock, reached = _connect_any(deque(addresses), take_new, timeout)
+    sock, reached = yield from _connect_any(deque(addresses), take_new, timeout)
     for _, passed_over in addresses[: addresses.index(reached)]:
         put_last(passed_over[:2])
     return sock
@@ -102,10 +102,22 @@ def _get_addresses(target: Target) -> list[Address]:
     return [(family, address) for family, _, _, _, address in socket.getaddrinfo(*target, type=socket.SOCK_STREAM)]
 
 
-def _resolve(target: Target) -> list[Address]:
-    earlier = _known.get(target)
-    lookup = _Lookup.of(target)
-    lookup.done.wait(FRESH_ANSWER_WAIT if earlier else None)
+def _resolve(target: Target, wake: Callable[[], None]) -> Steps[list[Address]]:
+    def look_up() -> _Lookup | list[Address]:
+        try:
+            return _Lookup.of(target)
+        except RuntimeError:
+            if earlier := _known.get(target):
+                return earlier
+            raise
+
+    deadline = _clock.deadline(FRESH_ANSWER_WAIT) if target in _known else NEVER
+    lookup = yield from when_thread_is_free(look_up)
+    if isinstance(lookup, list):
+        return lookup
+    lookup.on_done.append(wake)
+    while not lookup.done.is_set() and _clock.now() < deadline:
+        yield Wait(deadline)
     addresses = _known.get(target)
     if not addresses:
         raise lookup.error or OSError(f"{target[0]} has no address")
@@ -118,6 +130,7 @@ class _Lookup:
     def __init__(self, target: Target) -> None:
         self._target, self._key = target, (os.getpid(), target)
         self.done = threading.Event()
+        self.on_done: list[Callable[[], None]] = []  # whoever adds to it must then look at done
         self.error: Exception | None = None
 
     @classmethod
@@ -149,48 +162,58 @@ class _Lookup:
     def _end(self) -> None:
         _pending.pop(self._key, None)
         self.done.set()
+        for wake in self.on_done:
+            wake()
 
 
-def _connect_any(untried: deque[Address], take_new: Callable[[], list[Address]], timeout: float) -> tuple[socket.socket, Address]:
+def _connect_any(untried: deque[Address], take_new: Callable[[], list[Address]], timeout: float) -> Steps[tuple[socket.socket, Address]]:
     """Dial the addresses in turn, each beside those that are still silent. The timeout runs from the start of the last.
 
     take_new returns the addresses that have become known meanwhile, which go first.
     """
-    dialling: list[socket.socket] = []
+    dialling: dict[socket.socket, Address] = {}
     failure: OSError | None = None
-    give_up_at = 0.0
-    with selectors.DefaultSelector() as selector:
-        try:
-            while untried or dialling:
-                if untried:
-                    address = untried.popleft()
-                    try:
-                        dialling.append(_begin_connecting(*address))
-                    except OSError as e:
-                        failure = failure or e
-                        continue
-                    selector.register(dialling[-1], selectors.EVENT_WRITE, (dialling[-1], address))
-                    give_up_at = time.monotonic() + timeout
-                left = max(give_up_at - time.monotonic(), 0)
-                ready = selector.select(NEXT_ADDRESS_AFTER if untried else min(NEXT_ADDRESS_AFTER, left))
-                untried.extendleft(reversed(take_new()))
-                if not ready and not untried and time.monotonic() >= give_up_at:
-                    break
-                for key, _ in ready:
-                    sock, address = key.data
-                    selector.unregister(sock)
-                    dialling.remove(sock)
-                    code = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-                    if code == 0:
-                        sock.settimeout(timeout)
-                        return sock, address
+    next_at = give_up_at = 0
+    try:
+        while True:
+            now = _clock.now()
+            for sock in list(dialling):
+                try:
+                    if _has_connected(sock):
+                        return sock, dialling.pop(sock)
+                except OSError as e:
+                    del dialling[sock]
                     sock.close()
-                    failure = failure or OSError(code, os.strerror(code))
-        finally:
-            for sock in dialling:
-                selector.unregister(sock)
-                sock.close()
+                    failure, next_at = failure or e, 0
+            untried.extendleft(reversed(take_new()))
+            if untried and now >= next_at:
+                address = untried.popleft()
+                try:
+                    dialling[_begin_connecting(*address)] = address
+                    next_at, give_up_at = _clock.deadline(NEXT_ADDRESS_AFTER), _clock.deadline(timeout)
+                except OSError as e:
+                    failure = failure or e
+            elif untried or (dialling and now < give_up_at):
+                until = next_at if untried else min(_clock.deadline(NEXT_ADDRESS_AFTER), give_up_at)
+                yield Wait(until, tuple(dialling), selectors.EVENT_WRITE)
+            else:
+                break
+    finally:
+        for sock in dialling:
+            sock.close()
     raise failure or TimeoutError("timed out")
+
+
+def _has_connected(sock: socket.socket) -> bool:
+    """Report whether a connection that was begun has been made. Raise OSError if it has failed."""
+    code = sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+    if code:
+        raise OSError(code, os.strerror(code))
+    try:
+        sock.getpeername()
+    except OSError:
+        return False  # if it has failed since, the next call will say so
+    return True
 
 
 def _begin_connecting(family: socket.AddressFamily, address: Any) -> socket.socket:

@@ -6,12 +6,13 @@ import socket
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import _hosts, _threads, _tls
-from ._connection import Attempt, Connection, Dialer
+from . import _hosts, _tls
+from ._connection import Attempt, Connection, Dialer, call_dialer
 from ._core import codec, messages
 from ._core.connector import Connector
-from ._core.protocol import SECOND
+from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
+from ._steps import Steps, Wait
 
 log = logging.getLogger("bastion")
 
@@ -20,7 +21,7 @@ log = logging.getLogger("bastion")
 class Transport:
     """How connections are made."""
 
-    dialer: Dialer
+    dialer: Dialer | None  # the application's
     credentials: _tls.Credentials | None
     principal: messages.Principal | None
 
@@ -32,17 +33,21 @@ class Link:
         connector: Connector,
         transport: Transport,
         selector: selectors.BaseSelector,
-        post: Callable[[Callable[[], None]], None],
+        wake: Callable[[], None],
     ) -> None:
-        """Any thread may call post, to have a function run in a step."""
+        """Any thread may call wake, to have the driver take a step."""
         self.reconnects = 0
         self._session, self._connector, self._transport = session, connector, transport
-        self._selector, self._post = selector, post
+        self._selector, self._wake = selector, wake
+        self._attempts: dict[Attempt, tuple[Steps[None], Wait]] = {}  # oldest first. The selector has the sockets of each Wait.
         self._connection: Connection | None = None
         self._present_server: _hosts.Target | None = None  # where that leads, if it was made by a name with several addresses
         self._asked: messages.Move | None = None  # it waits for the session to open, since the next hello must name that
         self._unreachable: list[str] = []  # as of the latest frame
-        self._closed = False
+
+    def deadline(self) -> int:
+        """Return when resume_attempts is next due, if no socket is ready before."""
+        return min((wait.until for _, wait in self._attempts.values()), default=NEVER)
 
     def read(self) -> list[messages.ServerFrame]:
         try:
@@ -102,49 +107,55 @@ class Link:
         self._selector.modify(self._connection.sock, selectors.EVENT_READ | (selectors.EVENT_WRITE if unsent else 0))
 
     def _dial(self, address: str) -> None:
-        """Make an attempt on a thread of its own, since name lookups and dialers block."""
+        """Begin an attempt, which the next step takes up."""
         attempt = Attempt(address, self._connector.book.hello(address, self._session.secret))
         attempt.hello.principal = self._transport.principal
         handshake_timeout = self._connector.shared_name_timeout() / SECOND
         if self._connection and self._present_server:
             _hosts.put_last(self._present_server)  # so that its name leads to another
 
-        def note_others(others: int) -> None:
-            if others:
-                self._post(lambda: self._connector.resolved(address, others))
-
-        def dial(target: tuple[str, int], timeout: float) -> socket.socket:
-            if self._transport.dialer is _hosts.dial:
-                sock = _hosts.dial(target, timeout, note_others)
+        def dial(target: tuple[str, int], timeout: float) -> Steps[socket.socket]:
+            if self._transport.dialer:
+                sock = yield from call_dialer(self._transport.dialer, target, timeout, self._wake)
+            else:
+                sock = yield from _hosts.dial(target, timeout, lambda others: self._connector.resolved(address, others), self._wake)
                 attempt.server = _hosts.server_of(target, sock)
                 attempt.handshake_timeout = handshake_timeout if attempt.server.others else None
-            else:
-                sock = self._transport.dialer(target, timeout)
-            self._post(lambda: self._connector.reached(self._session.leases.now, address))
+            self._connector.reached(self._session.leases.now, address)
             return sock
 
-        def run() -> None:
-            attempt.run(dial, self._transport.credentials)
-            welcome = attempt.connection.welcome if attempt.connection else None
-            if attempt.server.resolved and (welcome is None or welcome.error or welcome.no_master):
-                _hosts.put_last(attempt.server.resolved)
-            self._post(lambda: self._attempt_ended(attempt))
-            if self._closed and attempt.connection:  # there will be no such step
-                attempt.connection.close()
+        self._attempts[attempt] = attempt.run(dial, self._transport.credentials), Wait(until=0)
 
-        try:
-            _threads.start(run, "bastion-dial", connecting=True)
-        except RuntimeError as e:  # the process can start no more threads just now
-            self._connector.failed(address, e)
+    def resume_attempts(self) -> None:
+        """Take each attempt as far as it can go without blocking."""
+        ended = []
+        for attempt, (steps, earlier) in list(self._attempts.items()):
+            self._unregister(earlier)  # first, since it may close them
+            del self._attempts[attempt]
+            wait = next(steps, None)
+            if wait is None:
+                ended.append(attempt)
+                continue
+            for sock in wait.socks:
+                self._selector.register(sock, wait.event)
+            self._attempts[attempt] = steps, wait
+        for attempt in ended:  # last, since this logs, which lets a green thread fork
+            self._attempt_ended(attempt)
+
+    def _unregister(self, wait: Wait) -> None:
+        for sock in wait.socks:
+            self._selector.unregister(sock)
 
     def _attempt_ended(self, attempt: Attempt) -> None:
         connection = attempt.connection
+        if attempt.server.resolved and (connection is None or connection.welcome.error or connection.welcome.no_master):
+            _hosts.put_last(attempt.server.resolved)
         if connection is None:
             assert attempt.error
             self._connector.failed(attempt.address, attempt.error, attempt.server)
             log.info("cannot connect to %s", self._connector.last_failure)
             return
-        outdated = attempt.hello.session != self._session.secret or self._closed
+        outdated = attempt.hello.session != self._session.secret
         server = attempt.server
         if not self._connector.answered(connection.address, connection.remote, connection.welcome, outdated=outdated, server=server):
             connection.close()
@@ -160,7 +171,7 @@ class Link:
         log.info("connected to %s", connection.address)
 
     def _look_up_ahead(self) -> None:
-        if self._transport.dialer is _hosts.dial:  # the application's dialer has its own idea of names
+        if not self._transport.dialer:  # the application's dialer has its own idea of names
             _hosts.look_up_ahead(self._connector.book.round())
 
     def hang_up(self, reason: str) -> None:
@@ -172,7 +183,12 @@ class Link:
         self._connector.disconnected()
 
     def close(self) -> None:
-        self._closed = True
+        while self._attempts:
+            attempt, (steps, wait) = self._attempts.popitem()
+            self._unregister(wait)
+            steps.close()
+            if attempt.server.resolved:  # so that a program whose timeout is short comes to the name's other servers
+                _hosts.put_last(attempt.server.resolved)
         self._close_connection()
 
     def _close_connection(self) -> None:

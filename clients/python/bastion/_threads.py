@@ -1,7 +1,7 @@
 """Starts the package's threads, which are all daemons.
 
-Python 3.12 starts no thread in an atexit handler, nor before 3.12.3 once the main thread has returned. A client must
-still be able to dial, and a leader to resign (P10). So there a few spare threads are started ahead, and wait for such work.
+Python 3.12 starts no thread in an atexit handler, nor before 3.12.3 once the main thread has returned. A program must
+still be able to open a client, and a client to look up a name (P10). So there a few spare threads are started ahead, and wait for such work.
 If the first client comes too late for that, the spares are started through the C API, which has no such rule.
 """
 
@@ -13,8 +13,8 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
-# For the whole process. Other releases need none. A change keeps its spare until the cell answers, which may
-# take a dial. So dials and their look-ups have more in reserve, which no other work can take.
+# For the whole process. Other releases need none. A call keeps its spare until the cell answers, which may take
+# a new connection. So look-ups and applications' dialers have more in reserve, which no other work can take.
 SPARES, RESERVED = (8, 4) if sys.version_info[:2] == (3, 12) else (0, 0)
 
 

@@ -2,6 +2,7 @@
 
 import os
 import re
+import selectors
 import socket
 import ssl
 import time
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple
 
 from . import errors
 from ._core.connector import Untrusted
+from ._steps import Steps, when_ready
 
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")
 _CERTIFICATE = re.compile("-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL)
@@ -32,10 +34,10 @@ class Credentials:
         paths = [self._directory / name for name in _FILES]
         return {path.name: path.read_text("latin-1") for path in paths if path.name != "revoked" or path.exists()}
 
-    def secure(self, sock: socket.socket) -> ssl.SSLSocket:
+    def secure(self, sock: socket.socket, timeout: float) -> Steps[ssl.SSLSocket]:
         """Do a handshake, and return the connection if the other end is a server of our cell."""
         self._reload()
-        return self._bundle.secure(sock)
+        return self._bundle.secure(sock, timeout)
 
     def review(self, sock: socket.socket) -> None:
         """Raise ConnectionError if a connection's server may have been revoked since the handshake, or has expired."""
@@ -91,13 +93,17 @@ class _Bundle:
             raise ValueError("a session cannot change its principal")
         return bundle
 
-    def secure(self, sock: socket.socket) -> ssl.SSLSocket:
-        secured = self._context.wrap_socket(sock)
+    def secure(self, sock: socket.socket, timeout: float) -> Steps[ssl.SSLSocket]:
+        secured = self._context.wrap_socket(sock, do_handshake_on_connect=False)
         try:
-            self._admit(_verified_chain(secured))
-        except ValueError as e:
+            yield from when_ready(secured, selectors.EVENT_READ, secured.do_handshake, timeout)
+            try:
+                self._admit(_verified_chain(secured))
+            except ValueError as e:
+                raise Untrusted(f"it is not a server of cell {self._identity.cell} that we can trust: {e}") from e
+        except BaseException:
             secured.close()
-            raise Untrusted(f"it is not a server of cell {self._identity.cell} that we can trust: {e}") from e
+            raise
         return secured
 
     def made(self, sock: ssl.SSLSocket) -> bool:

@@ -6,7 +6,7 @@ import random
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
-from . import _clock, _hosts, _tls, errors, op
+from . import _clock, _tls, errors, op
 from ._connection import Dialer
 from ._core import codec, messages
 from ._core.addresses import AddressBook, Placement
@@ -31,7 +31,7 @@ def connect(
     lease: float | None = None,
     cache_bytes: int = 64 << 20,
     placement: Placement = Placement.SPREAD,
-    dialer: Dialer = _hosts.dial,
+    dialer: Dialer | None = None,
     timeout: float | None = 10.0,
 ) -> "Client":
     """Open a session, or raise Unavailable after the timeout, or PermissionDenied if credentials are the trouble.
@@ -42,7 +42,7 @@ def connect(
     lease        The session lease to ask for, in seconds: how long locks outlast this process if it dies, and so
                  how long it may stall before it loses them. The cell grants the nearest that it allows.
     cache_bytes  Bounds the cache, watched names aside.
-    dialer       Makes TCP connections, given (host, port) and a timeout.
+    dialer       Makes TCP connections, given (host, port) and a timeout. Unlike the default, it needs a thread for each.
     """
     book = AddressBook(cell.split(",") if isinstance(cell, str) else cell, placement, random.SystemRandom())
     # TLS gains a principal that cannot be forged, which is not a gain that we measured. It is off because it needs a

@@ -19,16 +19,24 @@ from concurrent import futures
 from unittest import mock
 
 import bastion
-from bastion import _clock, _hosts, _threads, election, op
-from bastion._connection import Connection, _framed, _read_exactly, _size
-from bastion._core import codec
+from bastion import _clock, _connection, _hosts, _threads, election, op
+from bastion._connection import Connection, _framed, _size
+from bastion._core import codec, connector
 from bastion._core import messages as m
+from bastion._core.addresses import AddressBook
 from bastion._core.protocol import SECOND, OpKind
 from bastion._driver import Driver
 
 from .cell import PATIENCE, eventually
 
 LEASES = m.Leases(session=1200 * SECOND, cache=400 * SECOND, grace=4500 * SECOND)
+
+
+def read_exactly(sock, size):
+    data = sock.recv(size, socket.MSG_WAITALL) if size else b""
+    if len(data) < size:
+        raise ConnectionError("the client closed the connection")
+    return data
 
 
 class Listener:
@@ -68,7 +76,7 @@ class FakeCell:
 
     def serve(self, sock):
         def receive(kind):
-            return codec.decode(kind, _read_exactly(sock, _size(_read_exactly(sock, 4))))
+            return codec.decode(kind, read_exactly(sock, _size(read_exactly(sock, 4))))
 
         try:
             self.hellos.put(receive(m.Hello))
@@ -149,21 +157,43 @@ class DriverTest(unittest.TestCase):
 
         self.patch(threading.Thread, "start", refuse)
 
-    def test_a_client_connects_again_when_no_thread_can_be_started(self):
-        self.refuse_threads(spares=1)
-        link = self.client._driver.link
-        for times in 1, 2:  # so the spare is used twice
-            self.client._driver.post(lambda: link.hang_up("for the test"))
-            eventually(lambda: link.reconnects >= times)
+    def reconnect(self, client):
+        link, before = client._driver.link, client.stats.reconnects
+        client._driver.post(lambda: link.hang_up("for the test"))
+        eventually(lambda: link.reconnects > before)
 
-    def test_changes_that_wait_leave_a_thread_for_a_dial_and_its_look_up(self):
+    def connect(self, address, **options):
+        client = bastion.connect(address, timeout=PATIENCE, **options)
+        self.addCleanup(client._driver.abandon)
+        return client
+
+    def test_a_client_connects_again_when_no_thread_can_be_started(self):
+        by_name = self.connect("localhost:%d" % self.cell.listener.address[1])
+        self.refuse_threads(spares=0)
+        self.reconnect(self.client)
+        self.reconnect(by_name)
+
+    def test_a_hung_server_keeps_no_thread_from_the_dial_of_a_sound_one(self):
+        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
+        self.patch(connector, "MIN_HANDSHAKE_WAIT", SECOND // 100)
+        with socket.create_server(("127.0.0.1", 0)) as hung:
+            addresses = ["127.0.0.1:%d" % address[1] for address in (hung.getsockname(), self.cell.listener.address)]
+            self.patch(AddressBook, "round", lambda book: addresses)
+            for dialer in None, socket.create_connection:
+                self.refuse_threads(spares=1, reserved=1)  # for the session, and for the dialer
+                self.connect(addresses, dialer=dialer)
+
+    def test_calls_that_wait_leave_a_thread_for_a_dialer_and_a_look_up(self):
+        client = self.connect("127.0.0.1:%d" % self.cell.listener.address[1], dialer=socket.create_connection)
         self.refuse_threads(spares=2, reserved=2)
-        for _ in range(3):  # the cell answers no release
-            self.assertRaises(bastion.UnknownOutcome, election.Term(self.client, "/lock", self.lock).resign, timeout=0)
+        answered = threading.Event()
+        self.addCleanup(answered.set)
+        for _ in range(2):
+            election._in_background(answered.wait)
+        self.assertRaises(bastion.LimitExceeded, election._in_background, answered.wait)
         self.assertTrue(_hosts._Lookup.of(self.cell.listener.address).done.wait(PATIENCE))
-        link = self.client._driver.link
-        self.client._driver.post(lambda: link.hang_up("for the test"))
-        eventually(lambda: link.reconnects)
+        for _ in range(3):  # so a spare is used twice
+            self.reconnect(client)
 
     def test_a_leader_resigns_when_no_thread_can_be_started(self):
         self.refuse_threads(spares=0)
@@ -480,7 +510,7 @@ class ConnectionTest(unittest.TestCase):
             connection.send(m.ClientFrame(keep_alive=1), urgent=True)
             self.assertTrue(connection.write())
             with listener.accept()[0] as server:
-                self.assertEqual(_read_exactly(server, 6), _framed(m.ClientFrame(keep_alive=1)))
+                self.assertEqual(read_exactly(server, 6), _framed(m.ClientFrame(keep_alive=1)))
                 for _ in range(63):
                     connection.send(large, urgent=False)
                 self.assertRaisesRegex(ConnectionError, "behind", connection.write)

@@ -81,7 +81,7 @@ class HostsTest(unittest.TestCase):
 
         with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.socket() as filler:
             filler.connect(full.getsockname())
-            _hosts._resolve((self.host("cell", full.getsockname()).removesuffix(":1"), 1))
+            _hosts._Lookup.of((self.host("cell", full.getsockname()).removesuffix(":1"), 1)).done.wait()
             self.answering.clear()
             self.patch(_hosts, "_begin_connecting", answer_once_dialling)
             self.connect(self.host("cell", self.cell().listener.address))
