@@ -1,11 +1,14 @@
 """Mutual TLS. A certificate names its holder in one URI, bastion://CELL/ROLE/NAME: see docs/security.md."""
 
+import contextlib
+import copy
 import os
 import re
 import selectors
 import socket
 import ssl
 import time
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -57,7 +60,9 @@ class Credentials:
             if files != self._bundle.files:
                 self._bundle = self._bundle.renewed(self._directory, files)
         except (OSError, ValueError):
-            pass  # keep to the last good reading while the directory is half replaced, or wrong
+            # Keep to the last good reading while the directory is half replaced, or wrong. But a revocation must not wait.
+            with contextlib.suppress(OSError, ValueError):
+                self._bundle = self._bundle.also_revoking((self._directory / "revoked").read_text("latin-1"))
 
 
 class _Bundle:
@@ -69,8 +74,8 @@ class _Bundle:
         if own is None:
             raise ValueError("tls.crt holds no certificate in PEM")
         self._identity = _identity(ssl.PEM_cert_to_DER_cert(own[0]))
-        lines = [line.split() for line in files.get("revoked", "").splitlines()]
-        self._revoked = {int(fields[0], 16) for fields in lines if fields and not fields[0].startswith("#")}
+        self._revoked = _parse_revoked(files.get("revoked", ""))
+        self._made: weakref.WeakSet[ssl.SSLSocket] = weakref.WeakSet()
 
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -93,6 +98,16 @@ class _Bundle:
             raise ValueError("a session cannot change its principal")
         return bundle
 
+    def also_revoking(self, text: str) -> "_Bundle":
+        """Return a bundle that heeds another list of revocations too, or this one if that adds nothing."""
+        revoked = self._revoked | _parse_revoked(text)
+        if revoked == self._revoked:
+            return self
+        bundle = copy.copy(self)
+        bundle.files = {}  # so that any usable reading replaces it
+        bundle._revoked, bundle._made = revoked, weakref.WeakSet()
+        return bundle
+
     def secure(self, sock: socket.socket, timeout: float) -> Steps[ssl.SSLSocket]:
         secured = self._context.wrap_socket(sock, do_handshake_on_connect=False)
         try:
@@ -104,10 +119,11 @@ class _Bundle:
         except BaseException:
             secured.close()
             raise
+        self._made.add(secured)
         return secured
 
     def made(self, sock: ssl.SSLSocket) -> bool:
-        return sock.context is self._context
+        return sock in self._made
 
     def _admit(self, chain: list[bytes]) -> None:
         peer = _identity(chain[0])
@@ -117,6 +133,11 @@ class _Bundle:
             raise ValueError(f"its certificate has the role {peer.role}")
         if any(_serial(certificate) in self._revoked for certificate in chain):
             raise ValueError("its certificate has been revoked")
+
+
+def _parse_revoked(text: str) -> set[int]:
+    lines = [line.split() for line in text.splitlines()]
+    return {int(fields[0], 16) for fields in lines if fields and not fields[0].startswith("#")}
 
 
 def explain(error: Exception) -> Exception:

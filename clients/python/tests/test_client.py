@@ -237,6 +237,19 @@ class TLSTest(unittest.TestCase):
             eventually(lambda: client._driver.link._connection is None)
             (own / "revoked").write_text("")  # so that it can close its session
 
+    def test_a_revocation_is_heeded_though_the_key_is_unusable(self):
+        issued = self.issue("keyless")
+        server = ssl.PEM_cert_to_DER_cert((self.certs / "r1/tls.crt").read_text())
+        for name, spoil in ("missing", os.remove), ("rubbish", lambda key: key.write_text("x")):
+            own = shutil.copytree(issued, self.cell.dir / name)
+            with self.cell.connect(certs=own) as client:
+                spoil(own / "tls.key")
+                (own / "revoked").write_text(f"{bastion._tls._serial(server):x}\n")
+                eventually(lambda: "revoked" in client._driver.connector.last_failure)
+                shutil.copytree(issued, own, dirs_exist_ok=True)  # so that it can close its session
+                (own / "revoked").write_text("")
+                eventually(lambda: client._driver.link._connection)
+
     def test_a_session_goes_on_with_renewed_files_once_its_first_certificate_is_revoked(self):
         own = self.issue("renewed")
         first = bastion._tls._serial(ssl.PEM_cert_to_DER_cert((own / "tls.crt").read_text()))
