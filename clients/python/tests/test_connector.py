@@ -43,6 +43,21 @@ class ConnectorTest(unittest.TestCase):
             self.assertEqual(self.dial(), "a:1")
             self.answer("a:1", m.Welcome(cell="cell", replicas=[m.Address("r:1")], proxies=["p:1"]))
 
+    def test_the_name_of_a_server_that_has_joined_no_cell_is_not_kept(self):
+        self.start("a:1")
+        self.assertFalse(self.answer(self.dial(), m.Welcome(cell="stray")))
+        self.assertEqual(self.book.hello("a:1", 0).cell, "")
+        self.assertTrue(self.answer(self.dial()))
+
+    def test_the_name_of_a_server_that_has_joined_no_cell_is_no_reason_to_give_up(self):
+        for name in "stray", "cell.1":
+            self.start("a:1", placement=Placement.PINNED)
+            self.open_session()
+            self.connector.disconnected()
+            for _ in range(3):
+                self.assertFalse(self.answer(self.dial(), m.Welcome(cell=name, error=OTHER.error)))
+                self.assertIsNone(self.connector.refusal)
+
     def test_a_session_names_its_cell_to_every_server(self):
         self.start("a:1")
         self.open_session()

@@ -60,7 +60,7 @@ class AddressBook:
         self._proxies: list[str] = []  # a few, from the latest Welcome
         self._direct = False  # it has reached a proxy at the address that the proxy advertises
 
-        self._cell = ""  # the name that it first heard; it will talk to no other
+        self._cell = ""  # the name that it first heard from a server with a cell id; it will talk to no other
         self._session_cell_id = 0  # likewise the id of the cell that opened its first session
         self._last_cell_id = 0  # in the latest Welcome that had one
 
@@ -83,21 +83,22 @@ class AddressBook:
         self._session_cell_id = self._session_cell_id or welcome.cell_id
 
     def is_other_cell(self, welcome: messages.Welcome) -> bool:
+        """Report whether a server is of another cell. One with no id is of none yet, and its name may be a guess."""
         other_name = self._cell and welcome.cell and self._cell != welcome.cell
-        other_id = self._session_cell_id and welcome.cell_id and self._session_cell_id != welcome.cell_id
-        return bool(other_name or other_id)
+        other_id = self._session_cell_id and self._session_cell_id != welcome.cell_id
+        return bool(welcome.cell_id and (other_name or other_id))
 
     def is_restoration(self, welcome: messages.Welcome) -> bool:
         """Report whether a cell is named as the runbook names a later restoration of ours: "prod.2" follows "prod" and "prod.1"."""
         (base, number), (old_base, old_number) = _split_cell_name(welcome.cell), _split_cell_name(self._cell)
-        return base == old_base and number > old_number
+        return welcome.cell_id != 0 and base == old_base and number > old_number
 
     # What it learns.
 
     def learn(self, welcome: messages.Welcome, *reached_by: str) -> None:
-        self._cell = self._cell or welcome.cell
         if not welcome.cell_id:
             return  # it knows only the addresses that it was given, and any may have passed to another cell (P13)
+        self._cell = self._cell or welcome.cell
         self._last_cell_id = welcome.cell_id
         self.learn_replicas(welcome.replicas)
         if self._placement is Placement.SPREAD:
