@@ -193,6 +193,7 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             timeout=self.timeout,
         )
         self._client: Client | None = None
+        self._stopping = False
         self._pid, self._reopening = os.getpid(), threading.Lock()
         self._memberships: dict[bytes, _Membership] = {}
         # A group's membership is changed, in the cell and here together, under its mutex. Otherwise
@@ -208,6 +209,15 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
             self._client = self._connect()
         except errors.Error as e:
             raise coordination.ToozConnectionError(str(e)) from e
+
+    def stop(self) -> None:
+        """Tooz waits here for its heart, which repeats a heartbeat for as long as that raises."""
+        self._stopping = True
+        try:
+            self._stop()  # first, which ends the calls of a heartbeat that is under way
+            super().stop()
+        finally:
+            self._stopping = False
 
     def _stop(self) -> None:
         client, self._client = self._client, None
@@ -274,11 +284,16 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
     def heartbeat(self) -> float:
         """Replace a session that has expired, and join its groups again. Its locks and terms are lost for good."""
         deadline = self._deadline()
-        with _tooz_errors():
-            client = self._client_by(deadline)
-            for group_id, membership in self._memberships.copy().items():
-                if membership.client is not client:
-                    self._join_again(group_id, deadline)
+        try:
+            with _tooz_errors():
+                client = self._client_by(deadline)
+                for group_id, membership in self._memberships.copy().items():
+                    if membership.client is not client:
+                        self._join_again(group_id, deadline)
+        except tooz.ToozError:
+            if self._stopping:
+                return self.timeout
+            raise
         return client.lease().granted
 
     def _join_again(self, group_id: bytes, deadline: int) -> None:

@@ -272,6 +272,22 @@ class ToozTest(unittest.TestCase):
         self.assertIs(replacement.state, bastion.State.CLOSED)
         driver.start()
 
+    def test_a_stop_ends_a_heart_that_cannot_replace_its_session(self):
+        driver = self.start(b"a")
+        lost, reopening = driver.client(), threading.Event()
+        self.lose_session(driver)
+
+        def reopen_in_an_outage(timeout):
+            reopening.set()
+            driver.heart._dead.wait(PATIENCE)
+            raise bastion.Unavailable("no session")
+
+        with futures.ThreadPoolExecutor(1) as threads, mock.patch.object(lost, "reopen", reopen_in_an_outage):
+            driver.heart.start()
+            self.assertTrue(reopening.wait(PATIENCE))
+            threads.submit(driver.stop).result(PATIENCE)
+        driver.start()
+
     def test_a_call_does_not_outlast_its_timeout_behind_another_that_is_replacing_the_session(self):
         from tooz import coordination
 
