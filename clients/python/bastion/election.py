@@ -55,7 +55,8 @@ def current(client: Client, path: str, *, timeout: float | None = None) -> Leade
         file = client.read(_leader_file(path), timeout=timeout)
     except errors.NotFound:
         return None
-    return Leader(file.text, file.stat.instance) if file.stat.ephemeral else None  # nothing ties a lasting file to a lock
+    address = file.data.decode(errors="backslashreplace")  # a leader in another language can publish any bytes
+    return Leader(address, file.stat.instance) if file.stat.ephemeral else None  # nothing ties a lasting file to a lock
 
 
 def observe(client: Client, path: str) -> Iterator[Leader | None]:

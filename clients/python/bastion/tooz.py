@@ -68,7 +68,8 @@ def _as_result(method: Callable[..., Any]) -> Callable[..., Any]:
 
 def _wait_for(deadline: int) -> float:
     """Return the time until a deadline, as a timeout that the threading module accepts."""
-    return min(remaining(deadline) or 0, threading.TIMEOUT_MAX)
+    left = remaining(deadline)
+    return threading.TIMEOUT_MAX if left is None else min(left, threading.TIMEOUT_MAX)
 
 
 @contextlib.contextmanager

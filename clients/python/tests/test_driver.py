@@ -344,6 +344,10 @@ class DriverTest(unittest.TestCase):
         self.slept = 1200
         self.assertIsNone(self.background(next, election.observe(self.client, "/election")).result(PATIENCE))
 
+    def test_a_leader_whose_address_is_not_utf_8_is_reported(self):
+        self.patch(self.client, "read", lambda path, timeout: mock.Mock(bastion.File, data=b"a\xff"))
+        self.assertEqual(election.current(self.client, "/election").address, "a\\xff")
+
     def check_stop(self, await_the_wait):
         self.patch(election, "EXIT_TIMEOUT", 0)
         candidate = election.Candidate(self.client, "/election", "a:80")

@@ -259,6 +259,11 @@ class ToozTest(unittest.TestCase):
                 self.assertEqual(timeouts, [driver.timeout - step for step in range(len(timeouts))])
                 self.assertGreater(len(timeouts), 1)
 
+    def test_an_endless_timeout_is_not_taken_for_none_at_all(self):
+        from bastion.tooz import _wait_for
+
+        self.assertEqual(_wait_for(_clock.deadline(float("inf"))), threading.TIMEOUT_MAX)
+
     def test_a_stop_during_the_replacement_of_a_session_leaves_none_open(self):
         import tooz
 
