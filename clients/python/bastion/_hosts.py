@@ -41,8 +41,10 @@ _failed_at: dict[Target, int] = {}  # by IP address and port, the order in which
 _failures = itertools.count(1)
 
 
-def dial(target: Target, timeout: float, note_others: Callable[[int], None], wake: Callable[[], None]) -> Steps[socket.socket]:
-    """Return the first connection to be made to any of a host's addresses. The timeout begins once they are known.
+def dial(
+    target: Target, timeout: float, note_others: Callable[[int], None], wake: Callable[[], None]
+) -> Steps[tuple[socket.socket, Target]]:
+    """Return the first connection to be made to any of a host's addresses, and that address. The timeout begins once they are known.
 
     note_others is then told how many servers beside one they stand for. Any thread may call wake, to have the driver take a step.
     """
@@ -59,7 +61,7 @@ def dial(target: Target, timeout: float, note_others: Callable[[int], None], wak
     sock, reached = yield from _connect_any(deque(addresses), take_new, timeout)
     for _, passed_over in addresses[: addresses.index(reached)]:
         put_last(passed_over[:2])
-    return sock
+    return sock, reached[1][:2]
 
 
 def server_of(target: Target, sock: socket.socket) -> Server:

@@ -117,11 +117,12 @@ class Link:
         def dial(target: tuple[str, int], timeout: float) -> Steps[socket.socket]:
             if self._transport.dialer:
                 sock = yield from call_dialer(self._transport.dialer, target, timeout, self._wake)
+                peer = None  # it may reach every server through one relay
             else:
-                sock = yield from _hosts.dial(target, timeout, lambda others: self._connector.resolved(address, others), self._wake)
+                sock, peer = yield from _hosts.dial(target, timeout, lambda others: self._connector.resolved(address, others), self._wake)
                 attempt.server = _hosts.server_of(target, sock)
                 attempt.handshake_timeout = handshake_timeout if attempt.server.others else None
-            self._connector.reached(self._session.leases.now, address)
+            self._connector.reached(self._session.leases.now, address, peer)
             return sock
 
         self._attempts[attempt] = attempt.run(dial, self._transport.credentials), Wait(until=0)

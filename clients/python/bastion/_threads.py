@@ -1,7 +1,7 @@
 """Starts the package's threads, which are all daemons.
 
 Python 3.12 starts no thread in an atexit handler, nor before 3.12.3 once the main thread has returned. A program must
-still be able to open a client, and a client to look up a name (P10). So there a few spare threads are started ahead, and wait for such work.
+still be able to open a client, and a client to look up a name (P10). So there a few spare threads are started ahead for such work.
 If the first client comes too late for that, the spares are started through the C API, which has no such rule.
 """
 

@@ -157,6 +157,15 @@ class ConnectorTest(unittest.TestCase):
         self.assertEqual([round(time - times[0], 3) for time in times], [0, 1, 2, 3, 4, 5.5, 7.75])
         self.assertEqual([self.answer(address) for address in addresses], [True] + [False] * 6)
 
+    def test_a_hung_server_is_waited_for_once_though_it_has_a_name_and_a_number(self):
+        self.start("one:1", "two:1", "10.0.0.1:1", "10.0.0.2:1")
+        self.book.learn_replicas([m.Address("r:1")])
+        self.book.is_replica = lambda address: False  # so that it comes last
+        began = self.now
+        while (address := self.dial()) != "r:1":
+            self.connector.reached(self.now, address, ("10.0.0.1" if address in ("one:1", "10.0.0.1:1") else "10.0.0.2", 1))
+        self.assertLess(self.now - began, 2.5 * SECOND)
+
     def open_among_many(self):
         """Open a session at one of thirty proxies, which tells of five replicas."""
         self.start(*(f"p{i}:1" for i in range(30)))

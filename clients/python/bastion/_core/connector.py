@@ -51,6 +51,7 @@ class Connector:
         self._present: tuple[str, ...] = ()
         self._dialling: set[str] = set()
         self._handshakes: dict[str, int] = {}  # of those, the ones that have connected, each with how long we wait for it
+        self._peers: dict[str, tuple[str, int]] = {}  # where each that has connected leads, if that is known
         self._handshake_wait = MIN_HANDSHAKE_WAIT
         self._slow_handshakes = 0  # since a connection was last of use
         self._latest = ""  # the address that was dialled last, until it is counted as silent
@@ -116,9 +117,15 @@ class Connector:
             self._others[address] = others
             self.refusal = self._refusal = None  # it may rest on too low a count of the servers, and will come again if not
 
-    def reached(self, now: int, address: str) -> None:
-        """Note that an attempt has made its TCP connection."""
-        self._handshakes[address] = now + self._handshake_wait
+    def reached(self, now: int, address: str, peer: tuple[str, int] | None = None) -> None:
+        """Note that an attempt has made its TCP connection, and to where if that is known.
+
+        A server may be known both by name and by number. If it is keeping one attempt waiting, the other gets no more time.
+        """
+        if peer not in self._peers.values():
+            self._handshakes[address] = now + self._handshake_wait
+        if peer:
+            self._peers[address] = peer
 
     def failed(self, address: str, error: Exception, server: Server = ONLY_SERVER) -> None:
         """Note an attempt that made no connection."""
@@ -167,6 +174,7 @@ class Connector:
     def _ended(self, address: str) -> None:
         self._dialling.remove(address)
         self._handshakes.pop(address, None)
+        self._peers.pop(address, None)
         self._dial_at = self._pause_until
 
     def _note_failure(self, address: str, server: Server, error: Exception, *, other_cell: bool) -> None:
