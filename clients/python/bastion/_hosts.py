@@ -101,7 +101,7 @@ def _is_ip(host: str) -> bool:
 
 
 def _get_addresses(target: Target) -> list[Address]:
-    return [(family, address) for family, _, _, _, address in socket.getaddrinfo(*target, type=socket.SOCK_STREAM)]
+    return [(family, address) for family, _, _, _, address in socket.getaddrinfo(*target, socket.AF_UNSPEC, socket.SOCK_STREAM)]
 
 
 def _resolve(target: Target, wake: Callable[[], None]) -> Steps[list[Address]]:

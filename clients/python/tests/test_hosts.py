@@ -26,7 +26,7 @@ class HostsTest(unittest.TestCase):
         patcher.start()
         self.addCleanup(patcher.stop)
 
-    def getaddrinfo(self, host, *args, **kwargs):
+    def getaddrinfo(self, host, *args):  # no keywords, since those of eventlet 0.33 are not the standard ones
         self.answering.wait()
         answer = self.names.get(host, socket.gaierror(socket.EAI_NONAME, "no such host"))
         self.asked.append(host)
