@@ -197,24 +197,34 @@ class DriverTest(unittest.TestCase):
 
     def test_a_leader_resigns_when_no_thread_can_be_started(self):
         self.refuse_threads(spares=0)
+        before, answered, reply = self.client._session._calls.last_id, set(), self.cell.reply
+        # On a slow machine the client may connect again, and repeat a change.
+        self.patch(self.cell, "reply", lambda request: m.Reply(request.id) if request.id in answered else reply(request))
+
+        def unanswered():
+            return {r.id: r.change for r in self.cell.requests if r.change and r.id > before and r.id not in answered}
+
+        def answer_the_only_change():
+            eventually(unanswered)
+            self.client.fetch("/f")  # so the cell has read all that was sent before
+            self.assertEqual(len(unanswered()), 1)
+            number, change = unanswered().popitem()
+            answered.add(number)
+            with contextlib.suppress(OSError):
+                self.cell.send(replies=[m.Reply(number)])
+            return change
+
         term = election.Term(self.client, "/lock", self.lock)
         self.assertRaises(bastion.UnknownOutcome, term.publish, "a:80", timeout=0)
-        self.assertEqual(self.cell.changes.get(timeout=PATIENCE).txn.ops[0].contents, b"a:80")
+        eventually(unanswered)
         self.assertRaises(bastion.UnknownOutcome, term.resign, timeout=0)
-        self.answer_the_only_change()
-        self.assertEqual(self.cell.changes.get(timeout=PATIENCE).txn.ops[0].kind, OpKind.DELETE)
-        self.answer_the_only_change()
-        self.assertTrue(self.cell.changes.get(timeout=PATIENCE).release)
+        self.assertEqual(answer_the_only_change().txn.ops[0].contents, b"a:80")
+        self.assertEqual(answer_the_only_change().txn.ops[0].kind, OpKind.DELETE)
+        self.assertTrue(answer_the_only_change().release)
 
     def test_a_resignation_takes_any_timeout(self):
         self.patch(self.cell, "reply", lambda request: m.Reply(request.id))
         election.Term(self.client, "/lock", self.lock).resign(timeout=float("inf"))
-
-    def answer_the_only_change(self):
-        self.sync()
-        self.client.fetch("/f")  # so the cell has read all that was sent before
-        self.assertTrue(self.cell.changes.empty())
-        self.cell.send(replies=[m.Reply([request for request in self.cell.requests if request.change][-1].id)])
 
     def test_a_call_that_can_get_no_thread_raises_an_error_of_ours(self):
         self.refuse_threads(spares=0)
