@@ -73,6 +73,15 @@ func TestSetACLChecksItsInput(t *testing.T) {
 	changed(t, bastion.ErrConflict)(c.SetACL(ctx, dir, bastion.ACL{}, bastion.IfACLGeneration(generation)))
 }
 
+// As several changes, it would be refused half way, after it had created the file.
+func TestLockOfANewFileIsOneChange(t *testing.T) {
+	ctx, admin, dir := dial(t)
+	principal := fmt.Sprint("frugal-", admin.ID())
+	changed(t, nil)(admin.SetACL(ctx, dir, bastion.ACL{Write: bastion.Everyone}))
+	is(t, admin.SetQuota(ctx, principal, bastion.Quota{Writes: 1}), nil)
+	is(t, errOf(dialAs(ctx, t, principal).Acquire(ctx, dir+"/new/l", bastion.CreateIfAbsent())), nil)
+}
+
 func TestQuotaRefusesByName(t *testing.T) {
 	ctx, admin, dir := dial(t)
 	principal, quota := fmt.Sprint("tenant-", admin.ID()), bastion.Quota{Bytes: 5, Sessions: 1}

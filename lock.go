@@ -33,6 +33,7 @@ func Shared() LockOption { return func(o *lockOptions) { o.shared = true } }
 func LockDelay(d time.Duration) LockOption { return func(o *lockOptions) { o.delay = d } }
 
 // CreateIfAbsent makes an empty file, and its parents, if there is no node to lock.
+// It is one change with the claim, so a claim that is refused creates nothing.
 func CreateIfAbsent() LockOption { return func(o *lockOptions) { o.create = true } }
 
 // A Lock is one grant of an advisory lock. It lasts until it is released or
@@ -69,28 +70,7 @@ func (c *Client) acquire(ctx context.Context, a *pb.Acquire, opts []LockOption) 
 	for _, opt := range opts {
 		opt(&o)
 	}
-	a.Shared, a.LockDelay = o.shared, int64(o.delay)
-	for created := false; ; created = true {
-		l, err := c.claim(ctx, a)
-		if created && unanswered(err) && !errors.Is(err, ErrUnknownOutcome) {
-			return nil, fmt.Errorf("%w; %w", err, kind(pb.Code_UNKNOWN_OUTCOME, "the file may have been created"))
-		}
-		if !o.create || !errors.Is(err, ErrNotFound) {
-			return l, err
-		}
-		if _, err := c.Create(patient{ctx}, a.Path, nil, Parents()); err != nil && !errors.Is(err, ErrExists) {
-			return nil, err
-		}
-	}
-}
-
-// A patient context ends when its own does, but does not say when that will be.
-// A change that is made with one waits its turn, as a claim does, and is never shed.
-type patient struct{ context.Context }
-
-func (patient) Deadline() (time.Time, bool) { return time.Time{}, false }
-
-func (c *Client) claim(ctx context.Context, a *pb.Acquire) (*Lock, error) {
+	a.Shared, a.Create, a.LockDelay = o.shared, o.create, int64(o.delay)
 	if ctx.Err() != nil {
 		return nil, unavailable(ctx)
 	}

@@ -14,6 +14,7 @@ On a cell that really is overloaded, it could end a wait of any length early.
 ## Fix
 
 That write no longer names a deadline, so it waits its turn as the claim does. It still ends with the context. The fault test is unchanged.
+The claim has [since come to create the file itself](refused-lock-had-created-its-file.md).
 
 Independent testing then found the same in `election.Campaign`, in 7 calls of 6,400. It makes its directory in the same way now (`TestCampaignThatMakesItsDirectoryIsNotShed`). The same load then had none in 12,800.
 
