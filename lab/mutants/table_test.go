@@ -244,9 +244,11 @@ var table = []mutant{
 	{"contact", "a new link is a new proxy", script("contact_dead_holder"),
 		in("master/link.go", "if l.proxyID == 0 {", "if true {")},
 	{"contact", "an old KeepAlive ends a grace period", script("contact_late"),
-		in("master/contact.go", "t.expiry.endContact(now, sess, lease)", "")},
+		in("master/contact.go", "t.expiry.endContact(now, sess, lease, stamp)", "")},
 	{"contact", "so does a second one", script("contact_late"),
-		in("master/contact.go", " && now.Sub(lease.earlier.until) >= t.grantedLength(sess)", "")},
+		in("master/contact.go", " || now.Sub(lease.earlier.until) < t.grantedLength(sess)", "")},
+	{"contact", "so does a slow backlog of old ones", script("contact_other_clock"),
+		in("master/contact.go", "stamp-lease.earlier.stamp) >= t.grantedLength(sess)", "stamp-lease.earlier.stamp) > 0")},
 	{"contact", "stalls keep a dead holder for ever", script("contact_dead_holder"),
 		in("master/expiry.go", "min(wait, d.latest)", "wait")},
 

@@ -26,6 +26,7 @@ type contact struct {
 // earlierContacts is what is left of a session's contacts before the present one.
 type earlierContacts struct {
 	until     clock.Instant // when the present one began
+	stamp     int64         // of the KeepAlive that began it
 	grace     clock.Instant // the end of the grace periods that they have earned
 	undecided []contact     // their proxies were still answering, and their leases running; one for each streak
 }
@@ -75,7 +76,7 @@ func (e *expiry) judgeEarlier(now clock.Instant, sess *state.Session, earlier *e
 }
 
 // endContact keeps what a session's present contact is worth, before it is renewed through another streak.
-func (e *expiry) endContact(now clock.Instant, sess *state.Session, lease *sessionLease) {
+func (e *expiry) endContact(now clock.Instant, sess *state.Session, lease *sessionLease, stamp int64) {
 	last := contact{lease.streak, e.leaseEnd(sess, lease)}
 	v := e.judge(now, sess, last).and(e.judgeEarlier(now, sess, lease.earlier))
 	if v.grace <= now && !v.undecided {
@@ -87,15 +88,19 @@ func (e *expiry) endContact(now clock.Instant, sess *state.Session, lease *sessi
 	}
 	others := slices.DeleteFunc(lease.earlier.undecided, func(c contact) bool { return c.streak == last.streak })
 	undecided := slices.DeleteFunc(append(others, last), func(c contact) bool { return !e.judge(now, sess, c).undecided })
-	*lease.earlier = earlierContacts{until: now, grace: v.grace, undecided: undecided}
+	*lease.earlier = earlierContacts{until: now, stamp: stamp, grace: v.grace, undecided: undecided}
 }
 
 // noteContact takes a KeepAlive before it is answered. Newest says that its stamp is above all that have been heard.
-func (t *sessionTable) noteContact(now clock.Instant, sess *state.Session, via *heartbeatStreak, newest bool) {
+//
+// A session that has moved to a gateway whose clock reads less than the last one's has no newest stamp for a long
+// time. So a KeepAlive counts as new, too, if it was stamped a whole lease after the first of its contact.
+func (t *sessionTable) noteContact(now clock.Instant, sess *state.Session, via *heartbeatStreak, stamp int64, newest bool) {
 	switch lease := t.of(sess); {
 	case via != lease.streak:
-		t.expiry.endContact(now, sess, lease)
-	case lease.earlier != nil && newest && now.Sub(lease.earlier.until) >= t.grantedLength(sess):
+		t.expiry.endContact(now, sess, lease, stamp)
+	case lease.earlier == nil || now.Sub(lease.earlier.until) < t.grantedLength(sess):
+	case newest || time.Duration(stamp-lease.earlier.stamp) >= t.grantedLength(sess):
 		lease.earlier = nil
 	}
 }

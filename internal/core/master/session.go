@@ -53,7 +53,7 @@ func (m *Master) keepAlive(from *link, via *heartbeatStreak, token uint64, stamp
 	m.invalidator.registerEarly(m.now, sess)
 	owed := m.invalidator.unacknowledged(m.now, sess, lease)
 	m.diag.stats.Renewals++
-	m.sessions.noteContact(m.now, sess, via, newest)
+	m.sessions.noteContact(m.now, sess, via, stamp, newest)
 	granted := m.sessions.extend(m.now, sess, lease, via)
 	if len(owed) > 0 || sess.Lease != 0 { // the short form has no room for invalidations (C5), or for a lease of its own
 		renewal := &pb.Renewal{KeepAlive: stamp, Leases: granted, Unacknowledged: owed}
