@@ -36,6 +36,9 @@ type connector struct {
 	// repeats counts how often each host name has been put back into the round, for the sake of its other servers.
 	repeats map[string]int
 
+	patient  patientHandshake
+	greeting greeting // of the latest race
+
 	// These count from when a connection was last of use.
 	rounds            int // begun
 	connectTimeouts   int // races in which no connection was made in time
@@ -51,6 +54,12 @@ type connector struct {
 	lastCellID uint64 // the cell's id in the latest Welcome that had one
 
 	cooldownUntil clock.Instant // a move has failed, and till then only a drain prompts another
+}
+
+// A greeting is the part of a hello that can change.
+type greeting struct {
+	cell           string
+	cellID, secret uint64
 }
 
 // A givenServer is a given address and, if that is a host name with several addresses, one of those.
@@ -97,8 +106,17 @@ func (c dialer) dial(ctx context.Context, addr string, secret uint64) (dialResul
 	return dialResult{conn: wire.NewConn(nc, wire.ClientLimits), welcome: welcome, addr: addr, remote: nc.RemoteAddr().String(), server: server}, nil
 }
 
-// connect makes one attempt, which counts as failed until succeeded is called.
-func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, error) {
+// runRace goes on with the round, and returns the attempts that have ended, with the one that counts last.
+func (k *connector) runRace(ctx context.Context, secret uint64) (finished []*attempt) {
+	if now := (greeting{k.cell, k.cellID, secret}); now != k.greeting {
+		k.greeting = now
+		k.patient.drop() // its hello is out of date (P13)
+	}
+	if late := k.patient.take(); late != nil {
+		return []*attempt{late}
+	}
+	ctx, release := k.patient.interrupting(ctx)
+	defer release()
 	if len(k.round.untried) == 0 {
 		k.backOff(ctx, secret)
 		k.round = addressQueue{untried: k.book.round(), replicas: k.book.knownReplicas()}
@@ -114,7 +132,22 @@ func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, err
 		handshakeTimeout: grownTimeout(k.handshakeTimeouts - hungServers),
 		retry:            k.book.round(),
 	}
-	finished := r.run(ctx)
+	if r.handshakeTimeout > dialTimeout {
+		r.patient = &k.patient
+	}
+	finished = r.run(ctx)
+	if ctx.Err() == nil || len(finished) > 0 && finished[len(finished)-1].err == nil {
+		return finished
+	}
+	if late := k.patient.take(); late != nil {
+		return []*attempt{late}
+	}
+	return finished
+}
+
+// connect makes one attempt, which counts as failed until succeeded is called.
+func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, error) {
+	finished := k.runRace(ctx, secret)
 	if len(finished) == 0 {
 		return dialResult{}, ctx.Err()
 	}
@@ -123,6 +156,7 @@ func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, err
 	}
 	last := finished[len(finished)-1]
 	switch {
+	case last.gaveWay && last.err != nil: // it did not have all its time, so that was not too short
 	case last.connected && last.timedOut():
 		k.handshakeTimedOut(last.addr)
 	case !last.connected && slices.ContainsFunc(finished, (*attempt).timedOut):
@@ -277,5 +311,6 @@ func (k *connector) finalRefusal() error {
 
 func (k *connector) succeeded() {
 	k.round = addressQueue{}
+	k.patient.drop()
 	k.rounds, k.connectTimeouts, k.handshakeTimeouts = 0, 0, 0
 }

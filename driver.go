@@ -136,6 +136,7 @@ func (d *driver) abandon() {
 // calls giveUp after each round that gave a reason to give up, and goes on trying.
 func (d *driver) stayConnected(ctx context.Context, k *connector, giveUp func(error)) {
 	defer close(d.stopped)
+	defer k.patient.drop()
 	for ctx.Err() == nil {
 		l, err := k.connect(ctx, d.secret())
 		if err == nil && l.welcome.CellId == 0 {

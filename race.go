@@ -6,6 +6,7 @@ package bastion
 // wins. Only the winner goes on to a handshake: a fleet that is short of CPU has too many of those already.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,9 @@ var (
 // It ends that context if another dial has connected already.
 type onConnectKey struct{}
 
+// attemptKey is the key in a dial's context of its *attempt.
+type attemptKey struct{}
+
 // reportingConnects wraps the dialer that is under TLS.
 func reportingConnects(dial wire.Dialer) wire.Dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
@@ -46,6 +50,9 @@ func reportingConnects(dial wire.Dialer) wire.Dialer {
 		if ctx.Err() != nil {
 			_ = nc.Close() // nothing has been sent on it
 			return nil, ctx.Err()
+		}
+		if a, ok := ctx.Value(attemptKey{}).(*attempt); ok {
+			return a.watch(ctx, nc), nil
 		}
 		return nc, nil
 	}
@@ -62,6 +69,13 @@ func (q *addressQueue) pop() string {
 	addr := q.untried[0]
 	q.untried = q.untried[1:]
 	return addr
+}
+
+// putLast sends an address to the back, if it is still to be tried.
+func (q *addressQueue) putLast(addr string) {
+	if i := slices.Index(q.untried, addr); i >= 0 {
+		q.untried = slices.Concat(q.untried[:i], q.untried[i+1:], []string{addr})
+	}
 }
 
 // noteSilence counts an address that has neither answered nor refused. Proxies may all be
@@ -90,13 +104,17 @@ type race struct {
 	// retry is tried again and again, briefly, while only a long connectTimeout keeps the race going.
 	// TCP's own retries grow further apart than a server that has come back may be kept waiting.
 	retry []string
+	// patient, unless it is nil, lets a handshake that has stalled give way to the next, and may keep it going meanwhile.
+	patient *patientHandshake
 
+	stalled  chan *attempt
 	ended    chan *attempt
 	retrying []string // what is left of this pass through retry
 
 	mu      sync.Mutex
 	running []*attempt
 	winner  *attempt
+	standIn *attempt // reports the winner as silent, if that has been left to go on by itself
 	// probe is the retry that is in its handshake, if any. It wins only if that succeeds, or else an address
 	// that accepts connections and is of no use would end every attempt at one that is slow to reach.
 	probe *attempt
@@ -108,17 +126,24 @@ type attempt struct {
 	began   time.Time
 	isRetry bool
 	cancel  context.CancelCauseFunc
+	stalled chan<- *attempt // nil unless it may have to give way
+	gaveWay bool            // it was ended before its time, or is a standIn
+	report  chan *attempt   // where it is sent when it ends, and nil from then on; the race's lock guards it
 
 	// These are set when it ends.
 	result    dialResult
 	err       error
-	connected bool // it won the race, though its handshake may have failed
+	remote    string // the address that it connected to, as resolved
+	connected bool   // it won the race, though its handshake may have failed
 }
 
 // run returns the attempts that came to an end of their own, with the winner last if there was one.
 // An address that lost the race before it had had a fair chance goes to the back of the queue.
 func (r *race) run(ctx context.Context) (finished []*attempt) {
 	r.ended = make(chan *attempt)
+	if r.patient != nil {
+		r.stalled = make(chan *attempt)
+	}
 	next := time.NewTimer(0)
 	defer next.Stop()
 	for latest := (*attempt)(nil); len(r.running) > 0 || r.mayStart(ctx); {
@@ -135,6 +160,8 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 				latest = r.startNext(ctx)
 				next.Reset(r.pause())
 			}
+		case a := <-r.stalled:
+			r.giveWay(a)
 		case a := <-r.ended:
 			finished = r.finish(a, finished)
 			if a == latest && len(r.queue.untried)+len(r.retrying) > 0 {
@@ -143,7 +170,7 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 		}
 	}
 	if r.winner != nil {
-		finished = append(finished, r.winner)
+		finished = append(finished, cmp.Or(r.standIn, r.winner))
 	}
 	return finished
 }
@@ -189,7 +216,7 @@ func (r *race) startNext(ctx context.Context) *attempt {
 func (r *race) start(ctx context.Context, a *attempt, connectTimeout time.Duration) *attempt {
 	ctx, release := context.WithTimeout(ctx, connectTimeout+r.handshakeTimeout) // for a dialer that plans by its deadline
 	ctx, a.cancel = context.WithCancelCause(ctx)
-	a.began = time.Now()
+	a.began, a.stalled, a.report = time.Now(), r.stalled, r.ended
 	timer := time.AfterFunc(connectTimeout, func() { a.cancel(errSilent) })
 	var connected context.CancelFunc = func() {
 		if ctx.Err() == nil && r.mayHandshake(a) {
@@ -203,7 +230,7 @@ func (r *race) start(ctx context.Context, a *attempt, connectTimeout time.Durati
 		a.cancel(errOutraced)
 	}
 	go func() {
-		a.result, a.err = r.dial(context.WithValue(ctx, onConnectKey{}, connected), a.addr)
+		a.result, a.err = r.dial(context.WithValue(context.WithValue(ctx, attemptKey{}, a), onConnectKey{}, connected), a.addr)
 		timer.Stop()
 		if a.err == nil && !r.claim(a) {
 			a.result.conn.Close()
@@ -213,9 +240,31 @@ func (r *race) start(ctx context.Context, a *attempt, connectTimeout time.Durati
 			a.err = fmt.Errorf("%s: %w", a.addr, context.Cause(ctx))
 		}
 		release()
-		r.ended <- a
+		r.mu.Lock()
+		report := a.report
+		a.report = nil
+		r.mu.Unlock()
+		report <- a
 	}()
 	return a
+}
+
+// giveWay takes an attempt whose server has fallen silent in the handshake.
+func (r *race) giveWay(a *attempt) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a.report != r.ended {
+		return // it has ended, or goes on by itself already
+	}
+	if a != r.winner || r.patient.attempt != nil {
+		a.gaveWay = true
+		a.cancel(errSilent)
+		return
+	}
+	a.report = r.patient.keep(a)
+	r.running = slices.DeleteFunc(r.running, func(other *attempt) bool { return other == a })
+	r.standIn = &attempt{addr: a.addr, gaveWay: true, connected: true, result: dialResult{addr: a.addr}, err: fmt.Errorf("%s: %w", a.addr, errSilent)}
+	r.queue.noteSilence()
 }
 
 // mayHandshake takes an attempt that has just connected, and ends it if it must give way to another.
@@ -260,6 +309,7 @@ func (r *race) finish(a *attempt, finished []*attempt) []*attempt {
 		a.connected = true
 		if a.timedOut() {
 			r.queue.noteSilence()
+			r.queue.putLast(a.remote) // a server that was given by name may have been learned by its address too
 		}
 	case !errors.Is(a.err, errOutraced):
 		return append(finished, a)

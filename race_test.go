@@ -241,3 +241,127 @@ func TestSlowAddressIsReachedBesideOneThatHangsUp(t *testing.T) {
 		connectUntilAnswered(t, k)
 	})
 }
+
+// frozenUntil returns a connection to a server that answers nothing until thawed is closed. Its kernel takes the hello.
+func frozenUntil(addr string, thawed <-chan struct{}) net.Conn {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		var hello pb.Hello
+		if wire.ReadMessage(far, &hello) != nil {
+			return
+		}
+		hungUp := make(chan struct{})
+		go func() { _, _ = far.Read([]byte{0}); close(hungUp) }()
+		select {
+		case <-thawed:
+			_ = wire.WriteMessage(far, &pb.Welcome{Cell: "cell", CellId: 1, Addr: addr, Version: hello.Version})
+		case <-hungUp:
+		}
+	}()
+	return near
+}
+
+// Every server is frozen, and then a majority of the replicas go on. All six proxies stay frozen (P10).
+func TestClientSoonPassesServersThatAreStillHungAfterAnOutage(t *testing.T) {
+	for outage := 5 * time.Second; outage < time.Minute; outage += 170 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			thawed, ends := make(chan struct{}), time.Now().Add(outage)
+			time.AfterFunc(outage, func() { close(thawed) })
+			var open, most atomic.Int64
+			k := connectorAmong(t, func(string) bool { return false }, func(_ context.Context, addr string) (net.Conn, error) {
+				most.Store(max(most.Load(), open.Add(1)))
+				nc := frozenUntil(addr, map[bool]chan struct{}{true: thawed}[addr >= "replica:2"])
+				return countedConn{nc, sync.OnceFunc(func() { open.Add(-1) })}, nil
+			})
+			connectUntilAnswered(t, k)
+			if late := time.Since(ends); late > 4700*time.Millisecond {
+				t.Errorf("it connected %v after an outage of %v", late, outage)
+			}
+			k.succeeded()
+			synctest.Wait()
+			if open.Load() != 0 || most.Load() > 2 {
+				t.Errorf("%d connections are open, and %d were at once", open.Load(), most.Load())
+			}
+		})
+	}
+}
+
+// The only sound server needs 3 s to answer. It must get them, beside hung servers and one that answers at once but is of no use.
+func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			k := connectorAmong(t, func(addr string) bool { return addr == "replica:0" }, func(_ context.Context, addr string) (net.Conn, error) {
+				answers := make(chan struct{})
+				if addr != "replica:1" && addr != "replica:2" {
+					time.AfterFunc(3*time.Second, func() { close(answers) })
+				}
+				return frozenUntil(addr, answers), nil
+			})
+			defer k.succeeded()
+			for began := time.Now(); connectUntilAnswered(t, k) == "replica:0"; time.Sleep(2 * time.Second) {
+				if time.Since(began) > 45*time.Second {
+					t.Fatal("it reached no other server within a grace period")
+				}
+			}
+		})
+	}
+}
+
+// A hello that was sent before there was a session names no cell, so its answer may be from any (P13).
+func TestHandshakeFromBeforeASessionIsNotUsedForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thawed := make(chan struct{})
+		k := connectorAmong(t, func(string) bool { return false }, func(_ context.Context, addr string) (net.Conn, error) {
+			select {
+			case <-thawed:
+				return nil, errors.New("refused")
+			default:
+				return frozenUntil(addr, thawed), nil
+			}
+		})
+		for tries := 0; k.patient.attempt == nil; tries++ {
+			if tries == 20 {
+				t.Fatal("no handshake goes on by itself")
+			}
+			_, _ = k.connect(t.Context(), 0)
+		}
+		close(thawed)
+		synctest.Wait()
+		if l, err := k.connect(t.Context(), 1); err == nil {
+			l.conn.Close()
+			t.Error("it took the answer to the earlier hello")
+		}
+	})
+}
+
+// An aliasedConn leads to a known address.
+type aliasedConn struct {
+	net.Conn
+	remote string
+}
+
+func (c aliasedConn) RemoteAddr() net.Addr { return &net.UnixAddr{Name: c.remote} }
+
+// The cell lists its replicas by address. Two that were given by name, and have hung, must not have a second turn before the others have had one.
+func TestHungServerIsNotTriedByNameAndThenByAddress(t *testing.T) {
+	for range 50 {
+		synctest.Test(t, func(t *testing.T) {
+			k, err := newConnector("name:0,name:1", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
+				if addr >= "replica:2" {
+					return answering(addr, true), nil
+				}
+				return aliasedConn{frozenUntil(addr, nil), strings.Replace(addr, "name", "replica", 1)}, nil
+			})}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			k.learn(dialResult{welcome: &pb.Welcome{CellId: 1, Replicas: fiveReplicas()}, addr: "name:0"})
+			began := time.Now()
+			connectUntilAnswered(t, k)
+			if took := time.Since(began); took > 2100*time.Millisecond {
+				t.Fatalf("it took %v", took)
+			}
+		})
+	}
+}

@@ -1,0 +1,29 @@
+# After an outage, clients waited at servers that were still hung, and lost their sessions
+
+## How it showed
+
+The recorded check found it, at seed 131023, and independent testing of the real programs repeated it. All five replicas were frozen for 44 s, and then three went on. The cell served at once,
+but Go clients waited for up to 15 s more, and 1 to 3 of 20 sessions expired. After 50 s it was 6 and 11 of 20. It showed in 10 runs of 10.
+
+## Cause
+
+The time that a handshake may take grows to 8 s through an outage, because it may be the client that is slow. A frozen server still accepts connections, and a client made one handshake at a time. So two such servers in a row cost 16 s.
+
+## Fix
+
+Once that time has grown, a handshake gives way when it has waited 0.4 s for its server (`patient.go`). One such handshake at a time goes on beside the later ones, with all its time, so a server that is only slow is still reached.
+The others are given up. Only waits for the server count, so a client that is slow itself still makes one handshake at a time.
+
+The handshake that goes on is kept until some connection has been of use, or else a server that answers at once and has no master would end it every time. It is dropped if its hello has gone out of date, as when a session has been opened since.
+
+To keep every stalled handshake would let a fleet open many at each overloaded server. To stop the growth whenever some handshake is prompt would not help when all servers are frozen. Neither was built.
+
+In the cases that first showed the bug, no session was then lost, and the longest wait was 1.5 s.
+
+## Test
+
+`TestClientSoonPassesServersThatAreStillHungAfterAnOutage`. `TestSlowServerIsReachedBesideHungOnes` and `TestHandshakeFromBeforeASessionIsNotUsedForIt` guard what the fix must not break.
+
+## Cost
+
+A client whose servers are all slow to answer begins up to 2.5 handshakes a second, where it began one in 8 s, and has two open at once.
