@@ -102,6 +102,9 @@ type Client struct {
 // Dial opens a session with the cell that has a replica or proxy at any of the
 // comma-separated addresses. It tries until ctx ends, or fails sooner with
 // ErrPermission if credentials are the trouble. The session outlives ctx.
+//
+// If the addresses lead to different cells, it takes the one that most of them
+// lead to, and without such a majority it takes none.
 func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	o := newOptions(opts)
 	connector, err := newConnector(cell, o)

@@ -32,6 +32,7 @@ const (
 type connector struct {
 	dialer
 	book  addressBook
+	vote  *wire.CellVote
 	round addressQueue
 	// repeats counts how often each host name has been put back into the round, for the sake of its other servers.
 	repeats map[string]int
@@ -93,7 +94,7 @@ func newConnector(cell string, o options) (*connector, error) {
 	book, err := newAddressBook(cell, o.placement)
 	book.lookUpAhead = o.lookUpAhead
 	return &connector{
-		dialer: dialer{transport: o.dial, principal: o.principal}, book: book, repeats: map[string]int{},
+		dialer: dialer{transport: o.dial, principal: o.principal}, book: book, vote: wire.NewCellVote(book.given), repeats: map[string]int{},
 		otherCell: map[givenServer]bool{}, untrusted: map[givenServer]bool{}, others: map[string]int{},
 	}, err
 }
@@ -150,6 +151,9 @@ func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, err
 	finished := k.runRace(ctx, secret)
 	if len(finished) == 0 {
 		return dialResult{}, ctx.Err()
+	}
+	if secret == 0 && k.cellID == 0 { // afterwards each hello names the cell
+		k.confirm(ctx, finished)
 	}
 	for _, a := range finished {
 		k.noteResult(a.result, a.err)
@@ -209,7 +213,7 @@ func (k *connector) handshakeTimedOut(addr string) {
 }
 
 // dialerFor returns how to dial addr. Until there is a session, a given address may lead to any
-// cell. But a learned one must lead to the cell that named it, as it may since have passed to another (P13).
+// cell, and has a vote. But a learned one must lead to the cell that named it, as it may since have passed to another (P13).
 func (k *connector) dialerFor(addr string) dialer {
 	c := k.dialer
 	if c.cellID == 0 && !slices.Contains(k.book.given, addr) {

@@ -24,4 +24,4 @@ We rejected two weaker rules. To count silent addresses for the cell that names 
 The wait is a known issue again, and is wider. While any given address is silent, has an empty disk or is a stray's, a new proxy waits until a given server has a master, even if other members have one.
 A proxy that is given every member loses nothing.
 
-A given server that has a master is still believed at once, whichever cell it is of, as [P13 assumes](../../docs/guarantees.md#what-p13-assumes). Otherwise one dead address would keep every new proxy from starting.
+A given server that has a master was still believed at once, whichever cell it was of. That was [mended later](stale-address-led-to-another-cell.md).

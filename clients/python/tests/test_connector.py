@@ -1,3 +1,4 @@
+import itertools
 import random
 import ssl
 import unittest
@@ -57,6 +58,33 @@ class ConnectorTest(unittest.TestCase):
             for _ in range(3):
                 self.assertFalse(self.answer(self.dial(), m.Welcome(cell=name, error=OTHER.error)))
                 self.assertIsNone(self.connector.refusal)
+
+    def first_cell(self, given, servers, refuses):
+        """Return the id of the first cell that a new client would use, if any. Other addresses refuse it, or are silent."""
+        self.start(*given)
+        self.book.given = list(given)  # unshuffled
+        while self.now < 10 * SECOND:
+            address = self.connector.next_address(self.now, has_session=False)
+            if address is None:
+                self.now = self.connector.deadline()
+            elif address in servers and self.answer(address, servers[address]):
+                return servers[address].cell_id
+            elif address not in servers and refuses:
+                self.connector.failed(address, ConnectionRefusedError())
+        return None
+
+    def test_a_new_client_uses_the_cell_that_most_of_its_addresses_lead_to(self):
+        ours = m.Welcome(cell="cell", cell_id=1, replicas=[m.Address("a:1"), m.Address("b:1")])
+        stray = m.Welcome(cell="other", cell_id=2, replicas=[m.Address("x:1")])
+        for given, servers, want in (
+            ("a:1 b:1 x:1", {"a:1": ours, "b:1": ours, "x:1": stray}, 1),
+            ("a:1 b:1 x:1", {"a:1": ours, "x:1": stray}, 1),
+            ("a:1 x:1", {"a:1": ours, "x:1": stray}, None),
+            ("a:1 old:1 old:2", {"a:1": ours}, 1),
+        ):
+            for order, refuses in itertools.product(itertools.permutations(given.split()), (True, False)):
+                self.assertEqual(self.first_cell(order, servers, refuses), want, order)
+                self.assertTrue(want is None or self.now < 4 * SECOND)
 
     def test_a_session_names_its_cell_to_every_server(self):
         self.start("a:1")

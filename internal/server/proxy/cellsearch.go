@@ -1,8 +1,10 @@
 package proxy
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -12,11 +14,16 @@ import (
 // goes beyond the given addresses only once every one of them has answered with the same cell's id.
 // One that is silent, or has joined no cell, may be the only one that is right. An address
 // that a server has named may since have passed to another cell, so it must lead to that id too (P13).
+// A stray may also have a master, so the proxy joins a cell only if that wins the vote of the given addresses.
 type cellSearch struct {
 	given []string
 	met   []*pb.Welcome       // the latest from each given address; nil until it has answered
 	named map[uint64][]string // by a cell's id, the other addresses that its servers have named
 	round []target            // what is left of it
+
+	vote     *wire.CellVote
+	greeted  int            // how often a given address has been
+	masterAt map[uint64]int // by a cell's id, what greeted was when a server of it first had a master
 }
 
 // A target is an address, and the cell that it must lead to. The id is zero for a given address.
@@ -26,7 +33,7 @@ type target struct {
 }
 
 func newCellSearch(given []string) *cellSearch {
-	s := &cellSearch{named: map[uint64][]string{}}
+	s := &cellSearch{named: map[uint64][]string{}, vote: wire.NewCellVote(given), masterAt: map[uint64]int{}}
 	for _, addr := range given {
 		if !slices.Contains(s.given, addr) {
 			s.given, s.met = append(s.given, addr), append(s.met, nil)
@@ -49,6 +56,9 @@ func (s *cellSearch) next() target {
 		s.round = s.namedTargets()
 		return s.next()
 	}
+	if to.cellID == 0 {
+		s.greeted++
+	}
 	return to
 }
 
@@ -69,6 +79,7 @@ func (s *cellSearch) accept(from target, welcome *pb.Welcome) bool {
 	id := welcome.CellId
 	if from.cellID == 0 {
 		s.met[slices.Index(s.given, from.addr)] = welcome
+		s.vote.Note(from.addr, welcome)
 	} else if from.cellID != id {
 		return false
 	}
@@ -79,6 +90,21 @@ func (s *cellSearch) accept(from target, welcome *pb.Welcome) bool {
 		}
 	}
 	return true
+}
+
+// mayJoin takes an answer that has been accepted, and returns nil if the proxy is to join that server's cell.
+func (s *cellSearch) mayJoin(welcome *pb.Welcome) error {
+	if welcome.NoMaster {
+		return errors.New("it is not in touch with a master")
+	}
+	if _, seen := s.masterAt[welcome.CellId]; !seen {
+		s.masterAt[welcome.CellId] = s.greeted
+	}
+	askedSince := s.greeted - s.masterAt[welcome.CellId]
+	if !s.vote.IsSettled(welcome) && askedSince < len(s.given) {
+		return errors.New("the other addresses have yet to be asked")
+	}
+	return s.vote.Check(welcome)
 }
 
 // presumed returns the answer whose members status is to show, and their cell's id.

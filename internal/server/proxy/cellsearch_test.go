@@ -20,6 +20,7 @@ func server(cell uint64, hasMaster bool, names string) *pb.Welcome {
 func TestWhichCellANewProxyJoins(t *testing.T) {
 	type servers map[string]*pb.Welcome
 	ours, stray := server(1, false, "a b c"), server(2, false, "x y z")
+	served, theirs := server(1, true, "a b c"), server(2, true, "x y z")
 	for _, c := range []struct {
 		name, given string
 		servers     servers
@@ -29,7 +30,12 @@ func TestWhichCellANewProxyJoins(t *testing.T) {
 		{"a stray is given first", "x a", servers{"a": ours, "x": stray, "y": server(2, true, "")}, 0},
 		{"one of three members is up beside a stray", "a b c x", servers{"a": ours, "x": stray, "y": server(2, true, "")}, 0},
 		{"only a stray answers", "x a", servers{"x": stray, "y": server(2, true, "")}, 0},
-		{"a member has a master beside a stray", "x a", servers{"a": server(1, true, ""), "x": stray, "y": server(2, true, "")}, 1},
+		{"a member has a master beside a stray", "x a", servers{"a": server(1, true, ""), "x": stray, "y": server(2, true, "")}, 0},
+		{"a stray has a master beside a member", "x a", servers{"a": ours, "x": theirs}, 0},
+		{"a stray with a master is outvoted", "x a b", servers{"a": served, "b": served, "x": theirs}, 1},
+		{"it is outvoted by members without one", "x a b", servers{"a": ours, "b": ours, "x": theirs}, 0},
+		{"it is outvoted with the help of a member that is down", "x a b", servers{"a": served, "x": theirs}, 1},
+		{"it still lists a member's address", "x a b", servers{"a": served, "b": served, "x": server(2, true, "a x y")}, 1},
 		{"a member has a master and the others are down", "b c a", servers{"a": server(1, true, "")}, 1},
 		{"every given replica is cut off", "a b a", servers{"a": ours, "b": ours, "c": server(1, true, "")}, 1},
 		{"a member's address has passed to another cell", "a", servers{"a": ours, "b": server(2, true, "")}, 0},
@@ -42,7 +48,7 @@ func TestWhichCellANewProxyJoins(t *testing.T) {
 		search, joined := newCellSearch(strings.Fields(c.given)), uint64(0)
 		for i := 0; i < 100 && joined == 0; i++ {
 			to := search.next()
-			if w := c.servers[to.addr]; w != nil && search.accept(to, w) && !w.NoMaster {
+			if w := c.servers[to.addr]; w != nil && search.accept(to, w) && search.mayJoin(w) == nil {
 				joined = w.CellId
 			}
 		}

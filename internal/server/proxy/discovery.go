@@ -14,7 +14,7 @@ import (
 
 // discover learns which cell this is. The proxy then serves no other for as long
 // as it runs (P13), so it waits for an answer from a server that has a master,
-// which a stray replica of another cell has not. Until then it serves only status.
+// and whose cell the given addresses vote for. Until then it serves only status.
 func (p *Proxy) discover(given []string, advertise string) {
 	search := newCellSearch(given)
 	for attempt := 0; ; attempt++ {
@@ -69,16 +69,17 @@ func (p *Proxy) tryJoin(search *cellSearch, advertise string) error {
 	if !search.accept(to, welcome) {
 		return fmt.Errorf("%s is not a server of this cell", to.addr)
 	}
+	err = search.mayJoin(welcome)
 	p.step(func() {
 		p.relay.Register(p.registration(advertise, nc.LocalAddr()))
-		if !welcome.NoMaster {
+		if err == nil {
 			p.join(welcome.Cell, welcome.CellId, welcome.Replicas)
 		} else if shown, id := search.presumed(); p.cell == "" || id != p.caller.CellID {
 			p.presume(shown.Cell, id, shown.Replicas)
 		}
 	})
-	if welcome.NoMaster {
-		return fmt.Errorf("%s is not in touch with a master", to.addr)
+	if err != nil {
+		return fmt.Errorf("%s: %w", to.addr, err)
 	}
 	return nil
 }

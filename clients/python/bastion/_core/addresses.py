@@ -82,6 +82,9 @@ class AddressBook:
         """Note the server through which a session was opened. Its locks exclude nobody in any other cell."""
         self._session_cell_id = self._session_cell_id or welcome.cell_id
 
+    def has_cell(self) -> bool:
+        return self._session_cell_id != 0
+
     def is_other_cell(self, welcome: messages.Welcome) -> bool:
         """Report whether a server is of another cell. One with no id is of none yet, and its name may be a guess."""
         other_name = self._cell and welcome.cell and self._cell != welcome.cell

@@ -18,6 +18,7 @@ from .addresses import ONLY_SERVER, AddressBook, Server
 from .calls import jitter
 from .monitor import Search
 from .protocol import MILLISECOND, NEVER, SECOND, to_error
+from .vote import CellVote
 
 STAGGER = 200 * MILLISECOND  # from the start of an attempt that has no TCP connection to that of the next
 MIN_HANDSHAKE_WAIT, MAX_HANDSHAKE_WAIT = SECOND, 6 * SECOND
@@ -37,6 +38,8 @@ class Untrusted(errors.PermissionDenied):
 class Connector:
     def __init__(self, book: AddressBook, rand: random.Random) -> None:
         self.book, self._rand = book, rand
+        self._vote = CellVote(book.given)
+        self._has_session = False  # as of the last dial
         self.last_failure = ""  # for people to read
         # Why to give up opening a session, once a whole round has ended with nobody letting us in: a want of trust,
         # or that the cell has been replaced. Only given addresses count, since a learned one may have passed to a stranger.
@@ -86,6 +89,8 @@ class Connector:
             if address not in self._dialling:
                 self._dialling.add(address)
                 self.book.tried(address)
+                self._vote.dialling(now, self._dialling)
+                self._has_session = has_session
                 self._latest, self._dial_at = address, now + STAGGER
                 return address
         return None
@@ -130,6 +135,7 @@ class Connector:
     def failed(self, address: str, error: Exception, server: Server = ONLY_SERVER) -> None:
         """Note an attempt that made no connection."""
         self._ended(address)
+        self._vote.ended(address)
         self._note_failure(address, server, error, other_cell=False)
 
     def _count_answer(self, address: str) -> None:
@@ -145,12 +151,17 @@ class Connector:
         It is outdated if the session has been opened since, so that the hello did not name it.
         """
         self._ended(address)
+        self._vote.ended(address, welcome.cell_id)
         other_cell = self.book.is_other_cell(welcome)
         error = to_error(welcome.error) if welcome.error else None
         if other_cell or (error and not isinstance(error, errors.Overloaded)):
             self._note_failure(address, server, error or errors.Invalid("this is another cell"), other_cell=other_cell)
             if address in self.book.given and self.book.is_restoration(welcome):  # then ours was stopped for good
                 self._refusal = errors.Invalid(self.last_failure)
+            return False
+        knows_cell = self._has_session or self.book.has_cell()  # then its hello named the cell
+        if welcome.cell_id and not knows_cell and (objection := self._vote.objection(welcome)):
+            self.last_failure = f"{address}: {objection}"
             return False
         self.book.learn(welcome, address, remote)
         self.refusal = self._refusal = None

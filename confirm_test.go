@@ -1,0 +1,112 @@
+package bastion
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// serverOf returns the answer of a server that has a master, and lists those members.
+func serverOf(name string, id uint64, members string) *pb.Welcome {
+	w := &pb.Welcome{Cell: name, CellId: id}
+	for addr := range strings.FieldsSeq(members) {
+		w.Replicas = append(w.Replicas, &pb.Address{Addr: addr})
+	}
+	return w
+}
+
+type servers map[string]*pb.Welcome
+
+// firstCell returns the id of the first cell that a new client would use, or zero. At other addresses it meets the fault.
+func (s servers) firstCell(t *testing.T, given string, fault wire.Dialer) (id uint64, took time.Duration, greeted int64) {
+	synctest.Test(t, func(t *testing.T) {
+		var hellos atomic.Int64
+		k, err := newConnector(given, newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if s[addr] == nil {
+				return fault(ctx, addr)
+			}
+			hellos.Add(1)
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				if wire.ReadMessage(far, &pb.Hello{}) == nil {
+					_ = wire.WriteMessage(far, s[addr]) // the client may have left
+				}
+			}()
+			return near, nil
+		})}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for began := time.Now(); id == 0 && took < 10*time.Second; took = time.Since(began) {
+			if l, err := k.connect(t.Context(), 0); err == nil {
+				l.conn.Close()
+				id = l.welcome.CellId
+			}
+		}
+		greeted = hellos.Load()
+	})
+	return id, took, greeted
+}
+
+func TestWhichCellANewClientUses(t *testing.T) {
+	ours, stray := serverOf("prod", 1, "a:1 b:1 c:1"), serverOf("prod", 2, "x:1 y:1 z:1")
+	full := &pb.Welcome{Cell: "prod", CellId: 1, Error: pb.Errorf(pb.Code_OVERLOADED, "full")}
+	for _, c := range []struct {
+		name, given string
+		servers     servers
+		want        uint64
+	}{
+		{"a stray is outvoted", "a:1,b:1,x:1", servers{"a:1": ours, "b:1": ours, "x:1": stray}, 1},
+		{"it has another name", "a:1,b:1,x:1", servers{"a:1": ours, "b:1": ours, "x:1": serverOf("test", 2, "x:1")}, 1},
+		{"it still lists a member's address", "a:1,b:1,x:1", servers{"a:1": ours, "b:1": ours, "x:1": serverOf("prod", 2, "a:1 x:1 y:1")}, 1},
+		{"a member is down", "a:1,b:1,x:1", servers{"a:1": ours, "x:1": stray}, 1},
+		{"the members are full", "a:1,b:1,x:1", servers{"a:1": full, "b:1": full, "x:1": stray}, 0},
+		{"two strays are outvoted", "a:1,b:1,c:1,x:1,y:1", servers{"a:1": ours, "b:1": ours, "c:1": ours, "x:1": stray, "y:1": stray}, 1},
+		{"there is a tie", "a:1,x:1,x:1", servers{"a:1": ours, "x:1": stray}, 0},
+		{"most addresses are gone for good", "a:1,old:1,old:2", servers{"a:1": ours}, 1},
+	} {
+		for _, fault := range []wire.Dialer{refuse, dropPackets, hang} {
+			for range 10 { // the addresses are shuffled
+				if id, _, _ := c.servers.firstCell(t, c.given, fault); id != c.want {
+					t.Fatalf("%s: it used cell %d, want %d", c.name, id, c.want)
+				}
+			}
+		}
+	}
+}
+
+func TestVoteCostsAnOrdinaryStartLittle(t *testing.T) {
+	ours, proxies := serverOf("prod", 1, "a:1 b:1 c:1"), servers{}
+	for i := range 4 {
+		proxies[fmt.Sprint("proxy:", i)] = ours
+	}
+	for range 20 {
+		if id, took, greeted := (servers{"a:1": ours, "b:1": ours}).firstCell(t, "a:1,b:1,c:1", dropPackets); id != 1 || took > connectStagger || greeted != 1 {
+			t.Fatalf("given the members, it used cell %d after %v and %d greetings", id, took, greeted)
+		}
+		if id, took, greeted := proxies.firstCell(t, sixProxies, dropPackets); id != 1 || took > 4*connectStagger || greeted > 4 {
+			t.Fatalf("given six proxies, it used cell %d after %v and %d greetings", id, took, greeted)
+		}
+	}
+}
+
+// This is all that the client sees, too, if the stray's cell is the right one and has replaced the other two.
+func TestKnownIssueStrayThatAloneAnswersIsBelieved(t *testing.T) {
+	id, _, _ := servers{"x:1": serverOf("prod", 2, "x:1 y:1 z:1")}.firstCell(t, "a:1,b:1,x:1", refuse)
+	knownbug.Expect(t, func() error {
+		if id != 0 {
+			return fmt.Errorf("while its own cell was down, it used cell %d", id)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,43 @@
+# One stale address led a new proxy or client to another cell
+
+## How it showed
+
+An independent review found that this was only an assumption in the documents. If one address in `--cell` had passed to a server of another cell that had a master, then a new proxy, client or command
+used whichever cell answered first. Confirmed writes went to the wrong one. Gateways and `bastion dns` are built on those, and so did the same.
+
+In TLS it takes a cell with the same authority and name, such as a restored one. In the clear any cell will do.
+
+## Cause
+
+The first answer was believed, though the other addresses would have contradicted it.
+
+## Fix
+
+The given addresses vote (`wire.CellVote`, and `_core/vote.py` in Python). Each counts for the last cell that it led to, even by a refusal. A server is believed, and its addresses learned, in any of these cases:
+
+- Most of the addresses lead to its cell.
+- None disagrees, and three agree.
+- None disagrees, and it has a master and lists all that have yet to vote. So a caller that is given the members makes no extra connection, even if some are down.
+- All have been asked, and none disagrees. A silent one is given about a second.
+- All have been asked, and its cell has a majority with the silent ones that it lists, if it has a master.
+
+## What stays open
+
+If no server of the right cell answers, a stray is believed. A caller that is given `a,b,x`, and finds only `x` alive, sees the same whether `x` is a stray or `a` and `b` were replaced long ago.
+To refuse would keep every caller with such a list out of a sound cell for good, where any one address is promised to be enough. Only a name for the cell, apart from its addresses, can tell the two cases apart, and certificates are that.
+
+A host name or load balancer has one vote, so a stray behind it can cast that vote. `bastion sessions` and the other questions for the master change nothing, and still ask the first server that answers.
+
+## Test
+
+`TestWhichCellANewClientUses`, `TestWhichCellANewProxyJoins` and `test_a_new_client_uses_the_cell_that_most_of_its_addresses_lead_to`. `TestVoteCostsAnOrdinaryStartLittle` guards what the fix must not break.
+`TestKnownIssueStrayThatAloneAnswersIsBelieved` is expected to fail.
+
+The proxy's test used to require that it join a member that has a master beside a stray that has none. It now forbids that, since a stray with a master beside a member with none looks the same.
+
+## Cost
+
+If the addresses lead to different cells and none has a majority, the caller waits, and says where each leads. With `--cell a,x` it used to find the right cell at least half of the time.
+
+A new client that is given proxies, or members by other names than their own, usually makes up to two more handshakes. If half of the addresses or more are silent and not listed, it starts 1 to 2 s later,
+so a shorter timeout fails. A proxy then waits 1 s more for each of those. A client that has had a session, and `Redial`, are not affected.
