@@ -562,7 +562,9 @@ type ServerFrame struct {
 	LastFragment bool   `protobuf:"varint,45,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
 	// With pong: calls have waited for seconds on the proxy's link to the master, which is too narrow for them. Move as
 	// for cut_off, but only a few times for one call, since every link may be as narrow and each move starts it again.
-	Congested     bool `protobuf:"varint,46,opt,name=congested,proto3" json:"congested,omitempty"`
+	Congested bool `protobuf:"varint,46,opt,name=congested,proto3" json:"congested,omitempty"`
+	// Each of the replies is OVERLOADED because the proxy had no room for its request. That sending went no further.
+	NoRoom        bool `protobuf:"varint,47,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *ServerFrame) GetLastFragment() bool {
 func (x *ServerFrame) GetCongested() bool {
 	if x != nil {
 		return x.Congested
+	}
+	return false
+}
+
+func (x *ServerFrame) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
 	}
 	return false
 }
@@ -952,7 +961,7 @@ const file_frame_proto_rawDesc = "" +
 	"\aroutine\x18\x06 \x01(\bR\aroutine\x12\x1a\n" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
-	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xd0\x04\n" +
+	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\"\xe9\x04\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -971,7 +980,8 @@ const file_frame_proto_rawDesc = "" +
 	"\x0efragment_taken\x18+ \x01(\bR\rfragmentTaken\x12\x1a\n" +
 	"\bfragment\x18, \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
-	"\tcongested\x18. \x01(\bR\tcongested\"\x8c\x01\n" +
+	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
+	"\ano_room\x18/ \x01(\bR\x06noRoom\"\x8c\x01\n" +
 	"\aRenewal\x12\x1d\n" +
 	"\n" +
 	"keep_alive\x18\x01 \x01(\x03R\tkeepAlive\x12*\n" +

@@ -15,7 +15,7 @@ The flaw was old, but took 333 MiB of one principal's calls until [the pools fol
 A call that finds no room, in the pool or in its connection's allowance, gets a plain `OVERLOADED`, as it does from the master's pools. The libraries send it again after a pause that doubles
 from 10 ms to 1 s. They have not changed, so older clients gain too. A call that has waited too long, or is behind others of its client that have, is shed as before.
 
-`ErrOverloaded` still means no effect (P8), since only a change's first sending can end with it.
+`ErrOverloaded` still means no effect (P8), since only a change that cannot have reached a master ends with it.
 
 ## Test
 
@@ -33,6 +33,4 @@ A writer paused for a second after a failure.
 ## Cost
 
 While a pool stays full, refused calls cross the network again, and one can wait for seconds while newer ones get in.
-A change that is still being refused at its deadline ends with `ErrUnknownOutcome`, where it had the certain `ErrOverloaded`.
-Independent testing showed that this goes further: a change that has once been refused for room is never shed. Under overload with deadlines of 5 s, 4,110 changes ended as unknown where 342 had, with as many successes.
-That is a known issue (`TestKnownIssueChangeThatWasOnceRefusedCannotBeShed`). The fix stays, because the old bug failed writes that a healthy cell could have made.
+This fix caused [another bug](change-that-found-no-room-was-never-shed.md), which has been mended.

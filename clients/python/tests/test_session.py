@@ -426,6 +426,17 @@ class Changes(SessionTest):
         self.reply(self.requests()[0], error=shed)
         self.assertResults(errors.Overloaded)
 
+    def test_a_change_that_only_proxies_have_refused_has_had_no_effect(self):
+        no_room, shed = m.Error(Code.OVERLOADED), m.Error(Code.OVERLOADED, shed=True)
+        for refusals in [no_room, shed], [no_room] * 3, [m.Error(Code.OVERLOADED), no_room, shed]:
+            call = self.commit(deadline=self.now + SECOND)
+            for refusal in refusals:
+                self.receive(replies=[m.Reply(id=self.sent().id, error=refusal)], no_room=refusal is no_room)
+                self.now += SECOND * 33 // 100
+                self.step(self.session.tick)
+            self.step(self.session.cancel, call, errors.Unavailable())
+        self.assertResults(errors.Overloaded, errors.Overloaded, errors.UnknownOutcome)
+
     def test_an_unknown_error_is_an_unknown_outcome(self):
         self.commit()
         self.reply(self.sent(), error=m.Error(99))

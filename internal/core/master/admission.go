@@ -25,7 +25,7 @@ import (
 //	         throttle.go         and a principal only so much of the log's time
 //
 // The master's OVERLOADED promises nothing, and the library asks again. Only
-// shedding is a certain no (P8).
+// a proxy's refusal is a certain no (P8).
 
 const (
 	// What it takes to hold each of these, beyond its size on the wire.

@@ -10,6 +10,7 @@ package relay
 //
 // A call that only finds no room is refused but not shed, and its caller sends it
 // again after a pause. A full pool says nothing of how long the wait will be.
+// That refusal is certain too, and says so, or the caller could never again be sure that its change had no effect.
 
 import (
 	"time"
@@ -61,6 +62,11 @@ func newAdmission(b budget.Server) admission {
 		calls: share.NewPool(b.Calls()), reserve: share.NewPool(b.CallsReserve()),
 		errPoolFull: noRoomReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", b.Calls()>>20),
 	}
+}
+
+// isNoRoom reports whether a reply is a refusal of admit's for want of room. One from the master never is.
+func (a admission) isNoRoom(reply *pb.Reply) bool {
+	return reply == errClientFull || reply == a.errPoolFull
 }
 
 func (a admission) usedBytes() int { return a.calls.Used() + a.reserve.Used() }

@@ -111,5 +111,6 @@ func (r *Relay) finishCall(c *client, id uint64, reply *pb.Reply) {
 // sendReply gives a client a reply that others may share.
 func (r *Relay) sendReply(c *client, id uint64, shared *pb.Reply) {
 	r.stats.countReply(shared)
-	r.out.ToClient(c.id, &pb.ServerFrame{Replies: []*pb.Reply{shared.For(id)}, Busy: r.busy.isBusy(r.now)}, false)
+	f := &pb.ServerFrame{Replies: []*pb.Reply{shared.For(id)}, Busy: r.busy.isBusy(r.now), NoRoom: r.admission.isNoRoom(shared)}
+	r.out.ToClient(c.id, f, false)
 }

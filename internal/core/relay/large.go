@@ -77,13 +77,17 @@ func (l *largeChangePacer) admit(now clock.Instant, shared bool, c *client, k *c
 // sent and refused too, and the principal would then wait for seconds to pay for them all.
 func (l *largeChangePacer) release(now clock.Instant, shared bool) (ready []callRef) {
 	l.senders = slices.DeleteFunc(l.senders, func(s *largeSender) bool {
-		for ; len(s.held) > 0 && !s.overPace(now); s.held = s.held[1:] {
+		for ; len(s.held) > 0; s.held = s.held[1:] {
 			c := s.held[0].client
 			k := c.calls[s.held[0].id]
 			if k == nil {
 				continue // its client has left
 			}
-			if shared {
+			isLate := k.tooLate(now) // then it only goes on to be shed, at once and at no cost to those behind it
+			if !isLate && s.overPace(now) {
+				break
+			}
+			if !isLate && shared {
 				l.charge(now, s.principal, k, 1)
 				k.paced = true
 			}

@@ -218,8 +218,8 @@ func TestACallThatFindsNoRoomIsNotShed(t *testing.T) {
 			write.Timeout = int64(20 * time.Second)
 			w.ask(ClientID(id%clients), write)
 		}
-		if err := w.last.Replies[0].Error; err.Shed || !strings.Contains(err.Message, bound) {
-			t.Errorf("at the bound %q, a write with 20 s to wait was told %q, and shed is %v", bound, err.Message, err.Shed)
+		if err := w.last.Replies[0].Error; err.Shed || !w.last.NoRoom || !strings.Contains(err.Message, bound) {
+			t.Errorf("at the bound %q, a write with 20 s to wait was told %q, by the frame %v", bound, err.Message, w.last)
 		}
 	}
 }

@@ -38,7 +38,8 @@ type Call struct {
 	request    *pb.Request
 	done       func(*pb.Reply, error) // called once
 	window     *window                // nil if it need not wait its turn
-	deadline   clock.Instant          // zero if it has none
+	deadline   clock.Instant          // zero if it has none; only a change has one
+	timeout    time.Duration          // what was left until then when it was dispatched
 	mayBlock   bool                   // it may rightly go unanswered for long
 	generation uint64                 // for a read: its entry's, from before it was sent (C4)
 
@@ -47,10 +48,14 @@ type Call struct {
 	size       int
 	lane       uint32
 	sends      int  // how often it has been sent
+	turnedAway int  // how many of those sendings are known to have gone no further than a proxy
 	moves      int  // how many connections have ended with it in flight
 	unanswered bool // it was sent on this connection, and that has not been answered
 	backoff    time.Duration
 }
+
+// mayHaveArrived reports whether any sending of the call may have reached a master, and so may yet take effect (P8).
+func (c *Call) mayHaveArrived() bool { return c.sends > c.turnedAway }
 
 type phase int
 
@@ -147,7 +152,8 @@ func (t *callTable) fill(w *window) {
 func (t *callTable) dispatch(c *Call) {
 	c.request.Id, c.phase = t.nextID(), inFlight
 	if c.deadline != 0 {
-		c.request.Timeout = max(int64(c.deadline.Sub(t.lease.now)), 1)
+		c.timeout = max(c.deadline.Sub(t.lease.now), 1)
+		c.request.Timeout = int64(c.timeout)
 	}
 	if c.request.Change != nil {
 		c.request.Change.Lane = c.lane
@@ -177,6 +183,9 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 		if f == nil {
 			f = &pb.ClientFrame{}
 		}
+		if c.deadline != 0 && c.sends > 0 && !c.mayHaveArrived() { // the proxy sheds it by the time that is left now
+			c.request = &pb.Request{Id: c.request.Id, Change: c.request.Change, Timeout: max(int64(c.deadline.Sub(t.lease.now)), 1)}
+		}
 		f.Requests = append(f.Requests, c.request)
 		size += c.size
 		c.sends++
@@ -193,8 +202,8 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 // dropUnsent is flush while there is no connection. The calls stay in flight, for resend.
 func (t *callTable) dropUnsent() { t.unsent = nil }
 
-// receive takes a reply. If that says that the session has expired, it only reports so.
-func (t *callTable) receive(r *pb.Reply) (expired bool) {
+// receive takes a reply, and whether its frame said NoRoom. If that says that the session has expired, it only reports so.
+func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 	c := t.inFlight[r.Id]
 	if c == nil { // cancelled, or answered already
 		if read := t.abandoned[r.Id]; read != nil {
@@ -202,17 +211,18 @@ func (t *callTable) receive(r *pb.Reply) (expired bool) {
 		}
 		return false
 	}
+	if c.unanswered && (r.Error.GetShed() || noRoom) {
+		c.turnedAway++
+	}
 	c.unanswered = false
 	switch code := r.Error.GetCode(); {
 	case code == pb.Code_EXPIRED:
 		return true
-	case r.Error.GetShed() && c.request.Timeout > 0 && c.sends == 1: // or an earlier sending may yet take effect (P8)
-		t.finish(c, nil, ErrOverloaded)
-		t.shedLimit = newShedLimit(t.lease.now, t.changes.taken(), time.Duration(c.request.Timeout))
+	case r.Error.GetShed() && c.request.Timeout > 0 && !c.mayHaveArrived():
+		t.shed(c)
 	case code == pb.Code_OVERLOADED:
 		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
-		t.refused = append(t.refused, c)
-		t.retryAt = min(t.retryAt, t.lease.now.Add(jitter(t.rand, c.backoff)))
+		t.retryLater(c)
 	default:
 		if c.backoff > 0 && c.request.Change != nil {
 			t.retryNextChange()
@@ -220,6 +230,24 @@ func (t *callTable) receive(r *pb.Reply) (expired bool) {
 		t.finish(c, r, r.Error.Err())
 	}
 	return false
+}
+
+// retryLater has a refused call sent again after its backoff. But if it has never got past a proxy, and would
+// by then have waited for half of its time, it is shed as it would be in the proxy's queue.
+func (t *callTable) retryLater(c *Call) {
+	at := t.lease.now.Add(jitter(t.rand, c.backoff))
+	if c.deadline != 0 && !c.mayHaveArrived() && c.deadline.Sub(at) < c.timeout/2 {
+		t.shed(c)
+		return
+	}
+	t.refused = append(t.refused, c)
+	t.retryAt = min(t.retryAt, at)
+}
+
+// shed fails a change that is sure to have had no effect.
+func (t *callTable) shed(c *Call) {
+	t.finish(c, nil, ErrOverloaded)
+	t.shedLimit = newShedLimit(t.lease.now, t.changes.taken(), c.timeout)
 }
 
 // retryNextChange sends the oldest refused change again at once, now that another has got through.
@@ -283,7 +311,7 @@ func (t *callTable) supersede(c, next *Call, cause error) {
 
 // cancel fails a call for the given cause. A change that has been sent may still take effect (P8).
 func (t *callTable) cancel(c *Call, cause error) {
-	if change := c.request.Change; c.sends > 0 && (change.GetTxn() != nil || change.GetQuota() != nil || change.GetRelease() != 0) {
+	if change := c.request.Change; c.mayHaveArrived() && (change.GetTxn() != nil || change.GetQuota() != nil || change.GetRelease() != 0) {
 		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
 	}
 	t.finish(c, nil, cause)

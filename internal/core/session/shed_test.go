@@ -8,7 +8,6 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestAfterASheddingOnlyChangesThatWouldBeShedAreRefusedUnsent(t *testing.T) {
@@ -69,24 +68,65 @@ func TestChangeTakesTheLowestFreeLane(t *testing.T) {
 	}
 }
 
-// The session cannot tell a refusal for want of room at the proxy from the master's, after which the change may yet be made.
-func TestKnownIssueChangeThatWasOnceRefusedCannotBeShed(t *testing.T) {
+var (
+	noRoom   = &pb.Error{Code: pb.Code_OVERLOADED} // its frame says so
+	shed     = &pb.Error{Code: pb.Code_OVERLOADED, Shed: true}
+	byMaster = &pb.Error{Code: pb.Code_OVERLOADED} // or by an older proxy
+)
+
+// Each sending of a change meets the next refusal. Nil is a connection that breaks before any reply. Then the caller gives up.
+func TestChangeIsKnownToHaveHadNoEffectOnlyIfEverySendingWasTurnedAway(t *testing.T) {
+	errGaveUp := errors.New("gave up")
+	for name, c := range map[string]struct {
+		refusals []*pb.Error
+		want     error
+	}{
+		"no room, then shed":           {[]*pb.Error{noRoom, noRoom, shed}, session.ErrOverloaded},
+		"no room":                      {[]*pb.Error{noRoom, noRoom}, errGaveUp},
+		"the master had it first":      {[]*pb.Error{byMaster, noRoom, shed}, session.ErrUnknownOutcome},
+		"the master had it in between": {[]*pb.Error{noRoom, byMaster, noRoom}, session.ErrUnknownOutcome},
+		"a reply was lost":             {[]*pb.Error{noRoom, nil, noRoom, shed}, session.ErrUnknownOutcome},
+		"the last is unanswered":       {[]*pb.Error{noRoom, nil}, session.ErrUnknownOutcome},
+	} {
+		s := open(0)
+		var got error
+		call := s.ChangeBy(s.now, s.now.Add(5*time.Second), &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(_ *pb.Reply, err error) { got = err })
+		for _, refusal := range c.refusals {
+			requests, _ := s.sent()
+			if len(requests) != 1 {
+				t.Fatalf("%s: it has sent %v", name, requests)
+			}
+			if refusal == nil {
+				s.Connected(s.now)
+				continue
+			}
+			s.Receive(s.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: requests[0].Id, Error: refusal}}, NoRoom: refusal == noRoom})
+			s.now = s.now.Add(300 * time.Millisecond)
+			s.Tick(s.now)
+		}
+		s.Cancel(call, errGaveUp)
+		if !errors.Is(got, c.want) || !errors.Is(c.want, session.ErrUnknownOutcome) && errors.Is(got, session.ErrUnknownOutcome) {
+			t.Errorf("%s: the caller was told %v", name, got)
+		}
+	}
+}
+
+func TestChangeThatNeverFindsRoomIsShedHalfwayToItsDeadline(t *testing.T) {
 	s := open(0)
 	var got error
-	s.ChangeBy(s.now, s.now.Add(5*time.Second), &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(_ *pb.Reply, err error) { got = err })
-	for _, shed := range []bool{false, true} {
-		requests, _ := s.sent()
-		if len(requests) != 1 {
-			t.Fatalf("it has sent %v", requests)
-		}
-		s.Receive(s.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: requests[0].Id, Error: &pb.Error{Code: pb.Code_OVERLOADED, Shed: shed}}}})
-		s.now = s.now.Add(50 * time.Millisecond)
+	deadline := s.now.Add(10 * time.Second)
+	s.ChangeBy(s.now, deadline, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(_ *pb.Reply, err error) { got = err })
+	for ; got == nil && s.now < deadline; s.now = s.now.Add(time.Millisecond) {
 		s.Tick(s.now)
-	}
-	knownbug.Expect(t, func() error {
-		if !errors.Is(got, session.ErrOverloaded) {
-			return errors.New("its caller is left to wait for the deadline")
+		requests, _ := s.sent()
+		for _, r := range requests {
+			if left := deadline.Sub(s.now); time.Duration(r.Timeout) != left {
+				t.Fatalf("with %v left, it told the proxy of %v", left, time.Duration(r.Timeout))
+			}
+			s.Receive(s.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: r.Id, Error: noRoom}}, NoRoom: true})
 		}
-		return nil
-	})
+	}
+	if left := deadline.Sub(s.now); !errors.Is(got, session.ErrOverloaded) || left < 4900*time.Millisecond || left > 6*time.Second {
+		t.Errorf("with %v left, the caller was told %v", left, got)
+	}
 }

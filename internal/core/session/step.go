@@ -45,7 +45,7 @@ func (s *Session) Receive(now clock.Instant, f *pb.ServerFrame) {
 		s.renew(f.Renewal)
 	}
 	for _, r := range f.Replies {
-		expired := s.calls.receive(r)
+		expired := s.calls.receive(r, f.NoRoom)
 		if expired {
 			s.endedByCell()
 		}

@@ -5,7 +5,7 @@ import heapq
 import random
 from collections import OrderedDict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .. import errors
 from . import codec, messages
@@ -17,6 +17,7 @@ WINDOW_BYTES = 16 << 20
 FRAME_BYTES = 64 << 10  # where one frame ends and the next begins
 MAX_CONGESTED_MOVES = 2  # for one call. If every proxy's link is too narrow, it must finish on one.
 MIN_BACKOFF, MAX_BACKOFF = 10 * MILLISECOND, SECOND
+OVERLOADED = "the cell is overloaded; send less, or try again later"
 
 Result = messages.Reply | errors.Error
 
@@ -48,9 +49,16 @@ class Call:
     size: int = 0
     lane: int = 0
     sends: int = 0
+    turned_away: int = 0  # how many of those sendings are known to have gone no further than a proxy
     moves: int = 0  # how many connections have ended with it in flight
     unanswered: bool = False  # it was sent on this connection, and that has not been answered
     backoff: int = 0
+    timeout: int = 0  # what was left until its deadline when it was dispatched
+
+    @property
+    def may_have_arrived(self) -> bool:
+        """Whether any sending of it may have reached a master, and so may yet take effect (P8)."""
+        return self.sends > self.turned_away
 
 
 class Window:
@@ -140,7 +148,7 @@ class CallTable:
         request = call.request
         request.id, call.phase = self.next_id(), Phase.IN_FLIGHT
         if call.deadline != NEVER:
-            request.timeout = min(max(call.deadline - self._leases.now, 1), 3600 * SECOND)
+            request.timeout = call.timeout = self._time_left(call)
         if request.change:
             request.change.lane = call.lane
         if call.window:
@@ -149,6 +157,9 @@ class CallTable:
             self.replies_due += 1
         self._in_flight[request.id] = call
         self._unsent.append(call)
+
+    def _time_left(self, call: Call) -> int:
+        return min(max(call.deadline - self._leases.now, 1), 3600 * SECOND)
 
     def unsent_bytes(self) -> int:
         """Forget the unsent calls that have finished, and return the size of the rest."""
@@ -169,6 +180,8 @@ class CallTable:
                     break
                 frames.append(messages.ClientFrame())
                 size = 0
+            if call.timeout and call.sends and not call.may_have_arrived:  # the proxy sheds it by the time that is left now
+                call.request = replace(call.request, timeout=self._time_left(call))
             frames[-1].requests.append(call.request)
             size += call.size
             call.sends += 1
@@ -199,29 +212,42 @@ class CallTable:
             self._unsent += self._refused
             self._refused, self.retry_at = [], NEVER
 
-    def receive(self, reply: messages.Reply) -> bool:
+    def receive(self, reply: messages.Reply, *, no_room: bool) -> bool:
         """Take a reply. If it says that the session has expired, only report that."""
         call, error = self._in_flight.get(reply.id), reply.error
         if call is None:  # cancelled, or answered already
             if reply.id in self._abandoned:
                 self._free_lane(self._abandoned[reply.id])
             return False
+        if call.unanswered and error and (error.shed or no_room):
+            call.turned_away += 1
         call.unanswered = False
         if error is None:
             self.finish(call, reply)
         elif error.code == Code.EXPIRED:
             return True
-        elif error.shed and call.request.timeout and call.sends == 1:  # or an earlier sending may yet take effect (P8)
-            self.finish(call, errors.Overloaded("the cell is overloaded; send less, or try again later"))
+        elif error.shed and call.request.timeout and not call.may_have_arrived:
+            self.finish(call, errors.Overloaded(OVERLOADED))
         elif error.code == Code.OVERLOADED:
             call.backoff = min(max(2 * call.backoff, MIN_BACKOFF), MAX_BACKOFF)
-            self._refused.append(call)
-            self.retry_at = min(self.retry_at, self._leases.now + jitter(self._rand, call.backoff))
+            self._retry_later(call)
         else:
             self.finish(call, to_error(error, of_change=call.request.change is not None))
-        if call.phase is not Phase.IN_FLIGHT and call.backoff and call.request.change is not None:
+        if call.phase is not Phase.IN_FLIGHT and call.may_have_arrived and call.backoff and call.request.change is not None:
             self._retry_next_change()
         return False
+
+    def _retry_later(self, call: Call) -> None:
+        """Have a refused call sent again after its backoff.
+
+        But if it has never got past a proxy, and would by then have waited for half of its time, shed it as the proxy would.
+        """
+        at = self._leases.now + jitter(self._rand, call.backoff)
+        if call.timeout and not call.may_have_arrived and call.deadline - at < call.timeout // 2:
+            self.finish(call, errors.Overloaded(OVERLOADED))
+            return
+        self._refused.append(call)
+        self.retry_at = min(self.retry_at, at)
 
     def _retry_next_change(self) -> None:
         """Send the oldest refused change at once. A cell that takes one at a time would otherwise take one in each backoff."""
@@ -270,7 +296,7 @@ class CallTable:
     def cancel(self, call: Call, cause: errors.Error) -> None:
         """Fail a call. A change that has been sent may still take effect (P8)."""
         change = call.request.change
-        if call.sends > 0 and change and change.txn:
+        if call.may_have_arrived and change and change.txn:
             cause = errors.UnknownOutcome(f"the change may or may not take effect: {cause}")
         elif change and change.release and call.sends > 0 and type(cause) in (errors.Expired, errors.Closed):
             kind = errors.ExpiredInDoubt if isinstance(cause, errors.Expired) else errors.ClosedInDoubt

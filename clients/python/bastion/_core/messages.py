@@ -306,3 +306,4 @@ class ServerFrame:
     fragment: bytes = scalar(44, "bytes")
     last_fragment: bool = scalar(45, "bool")
     congested: bool = scalar(46, "bool")
+    no_room: bool = scalar(47, "bool")

@@ -122,7 +122,7 @@ class Session:
         if frame.renewal:
             self._renew(frame.renewal)
         for reply in frame.replies:
-            expired = self._calls.receive(reply)
+            expired = self._calls.receive(reply, no_room=frame.no_room)
             if expired:
                 self._ended_by_cell()
         if frame.fragment_taken and self._fragments:

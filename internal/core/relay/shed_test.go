@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// At the pace of large changes, these would take 10 s.
+func TestLargeChangesThatWaitForTheirPaceAreShedInTime(t *testing.T) {
+	const sessions = 640
+	w, contents := newTenants(sessions+1), make([]byte, pb.MaxFile)
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true})
+	for id := range ClientID(sessions) {
+		write := writeOf(1, contents)
+		write.Timeout = int64(time.Second)
+		w.ask(id, write)
+	}
+	w.ask(sessions, writeOf(1, contents)) // it will wait for ever, and is last
+	sent := map[uint64]bool{}
+	for now := clock.Instant(0); now < clock.Instant(600*time.Millisecond); now = now.Add(10 * time.Millisecond) {
+		w.Tick(now)
+		for more := true; more; {
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight, Shared: true})
+			ids := w.callers()
+			for _, id := range ids {
+				sent[id] = true
+			}
+			more = len(ids) > 0
+		}
+	}
+	if len(sent)+len(w.refused) != sessions+1 || !sent[sessions] || len(sent) > 60 {
+		t.Errorf("after 0.6 s, %d have been sent and %d shed; the last has been sent: %v", len(sent), len(w.refused), sent[sessions])
+	}
+}
+
+func TestKnownIssueChangeThatWaitedInItsConnectionIsNotShed(t *testing.T) {
+	w := newRecorder(1)
+	w.announce("r1", 1)
+	now := clock.Instant(time.Second)
+	s := session.New(now, session.Config{Rand: rand.New(rand.NewPCG(1, 1)), Notify: func(session.State) {}})
+	s.Connected(now)
+	s.Flush(func(*pb.ClientFrame, bool) {})
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: 1, Opened: &pb.Opened{Secret: 100, Leases: leases}}}})
+	s.ChangeBy(now, now.Add(time.Second), writeOf(0, nil).Change.Txn, func(*pb.Reply, error) {})
+	s.Flush(func(f *pb.ClientFrame, _ bool) { w.FromClient(now.Add(2*time.Second), 0, f) })
+	passedOn := len(w.callers()) > 0
+	knownbug.Expect(t, func() error {
+		if passedOn {
+			return errors.New("it was read a second after its deadline, and passed on")
+		}
+		return nil
+	})
+}
