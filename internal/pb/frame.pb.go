@@ -94,11 +94,12 @@ type Hello struct {
 	Replica       string     `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"`   // the caller, if it is a replica
 	Session       uint64     `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"` // the secret of a session to resume
 	// In the clear a caller is taken at its word. Over TLS its certificate overrules this.
-	Principal     *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
-	CellId        uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`     // tells apart cells of one name; zero if not yet known
-	TunnelTo      string     `protobuf:"bytes,40,opt,name=tunnel_to,json=tunnelTo,proto3" json:"tunnel_to,omitempty"` // with TUNNEL: the master's name
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Principal      *Principal `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
+	CellId         uint64     `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // tells apart cells of one name; zero if not yet known
+	TunnelTo       string     `protobuf:"bytes,40,opt,name=tunnel_to,json=tunnelTo,proto3" json:"tunnel_to,omitempty"`                    // with TUNNEL: the master's name
+	TakesFragments bool       `protobuf:"varint,41,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // with PROXY: see Downlink.fragment
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -194,6 +195,13 @@ func (x *Hello) GetTunnelTo() string {
 	return ""
 }
 
+func (x *Hello) GetTakesFragments() bool {
+	if x != nil {
+		return x.TakesFragments
+	}
+	return false
+}
+
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Error    *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -207,7 +215,7 @@ type Welcome struct {
 	Move           *Move    `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
 	NoMaster       bool     `protobuf:"varint,8,opt,name=no_master,json=adrift,proto3" json:"no_master,omitempty"`                      // it is in touch with no master
 	CellId         uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // zero if not yet known, and then it can only be asked for status
-	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment and ClientFrame.reply_allowance
+	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment and ClientFrame.reply_allowance, or for a proxy Uplink.fragment
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -911,7 +919,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\xf5\x02\n" +
+	"bastion.v1\x1a\rrequest.proto\"\x9e\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -922,7 +930,8 @@ const file_frame_proto_rawDesc = "" +
 	"\tprincipal\x18\x06 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x17\n" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12\x1b\n" +
-	"\ttunnel_to\x18( \x01(\tR\btunnelTo\"L\n" +
+	"\ttunnel_to\x18( \x01(\tR\btunnelTo\x12'\n" +
+	"\x0ftakes_fragments\x18) \x01(\bR\x0etakesFragments\"L\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +

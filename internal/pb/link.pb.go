@@ -38,11 +38,15 @@ type Uplink struct {
 	Locations  []*SessionLocation     `protobuf:"bytes,8,rep,name=locations,proto3" json:"locations,omitempty"`
 	Reads      bool                   `protobuf:"varint,9,opt,name=reads,proto3" json:"reads,omitempty"` // the calls are all reads
 	// As in its LinkClaim. It comes with keep_alives and with echo.
-	ProxyId       uint64     `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
-	Echo          bool       `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"`      // the answer to a Report from the master: the two can reach each other both ways
-	Ping          bool       `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`      // any replica answers at once; it travels alone
-	Claim         *LinkClaim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`     // it travels alone
-	Padding       []byte     `protobuf:"bytes,42,opt,name=padding,proto3" json:"padding,omitempty"` // makes a ping as large as a call; the pong is padded likewise
+	ProxyId uint64     `protobuf:"fixed64,22,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	Echo    bool       `protobuf:"varint,23,opt,name=echo,proto3" json:"echo,omitempty"`      // the answer to a Report from the master: the two can reach each other both ways
+	Ping    bool       `protobuf:"varint,40,opt,name=ping,proto3" json:"ping,omitempty"`      // any replica answers at once; it travels alone
+	Claim   *LinkClaim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`     // it travels alone
+	Padding []byte     `protobuf:"bytes,42,opt,name=padding,proto3" json:"padding,omitempty"` // makes a ping as large as a call; the pong is padded likewise
+	// A piece of another, encoded Uplink. It travels alone, and only to a replica that takes_fragments.
+	// A large batch of calls goes in this way, so that urgent ones can go between the pieces.
+	Fragment      []byte `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	LastFragment  bool   `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the batch is now whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +179,20 @@ func (x *Uplink) GetPadding() []byte {
 	return nil
 }
 
+func (x *Uplink) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Uplink) GetLastFragment() bool {
+	if x != nil {
+		return x.LastFragment
+	}
+	return false
+}
+
 // A LinkClaim says that a proxy uses this link from now on, and none that it claimed earlier.
 type LinkClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -253,7 +271,9 @@ type Downlink struct {
 	Pong          bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
 	Padding       []byte    `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
 	Receiving     bool      `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
-	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`       // several principals are calling on the master, through this proxy or others
+	Fragment      []byte    `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
+	LastFragment  bool      `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
+	Shared        bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"` // several principals are calling on the master, through this proxy or others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +402,20 @@ func (x *Downlink) GetPadding() []byte {
 func (x *Downlink) GetReceiving() bool {
 	if x != nil {
 		return x.Receiving
+	}
+	return false
+}
+
+func (x *Downlink) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Downlink) GetLastFragment() bool {
+	if x != nil {
+		return x.LastFragment
 	}
 	return false
 }
@@ -1068,7 +1102,7 @@ const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"link.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xf5\x03\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xb6\x04\n" +
 	"\x06Uplink\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x127\n" +
 	"\vkeep_alives\x18\x02 \x01(\v2\x16.bastion.v1.KeepAlivesR\n" +
@@ -1084,11 +1118,13 @@ const file_link_proto_rawDesc = "" +
 	"\x04echo\x18\x17 \x01(\bR\x04echo\x12\x12\n" +
 	"\x04ping\x18( \x01(\bR\x04ping\x12+\n" +
 	"\x05claim\x18) \x01(\v2\x15.bastion.v1.LinkClaimR\x05claim\x12\x18\n" +
-	"\apadding\x18* \x01(\fR\apadding\"K\n" +
+	"\apadding\x18* \x01(\fR\apadding\x12\x1a\n" +
+	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
+	"\rlast_fragment\x18, \x01(\bR\flastFragment\"K\n" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\x95\x04\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xd6\x04\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1104,7 +1140,9 @@ const file_link_proto_rawDesc = "" +
 	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\x12\x12\n" +
 	"\x04pong\x18( \x01(\bR\x04pong\x12\x18\n" +
 	"\apadding\x18) \x01(\fR\apadding\x12\x1c\n" +
-	"\treceiving\x18* \x01(\bR\treceiving\x12\x16\n" +
+	"\treceiving\x18* \x01(\bR\treceiving\x12\x1a\n" +
+	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
+	"\rlast_fragment\x18, \x01(\bR\flastFragment\x12\x16\n" +
 	"\x06shared\x18< \x01(\bR\x06shared\"\x89\x02\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +

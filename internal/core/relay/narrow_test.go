@@ -45,7 +45,7 @@ func timeToLeaveANarrowLink(proxy Registration) time.Duration {
 	return w.until(func() bool { return w.drive(s, 1) || s.TakeSearch() > session.StopSearch })
 }
 
-// The largest write needs 14 s at 150 kbit/s. There is no other proxy, so a search finds nothing.
+// For 14 s the network holds back all that follows a call, so fragments do not help. There is no other proxy, so a search finds nothing.
 func TestKnownIssueSlowCallIsSentAgainBehindItself(t *testing.T) {
 	w := newWorld()
 	w.relay.Register(Registration{Addr: "proxy:1"})

@@ -42,6 +42,15 @@ func (c *Conn) Allow(bytes int) {
 	}
 }
 
+// dequeueAllowed is dequeue for the frames that are not urgent, and also returns what may go of the next.
+func (c *Conn) dequeueAllowed(frames []frame, room int) (_ []frame, left int, p piece) {
+	frames, left = c.dequeue(frames, &c.bulk, room, &c.allowance)
+	if left > 0 && len(c.bulk) > 0 {
+		p = c.nextPiece()
+	}
+	return frames, left, p
+}
+
 // A piece is a range of a frame's encoding. The zero piece is none.
 type piece struct {
 	of       frame
@@ -73,9 +82,17 @@ func (c *Conn) fragmentOf(p piece) frame {
 	if p.from == 0 {
 		c.cutFrame = pb.Encode(p.of.message)
 	}
-	f := &pb.ServerFrame{Fragment: c.cutFrame[p.from:p.to], LastFragment: p.to == p.of.size}
-	if f.LastFragment {
+	wrap, last := c.wrap, p.to == p.of.size
+	if wrap == nil {
+		wrap = serverFragment
+	}
+	f := wrap(c.cutFrame[p.from:p.to], last)
+	if last {
 		c.cutFrame = nil
 	}
 	return frame{f, f.SizeVT()}
+}
+
+func serverFragment(piece []byte, last bool) pb.Message {
+	return &pb.ServerFrame{Fragment: piece, LastFragment: last}
 }

@@ -55,6 +55,8 @@ type Conn struct {
 	progress  progress
 	assembled atomic.Int64 // bytes so far of the frame that is coming in fragments
 	cutFrame  []byte       // the encoding of the frame that is going in fragments; it belongs to the writer
+	wrap      FragmentFunc // nil unless it is interleaved
+	burst     int          // then how much the next write may have that is not urgent; it belongs to the writer
 
 	mu           sync.Mutex
 	urgent, bulk []frame
@@ -150,6 +152,7 @@ func (c *Conn) write() {
 		if c.socket != nil {
 			c.check(c.socket.drain())
 		}
+		c.awaitBurst()
 		buf := buffers.Get().(*[]byte) // not held while we wait for a caller that does not read
 		more = c.writeSome(buf)
 		buffers.Put(buf)
@@ -180,10 +183,11 @@ func (c *Conn) take(buf *[]byte) bool {
 	frames := make([]frame, 0, 8)
 	c.mu.Lock()
 	frames, room := c.dequeue(frames, &c.urgent, writeBytes, &allowance{})
-	frames, room = c.dequeue(frames, &c.bulk, room, &c.allowance)
 	var p piece
-	if room > 0 && len(c.bulk) > 0 {
-		p = c.nextPiece()
+	if c.wrap != nil {
+		frames, room, p = c.dequeueBurst(frames, room)
+	} else {
+		frames, room, p = c.dequeueAllowed(frames, room)
 	}
 	c.meter.outgoing = writeBytes - room + p.to - p.from
 	c.meter.update(c.queued)
@@ -234,8 +238,15 @@ func (c *Conn) Receive(m Decoder) error {
 	if err := c.readFrame(m); err != nil {
 		return c.cause(err)
 	}
-	c.progress.frameEnded()
+	c.frameEnded()
 	return nil
+}
+
+// frameEnded is used by the reader. The fragments of a link's batch follow one another at once, so that is timed as a whole.
+func (c *Conn) frameEnded() {
+	if c.limits != ServerLimits || c.assembled.Load() == 0 {
+		c.progress.frameEnded()
+	}
 }
 
 // Unread reports whether the kernel is known to hold bytes that Receive has yet to take.

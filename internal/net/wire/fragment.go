@@ -19,6 +19,9 @@ func (a *Assembler) Add(fragment []byte, last bool) (frame []byte, err error) {
 		frame, a.frame = a.frame, nil
 	}
 	a.Conn.assembled.Store(int64(len(a.frame)))
+	if last {
+		a.Conn.frameEnded()
+	}
 	a.Conn.mu.Lock()
 	defer a.Conn.mu.Unlock()
 	a.Conn.meter.fragments = cap(a.frame)

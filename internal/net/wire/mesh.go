@@ -54,20 +54,21 @@ type Caller struct {
 func (c Caller) Call(ctx context.Context, to *pb.Address, role pb.Hello_Role) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	return c.call(ctx, to, &pb.Hello{Role: role})
+	nc, _, err := c.call(ctx, to, &pb.Hello{Role: role})
+	return nc, err
 }
 
-func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.Conn, error) {
+func (c Caller) call(ctx context.Context, to *pb.Address, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	hello.Cell, hello.CellId, hello.Replica = c.Cell, c.CellID, c.Replica
 	nc, welcome, err := Dial(ctx, c.Dial, to.Addr, hello)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := checkReplica(nc, welcome, to); err != nil {
 		_ = nc.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return nc, nil
+	return nc, welcome, nil
 }
 
 // A Mesh keeps a standing connection to each of a set of replicas.

@@ -75,7 +75,7 @@ func flushAll(conns []*Conn) {
 func (c *Conn) flush(buf *[]byte) {
 	for room := inlineBytes; ; room -= len(*buf) {
 		c.mu.Lock()
-		small := c.queued <= room
+		small := c.queued <= room && !c.needsBursts()
 		c.mu.Unlock()
 		if !small || c.socket == nil || c.socket.backlogged() {
 			go c.write()

@@ -227,7 +227,7 @@ func (p *polled) readFrames(scratch []byte, bytes, frames int) (more bool) {
 		}
 		err = cmp.Or(p.frames.feed(scratch[:n]), err) // even with nothing new, for what readBriefly left
 		if n > 0 && len(p.frames.partial) == 0 {
-			p.conn.progress.frameEnded()
+			p.conn.frameEnded()
 		}
 		if errors.Is(err, errWouldBlock) {
 			return p.more || p.frames.quota == 0
@@ -278,6 +278,11 @@ func (p *polled) awaitWritable() error {
 	if !full {
 		return err
 	}
+	return p.awaitEvent()
+}
+
+// awaitEvent waits until the kernel may take more.
+func (p *polled) awaitEvent() error {
 	p.loop.rewatch(p, unix.EPOLLOUT, 0)
 	select {
 	case <-p.writable:

@@ -115,6 +115,34 @@ func (s *socket) failIfStuckFor(d time.Duration) {
 	})
 }
 
+// limitUnsent has the kernel count the socket as writable only while it holds under half of so many bytes that it has yet to send.
+func (s *socket) limitUnsent(bytes int) {
+	s.inspect(func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // without it the socket's buffer is the limit
+	})
+}
+
+// awaitRoom waits until the socket is writable, or has failed, and reports whether it had to wait.
+// A write would not show that: the kernel adds up to 64 KiB to what it holds before it looks at the limit.
+func (s *socket) awaitRoom() (waited bool) {
+	hasRoom := func(fd int) bool {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		waited = waited || n == 0
+		return n > 0 || err != nil
+	}
+	p := s.poller()
+	if p == nil {
+		_ = s.raw.Write(func(fd uintptr) bool { return hasRoom(int(fd)) }) // if it is closed, the next write says so
+		return waited
+	}
+	for room := false; ; {
+		s.inspect(func(fd int) { room = hasRoom(fd) })
+		if room || p.awaitEvent() != nil {
+			return waited
+		}
+	}
+}
+
 func (s *socket) unread() (yes bool) {
 	s.inspect(func(fd int) {
 		n, err := unix.IoctlGetInt(fd, unix.SIOCINQ)

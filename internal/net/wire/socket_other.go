@@ -23,6 +23,8 @@ func (*socket) backlogged() bool   { return false }
 func (*socket) inFlight(bool) bool { return false }
 func (*socket) unread() bool       { return false }
 func (*socket) acknowledgeNow()    {}
+func (*socket) limitUnsent(int)    {}
+func (*socket) awaitRoom() bool    { return false }
 func (*socket) drain() error       { return nil }
 
 func (*socket) failIfStuckFor(time.Duration) {}

@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"errors"
-	"net"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -37,12 +36,11 @@ func (n network) Dial(id relay.LinkID, to, via *pb.Address) {
 	p.links[id] = l
 	p.running.Go(func() {
 		defer p.step(func() { p.router.Closed(id) })
-		nc, err := p.dial(ctx, caller, to)
+		conn, err := p.dial(ctx, caller, to)
 		if err != nil {
 			clock.Sleep(ctx, redialPause)
 			return
 		}
-		conn := wire.NewConn(nc, wire.ServerLimits)
 		defer conn.Close()
 		defer context.AfterFunc(ctx, conn.Hangup)()
 		p.step(func() { l.conn = conn })
@@ -60,16 +58,16 @@ func (n network) Hangup(id relay.LinkID) {
 }
 
 // dial logs a refusal, which means a mistake, but not mere absence.
-func (p *Proxy) dial(ctx context.Context, caller wire.Caller, to *pb.Address) (net.Conn, error) {
+func (p *Proxy) dial(ctx context.Context, caller wire.Caller, to *pb.Address) (*wire.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
-	nc, err := caller.Link(ctx, to)
+	conn, err := caller.InterleavedLink(ctx, to)
 	if _, refused := errors.AsType[*pb.Error](err); refused {
 		if last, _ := p.refusals.Swap(to.Name, err.Error()); last != err.Error() {
 			p.log.Error("refused by a replica", "replica", to.Name, "error", err)
 		}
 	}
-	return nc, err
+	return conn, err
 }
 
 // readLink passes on what a replica sends, until the link fails.
@@ -84,12 +82,26 @@ func (p *Proxy) readLink(id relay.LinkID, conn *wire.Conn) {
 		}
 	}
 	conn.OnProgress(func() { receive(&pb.Downlink{Pong: true, Receiving: true}) })
+	fragments := &wire.Assembler{Conn: conn}
 	_ = p.poller.Receive(conn, wire.LinkIdleTimeout, func(frame []byte) error { // whatever the cause, we dial again
-		d := &pb.Downlink{}
-		err := d.UnmarshalVT(frame)
-		if err == nil {
+		d, err := decodeDownlink(fragments, frame)
+		if err == nil && d != nil {
 			receive(d)
 		}
 		return err
 	})
+}
+
+// decodeDownlink returns nil for a fragment, unless that makes a batch whole.
+func decodeDownlink(fragments *wire.Assembler, frame []byte) (*pb.Downlink, error) {
+	d := &pb.Downlink{}
+	if err := d.UnmarshalVT(frame); err != nil || len(d.Fragment) == 0 {
+		return d, err
+	}
+	whole, err := fragments.Add(d.Fragment, d.LastFragment)
+	if whole == nil {
+		return nil, err
+	}
+	d = &pb.Downlink{}
+	return d, d.UnmarshalVT(whole)
 }

@@ -14,7 +14,7 @@ import (
 type service struct{ *Replica }
 
 func (s service) Welcome(hello *pb.Hello) *pb.Welcome {
-	w := &pb.Welcome{Cell: s.cfg.Cell, CellId: s.cell.Load()}
+	w := &pb.Welcome{Cell: s.cfg.Cell, CellId: s.cell.Load(), TakesFragments: hello.Role == pb.Hello_PROXY}
 	w.Error = wire.CheckCell(w, hello)
 	switch refusal := authorize(hello); {
 	case refusal != nil:
@@ -37,7 +37,11 @@ func (s service) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 	defer done()
 	switch hello.Role {
 	case pb.Hello_PROXY:
-		s.serveProxy(s.serverConn(nc, hello), hello.Principal.Role == pb.Principal_PROXY)
+		conn := s.serverConn(nc, hello)
+		if hello.TakesFragments {
+			conn.Interleave(wire.DownlinkFragment)
+		}
+		s.serveProxy(conn, hello.Principal.Role == pb.Principal_PROXY)
 	case pb.Hello_TUNNEL:
 		s.serveTunnel(nc, hello)
 	case pb.Hello_PEER:
@@ -67,12 +71,27 @@ func (r *Replica) serveProxy(conn *wire.Conn, standalone bool) {
 		r.node.LinkDown(link)
 		delete(r.links, link)
 	})
+	fragments := &wire.Assembler{Conn: conn}
 	for {
-		up := &pb.Uplink{}
-		if conn.Receive(pb.CheckedUplink{Uplink: up}) != nil || !r.postUplink(link, up, standalone) {
+		up, err := receiveUplink(fragments)
+		if err != nil || up != nil && !r.postUplink(link, up, standalone) {
 			return
 		}
 	}
+}
+
+// receiveUplink returns nil for a fragment, unless that makes a batch whole.
+func receiveUplink(fragments *wire.Assembler) (*pb.Uplink, error) {
+	up := &pb.Uplink{}
+	if err := fragments.Conn.Receive(pb.CheckedUplink{Uplink: up}); err != nil || len(up.Fragment) == 0 {
+		return up, err
+	}
+	whole, err := fragments.Add(up.Fragment, up.LastFragment)
+	if whole == nil {
+		return nil, err
+	}
+	up = &pb.Uplink{}
+	return up, pb.CheckedUplink{Uplink: up}.UnmarshalVT(whole)
 }
 
 // closeReplacedLinks ends the links that their proxies have given up, once those have had time to close them.
