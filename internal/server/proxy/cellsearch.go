@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -24,6 +25,8 @@ type cellSearch struct {
 	vote     *wire.CellVote
 	greeted  int            // how often a given address has been
 	masterAt map[uint64]int // by a cell's id, what greeted was when a server of it first had a master
+
+	slowest time.Duration // of the answers so far; zero if there has been none
 }
 
 // A target is an address, and the cell that it must lead to. The id is zero for a given address.
@@ -61,6 +64,17 @@ func (s *cellSearch) next() target {
 	}
 	return to
 }
+
+// patience returns how long a greeting may take. It is short, so that a silent address delays the next but little.
+// If nobody has answered in a whole round, though, the proxy may just be far away.
+func (s *cellSearch) patience() time.Duration {
+	if s.slowest == 0 && s.greeted > len(s.given) {
+		return linkTimeout
+	}
+	return min(max(2*s.slowest, time.Second), linkTimeout)
+}
+
+func (s *cellSearch) answeredAfter(took time.Duration) { s.slowest = max(s.slowest, took, 1) }
 
 // namedTargets returns none while there is any doubt which cell is meant.
 func (s *cellSearch) namedTargets() (targets []target) {

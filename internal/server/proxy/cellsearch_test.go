@@ -3,6 +3,7 @@ package proxy
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -85,6 +86,26 @@ func TestNoServerWithoutAMasterLeadsANewProxyToAnotherCell(t *testing.T) {
 						}
 					}
 				}
+			}
+		}
+	}
+}
+
+// In TLS a greeting takes three round trips.
+func TestNewProxyJoinsACellThatIsFarAway(t *testing.T) {
+	for takes, within := range map[time.Duration]time.Duration{time.Millisecond: 1100 * time.Millisecond, 3 * time.Second: 15 * time.Second} {
+		search, joined := newCellSearch([]string{"silent", "a", "b"}), false
+		for waited := time.Duration(0); !joined; {
+			to, patience := search.next(), search.patience()
+			if to.addr == "silent" || takes > patience {
+				waited += patience
+			} else {
+				waited += takes
+				search.answeredAfter(takes)
+				joined = search.accept(to, server(1, true, "")) && search.mayJoin(server(1, true, "")) == nil
+			}
+			if waited > within {
+				t.Fatalf("if a greeting takes %v, it has not joined after %v", takes, waited)
 			}
 		}
 	}

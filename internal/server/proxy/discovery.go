@@ -58,14 +58,15 @@ func sameMember(a, b *pb.Address) bool { return a.Name == b.Name && a.Addr == b.
 
 // tryJoin greets the next server of a search, and returns nil if the proxy now belongs to its cell.
 func (p *Proxy) tryJoin(search *cellSearch, advertise string) error {
-	to := search.next()
-	ctx, cancel := context.WithTimeout(p.ctx, time.Second)
+	to, began := search.next(), time.Now()
+	ctx, cancel := context.WithTimeout(p.ctx, search.patience())
 	defer cancel()
 	nc, welcome, err := wire.Dial(ctx, p.dialer, to.addr, &pb.Hello{})
 	if err != nil {
 		return err
 	}
 	_ = nc.Close() // we have had all that we came for
+	search.answeredAfter(time.Since(began))
 	if !search.accept(to, welcome) {
 		return fmt.Errorf("%s is not a server of this cell", to.addr)
 	}
