@@ -34,6 +34,7 @@ type ledger struct {
 	names         []string // that clients read
 	history       map[string][]period
 	results       map[request]result
+	unrefused     map[sending]int          // how often a change has been sent, less the times that a full proxy has dropped it
 	large         map[request]*largeChange // that have been sent, and have no result yet
 	needRoom      map[request]bool         // the changes that full disks may refuse
 	disksHaveRoom bool                     // for good, and for long enough that the master must know it
@@ -76,7 +77,7 @@ const (
 func newLedger(w *world) *ledger {
 	l := &ledger{
 		world: w, model: newModel(w.settings.stepSizes()), names: w.settings.names(),
-		history: map[string][]period{}, results: map[request]result{}, waiting: map[string]uint64{},
+		history: map[string][]period{}, results: map[request]result{}, unrefused: map[sending]int{}, waiting: map[string]uint64{},
 		state: w.settings.newState(), records: store{records: map[string][]byte{}},
 		owners: map[uint64]*client{}, promised: map[uint64]time.Duration{}, released: map[uint64]bool{},
 		large: map[request]*largeChange{}, needRoom: map[request]bool{}, barredThrough: map[uint64]uint64{},

@@ -214,10 +214,16 @@ func (c *client) commit(now clock.Instant, txn *pb.Txn) {
 			c.ledger.checkResult(c, c.sent[txn], result{code: r.Error.GetCode(), revision: r.Revision})
 		case errors.Is(err, session.ErrUnknownOutcome):
 			c.reach(UnknownOutcome)
-		case sent:
+		case sent && c.ledger.unrefused[sending{&c.process, c.sent[txn]}] > 0:
 			c.fail("P8", "%s is told that a change that was sent has failed: %v", c.name, err)
 		}
 	}))
+}
+
+// A sending names a request by its client's process and its id.
+type sending struct {
+	by *process
+	id uint64
 }
 
 // sending notes the number under which a change travels.
@@ -236,6 +242,10 @@ func (c *client) sending(r *pb.Request) {
 	} else if _, done := c.ledger.results[request{c.token(), id}]; done {
 		c.reach(ResentAfterEffect)
 	}
+	if _, again := c.sent[change]; !again {
+		c.ledger.unrefused[sending{&c.process, r.Id}] = 0 // an earlier session may have used the id
+	}
+	c.ledger.unrefused[sending{&c.process, r.Id}]++
 	c.sent[change] = r.Id
 	c.ledger.follow(request{c.token(), r.Id}, r.Change.Txn)
 }
