@@ -125,3 +125,22 @@ A run of CI on a machine that other work held at a load of about 110 failed two 
 That was not enough. On an otherwise idle machine four tests of `trust` then failed together, each after about 15 s, on handshakes that timed out and a certificate of 5 s that expired before it was loaded.
 Some thirty packages had been linked and started at the same moment, and the others that began then were as slow. The machine showed much waiting for processors and little for the disk.
 `make test` now runs these packages four at a time. No test has changed.
+
+## Three tests on starved cores
+
+Each had failed once on a busy machine, or looked as if it could. We ran them under the race detector beside busy loops, and with their processes frozen now and then. None of the three has changed.
+
+| test | condition | runs that failed |
+|---|---|---|
+| `TestACellInTLS` | a fifth of a core | 3 of 4; none of 3 after [a fix in the system](bugs/starved-server-refused-a-few-handshakes.md) |
+| | one core, shared with two busy loops | 1 of 11: the guardian of `bastion lock` was late for a lease of 3 s, so the job was killed. That was before the fix, which does not bear on it. |
+| `TestDevFindsItsDataAgain` | a fifth of a core | 5 of 6: a session of 3 s ran out, or the cell did not start in 45 s |
+| both | three cores, shared with four busy loops | none of 6 each |
+| both | every process frozen for 0.5 to 2 s, about every 3 s | none of 10 each |
+| `TestBystanderIsServedBesideAHostileTenant` | three cores, shared with two busy loops | none of 1 |
+| | every process frozen for 0.5 to 3 s, ten times | none of 1 |
+| | one replica at a time frozen for 0.5 to 1.5 s, twelve times | 1 of 1 |
+
+Under the race detector, the seven servers of `TestDevFindsItsDataAgain` use a whole core while they are idle. With a fifth of that they are overloaded, which is no fault of the system's or the test's.
+
+In the last row a master that was much slower than its followers handed over, as it should. A successful attack would look the same, so the test cannot excuse that and stay as strict.

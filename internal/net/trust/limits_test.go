@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		first, then := fair.NewCPUScheduler(1), fair.NewCPUScheduler(1)
+		first, then := &firstStepQueue{CPUScheduler: fair.NewCPUScheduler(1)}, fair.NewCPUScheduler(1)
 		occupants := func(lane *fair.CPUScheduler) int {
 			ended, end := context.WithCancel(t.Context())
 			end()
@@ -30,8 +31,8 @@ func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
 		}
 		want := func(when string, inFirst, inThen int) {
 			t.Helper()
-			if synctest.Wait(); occupants(first) != inFirst || occupants(then) != inThen {
-				t.Fatalf("%s, the schedulers have %d and %d", when, occupants(first), occupants(then))
+			if synctest.Wait(); occupants(first.CPUScheduler) != inFirst || occupants(then) != inThen {
+				t.Fatalf("%s, the schedulers have %d and %d", when, occupants(first.CPUScheduler), occupants(then))
 			}
 		}
 		near, far := net.Pipe()
@@ -53,6 +54,39 @@ func TestOnlyAHandshakeThatComputesHasAPlace(t *testing.T) {
 		conn.Read(make([]byte, 1))
 		want("after the handshake", 0, 0)
 	})
+}
+
+// The handshake that is computing stalls for longer than a crowd may wait.
+func TestOnlyACrowdOfHandshakesIsRefusedAfterAStall(t *testing.T) {
+	for _, callers := range []int{1, fewHandshakes, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			first := &firstStepQueue{CPUScheduler: fair.NewCPUScheduler(1)}
+			for range 2 { // the first round must leave nothing behind
+				leave := first.Enter(t.Context(), fair.Owner{})
+				var refused, begun atomic.Int32
+				for range callers {
+					go func() {
+						conn := &pacedConn{ctx: t.Context()}
+						defer conn.end()
+						if conn.begin(first) == nil {
+							begun.Add(1)
+						} else {
+							refused.Add(1)
+						}
+					}()
+				}
+				time.Sleep(maxWait)
+				synctest.Wait()
+				atOnce := int(refused.Load())
+				time.Sleep(3 * time.Second)
+				leave()
+				synctest.Wait()
+				if want := min(callers, fewHandshakes); int(begun.Load()) != want || atOnce != callers-want {
+					t.Errorf("of %d callers, %d were refused within %v, and %d began, want %d", callers, atOnce, maxWait, begun.Load(), want)
+				}
+			}
+		})
+	}
 }
 
 func TestTicketKeysRotate(t *testing.T) {

@@ -42,7 +42,8 @@ type listener struct {
 	port     Port
 	refusals *RefusalLog
 
-	firstSteps, laterSteps, servers *fair.CPUScheduler
+	firstSteps, servers firstStepQueue
+	laterSteps          *fair.CPUScheduler
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -63,7 +64,7 @@ func (c *Credentials) Listener(l net.Listener, port Port) net.Listener {
 		return l
 	}
 	s := &listener{Listener: l, creds: c, port: port, refusals: NewRefusalLog(port.Log), ready: make(chan net.Conn)}
-	s.firstSteps, s.laterSteps, s.servers = newScheduler(), newScheduler(), newScheduler()
+	s.firstSteps.CPUScheduler, s.servers.CPUScheduler, s.laterSteps = newScheduler(), newScheduler(), newScheduler()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.running.Go(s.accept)
 	return s
@@ -161,9 +162,9 @@ func (l *listener) refuse(nc net.Conn, err error) {
 
 // awaitTurn runs once the caller's first message has come, before any arithmetic.
 func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	first := l.firstSteps
+	first := &l.firstSteps
 	if slices.Contains(hello.SupportedProtos, serverProtocol) {
-		first = l.servers
+		first = &l.servers
 	}
 	records := hello.Conn.(*recordConn)
 	if c := fair.ConnOf(records); c != nil && records.received > largeHello {

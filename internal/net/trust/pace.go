@@ -12,14 +12,25 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/net/fair"
 )
 
-// maxWait is under the second after which a client tries another address.
-// Work begun later than that would be done for nobody.
+// maxWait is under the second after which a client first tries another address.
+// In a crowd, work begun later than that would be done for nobody.
 const maxWait = 700 * time.Millisecond
+
+// fewHandshakes are no crowd. If so few wait that long, the machine has stalled or is starved. Callers then
+// allow more time at each try, and to refuse them would only have it do the same work again.
+const fewHandshakes = 16
+
+// A firstStepQueue has the handshakes that wait to begin their arithmetic.
+type firstStepQueue struct {
+	*fair.CPUScheduler
+	waiting atomic.Int32
+}
 
 var errBusy = errors.New("too many handshakes are waiting")
 
@@ -46,8 +57,13 @@ func (c *pacedConn) NetConn() net.Conn { return c.Conn }
 
 // begin waits for a place in first. Other steps take one in c.then, so that a
 // handshake that has been paid for does not queue behind new ones.
-func (c *pacedConn) begin(first *fair.CPUScheduler) error {
-	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
+func (c *pacedConn) begin(first *firstStepQueue) error {
+	wait := handshakeTimeout
+	if first.waiting.Add(1) > fewHandshakes {
+		wait = maxWait
+	}
+	defer first.waiting.Add(-1)
+	ctx, cancel := context.WithTimeout(c.ctx, wait)
 	defer cancel()
 	c.leaveScheduler()
 	c.leave = first.Enter(ctx, c.from)
