@@ -151,6 +151,8 @@ input, which is first copied to a temporary file in TMPDIR.
 
 The incarnation makes every new sequencer and generation higher than any issued before. It must
 be above that of the backup and of every earlier restore, which only you can know; keep a record.
+It is refused if a stopped replica's directory beside --data shows one as high, for a cell whose
+name differs from the old or the new only in a number at its end.
 
 No session, lock or ephemeral file survives. The new cell serves reads at once, but waits out the
 longest leases that the old cell could have granted: writes wait 8 seconds, and locks 3 minutes.

@@ -101,6 +101,41 @@ func TestRunbookStopsAtAnError(t *testing.T) {
 	}
 }
 
+// Any one trace of a later cell must stop a job, before the job has stopped or founded anything.
+func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
+	t.Parallel()
+	const (
+		start     = "REPLICAS='r1 r2'; echo >prod.backup; on r1 'mkdir -p /var/lib/bastion/prod'; on r2 'mkdir -p /var/lib/bastion/prod /etc/bastion'; each send_program r1 r2 p1; "
+		salvaged  = "job Salvage; grep -q 'incarnation 2' $DONE || exit; "
+		allIsLost = "rm -r machines; CELL=prod; each send_program r1 r2 p1; "
+	)
+	for what, c := range map[string]struct{ past, job string }{
+		"a restore follows a salvage":         {salvaged, "job Restore"},
+		"only this checkout remembers":        {salvaged + allIsLost, "job Restore"},
+		"only CELL remembers":                 {"CELL=prod.2;", "job Restore"},
+		"only a directory remembers":          {"on r2 'mkdir /var/lib/bastion/prod.10';", "job Salvage"},
+		"only a configuration remembers":      {"CELL=prod.4 send_config r2;", "job Restore"},
+		"the last step is typed by hand":      {"CELL=prod.2;", "restore_all prod.backup prod.1"},
+		"a restored cell is installed again":  {allIsLost + "CELL=prod.2;", "job Install"},
+		"a cell that was lost is installed":   {allIsLost + "job Install; " + allIsLost, "job Install"},
+		"an old configuration would be given": {"CELL=prod.2 send_config r2;", "send_config r2 && did sent"},
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			if done := typeIn(t, start+c.past+">$DONE;"+c.job); strings.TrimPrefix(strings.TrimPrefix(done, "make\n"), "verify prod.backup\n") != "" {
+				t.Errorf("it does this:\n%s", done)
+			}
+		})
+	}
+	t.Run("a higher number is accepted", func(t *testing.T) {
+		t.Parallel()
+		done := typeIn(t, start+salvaged+"on r1 'mkdir /var/lib/bastion/bad.1800000000'; sed -i s/prod.1/prod.10/ Restore.sh; job Restore")
+		if strings.Count(done, "--incarnation 10") != 2 {
+			t.Errorf("it does this:\n%s", done)
+		}
+	})
+}
+
 func TestReplacementThatIsTypedAgainAfterTheRemovalRevokesTheOldMember(t *testing.T) {
 	t.Parallel()
 	if done := typeIn(t, "install; FAIL='^member remove' LISTED='r1 r6'; job Replace a replica"); !strings.Contains(done, "certs revoke r5") {

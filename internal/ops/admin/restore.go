@@ -51,6 +51,9 @@ func Restore(file string, incarnation uint64, cfg replica.Config, progress Progr
 	if err := st.Reincarnate(incarnation); err != nil {
 		return summary, err
 	}
+	if err := checkNeighbours(cfg, summary.Cell, incarnation); err != nil {
+		return summary, err
+	}
 	if cfg.Plan != (consensus.Plan{}) {
 		st.BeginAtLeastAt(planVersion)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -165,5 +166,32 @@ func TestStatusSaysWhatARestoredCellWaitsFor(t *testing.T) {
 	must(t, err)
 	if detail := status.Replicas[0].Detail; !strings.Contains(detail, "locks wait") {
 		t.Errorf("status says %q", detail)
+	}
+}
+
+func TestRestoreRefusesAnIncarnationThatANeighbourHasReached(t *testing.T) {
+	t.Parallel()
+	parent := t.TempDir()
+	restore := func(cell, name string, incarnation uint64) (string, error) {
+		cfg := replica.Config{Cell: cell, Name: name, Members: []replica.Member{{Name: name, Addr: "127.0.0.1:1"}}, Dir: filepath.Join(parent, cell+name)}
+		_, err := Restore(filepath.Join("testdata", "ea71ce9.backup"), incarnation, cfg, nil)
+		return cfg.Dir, err
+	}
+	for _, step := range []struct {
+		cell, name  string
+		incarnation uint64
+		refused     bool
+	}{
+		{"site.2", "a", 2, false},
+		{"site.2", "b", 2, false}, // a fellow founder
+		{"site.1", "a", 1, true},
+		{"site3", "a", 2, true},
+		{"unrelated", "a", 1, false},
+		{"site.3", "a", 3, false},
+	} {
+		dir, err := restore(step.cell, step.name, step.incarnation)
+		if _, absent := os.Stat(dir); (err != nil) != step.refused || (absent != nil) != step.refused {
+			t.Errorf("%+v: got %v, and for its directory %v", step, err, absent)
+		}
 	}
 }

@@ -50,6 +50,13 @@ func OpenSalvage(path string, opts Options) (*Salvage, error) {
 	return s, nil
 }
 
+// ReadIdentity says whose data the directory at path holds. It takes no lock.
+func ReadIdentity(path string, opts Options) (Identity, error) {
+	var label identityLabel
+	err := folder{opts.withDefaults().FS, path}.readLabel(identityName, &label)
+	return label.Identity, err
+}
+
 func (s *Salvage) warn(format string, args ...any) {
 	s.Warnings = append(s.Warnings, fmt.Sprintf(format, args...))
 }

@@ -1,0 +1,55 @@
+package admin
+
+// A backup cannot know of the restores that came after it. But their data directories
+// often lie beside the new one, and then show that an incarnation has been used (P3).
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/server/storage"
+)
+
+// checkNeighbours fails if a directory beside cfg.Dir holds an earlier restore whose incarnation is not below the given one.
+// It goes by the cells' names to tell which are related, and passes over a directory that is damaged or in use.
+func checkNeighbours(cfg replica.Config, backupsCell string, incarnation uint64) error {
+	own, err := filepath.Abs(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	entries, _ := os.ReadDir(filepath.Dir(own)) // it need not exist yet
+	for _, entry := range entries {
+		dir := filepath.Join(filepath.Dir(own), entry.Name())
+		id, err := storage.ReadIdentity(dir, storage.Options{})
+		if err != nil || id.Cell == cfg.Cell { // a fellow founder may be about to start, and must not find its directory locked
+			continue
+		}
+		if stem(id.Cell) != stem(cfg.Cell) && stem(id.Cell) != stem(backupsCell) {
+			continue
+		}
+		if used := incarnationOf(dir); used >= incarnation {
+			return fmt.Errorf("%s holds cell %q of incarnation %d; give a higher --incarnation to every founder, or sequencers would go backwards", dir, id.Cell, used)
+		}
+	}
+	return nil
+}
+
+// stem returns what the names prod, prod2 and prod.3 have in common.
+func stem(cell string) string { return strings.TrimRight(cell, ".-_0123456789") }
+
+// incarnationOf returns that of a stopped replica's directory, or zero if it cannot be read.
+func incarnationOf(dir string) uint64 {
+	source, err := storage.OpenSalvage(dir, storage.Options{})
+	if err != nil {
+		return 0
+	}
+	defer source.Close()
+	st, enough := state.New(), errors.New("the first record has the revision")
+	_ = source.Store.Scan(func(key, value []byte) error { return errors.Join(st.Restore(key, value), enough) })
+	return state.Incarnation(st.Revision())
+}
