@@ -43,6 +43,7 @@ type addressLists struct {
 	stays    map[string]clock.Instant // until when each member counts as running at its logged address
 	dueAt    clock.Instant
 	settleAt clock.Instant     // until then, just after a start, members have yet to say that they stay
+	sending  bool              // own was worth sending at the last exchange
 	moving   bool              // some new address had support at the last exchange
 	unlogged map[string]string // those addresses, once the lists have settled
 }
@@ -144,6 +145,15 @@ func (l *addressLists) isWorthSending(now clock.Instant, members []consensus.Mem
 	})
 }
 
+// timeToHearOfMove returns how long after its election a master may still be unaware of a move. That is longer if it may have moved
+// itself, since a member that has stayed sends its list to the new address only once its own lists have settled.
+func (l *addressLists) timeToHearOfMove() time.Duration {
+	if l.sending {
+		return 3 * settleTime
+	}
+	return settleTime
+}
+
 // exchange sends this replica's list, if it is time and that is worth sending. It returns the new addresses that are agreed.
 func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effects) (moved map[string]string) {
 	if now < l.dueAt {
@@ -152,10 +162,10 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 	l.dueAt = now.Add(listEvery)
 	members := c.Position().Members()
 	l.forgetReplaced(members)
-	send := l.isWorthSending(now, members)
+	l.sending = l.isWorthSending(now, members)
 	for _, m := range members {
 		switch {
-		case !send:
+		case !l.sending:
 		case m.Name == l.name:
 			l.hear(now, members, m.Name, m.ID, l.own)
 		default:

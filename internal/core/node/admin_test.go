@@ -231,3 +231,30 @@ func TestHandoverWaitsForASuccessorThatIsLate(t *testing.T) {
 		})
 	}
 }
+
+// The lists that are sent as replicas start are lost if their connections are not up yet, and an election may come before the next.
+func TestNewMasterAddsNobodyBeforeItHasHeardOfAMove(t *testing.T) {
+	for _, outage := range []time.Duration{0, 5 * time.Second} {
+		c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "b:2"}, &pb.Address{Name: "c", Addr: "c:2"})
+		loses := func(*pb.PeerMessage) bool { return true }
+		c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+			if loses(m) {
+				return nil
+			}
+			return m
+		}
+		c.run(outage)
+		loses = func(m *pb.PeerMessage) bool { return len(m.Addresses) > 0 }
+		master := c.awaitMaster()
+		// One never says where it is, so the move cannot be logged.
+		// The other's list comes as late as if it had stayed, and had yet to learn of the master's address.
+		late := c.now.Add(1250 * time.Millisecond)
+		loses = func(m *pb.PeerMessage) bool {
+			return m.From == c.namesExcept(master)[0] || len(m.Addresses) > 0 && c.now < late
+		}
+		reply := master.administer(&pb.AdminRequest{Add: &pb.Address{Name: "d", Addr: "d:1"}, KnowsLearners: true})
+		if !strings.Contains(reply.Error.GetMessage(), "has been moved") {
+			t.Errorf("after an outage of %v the answer is %v", outage, reply)
+		}
+	}
+}

@@ -54,6 +54,7 @@ func (n *Node) becomeMaster(now clock.Instant) {
 	n.master.RecordStatsIn(&n.masterStats)
 	n.spaces.takeOffice(n.consensus, n.state, n.master)
 	n.electionsWon++
+	n.electedAt = now
 	n.proxies.reportAt = now // which announces it (F3)
 	for _, p := range n.proxies.links {
 		n.master.LinkUp(now, p.link)

@@ -82,6 +82,7 @@ type Node struct {
 	waits        master.WaitHistory
 	masterStats  master.Stats // of all its terms as master
 	electionsWon uint64
+	electedAt    clock.Instant // when it last became master
 
 	commits commitHistory
 	audits  auditor
