@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A job is bastion lock on /l, running a shell that has a child of its own and
@@ -231,4 +233,17 @@ func TestLockForwardsSignals(t *testing.T) {
 	holder.signal(syscall.SIGTERM)
 	holder.wantExit(42)
 	c.bastion("lock", "-n", "/l", "--", "true").wantExit(0)
+}
+
+func TestKnownIssueJobDoesNotInheritAnIgnoredSIGTERM(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	const script = `trap "" TERM; exec bastion --cell "$0" lock /l -- sh -c 'sh -c "kill -TERM \$\$"; echo $?'`
+	status := strings.TrimSpace(start(t, "sh", "-c", script, c.Cell).wantExit(0))
+	knownbug.Expect(t, func() error {
+		if status != "0" {
+			return fmt.Errorf("a part of the job that was sent SIGTERM exited %s", status)
+		}
+		return nil
+	})
 }

@@ -23,6 +23,10 @@ func TestMain(m *testing.M) {
 		printSpacePerThread()
 		return
 	}
+	if len(os.Args) == 2 && os.Args[1] == countArg {
+		printThreadCount()
+		return
+	}
 	if len(os.Args) < 3 || os.Args[1] != guardianArg && os.Args[1] != promptGuardianArg {
 		os.Exit(m.Run())
 	}

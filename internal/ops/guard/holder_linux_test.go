@@ -46,9 +46,10 @@ func runHolder() int {
 }
 
 // startHeldSentry returns a holder whose sentry has stopped, and a function that waits for its status and output.
-func startHeldSentry(t *testing.T) (holder, sentry *os.Process, wait func() (int, string)) {
+func startHeldSentry(t *testing.T, prefix ...string) (holder, sentry *os.Process, wait func() (int, string)) {
 	var output bytes.Buffer
-	cmd := exec.CommandContext(t.Context(), os.Args[0], holderArg)
+	argv := append(prefix, os.Args[0], holderArg)
+	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), "GORACE=atexit_sleep_ms=0"), &output, &output
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
@@ -77,6 +78,18 @@ func startHeldSentry(t *testing.T) (holder, sentry *os.Process, wait func() (int
 
 func TestJobRunsOnceItsSentryIsReady(t *testing.T) {
 	_, sentry, wait := startHeldSentry(t)
+	sentry.Signal(syscall.SIGCONT)
+	if status, output := wait(); status != 0 || output != "ran\n" {
+		t.Errorf("got status %d and %q, want the job to run", status, output)
+	}
+}
+
+func TestJobRunsWithoutDevNull(t *testing.T) {
+	hideDev := []string{"unshare", "--mount", "sh", "-c", `mount -t tmpfs empty /dev && exec "$@"`, "sh"}
+	if exec.Command(hideDev[0], append(hideDev[1:], "true")...).Run() != nil {
+		t.Skip("needs unshare, and permission to mount")
+	}
+	_, sentry, wait := startHeldSentry(t, hideDev...)
 	sentry.Signal(syscall.SIGCONT)
 	if status, output := wait(); status != 0 || output != "ran\n" {
 		t.Errorf("got status %d and %q, want the job to run", status, output)

@@ -39,7 +39,11 @@ func execCommand(argv []string, allowSetuid bool) error {
 			return err
 		}
 	}
-	return &fs.PathError{Op: "exec", Path: path, Err: syscall.Exec(path, argv, os.Environ())}
+	err = syscall.Exec(path, argv, os.Environ())
+	if errors.Is(err, syscall.ENOEXEC) { // as execvp(3) does, take it for a script that has no #! line
+		_ = syscall.Exec("/bin/sh", append([]string{"/bin/sh", "--", path}, argv[1:]...), os.Environ())
+	}
+	return &fs.PathError{Op: "exec", Path: path, Err: err}
 }
 
 func failure(err error) *outcome {

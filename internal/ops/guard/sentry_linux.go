@@ -74,22 +74,19 @@ func startSentry(c cgroup, m mark) (sentry, error) {
 	if len(readProcess(os.Getpid()).children()) == 0 { // or only we can tell the job from our other descendants
 		env = append(env, fmt.Sprint("HOLDER=", os.Getpid()))
 	}
-	sentries := []*exec.Cmd{selfCommand([]string{sentryName})}
-	output, err := sentries[0].StdoutPipe()
+	program := selfCommand([]string{sentryName})
+	output, err := program.StdoutPipe()
 	if err != nil {
 		_, _ = timer.Close(), pipe.Close()
 		return sentry{}, err
 	}
-	if c != noCgroup {
-		sentries = append(sentries, exec.Command("/bin/sh", "-c", sentryScript))
+	if err := startDetached(program, env, input, timer); err != nil {
+		_, _ = timer.Close(), pipe.Close()
+		return sentry{}, err
 	}
-	var started []*exec.Cmd
-	for _, cmd := range sentries {
-		cmd.Env, cmd.Dir, cmd.Stdin, cmd.ExtraFiles = env, "/", input, []*os.File{timer}
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-		if cmd.Start() == nil { // a failure closes its output
-			started = append(started, cmd)
-		}
+	started := []*exec.Cmd{program}
+	if shell := exec.Command("/bin/sh", "-c", sentryScript); c != noCgroup && startDetached(shell, env, input, timer) == nil {
+		started = append(started, shell)
 	}
 	ready := make(chan bool, 1)
 	go func() {
@@ -102,6 +99,17 @@ func startSentry(c cgroup, m mark) (sentry, error) {
 			_ = cmd.Wait()
 		}
 	}}, nil
+}
+
+// startDetached starts a sentry in a session of its own. Its input also stands in for the outputs that nobody reads,
+// since writes to that end of a pipe simply fail. For an output that is nil, Start would need /dev/null, which a chroot may lack.
+func startDetached(cmd *exec.Cmd, env []string, input, timer *os.File) error {
+	cmd.Env, cmd.Dir, cmd.Stdin, cmd.Stderr, cmd.ExtraFiles = env, "/", input, input, []*os.File{timer}
+	if cmd.Stdout == nil {
+		cmd.Stdout = input
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return cmd.Start()
 }
 
 func (l sentryLink) setTimer(setting *unix.ItimerSpec) {

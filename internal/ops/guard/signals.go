@@ -7,8 +7,9 @@ import (
 	"syscall"
 )
 
-// CatchSignals diverts the signals that are meant for the command. One that was
-// ignored when we started, as under nohup, stays so for the command too.
+// CatchSignals diverts the signals that are meant for the command. If SIGHUP or SIGINT was
+// ignored when we started, as under nohup, it stays so for the command too. The others do not:
+// Go's runtime has handled them since before main, and does not tell that they were ignored.
 //
 // It also makes a write to a closed stderr fail, where SIGPIPE would end this process and the job with it.
 func CatchSignals() <-chan os.Signal {

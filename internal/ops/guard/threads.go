@@ -9,6 +9,7 @@ import (
 )
 
 // maxProcessors bounds how many threads run Go code at once, which would otherwise grow with the machine.
+// It comes too late for those of the first garbage collection, which with over 64 processors can begin before our code does.
 const maxProcessors = 2
 
 // A process needs a thread for each processor, one for the network poller, and one for each goroutine that is in a system call.
