@@ -3,7 +3,7 @@
 ## How it showed
 
 The recorded check found it, at seed 131023, and independent testing of the real programs repeated it. All five replicas were frozen for 44 s, and then three went on. The cell served at once,
-but Go clients waited for up to 15 s more, and 1 to 3 of 20 sessions expired. After 50 s it was 6 and 11 of 20. It showed in 10 runs of 10.
+but Go clients waited for up to 15 s more, and 1 to 3 of 20 sessions expired. After 50 s it was 6 and 11 of 20. It showed in 10 runs of 10. Python clients waited for up to 11.5 s.
 
 ## Cause
 
@@ -18,12 +18,18 @@ The handshake that goes on is kept until some connection has been of use, or els
 
 To keep every stalled handshake would let a fleet open many at each overloaded server. To stop the growth whenever some handshake is prompt would not help when all servers are frozen. Neither was built.
 
+The Python client already let a slow handshake go on beside the next, but waited longer and longer before it began that next one. It now always waits a second.
+The servers of one host name were tried strictly in turn, and now overlap too.
+
 In the cases that first showed the bug, no session was then lost, and the longest wait was 1.5 s.
 
 ## Test
 
 `TestClientSoonPassesServersThatAreStillHungAfterAnOutage`. `TestSlowServerIsReachedBesideHungOnes` and `TestHandshakeFromBeforeASessionIsNotUsedForIt` guard what the fix must not break.
 
+For Python, `test_replicas_that_are_still_hung_after_an_outage_are_soon_passed` and `test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled`.
+An older test required the growing wait, and now requires the fixed one.
+
 ## Cost
 
-A client whose servers are all slow to answer begins up to 2.5 handshakes a second, where it began one in 8 s, and has two open at once.
+A client whose servers are all slow to answer begins up to 2.5 handshakes a second, where it began one in 8 s, and has two open at once. A Python client begins one a second.

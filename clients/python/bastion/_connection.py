@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from . import _threads, _tls
 from ._core import codec, messages
 from ._core.addresses import ONLY_SERVER, Server, split_address
-from ._core.protocol import MAX_FRAME
+from ._core.protocol import MAX_FRAME, NEVER
 from ._steps import Steps, Wait, when_ready, when_thread_is_free
 
 Dialer = Callable[[tuple[str, int], float], socket.socket]
@@ -112,24 +112,24 @@ class Attempt:
     hello: messages.Hello
     connection: Connection | None = None
     error: Exception | None = None
-    # The dialer may set these two.
+    # The link sets the rest.
     server: Server = ONLY_SERVER
-    handshake_timeout: float | None = None
+    gives_way_at: int = NEVER  # to the other servers of its name
+    gave_way: bool = False
 
     def run(self, dial: Callable[[tuple[str, int], float], Steps[socket.socket]], credentials: _tls.Credentials | None) -> Steps[None]:
         """Connect and say hello."""
         sock = None
         try:
             sock = yield from dial(split_address(self.address), DIAL_TIMEOUT)
-            timeout = self.handshake_timeout or DIAL_TIMEOUT
             sock.setblocking(False)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if sock.getsockname() == sock.getpeername():  # TCP lets a socket meet itself on a port that nobody holds
                 raise ConnectionRefusedError("connection refused")
             if credentials:
-                sock = yield from credentials.secure(sock, timeout)
+                sock = yield from credentials.secure(sock, DIAL_TIMEOUT)
             connection = Connection(sock, self.address)
-            yield from connection.greet(self.hello, timeout)
+            yield from connection.greet(self.hello, DIAL_TIMEOUT)
             self.connection = connection
         except Exception as e:  # the dialer is the application's, and may raise anything
             self.error = _tls.explain(e)

@@ -9,8 +9,8 @@ from dataclasses import dataclass
 from . import _hosts, _tls
 from ._connection import Attempt, Connection, Dialer, call_dialer
 from ._core import codec, messages
-from ._core.connector import Connector
-from ._core.protocol import NEVER, SECOND
+from ._core.connector import HANDSHAKE_WAIT, Connector
+from ._core.protocol import NEVER
 from ._core.session import Session
 from ._steps import Steps, Wait
 
@@ -110,7 +110,6 @@ class Link:
         """Begin an attempt, which the next step takes up."""
         attempt = Attempt(address, self._connector.book.hello(address, self._session.secret))
         attempt.hello.principal = self._transport.principal
-        handshake_timeout = self._connector.shared_name_timeout() / SECOND
         if self._connection and self._present_server:
             _hosts.put_last(self._present_server)  # so that its name leads to another
 
@@ -121,7 +120,8 @@ class Link:
             else:
                 sock, peer = yield from _hosts.dial(target, timeout, lambda others: self._connector.resolved(address, others), self._wake)
                 attempt.server = _hosts.server_of(target, sock)
-                attempt.handshake_timeout = handshake_timeout if attempt.server.others else None
+                if attempt.server.others:
+                    attempt.gives_way_at = self._session.leases.now + HANDSHAKE_WAIT
             self._connector.reached(self._session.leases.now, address, peer)
             return sock
 
@@ -139,9 +139,17 @@ class Link:
                 continue
             for sock in wait.socks:
                 self._selector.register(sock, wait.event)
-            self._attempts[attempt] = steps, wait
+            if self._session.leases.now >= attempt.gives_way_at:
+                self._give_way(attempt)
+            self._attempts[attempt] = steps, wait._replace(until=min(wait.until, attempt.gives_way_at))
         for attempt in ended:  # last, since this logs, which lets a green thread fork
             self._attempt_ended(attempt)
+
+    def _give_way(self, attempt: Attempt) -> None:
+        assert attempt.server.resolved
+        attempt.gave_way, attempt.gives_way_at = True, NEVER
+        _hosts.put_last(attempt.server.resolved)
+        self._connector.gave_way(attempt.address, attempt.server)
 
     def _unregister(self, wait: Wait) -> None:
         for sock in wait.socks:
@@ -153,12 +161,12 @@ class Link:
             _hosts.put_last(attempt.server.resolved)
         if connection is None:
             assert attempt.error
-            self._connector.failed(attempt.address, attempt.error, attempt.server)
+            self._connector.failed(attempt.address, attempt.error, attempt.server, gave_way=attempt.gave_way)
             log.info("cannot connect to %s", self._connector.last_failure)
             return
         outdated = attempt.hello.session != self._session.secret
-        server = attempt.server
-        if not self._connector.answered(connection.address, connection.remote, connection.welcome, outdated=outdated, server=server):
+        server, welcome = attempt.server, connection.welcome
+        if not self._connector.answered(attempt.address, connection.remote, welcome, outdated=outdated, server=server, gave_way=attempt.gave_way):
             connection.close()
             return
         # Only the first Welcome may send us on, or proxies could pass us round for ever.

@@ -175,14 +175,14 @@ class ConnectorTest(unittest.TestCase):
                     self.connector.failed(address, ConnectionRefusedError())
             self.assertEqual(isinstance(self.connector.refusal, errors.Invalid), gives_up)
 
-    def test_a_slow_handshake_is_given_longer_after_a_few_and_goes_on_beside_the_next(self):
+    def test_a_slow_handshake_is_given_a_second_and_goes_on_beside_the_next(self):
         self.start(*(f"p{i}:1" for i in range(7)))
         addresses, times = [], []
         for _ in range(7):
             addresses.append(self.dial())
             times.append(self.now / SECOND)
             self.connector.reached(self.now, addresses[-1])
-        self.assertEqual([round(time - times[0], 3) for time in times], [0, 1, 2, 3, 4, 5.5, 7.75])
+        self.assertEqual([round(time - times[0], 3) for time in times], [0, 1, 2, 3, 4, 5, 6])
         self.assertEqual([self.answer(address) for address in addresses], [True] + [False] * 6)
 
     def test_a_hung_server_is_waited_for_once_though_it_has_a_name_and_a_number(self):
@@ -219,6 +219,21 @@ class ConnectorTest(unittest.TestCase):
         self.connector.disconnected()
         replicas = []
         self.assertLess(self.time_to_dial(lambda a: is_replica(a) and (replicas.append(a) or len(replicas) == 3), hung=True), 4.1)
+
+    def test_replicas_that_are_still_hung_after_an_outage_are_soon_passed(self):
+        for outage in range(5 * SECOND, 60 * SECOND, SECOND // 3):
+            self.start(*(f"r{i}:1" for i in range(5)))
+            ends, pending = self.now + outage, {}  # each attempt, with when it times out
+            while self.now < ends or all(address < "r2:1" for address in pending):
+                if address := self.connector.next_address(self.now, has_session=True):
+                    self.connector.reached(self.now, address)
+                    pending[address] = self.now + 6 * SECOND
+                    continue
+                self.now = min(self.connector.deadline(), *pending.values(), ends if self.now < ends else NEVER)
+                for address in [address for address, until in pending.items() if until <= self.now]:
+                    del pending[address]
+                    self.connector.failed(address, TimeoutError())
+            self.assertLess(self.now - ends, 4 * SECOND, outage)
 
     def test_refusals_send_nobody_to_the_replicas(self):
         self.open_among_many()

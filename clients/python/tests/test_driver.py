@@ -175,7 +175,7 @@ class DriverTest(unittest.TestCase):
 
     def test_a_hung_server_keeps_no_thread_from_the_dial_of_a_sound_one(self):
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
-        self.patch(connector, "MIN_HANDSHAKE_WAIT", SECOND // 100)
+        self.patch(connector, "HANDSHAKE_WAIT", SECOND // 100)
         with socket.create_server(("127.0.0.1", 0)) as hung:
             addresses = ["127.0.0.1:%d" % address[1] for address in (hung.getsockname(), self.cell.listener.address)]
             self.patch(AddressBook, "round", lambda book: addresses)

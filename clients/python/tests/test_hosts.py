@@ -70,6 +70,22 @@ class HostsTest(unittest.TestCase):
         with socket.create_server(("127.0.0.1", 0)) as hung:
             self.connect(self.host("all", hung.getsockname(), self.closing_server(), self.cell().listener.address))
 
+    def test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled(self):
+        self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
+        self.patch(_hosts, "_failed_at", {})
+        cell, accepted = self.cell(), []
+
+        def answer_the_first_once_there_are_two(sock):
+            self.addCleanup(sock.close)
+            accepted.append(sock)
+            if len(accepted) == 2:
+                cell.take(accepted[0])
+
+        listeners = [Listener(answer_the_first_once_there_are_two) for _ in range(2)]
+        for listener in listeners:
+            self.addCleanup(listener.stop)
+        self.connect(self.host("all", *(listener.address for listener in listeners)))
+
     @unittest.skipUnless(sys.platform == "linux", "a full queue drops packets there")
     def test_a_slow_answer_joins_the_dial_of_an_old_address_that_is_silent(self):
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)

@@ -4,7 +4,7 @@ With no connection it goes round all the addresses that it knows. With one it di
 searches or a proxy asks it to move, and the present connection is kept until the next has been made.
 An attempt that is slow is not given up: the next is begun beside it, and the first to be welcomed wins.
 That is done soon if the attempt has no TCP connection, since a firewall may be dropping its packets. A
-handshake is given longer, and after a few longer each time, since a fleet that is short of CPU has too many already.
+handshake is given longer, since a fleet that is short of CPU has too many already.
 Once two addresses have been silent the replicas come first: proxies may all be lost together, but a cell
 that can serve has a majority of its replicas (P10).
 """
@@ -21,8 +21,7 @@ from .protocol import MILLISECOND, NEVER, SECOND, to_error
 from .vote import CellVote
 
 STAGGER = 200 * MILLISECOND  # from the start of an attempt that has no TCP connection to that of the next
-MIN_HANDSHAKE_WAIT, MAX_HANDSHAKE_WAIT = SECOND, 6 * SECOND
-HUNG_SERVERS = 3  # how many handshakes may be slow before the client suspects that it is slow itself
+HANDSHAKE_WAIT = SECOND  # from the TCP connection of an attempt that has no answer to the start of the next
 SILENCES_BEFORE_REPLICAS = 2  # a replica soon sends the client on to a proxy, if any is of use
 MIN_BACKOFF, MAX_BACKOFF = 25 * MILLISECOND, SECOND  # between rounds
 RECONNECT_JITTER = 50 * MILLISECOND  # spreads out the clients of a dead proxy, who all find out at one moment
@@ -55,8 +54,6 @@ class Connector:
         self._dialling: set[str] = set()
         self._handshakes: dict[str, int] = {}  # of those, the ones that have connected, each with how long we wait for it
         self._peers: dict[str, tuple[str, int]] = {}  # where each that has connected leads, if that is known
-        self._handshake_wait = MIN_HANDSHAKE_WAIT
-        self._slow_handshakes = 0  # since a connection was last of use
         self._latest = ""  # the address that was dialled last, until it is counted as silent
         self._silences = 0  # in this round and the search before it
         self._round: deque[str] = deque()  # what is left of it
@@ -75,11 +72,7 @@ class Connector:
     def next_address(self, now: int, has_session: bool) -> str | None:
         """Return an address that the caller is to dial now. It must report the outcome."""
         while now >= self.deadline():
-            if self._handshakes:
-                self._handshakes.clear()
-                self._slow_handshakes += 1
-                if self._slow_handshakes > HUNG_SERVERS:
-                    self._handshake_wait = min(self._handshake_wait * 3 // 2, MAX_HANDSHAKE_WAIT)
+            self._handshakes.clear()
             if self._latest in self._dialling:
                 self._latest, self._silences = "", self._silences + 1
             if not self._present and not self._round:
@@ -112,10 +105,6 @@ class Connector:
         self._round, self._rounds, self.refusal = deque(self.book.round()), self._rounds + 1, self._refusal
         self._repeats.clear()
 
-    def shared_name_timeout(self) -> int:
-        """Return when to give up a handshake with one of a name's several servers. The others are not dialled until it has ended."""
-        return 2 * self._handshake_wait
-
     def resolved(self, address: str, others: int) -> None:
         """Note how many servers beside one a host name stands for. They count even if none can be reached."""
         if others and address in self.book.given and address not in self._others:
@@ -128,13 +117,19 @@ class Connector:
         A server may be known both by name and by number. If it is keeping one attempt waiting, the other gets no more time.
         """
         if peer not in self._peers.values():
-            self._handshakes[address] = now + self._handshake_wait
+            self._handshakes[address] = now + HANDSHAKE_WAIT
         if peer:
             self._peers[address] = peer
 
-    def failed(self, address: str, error: Exception, server: Server = ONLY_SERVER) -> None:
-        """Note an attempt that made no connection."""
+    def gave_way(self, address: str, server: Server) -> None:
+        """Note a slow handshake with one of a name's several servers. It goes on, and the name may be dialled again beside it."""
         self._ended(address)
+        self._try_other_servers(address, server)
+
+    def failed(self, address: str, error: Exception, server: Server = ONLY_SERVER, *, gave_way: bool = False) -> None:
+        """Note an attempt that made no connection."""
+        if not gave_way:
+            self._ended(address)
         self._vote.ended(address)
         self._note_failure(address, server, error, other_cell=False)
 
@@ -145,12 +140,15 @@ class Connector:
             if self._to_answer <= 0:
                 self._candidates.clear()
 
-    def answered(self, address: str, remote: str, welcome: messages.Welcome, *, outdated: bool, server: Server = ONLY_SERVER) -> bool:
+    def answered(
+        self, address: str, remote: str, welcome: messages.Welcome, *, outdated: bool, server: Server = ONLY_SERVER, gave_way: bool = False
+    ) -> bool:
         """Note a server's answer to a hello, and report whether to use that connection in place of any other.
 
         It is outdated if the session has been opened since, so that the hello did not name it.
         """
-        self._ended(address)
+        if not gave_way:
+            self._ended(address)
         self._vote.ended(address, welcome.cell_id)
         other_cell = self.book.is_other_cell(welcome)
         error = to_error(welcome.error) if welcome.error else None
@@ -230,7 +228,7 @@ class Connector:
     def renewed(self) -> None:
         """Note that the connection has been of use."""
         self._round.clear()
-        self._rounds, self._slow_handshakes, self._handshake_wait = 0, 0, MIN_HANDSHAKE_WAIT
+        self._rounds = 0
 
     def disconnected(self) -> None:
         self._present = ()
