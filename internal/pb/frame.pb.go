@@ -568,7 +568,7 @@ type ServerFrame struct {
 	// It travels alone. Unless it is the last, the server now waits for another allowance.
 	Fragment     []byte `protobuf:"bytes,44,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	LastFragment bool   `protobuf:"varint,45,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"` // the frame is now whole
-	// With pong: calls have waited for seconds on the proxy's link to the master, which is too narrow for them. Move as
+	// With pong, or a renewal while a read is unanswered: calls have waited for seconds on the proxy's link to the master, which is too narrow for them. Move as
 	// for cut_off, but only a few times for one call, since every link may be as narrow and each move starts it again.
 	Congested bool `protobuf:"varint,46,opt,name=congested,proto3" json:"congested,omitempty"`
 	// Each of the replies is OVERLOADED because the proxy had no room for its request. That sending went no further.

@@ -26,6 +26,10 @@ These are single runs of the real programs, with a round trip of 20 ms, a queue 
 | 16 such writes at once, at 1 Mbit/s | 1 in 20 s; both sessions in jeopardy | 8; no jeopardy |
 | 16 such reads at once, at 1 Mbit/s | the bystander waited 6.5 s | 0.4 s |
 
+The fix at first caused a new bug. A watcher used to learn that its proxy was congested because its late renewal made it ping. With prompt renewals it stayed, and beside a flood of large reads
+at 1 or 2 Mbit/s it heard of changes 15 to 19 s late. Now a renewal says `congested` to a client that has a read unanswered. In the same runs the watcher was then 2.3 s late as before, or skipped one change of those made every 3 s.
+Older clients heed that too.
+
 ## What stays open
 
 Nothing can pass what TCP has sent. At 60 kbit/s, and sometimes at 100, the old fault still shows, and fragments of 8 KiB did no better than those of 16.
@@ -33,12 +37,14 @@ A follower that carries a tunnel, or any other relay of TCP, has buffers of its 
 
 ## Test
 
-`TestUrgentFramePassesALargeOneThatHasBeenBegun` and `TestLargeBatchesGoInFragmentsOnlyToAProxyThatTakesThem`. `TestInterleavedFramesStayWholeAndInOrder` and `TestBatchWhoseFragmentsArriveSlowlyIsReported`
+`TestUrgentFramePassesALargeOneThatHasBeenBegun`, `TestARenewalTellsAWaitingWatcherOfCongestion` and `TestLargeBatchesGoInFragmentsOnlyToAProxyThatTakesThem`. `TestInterleavedFramesStayWholeAndInOrder` and `TestBatchWhoseFragmentsArriveSlowlyIsReported`
 guard what the fix must not break. `TestKnownIssueSlowCallIsSentAgainBehindItself` is still expected to fail, since its network holds everything back.
 
 ## Cost
 
 The proxies' protocol has five new fields. An end sends fragments only if the other has offered to take them, so older programs are not affected, and not mended.
+
+A watch over HTTP cannot move. On a link so narrow that the server's own session used to go into jeopardy, which ended the watch, it should now wait behind the large reads. We did not measure that.
 
 Large batches are copied more often. On one machine with three cores, a flood of large writes made between two thirds and all as many as before, in noisy runs. Over a wide link with a round trip of 100 ms, large writes were
 as many, and large reads a fifth fewer. With 400 ms there was no loss.

@@ -173,6 +173,15 @@ func (c *client) findCall(id uint64) *call {
 	return c.calls[id]
 }
 
+func (c *client) awaitsRead() bool {
+	for _, k := range c.calls {
+		if k.Read != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *client) addCall(k *call) {
 	c.calls[k.Id] = k
 	c.callBytes += k.size

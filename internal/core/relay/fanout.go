@@ -59,6 +59,10 @@ func (r *Relay) toSession(token uint64, f *pb.ServerFrame) {
 	}
 	r.stats.Invalidations += uint64(len(f.Invalidations))
 	c.noteLeaseFrame(r.now, f)
+	if f.Renewal != nil { // which, unlike an invalidation, has a frame of its own
+		// A watcher does not ping, since its read may rightly wait, and its renewals pass the batches that hold that up.
+		f.Congested = r.connectivity.congested && c.awaitsRead()
+	}
 	r.out.ToClient(c.id, f, !f.Ended) // the end must not overtake the last replies
 }
 

@@ -99,6 +99,27 @@ func TestAProxyIsCongestedOnlyWhileCallsWaitForItsLink(t *testing.T) {
 	}
 }
 
+func TestARenewalTellsAWaitingWatcherOfCongestion(t *testing.T) {
+	for _, c := range []struct{ narrow, waits bool }{{true, true}, {true, false}, {false, true}} {
+		w := newWorld()
+		w.relay.Register(Registration{Addr: "proxy:1"})
+		w.narrow = c.narrow
+		w.relay.Connect(2, nil, 200)
+		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Read: &pb.Read{Name: "/large"}}}})
+		f := &pb.ClientFrame{KeepAlive: 1}
+		if c.waits {
+			f.Requests = []*pb.Request{{Id: 1, Read: &pb.Read{Name: "/f", Wait: true}}}
+		}
+		w.relay.FromClient(w.now, 2, f)
+		w.run(2100 * time.Millisecond)
+		w.frames = nil
+		w.Receive(w.route("r1").active.id, &pb.Downlink{Epoch: 1, Renewed: &pb.KeepAlives{Sessions: []uint64{pb.Token(200, nil)}, Stamps: []int64{1}}})
+		if len(w.frames) != 1 || w.frames[0].Congested != (c.narrow && c.waits) {
+			t.Errorf("%+v: it was sent %v", c, w.frames)
+		}
+	}
+}
+
 // A report needs a packet, and at 100 kbit/s that takes more than two rounds.
 func TestAProxyIsCongestedThoughItsPacketsAreRare(t *testing.T) {
 	for packetTime, congested := range map[time.Duration]bool{
