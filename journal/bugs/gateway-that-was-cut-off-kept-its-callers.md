@@ -25,8 +25,11 @@ A caller loses that second at each further server that is cut off.
 With that fix, one sync that stalled for 4 s failed HTTP requests and watches, though no other server could have answered. Independent testing found it. A master that cannot commit gives no proxy credit for calls,
 and a replica's proxy took that for a fault of its own link. With stalls of 5.5 s injected into the log's sync, the HTTP tests of `cmd/bastion` failed so, as did the `curl` examples of four pages.
 
-Now the master sets `backlogged` in its reports once it has held its answers, or had no room for calls, for a second. `CutOffFor` counts from the last such report of the present master. A server that stops hearing
+Now the master sets `backlogged` in its reports once it has held its answers, or had no room for calls, for a second. `CutOffFor` leaves out the time between such reports of the present master. A server that stops hearing
 those reports, or whose master serves others again, fails its requests 2 s later. Only HTTP requests heed this. Clients of the libraries, and `/readyz`, are told what they were before.
+
+At first each such report began the count again. [Independent testing](../runs/testing-http-and-tls-fixes.md) showed that with syncs of 1.2 s a server that really was cut off then kept its callers for the whole timeout (`TestMomentsOfBacklogDoNotHideThatCallsAreStuck`).
+In that case it now failed them within 8.4 s, about as long as the other servers took to answer theirs.
 
 A pong cannot show that the calls have arrived, since it does not say which ping it answers. To spare only cells of one replica would not do, since all the disks of a larger one can stall together.
 

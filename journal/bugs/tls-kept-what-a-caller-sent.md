@@ -19,6 +19,7 @@ Package tls keeps three things that a caller can make large:
   So when that budget is full, the largest holder gives way. Package tls offers no way to do this, so `trust/buffers.go` reaches three of its fields by reflection.
   With a release of Go that lacks them, those buffers are neither freed nor charged, and the first test below fails.
 - A certificate that is not in a verified chain is dropped as soon as the chain has been checked. The caller is not refused for it.
+  At first copies of one in the chain were kept. [Independent testing](../runs/testing-http-and-tls-fixes.md) made each connection hold 100 KiB with those, and the first test below has that case now.
 - A stranger whose hello is over 5 KiB takes two places. An honest hello is about 2 KiB.
 
 A hostile connection now keeps at most 36 KiB that is not charged. Connections of HTTP were already charged 192 KiB, and those between servers are few, so neither has its buffers trimmed. Outside Linux there is no poller, and no connection has.

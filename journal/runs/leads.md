@@ -45,3 +45,7 @@ That answer is true, and the handle reaches nothing of the new node. The cell te
 
 It is no bug of Bastion's. Between 0.8 and 1.8 GB the Go runtime sometimes cannot reserve its heap, and the program dies. In one trial at each of nine limits, that happened to `bastion lock` of `a02c09d`
 and of `847fe015` alike, and at 1.2 and 1.3 GB even to `bastion ls`. A holder that dies keeps its lock for its lease and lock-delay, as P6 says that it must.
+
+## A chunked `PUT` with a wrong `Content-Length`
+
+Over HTTP/1.1 it is applied, with the whole of its body. That is no bug: RFC 9112 has chunks override the length, and nothing that was sent is lost. The documentation had seemed to promise a refusal, and now says this.

@@ -26,17 +26,18 @@ type connectivity struct {
 	linkState
 	outage bool // the proxies that were last asked had no master either
 
-	backloggedAt clock.Instant // when the master last said that it keeps every proxy's calls waiting
+	backloggedAt clock.Instant // when the master's last report came, if that said that it keeps every proxy's calls waiting
 
 	// These are zero unless it is cut off.
 	cutOffAt     clock.Instant
+	excused      time.Duration // the time since then for which the master was backlogged
 	peersChecked bool
 	peersServe   bool // every check has found one that had a master
 }
 
 func (c *connectivity) update(now clock.Instant, links linkState) {
 	if !links.cutOff {
-		c.cutOffAt, c.peersChecked, c.peersServe = 0, false, false
+		c.cutOffAt, c.excused, c.peersChecked, c.peersServe = 0, 0, false, false
 	} else if !c.cutOff {
 		c.cutOffAt = now
 	}
@@ -48,7 +49,20 @@ func (c *connectivity) cutOffFor(now clock.Instant) time.Duration {
 	if !c.cutOff {
 		return 0
 	}
-	return now.Sub(max(c.cutOffAt, c.backloggedAt))
+	return now.Sub(c.cutOffAt) - c.excused
+}
+
+// noteReport takes the master's word. The time between two reports that both say that it is backlogged is excused.
+func (c *connectivity) noteReport(now clock.Instant, backlogged bool) {
+	since := c.backloggedAt
+	c.backloggedAt = 0
+	if !backlogged {
+		return
+	}
+	c.backloggedAt = now
+	if c.cutOff && since != 0 {
+		c.excused += now.Sub(max(since, c.cutOffAt))
+	}
 }
 
 func (c *connectivity) needsPeerCheck() bool { return c.cutOff && !c.peersChecked }

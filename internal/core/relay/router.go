@@ -117,8 +117,8 @@ func (r *Router) Receive(id LinkID, d *pb.Downlink) {
 	if l == rt.active && rt.to.Name == r.relay.Master() && r.showsProgress(d) {
 		r.unservedRounds = 0
 	}
-	if l == rt.active && rt.to.Name == r.relay.Master() && d.Report.GetBacklogged() {
-		r.relay.connectivity.backloggedAt = r.relay.now
+	if l == rt.active && rt.to.Name == r.relay.Master() && d.Report != nil {
+		r.relay.connectivity.noteReport(r.relay.now, d.Report.Backlogged)
 	}
 	if l == rt.active && showsArrival(d) {
 		rt.missedRounds = 0

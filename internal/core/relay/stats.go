@@ -16,7 +16,7 @@ type Stats struct {
 	Via                   string // the follower through which it reaches the master, if any
 	MaxClients            int    // filled in by whoever owns the sockets
 
-	CutOffFor time.Duration // how long it has been cut off from the cell, since the master was last backlogged; zero if it is not
+	CutOffFor time.Duration // how long it has been cut off from the cell, less the time that the master was backlogged; zero if it is not
 }
 
 // Stats takes constant time.

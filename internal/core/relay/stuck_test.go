@@ -75,6 +75,21 @@ func TestTheTimeThatTheMasterIsBackloggedIsNotTimeCutOff(t *testing.T) {
 	}
 }
 
+// A master with slow disks is backlogged for a moment in each sync, and serves other proxies in between.
+func TestMomentsOfBacklogDoNotHideThatCallsAreStuck(t *testing.T) {
+	w := newWorld()
+	w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{{Id: 1, Change: &pb.Change{}}}})
+	for range 5 {
+		w.backlogged = ""
+		w.run(time.Second)
+		w.backlogged = "r1"
+		w.run(300 * time.Millisecond)
+	}
+	if got := w.relay.Stats().CutOffFor; got < 2*time.Second {
+		t.Errorf("it has been cut off for only %v", got)
+	}
+}
+
 // Each change of master or of link sends the calls afresh, on a link that answers pings until they block it.
 func TestNewLinksDoNotHideThatCallsAreStuck(t *testing.T) {
 	w := newWorld()

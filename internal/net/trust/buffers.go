@@ -76,7 +76,7 @@ func cutDown(b *bytes.Buffer) { *b = *bytes.NewBuffer(append([]byte(nil), b.Byte
 // those for as long as the connection, and 14 KiB of them can take fifty times that once they are parsed.
 func dropUnusedCertificates(shown []*x509.Certificate, verified []chain) {
 	for i, cert := range shown {
-		if !slices.ContainsFunc(verified, func(c chain) bool { return slices.ContainsFunc(c, cert.Equal) }) {
+		if !slices.ContainsFunc(verified, func(c chain) bool { return slices.Contains(c, cert) }) { // not Equal, which would keep each copy
 			shown[i] = shown[0]
 		}
 	}

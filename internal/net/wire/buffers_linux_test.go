@@ -150,6 +150,7 @@ func TestHostileConnectionsKeepLittleThatIsNotCharged(t *testing.T) {
 			return s.AppendHandshake(largeFrames(s), part)
 		}},
 		"a certificate beside its own": {certificates: [][]byte{costlyCertificate(t)}, send: largeFrames},
+		"copies of its own":            {certificates: slices.Repeat(port.client.Certificate[:1], 20), send: largeFrames},
 	} {
 		memory := fair.NewEvictingPool(fair.Fixed(1 << 30))
 		port.connect(t, p, memory, c.certificates, c.send) // for what is made only once
