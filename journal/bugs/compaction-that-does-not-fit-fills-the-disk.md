@@ -30,3 +30,33 @@ The review added `TestStoreThatFoundItsDiskFullPutsOffCompactionsThatMayNotFit`,
 ## Cost
 
 A replica whose disk fills during a large compaction restarts, where it used to wait, and under load does so again every five minutes until the compaction fits. If the disk is still full after that, it takes no part in the cell until there is room.
+
+## It came back: old values filled the disk
+
+Found by independent testing of the real programs. Another program took 185 to 215 MiB of one disk of 400, so the other two replicas went on taking overwrites of 90 MiB of files.
+In 4 runs of 4 that replica's store grew to 167 MiB or more, and it stayed `full` after the load and after a restart. The first reproduction also still failed now and then. No data was lost.
+
+**Cause.** The only way to free a blob file that still held a live value was to copy the whole store. Once that did not fit, the store counted as full, and a full store
+saves without waiting, so that deletions get through. It saved the majority's overwrites too, until no room was left. None of its files was a leftover.
+
+**Fix.**
+
+- If a copy does not fit, or would take over a third of the disk, the store frees the blob files with the most old values, a few at a time (`storage/relocate.go`).
+  It saves their live records again, unchanged, using at most half of the free room. Pebble can rewrite a blob file by itself, but it panics if that file is corrupt, and earlier releases would not find the new one.
+- A full store with less than a quarter of its disk free waits for that work after each 32nd of the disk that it saves. If there is nothing to remove it goes on, so deletions still get through.
+- On a disk of under 2 GiB compactions write smaller files. A file of 32 MiB could be too large to move.
+- The master offered a snapshot to the full replica five times a second, and logged each failure. It now waits 2 s if the follower says that it is backlogged, and logs one failure a minute.
+
+**Test.** `TestOldValuesDoNotFillADiskThatHasNoRoomForACopy`, `TestFullStoreKeepsTheRoomToRemoveOldValues`, `TestRelocationUndoesNoSave`, `TestRelocationChangesNothingWhereverThePowerIsCut`,
+`TestRelocationComesToAnEnd`, `TestSnapshotIsSentLessOftenToAFollowerWhoseDiskIsFull` and `TestFailuresToSendASnapshotAreLoggedOnceAMinute`.
+On the real programs the replica stayed well with 185, 200, 215 and 240 MiB taken, and the first reproduction passed.
+
+**Cost.** A store that is short of room copies live values more often, and its saves may pause. A follower that has just been given room waits up to 2 s for its snapshot. No format or protocol changed.
+
+## Still open
+
+A snapshot is received beside the old store. So a replica whose disk cannot hold the files twice, and its log, stays `full` once it has fallen behind the master's log:
+`TestSnapshotFitsADiskThatHoldsOneCopyOfTheFiles`. On the real programs that happened with 160 MiB for 90 MiB of files, after 12 s away under load. It could drop its store first, but a crash would then leave it with a disk that has lost data,
+and the cell with one fewer from which to recover (P7). Replicas that did so together could lose every copy but the master's. We left that choice to the operator, and have not tried it.
+
+A disk that has no room at all, because another program took the last of it or an earlier release filled it, also needs an operator to free some.

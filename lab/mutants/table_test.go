@@ -438,6 +438,8 @@ var table = []mutant{
 		in("consensus/logsize.go", "min(bytes, c.diskBytes/divisor)", "bytes")},
 	{"B2", "the store never rewrites its values", catcher{"storage", "TestOverwritesStayWithinTheStoresShare"},
 		in("storage/reclaim.go", "db.reclaimer.rewriting.Store(true)", "")},
+	{"B2", "old values stay if a copy of the store does not fit", catcher{"storage", "TestOldValuesDoNotFillADiskThatHasNoRoomForACopy"},
+		in("storage/relocate.go", "if len(chosen) == 0 {", "if len(chosen) >= 0 {")},
 	{"B2", "a partial write starts again from the beginning", catcher{"storage", "TestPartialWriteGoesOnFromWhereItStopped"},
 		in("storage/full.go", "f.File.Write(p[written:])", "f.File.Write(p[:len(p)-written])")},
 

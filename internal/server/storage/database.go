@@ -37,6 +37,8 @@ type database struct {
 	flusher      sync.WaitGroup
 	gets         sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
 
+	committing sync.Mutex // held for each commit, and by saveAgain from its read to its commit
+
 	mu             sync.Mutex
 	saved, durable progress
 	flushBegun     int64         // saved.bytes when the latest flush began
@@ -111,22 +113,33 @@ func (db *database) progress() (saved, durable progress) {
 // save must not run beside another save or close.
 func (db *database) save(at Position, records []Record) error {
 	db.awaitSpace()
-	saved, _ := db.progress()
-	// One flush's worth may be on its way to disk while another gathers.
-	if err := db.awaitDurable(saved.bytes - 2*db.flushSize); err != nil {
+	if err := db.awaitFlushes(); err != nil {
 		return err
 	}
 	batch, err := db.newBatch(at, records)
 	if err != nil {
 		return err
 	}
+	db.committing.Lock()
+	defer db.committing.Unlock()
+	return db.commit(batch, at.Index)
+}
+
+// awaitFlushes lets one flush's worth be on its way to disk while another gathers, and no more.
+func (db *database) awaitFlushes() error {
+	saved, _ := db.progress()
+	return db.awaitDurable(saved.bytes - 2*db.flushSize)
+}
+
+// commit applies and closes a batch, after which the records are as of index. The caller holds committing.
+func (db *database) commit(batch *pebble.Batch, index uint64) error {
 	size := int64(batch.Len())
 	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return db.fail(err)
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.saved = progress{at.Index, saved.bytes + size}
+	db.saved = progress{index, db.saved.bytes + size}
 	if db.saved.bytes-db.flushBegun >= db.flushSize {
 		db.requestFlush()
 	}

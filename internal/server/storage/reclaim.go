@@ -8,6 +8,10 @@ package storage
 //  1. It compacts all the tables, and leaves the values where they are. That is cheap, frees
 //     the blob files that nothing refers to, and shows exactly how much is live.
 //  2. If that was not enough, and a copy fits, it rewrites the live values into new files.
+//  3. If a copy does not fit, it frees a few files at a time (relocate.go).
+//
+// A Store that cannot get back within its share is full. It goes on saving, since deletions are what
+// will help. But near the end of the disk it waits for Reclaim, or old values would take the room to remove them.
 
 import (
 	"context"
@@ -47,6 +51,7 @@ type Headroom struct {
 type reclaimer struct {
 	// These are set by Headroom.
 	blockSaves  atomic.Bool // the Store is over its share, and waiting will help
+	urgent      atomic.Bool // it is full, and its saves wait for the next Reclaim
 	lowOnSpace  atomic.Bool // a copy of the live records may not fit
 	pinnedSince time.Time   // since when Views have kept it over; zero if they do not
 	evictions   atomic.Int64
@@ -54,7 +59,9 @@ type reclaimer struct {
 	// These are set by Reclaim.
 	running   atomic.Bool
 	rewriting atomic.Bool // it is at step 2
-	exhausted atomic.Bool // the last could not make room
+	exhausted atomic.Bool // the last could not bring the Store within its share
+	// cleanAt is how many bytes had been saved when one last began that found nothing that it could remove.
+	cleanAt   atomic.Int64
 	notBefore time.Time
 	waited    time.Duration // by the last, for files to be removed
 }
@@ -115,7 +122,7 @@ func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
 	r.lowOnSpace.Store(used.live+space.LogBytes()/2 > space.Free)
 	db.hold.update(used.tables <= space.Free, now)
 	switch {
-	case room >= 0 || db.users.Load() == 1 || used.current > space.storeBytes():
+	case room >= 0 || !db.hasViews() || used.current > space.storeBytes():
 		r.pinnedSince = time.Time{}
 	case r.pinnedSince.IsZero():
 		r.pinnedSince = now
@@ -124,8 +131,11 @@ func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
 		r.pinnedSince = now
 	}
 	full := room < 0 && r.exhausted.Load() && r.pinnedSince.IsZero()
-	r.blockSaves.Store(room < 0 && !full)
-	pinned := !r.pinnedSince.IsZero() && now.Sub(r.pinnedSince) >= briefPin || full && db.users.Load() > 1
+	saved, _ := db.progress()
+	urgent := full && space.Free < space.reserve() && saved.bytes-r.cleanAt.Load() > space.slack()
+	r.urgent.Store(urgent)
+	r.blockSaves.Store(room < 0 && !full || urgent)
+	pinned := !r.pinnedSince.IsZero() && now.Sub(r.pinnedSince) >= briefPin || full && db.hasViews()
 	return Headroom{Bytes: room, Full: full, Pinned: pinned}, nil
 }
 
@@ -142,7 +152,7 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 		r.exhausted.Store(false)
 		return nil
 	}
-	if began.Before(r.notBefore) {
+	if began.Before(r.notBefore) && (!r.urgent.Load() || db.hasViews()) {
 		return nil
 	}
 	r.running.Store(true)
@@ -151,9 +161,13 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	defer db.waiters.Add(-1)
 
 	r.waited = 0
-	helped, err := db.reclaim(ctx, measure, fileBytes)
-	r.exhausted.Store(!helped)
-	if !helped {
+	saved, _ := db.progress()
+	result, err := db.reclaim(ctx, measure, fileBytes)
+	r.exhausted.Store(result != madeRoom)
+	if result == foundNothing {
+		r.cleanAt.Store(saved.bytes)
+	}
+	if result == foundNothing || result == keptByViews {
 		r.notBefore = time.Now().Add(max(reclaimPause, 4*(time.Since(began)-r.waited)))
 	}
 	if ctx.Err() != nil || db != s.current() {
@@ -162,28 +176,56 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	return err
 }
 
-// reclaim reports whether it removed enough to be worth the work.
-func (db *database) reclaim(ctx context.Context, measure func() Space, fileBytes int64) (helped bool, err error) {
+// A reclaimResult says what came of a Reclaim.
+type reclaimResult int
+
+const (
+	foundNothing reclaimResult = iota // that it had room to remove, and that was worth the work
+	keptByViews                       // there are old values, but to move the live ones would free nothing yet
+	freedSome                         // but the live records alone take about all of the Store's share
+	madeRoom                          // the Store is within its share, or soon will be
+)
+
+func (db *database) hasViews() bool { return db.users.Load() > 1 }
+
+func (db *database) reclaim(ctx context.Context, measure func() Space, fileBytes int64) (reclaimResult, error) {
 	space, used := measure(), db.usage()
-	slack := space.Capacity / 32
+	slack := space.slack()
 	if min(used.tables, fileBytes+slack) > space.Free {
-		return false, nil
+		return foundNothing, nil
 	}
 	if err := db.compactAll(ctx); err != nil {
-		return false, err
+		return foundNothing, err
 	}
 	space, used = measure(), db.usage()
 	if used.current <= space.reclaimAbove()-slack {
-		return true, nil
+		return madeRoom, nil
 	}
 	// Saves have gone on meanwhile, and some of what is counted as live is old again.
 	live := min(used.live, fileBytes+max(used.tables, slack))
-	if used.current-live < slack || !db.awaitRoomForCopy(ctx, measure, used.current, live) {
-		return used.current <= space.reclaimAbove(), nil
+	hasOldValues := used.current-live >= slack
+	// Only a third of the disk is set aside for a copy. A larger one may fit now, but not beside the saves that go on meanwhile.
+	if hasOldValues && live <= space.Capacity/3 && db.awaitRoomForCopy(ctx, measure, used.current, live) {
+		db.reclaimer.rewriting.Store(true)
+		defer db.reclaimer.rewriting.Store(false)
+		return madeRoom, db.compactAll(ctx)
 	}
-	db.reclaimer.rewriting.Store(true)
-	defer db.reclaimer.rewriting.Store(false)
-	return true, db.compactAll(ctx)
+	switch {
+	case used.current <= space.reclaimAbove():
+		return madeRoom, nil
+	case !hasOldValues:
+		return foundNothing, nil
+	case db.hasViews():
+		return keptByViews, nil
+	}
+	freed, err := db.relocate(ctx, measure)
+	switch {
+	case !freed:
+		return foundNothing, err
+	case live+slack > space.storeBytes():
+		return freedSome, err
+	}
+	return madeRoom, err
 }
 
 // awaitRoomForCopy reports whether the disk has room for a copy of the live records. The files that a compaction
@@ -192,7 +234,7 @@ func (db *database) awaitRoomForCopy(ctx context.Context, measure func() Space, 
 	const poll = 50 * time.Millisecond
 	for r := &db.reclaimer; ; r.waited += poll {
 		space := measure()
-		coming := current+live+space.LogBytes() <= space.Capacity && db.users.Load() == 1
+		coming := current+live+space.LogBytes() <= space.Capacity && !db.hasViews()
 		if live <= space.Free || !coming || r.waited >= maxRemovalWait || ctx.Err() != nil {
 			return live <= space.Free
 		}

@@ -32,6 +32,13 @@ func (s Space) storeBytes() int64 { return s.Capacity / 2 }
 // reclaimAbove is the size from which the Store removes old values. Saves can go on meanwhile, up to storeBytes.
 func (s Space) reclaimAbove() int64 { return s.Capacity / 8 * 3 }
 
+// slack is the least that is worth a Reclaim's work.
+func (s Space) slack() int64 { return s.Capacity / 32 }
+
+// reserve is the free room that a Store which is over its share does not give to old values. The Log
+// may need some, and the Store needs the rest to remove them.
+func (s Space) reserve() int64 { return s.Capacity / 4 }
+
 // unlimited stands for a disk whose size cannot be known.
 const unlimited = math.MaxInt64 / 4
 

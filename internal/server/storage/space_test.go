@@ -140,9 +140,17 @@ type smallStore struct {
 	index    uint64
 	want     map[string]string
 	rng      *rand.Rand
+	large    bool // its values are of largeValue bytes, and not smallValue
 }
 
-const smallValue = 4 << 10
+const smallValue, largeValue = 4 << 10, 32 << 10
+
+func (s *smallStore) valueSize() int {
+	if s.large {
+		return largeValue
+	}
+	return smallValue
+}
 
 func newSmallStore(t *testing.T, capacity int64) *smallStore {
 	d := openFormatted(testOptions(vfs.NewMem()))
@@ -156,7 +164,7 @@ func (s *smallStore) space() Space {
 }
 
 func (s *smallStore) write(key int, remove bool) {
-	r := Record{Key: fmt.Appendf(nil, "%04d", key), Value: randomBytes(s.rng, smallValue), Delete: remove}
+	r := Record{Key: fmt.Appendf(nil, "%04d", key), Value: randomBytes(s.rng, s.valueSize()), Delete: remove}
 	s.want[string(r.Key)] = string(r.Value)
 	if remove {
 		delete(s.want, string(r.Key))
@@ -170,7 +178,7 @@ func (s *smallStore) maintain() Headroom {
 	check(s.Sync())
 	time.Sleep(2 * reclaimPause)
 	must(s.Headroom(s.space(), time.Now()))
-	check(s.Reclaim(context.Background(), s.space, int64(len(s.want))*smallValue))
+	check(s.Reclaim(context.Background(), s.space, int64(len(s.want)*s.valueSize())))
 	time.Sleep(time.Second) // for the old files to be removed
 	return must(s.Headroom(s.space(), time.Now()))
 }

@@ -1,0 +1,193 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// newCrowdedStore returns a store whose live values take the given percentage of its disk.
+func newCrowdedStore(t *testing.T, files int, percent int64) *smallStore {
+	s := newSmallStore(t, int64(files)*largeValue*100/percent)
+	// So that Pebble's manifest and a flush are small parts of the disk, as they are of a real one.
+	s.large, s.dir.opts.FlushSize = true, largeValue*3/2
+	s.reopen()
+	for i := range files {
+		s.write(i, false)
+	}
+	// The store was last rewritten when its disk was larger.
+	s.live.reclaimer.rewriting.Store(true)
+	check(errors.Join(s.Sync(), s.live.compactAll(t.Context())))
+	s.live.reclaimer.rewriting.Store(false)
+	s.maintain()
+	return s
+}
+
+func (s *smallStore) hasWhatWasWritten() bool {
+	got := newCollector()
+	must(s.Load(got.visit))
+	return maps.Equal(got.contents, s.want)
+}
+
+// The other replicas have room, so overwrites keep coming, though no copy of this store fits beside it.
+func TestOldValuesDoNotFillADiskThatHasNoRoomForACopy(t *testing.T) {
+	for _, percent := range []int64{40, 60} {
+		synctest.Test(t, func(t *testing.T) {
+			const files = 64
+			s := newCrowdedStore(t, files, percent)
+			for i := range files {
+				s.write(s.rng.IntN(files), false)
+				if i%4 != 3 {
+					continue
+				}
+				for range 2 {
+					s.maintain()
+				}
+				if used := s.capacity - s.space().Free; used*100 > s.capacity*(percent+15) {
+					t.Fatalf("after %d overwrites of files that take %d%% of the disk, it is %d%% full", i, percent, used*100/s.capacity)
+				}
+			}
+			if room := s.maintain(); room.Full != (percent > 50) || !s.hasWhatWasWritten() {
+				t.Errorf("with files that take %d%% it has %+v, or other contents", percent, room)
+			}
+		})
+	}
+}
+
+func TestFullStoreKeepsTheRoomToRemoveOldValues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files = 64
+		s := newCrowdedStore(t, files, 60)
+		for s.space().Free >= s.space().reserve() {
+			s.write(s.rng.IntN(files), false)
+			check(s.Sync())
+			time.Sleep(time.Second) // for compactions to end, and their old files to be removed
+		}
+		saveWaits := func() bool {
+			must(s.Headroom(s.space(), time.Now()))
+			saved := make(chan error, 1)
+			go func() { saved <- s.Save(nil, s.index, nil) }()
+			time.Sleep(time.Second)
+			waits := len(saved) == 0
+			s.live.reclaimer.blockSaves.Store(false)
+			check(<-saved)
+			return waits
+		}
+		if !saveWaits() {
+			t.Error("old values may take the last of the disk")
+		}
+		// Now there is still no reserve, but nor are there old values. Only deletions can help, so they must be saved.
+		s.capacity = s.capacity * 3 / 4
+		for range 20 {
+			s.maintain()
+		}
+		if room := s.maintain(); !room.Full || s.space().Free >= s.space().reserve() || saveWaits() {
+			t.Errorf("with %+v of %+v, saves wait for what cannot come", room, s.space())
+		}
+	})
+}
+
+func TestRelocationComesToAnEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files, size = 1024, 512 // the smallest values in blob files, where most of a file is overhead
+		s := newSmallStore(t, files*size*3/2)
+		for i := range files * 5 / 4 {
+			s.index++
+			check(s.Save(nil, s.index, []Record{{Key: fmt.Appendf(nil, "%04d", i*7%files), Value: randomBytes(s.rng, size)}}))
+		}
+		check(s.Sync())
+		for range 20 {
+			time.Sleep(time.Second)
+			if must(s.live.reclaim(t.Context(), s.space, files*size)) == foundNothing {
+				return
+			}
+		}
+		t.Error("an idle store goes on moving its values")
+	})
+}
+
+func plentyOfRoom() Space { return Space{Free: 1 << 30} }
+
+func TestRelocationUndoesNoSave(t *testing.T) {
+	const files = 32
+	s := newSmallStore(t, 1<<30)
+	ctx, cancel := context.WithCancel(t.Context())
+	var relocating sync.WaitGroup
+	defer relocating.Wait()
+	defer cancel()
+	every := map[uint64]bool{}
+	for id := range uint64(1 << 12) {
+		every[id+1] = true
+	}
+	relocating.Go(func() {
+		for ctx.Err() == nil {
+			must(s.live.saveAgain([]byte{recordPrefix}, every))
+		}
+	})
+	for round := range 20 {
+		for i := range files {
+			s.write(i, s.rng.IntN(4) == 0)
+		}
+		check(s.Sync())
+		if !s.hasWhatWasWritten() || s.Durable() != s.index {
+			t.Fatalf("in round %d the store has other contents, or is at %d and not %d", round, s.Durable(), s.index)
+		}
+	}
+}
+
+func TestRelocationChangesNothingWhereverThePowerIsCut(t *testing.T) {
+	const files = 32
+	disk := newTestDisk(vfs.NewCrashableMem())
+	d := openFormatted(testOptions(disk))
+	s := &smallStore{Store: must(d.OpenStore(0)), dir: d, want: map[string]string{}, rng: rand.New(rand.NewPCG(1, 1))}
+	s.live.hold.active.Store(true) // so that Pebble moves no values by itself
+	for _, step := range []int{1, 3} {
+		for i := 0; i < files; i += step {
+			s.write(i, step > 1 && i%2 == 0)
+		}
+		check(s.Sync())
+	}
+	var survivors []*vfs.MemFS
+	disk.cutPowerAtEverySync(func(mem *vfs.MemFS) { survivors = append(survivors, mem) })
+	if !must(s.live.relocate(t.Context(), plentyOfRoom)) {
+		t.Error("it found nothing to move")
+	}
+	check(errors.Join(s.Close(), d.Close()))
+	for i, mem := range survivors {
+		d := openFormatted(testOptions(mem))
+		s.Store = must(d.OpenStore(s.index))
+		if !s.hasWhatWasWritten() || s.Durable() != s.index {
+			t.Errorf("after power cut %d the store has other contents, or is at %d and not %d", i, s.Durable(), s.index)
+		}
+		check(errors.Join(s.Close(), d.Close()))
+	}
+}
+
+// The old store stays until the snapshot is whole, so a disk that could hold either cannot go from one to the other.
+func TestSnapshotFitsADiskThatHoldsOneCopyOfTheFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newCrowdedStore(t, 64, 60)
+		var snapshot bytes.Buffer
+		view := must(s.View())
+		check(errors.Join(view.WriteSnapshot(t.Context(), &snapshot, 0), view.Close()))
+		staged := must(s.Stage(&snapshot, nil))
+		defer staged.Discard()
+		knownbug.Expect(t, func() error {
+			if free := s.space().Free; free < 0 {
+				return fmt.Errorf("to receive it takes %d bytes of a disk of %d", s.capacity-free, s.capacity)
+			}
+			return nil
+		})
+	})
+}
