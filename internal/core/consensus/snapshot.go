@@ -59,6 +59,9 @@ func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
 	if ok {
 		// Until it has installed this one, it may seem to need another.
 		status, pause = raft.SnapshotFinish, 10*pause
+	} else if f.backlogged {
+		// Most likely its disk has no room for a snapshot, and that does not pass in a moment.
+		pause *= 10
 	}
 	f.retryAt = now.Add(pause)
 	n.raft.ReportSnapshot(idOf(peer), status)

@@ -161,3 +161,24 @@ func TestKnownIssueFollowerNeverCatchesUpUnderAFlood(t *testing.T) {
 		return errors.New("the follower has installed four snapshots, and has not caught up")
 	})
 }
+
+func TestSnapshotIsSentLessOftenToAFollowerWhoseDiskIsFull(t *testing.T) {
+	c, master, rest := cellWithSmallLogs(t)
+	r := rest[0]
+	r.crash()
+	c.write(master, 200)
+	c.streamTime = time.Hour
+	r.start()
+	r.node.SetDiskFull(true)
+	sending := func() bool { return master.node.streams[r.name] }
+	c.await("the stream begins", sending)
+	c.run(timeout)
+	master.node.SnapshotSent(master.clock(), r.name, false)
+	c.run(5 * timeout)
+	if sending() {
+		c.fail("it was sent again at once")
+	}
+	r.node.SetDiskFull(false)
+	c.streamTime = time.Millisecond
+	c.settle()
+}

@@ -40,6 +40,7 @@ type Replica struct {
 	watch     diskWatch
 	crawl     crawlMeter
 	snapshots snapshotGate
+	unsent    snapshotFailures
 	streams   storeStreams
 
 	ctx     context.Context

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -29,11 +30,27 @@ func (r *Replica) sendSnapshot(req consensus.SnapshotRequest, replicas []*pb.Add
 	if to := pb.FindAddress(replicas, req.Header.To); to != nil {
 		err = r.streamSnapshot(to, req.Header)
 	}
-	if err != nil {
+	if err == nil {
+		r.unsent.forget(req.Header.To)
+	} else if errors.Is(err, storage.ErrDamaged) || r.unsent.isNews(clock.Now(), req.Header.To) {
 		r.snapshotFailed("could not send a snapshot", req.Header.To, err)
 	}
 	r.inputs.postUrgent(func(now clock.Instant) { r.node.SnapshotSent(now, req.Header.To, err == nil) })
 }
+
+// snapshotFailures keeps a follower that refuses every snapshot from filling the master's log. It is safe for concurrent use.
+type snapshotFailures struct{ loggedAt sync.Map }
+
+// isNews reports whether a failure to send to peer should be logged: the first is, and then one a minute.
+func (f *snapshotFailures) isNews(now clock.Instant, peer string) bool {
+	if last, ok := f.loggedAt.Load(peer); ok && now.Sub(last.(clock.Instant)) < time.Minute {
+		return false
+	}
+	f.loggedAt.Store(peer, now)
+	return true
+}
+
+func (f *snapshotFailures) forget(peer string) { f.loggedAt.Delete(peer) }
 
 // snapshotFailed stops the replica if the fault is its own disk's.
 func (r *Replica) snapshotFailed(what, peer string, err error) {

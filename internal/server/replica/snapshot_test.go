@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 func TestLaterMastersSnapshotDisplacesOneThatHasStalled(t *testing.T) {
@@ -21,5 +23,18 @@ func TestLaterMastersSnapshotDisplacesOneThatHasStalled(t *testing.T) {
 	}
 	if in.end(); !in.admit(next, 6) {
 		t.Fatal("it was refused when it came again")
+	}
+}
+
+func TestFailuresToSendASnapshotAreLoggedOnceAMinute(t *testing.T) {
+	var failures snapshotFailures
+	start := clock.Now()
+	isNews := func(after time.Duration, peer string) bool { return failures.isNews(start.Add(after), peer) }
+	if !isNews(0, "r1") || isNews(59*time.Second, "r1") || !isNews(59*time.Second, "r2") || !isNews(time.Minute, "r1") {
+		t.Error("they are not logged once a minute for each follower")
+	}
+	failures.forget("r1")
+	if !isNews(time.Minute, "r1") {
+		t.Error("the first after a success is not logged")
 	}
 }
