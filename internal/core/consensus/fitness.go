@@ -113,7 +113,7 @@ func (ld *leader) resignReason(now clock.Instant) string {
 	case now < ld.busyUntil:
 	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.complains && ld.tracker.counts(f) }):
 		return "it answers much more slowly than the other replicas: its network is slow, or its process is short of CPU"
-	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.probesFail }):
+	case ld.tracker.majorityComplains(now, func(f *progress) bool { return f.probesFail && (ld.tracker.counts(f) || !ld.streams[f.name]) }):
 		return probeReason
 	}
 	return ""
@@ -123,7 +123,7 @@ func (ld *leader) resignReason(now clock.Instant) string {
 // off from it cannot say so, and counts if the probes of a follower that does complain get through to it.
 //
 // A voter need not have acknowledged any of this master's entries, since the fault of which it complains may keep them from it.
-// Only a complaint of slow pings waits for that, as the snapshot that the voter is being sent may be the cause.
+// But a complaint of slow pings waits for that, and so does any from a voter that is being sent a snapshot, which may be the cause.
 func (t *progressTracker) majorityComplains(now clock.Instant, complains func(*progress) bool) bool {
 	members := t.log.position.members
 	isHeard := func(f *progress) bool {

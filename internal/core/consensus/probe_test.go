@@ -141,6 +141,19 @@ func TestMasterThatCallsCannotReachHandsOverThoughItCannotCatchSomeFollowersUp(t
 	}
 }
 
+// The snapshot fills the master's link, so that probes fail there. A successor would only begin it again.
+func TestFollowerThatIsSentASnapshotDoesNotDeposeItsSender(t *testing.T) {
+	t.Parallel()
+	c, master, rest := cellWithSmallLogs(t)
+	c.streamTime = 10 * time.Second
+	rest[0].kill()
+	c.write(master, 200)
+	rest[0].start()
+	c.await("a snapshot is on its way", func() bool { return master.node.streams[rest[0].name] })
+	c.dropLarge([]*replica{master}, c.replicas)
+	c.wantNoElection(8 * time.Second)
+}
+
 func TestOneFollowersComplaintDeposesNobodyWhileOthersAreDown(t *testing.T) {
 	t.Parallel()
 	c, master, rest := quietCell(t, 5)
