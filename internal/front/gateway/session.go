@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -42,16 +43,27 @@ func (s service) KeepAlive(ctx context.Context, r *api.SessionRequest) (*api.Lea
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	began := clock.Now()
+	// The proxy gives us whatever comes for the session, such as the answer to an earlier call.
+	answers := func(f *pb.ServerFrame) bool {
+		sentAt := clock.Instant(f.GetRenewal().GetKeepAlive())
+		return f.GetEnded() || f != nil && began <= sentAt && sentAt <= clock.Now()
+	}
 	var last *pb.ServerFrame
-	err := s.run(ctx, exchange{
-		session: r.Session,
-		ask:     func() *pb.ClientFrame { return &pb.ClientFrame{KeepAlive: int64(clock.Now())} },
-		answers: func(f *pb.ServerFrame) bool {
-			// The proxy gives us whatever comes for the session, such as the answer to an earlier call.
-			sentAt := clock.Instant(f.Renewal.GetKeepAlive())
-			last = f
-			return f.Ended || began <= sentAt && sentAt <= clock.Now()
-		},
+	err := caller.UntilCutOff(ctx, s.CutOffFor, func(ctx context.Context) error {
+		turn, err := s.renewing.await(ctx, pb.Token(r.Session, callerOf(ctx)))
+		if err != nil {
+			return err
+		}
+		defer s.renewing.leave(turn)
+		if !answers(turn.last) {
+			err = s.converse(ctx, exchange{
+				session: r.Session,
+				ask:     func() *pb.ClientFrame { return &pb.ClientFrame{KeepAlive: int64(clock.Now())} },
+				answers: func(f *pb.ServerFrame) bool { turn.last = f; return answers(f) },
+			})
+		}
+		last = turn.last
+		return err
 	})
 	switch {
 	case err != nil:
