@@ -11,8 +11,9 @@ import (
 	"time"
 )
 
-// stallAfter is how long a handshake may wait for its server before it gives way.
-const stallAfter = 400 * time.Millisecond
+// stallAfter is how long a handshake may wait for its server before it gives way, beyond two round trips.
+// A crowded server lets a hello wait for 0.7 s, and must not then do the work for a client that has left.
+const stallAfter = time.Second
 
 // watch returns a connection that tells the attempt's race if the handshake stalls.
 func (a *attempt) watch(ctx context.Context, nc net.Conn) net.Conn {
@@ -22,7 +23,7 @@ func (a *attempt) watch(ctx context.Context, nc net.Conn) net.Conn {
 	if a.stalled == nil {
 		return nc
 	}
-	return &watchedConn{nc, ctx, a}
+	return &watchedConn{nc, ctx, a, stallAfter + 2*time.Since(a.began)} // the connection took a round trip
 }
 
 // A watchedConn times only the waits for the server. A client that is slow itself gains nothing from a second handshake.
@@ -30,13 +31,14 @@ type watchedConn struct {
 	net.Conn
 	dialing context.Context // ends with the attempt
 	attempt *attempt
+	wait    time.Duration
 }
 
 func (c *watchedConn) NetConn() net.Conn { return c.Conn }
 
 func (c *watchedConn) Read(p []byte) (int, error) {
 	if c.dialing.Err() == nil {
-		defer time.AfterFunc(stallAfter, func() {
+		defer time.AfterFunc(c.wait, func() {
 			select {
 			case c.attempt.stalled <- c.attempt:
 			case <-c.dialing.Done():

@@ -11,25 +11,31 @@ The time that a handshake may take grows to 8 s through an outage, because it ma
 
 ## Fix
 
-Once that time has grown, a handshake gives way when it has waited 0.4 s for its server (`patient.go`). One such handshake at a time goes on beside the later ones, with all its time, so a server that is only slow is still reached.
+Once that time has grown, a handshake gives way when it has waited for its server for a second and two round trips (`patient.go`). One such handshake at a time goes on beside the later ones, with all its time, so a server that is only slow is still reached.
 The others are given up. Only waits for the server count, so a client that is slow itself still makes one handshake at a time.
 
 The handshake that goes on is kept until some connection has been of use, or else a server that answers at once and has no master would end it every time. It is dropped if its hello has gone out of date, as when a session has been opened since.
+
+**The first form of the fix waited only 0.4 s,** and independent testing showed that to be worse than the bug in two cases. A crowded server lets a hello wait for 0.7 s, so 3,000 clients in TLS took 29 s to come back to starved servers, and not 13.
+And with a round trip of 0.45 s every sound server looked silent, so that 5 sessions of 100 were lost.
+
+**One case stays open.** Each hung server still costs a second, so if six proxies stay hung beside two replicas, a client can wait for 8 s.
 
 To keep every stalled handshake would let a fleet open many at each overloaded server. To stop the growth whenever some handshake is prompt would not help when all servers are frozen. Neither was built.
 
 The Python client already let a slow handshake go on beside the next, but waited longer and longer before it began that next one. It now always waits a second.
 The servers of one host name were tried strictly in turn, and now overlap too.
 
-In the cases that first showed the bug, no session was then lost, and the longest wait was 1.5 s.
+In the cases that first showed the bug, no session was then lost, and the longest wait was 2.6 s. That storm then took 20.7 s, against 20.3 for `847fe015` beside it. At a round trip of 0.45 s no session was lost, and the longest wait fell from 18.5 s to 7.8.
 
 ## Test
 
-`TestClientSoonPassesServersThatAreStillHungAfterAnOutage`. `TestSlowServerIsReachedBesideHungOnes` and `TestHandshakeFromBeforeASessionIsNotUsedForIt` guard what the fix must not break.
+`TestClientSoonPassesServersThatAreStillHungAfterAnOutage`. `TestKnownIssueManyHungProxiesCostASecondEachAfterAnOutage` is expected to fail.
+`TestCrowdedOrFarServerIsNotTakenToHaveHung`, `TestSlowServerIsReachedBesideHungOnes` and `TestHandshakeFromBeforeASessionIsNotUsedForIt` guard what the fix must not break.
 
 For Python, `test_replicas_that_are_still_hung_after_an_outage_are_soon_passed` and `test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled`.
 An older test required the growing wait, and now requires the fixed one.
 
 ## Cost
 
-A client whose servers are all slow to answer begins up to 2.5 handshakes a second, where it began one in 8 s, and has two open at once. A Python client begins one a second.
+A client whose servers are all slow to answer begins up to one handshake a second, where it began one in 8 s. A Go client has two open at once, and a Python client up to six.
