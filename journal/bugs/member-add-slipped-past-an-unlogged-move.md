@@ -18,7 +18,9 @@ A master holds an addition until 0.75 s after its election, or 2.25 s if its own
 To wait 0.75 s in every case was not enough. A member that has kept its address votes over the moved master's own connection, but sends its list to the logged address until its own lists have settled.
 The add still went through in both such cells.
 
-This is a wait and not a proof: a master that hears none of the lists for that long still knows of no move.
+Independent testing then got the add through by pausing the master for 1.3 s, in which the lists lapse. A master that has known of a move now goes on refusing for as many exchanges as it would wait after an election (`TestMasterAddsNobodyJustAfterTheListsOfAMoveHaveLapsed`).
+
+This is a wait and not a proof: a master that hears none of the lists for that long knows of no move, and cannot tell that from a cell which has not moved.
 
 ## Test
 

@@ -25,6 +25,8 @@ We chose not to have the job pick the next number by itself. A Restore that was 
 
 If every machine is new, and `CELL` and `founded` are lost or out of date, nothing is left that knows of the earlier restore. The operator must then supply the number, as [the guarantees](../../docs/guarantees.md) assume.
 
+Independent testing of this fix then gave a number that `restore` refuses. The job recorded it first, so that no later number could pass both checks. A number outside 1 to 32,767 is now refused before anything is stopped.
+
 ## Test
 
 `TestRunbookNeverGoesBackToAnEarlierIncarnation`, `TestRestoreRefusesAnIncarnationThatANeighbourHasReached`. With the real programs, Restore after Salvage now exits 1 and the cell goes on serving. Salvage after Restore works as before.

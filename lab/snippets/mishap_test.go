@@ -116,6 +116,8 @@ func TestRunbookNeverGoesBackToAnEarlierIncarnation(t *testing.T) {
 		"only a directory remembers":          {"on r2 'mkdir /var/lib/bastion/prod.10';", "job Salvage"},
 		"only a configuration remembers":      {"CELL=prod.4 send_config r2;", "job Restore"},
 		"the last step is typed by hand":      {"CELL=prod.2;", "restore_all prod.backup prod.1"},
+		"restore would refuse the number":     {"sed -i s/prod.1/prod.99999/ Restore.sh;", "job Restore"},
+		"the number is a date":                {"sed -i s/prod.1/prod.20270106/ Restore.sh;", "job Restore"},
 		"a restored cell is installed again":  {allIsLost + "CELL=prod.2;", "job Install"},
 		"a cell that was lost is installed":   {allIsLost + "job Install; " + allIsLost, "job Install"},
 		"an old configuration would be given": {"CELL=prod.2 send_config r2;", "send_config r2 && did sent"},

@@ -72,7 +72,8 @@ var ErrVoterIsSilent = errors.New("a sound voter cannot leave beside a silent on
 // copies, which together weigh no more in an audit than the one wrong state, so that all would fall into doubt (V4).
 // That also keeps a master that leaves from handing over to a voter in doubt, which would hand back.
 //
-// Only a voter itself knows of its doubt, so one that is silent may come back with one. A voter that is not sound may always leave.
+// Only a voter itself knows of its doubt, so one that is silent may come back with one. A voter that is silent, full or in doubt may always leave.
+// One that only lags counts as sound here, since its state is still right.
 func (ld *leader) checkRemoval(now clock.Instant, names []string, remaining membership) error {
 	t, isNew := &ld.tracker, now.Sub(ld.began) < ld.cfg.ElectionTimeout
 	soundLeaves, inDoubt, silent := slices.Contains(names, ld.cfg.Name), "", ""

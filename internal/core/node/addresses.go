@@ -44,7 +44,8 @@ type addressLists struct {
 	dueAt    clock.Instant
 	settleAt clock.Instant     // until then, just after a start, members have yet to say that they stay
 	sending  bool              // own was worth sending at the last exchange
-	moving   bool              // some new address had support at the last exchange
+	moving   bool              // some new address has had support lately
+	doubts   int               // for how many more exchanges that holds without any
 	unlogged map[string]string // those addresses, once the lists have settled
 }
 
@@ -175,11 +176,18 @@ func (l *addressLists) exchange(now clock.Instant, c *consensus.Node, out Effect
 		}
 	}
 	supported := l.supported(now, members)
-	l.moving = len(supported) > 0
+	// Lists lapse while this replica or another is paused. Exchanges are counted, since no time has passed for those.
+	if l.doubts = max(l.doubts-1, 0); len(supported) > 0 {
+		l.doubts = int(l.timeToHearOfMove() / listEvery)
+	}
+	l.moving = l.doubts > 0
 	l.settleAt = cmp.Or(l.settleAt, now.Add(settleTime))
 	if now < l.settleAt {
 		return nil
 	}
 	l.unlogged = supported
-	return l.agreed(now, members)
+	if moved = l.agreed(now, members); len(moved) > 0 {
+		l.doubts = 0 // it is about to be logged
+	}
+	return moved
 }

@@ -258,3 +258,24 @@ func TestNewMasterAddsNobodyBeforeItHasHeardOfAMove(t *testing.T) {
 		}
 	}
 }
+
+// The others' lists lapse if the master is paused, or does not hear them, for a second.
+func TestMasterAddsNobodyJustAfterTheListsOfAMoveHaveLapsed(t *testing.T) {
+	c := newCellWith(t, 3, 0, &pb.Address{Name: "a", Addr: "a:2"}, &pb.Address{Name: "b", Addr: "b:2"}, &pb.Address{Name: "c", Addr: "c:2"})
+	heard := ""
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if len(m.Addresses) > 0 && m.From != heard {
+			return nil
+		}
+		return m
+	}
+	master := c.awaitMaster()
+	heard = c.namesExcept(master)[0] // the third never says where it is, so the move cannot be logged
+	c.run(3 * time.Second)
+	heard = ""
+	c.run(1500 * time.Millisecond)
+	reply := master.administer(&pb.AdminRequest{Add: &pb.Address{Name: "d", Addr: "d:1"}, KnowsLearners: true})
+	if !strings.Contains(reply.Error.GetMessage(), "has been moved") {
+		t.Errorf("the answer is %v", reply)
+	}
+}
