@@ -44,8 +44,10 @@ saves without waiting, so that deletions get through. It saved the majority's ov
 - If a copy does not fit, or would take over a third of the disk, the store frees the blob files with the most old values, a few at a time (`storage/relocate.go`).
   It saves their live records again, unchanged, using at most half of the free room. Pebble can rewrite a blob file by itself, but it panics if that file is corrupt, and earlier releases would not find the new one.
 - A full store with less than a quarter of its disk free waits for that work after each 32nd of the disk that it saves. If there is nothing to remove it goes on, so deletions still get through.
-- On a disk of under 2 GiB compactions write smaller files. A file of 32 MiB could be too large to move.
 - The master offered a snapshot to the full replica five times a second, and logged each failure. It now waits 2 s if the follower says that it is backlogged, and logs one failure a minute.
+
+**A fix that failed.** We also had compactions write smaller files on a small disk (`TargetFileSizes[1]`), so that each could be moved. On ordinary disks of 400 MiB under overwrites, a store then stayed
+over its share with its saves waiting, and with one replica down the cell's writes stopped. We did not find out why, and undid it. No test in CI saw this.
 
 **Test.** `TestOldValuesDoNotFillADiskThatHasNoRoomForACopy`, `TestFullStoreKeepsTheRoomToRemoveOldValues`, `TestRelocationUndoesNoSave`, `TestRelocationChangesNothingWhereverThePowerIsCut`,
 `TestRelocationComesToAnEnd`, `TestSnapshotIsSentLessOftenToAFollowerWhoseDiskIsFull` and `TestFailuresToSendASnapshotAreLoggedOnceAMinute`.
@@ -58,5 +60,7 @@ On the real programs the replica stayed well with 185, 200, 215 and 240 MiB take
 A snapshot is received beside the old store. So a replica whose disk cannot hold the files twice, and its log, stays `full` once it has fallen behind the master's log:
 `TestSnapshotFitsADiskThatHoldsOneCopyOfTheFiles`. On the real programs that happened with 160 MiB for 90 MiB of files, after 12 s away under load. It could drop its store first, but a crash would then leave it with a disk that has lost data,
 and the cell with one fewer from which to recover (P7). Replicas that did so together could lose every copy but the master's. We left that choice to the operator, and have not tried it.
+
+A blob file is moved only if its live values take at most half of the free room, and a compaction writes files of 32 MiB or more. So a disk with less than twice that free may keep such a file until most of it is old.
 
 A disk that has no room at all, because another program took the last of it or an earlier release filled it, also needs an operator to free some.

@@ -49,8 +49,6 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
 	o.TargetFileSizes[0] = 16 << 20
-	// A blob file is freed only whole, so on a small disk a compaction must write small ones. The lower levels follow.
-	o.TargetFileSizes[1] = min(32<<20, 2*opts.FlushSize)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
