@@ -119,7 +119,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [testing-guard-fixes](runs/testing-guard-fixes.md) | an attempt to break the changes to `bastion lock` and its guard, which found a race and a regression |
 | [testing-five-fixes](runs/testing-five-fixes.md) | an attempt to break the first fixes of those finds, which broke two |
 | [testing-membership-fixes](runs/testing-membership-fixes.md) | an attempt to break the fixes to membership, witnesses, caps and reclaims, which found four bugs |
-| [testing-network-fixes](runs/testing-network-fixes.md), [testing-lock-sentry](runs/testing-lock-sentry.md), [testing-client-fixes](runs/testing-client-fixes.md), [testing-operator-fix-and-tests](runs/testing-operator-fix-and-tests.md), [testing-cache-wait-fixes](runs/testing-cache-wait-fixes.md), [testing-odd-voters](runs/testing-odd-voters.md), [testing-second-fixes](runs/testing-second-fixes.md), [testing-proxy-and-dial-fixes](runs/testing-proxy-and-dial-fixes.md), [testing-last-fixes](runs/testing-last-fixes.md) | attempts to break the later fixes, each with a check of the tests that they changed |
+| [testing-network-fixes](runs/testing-network-fixes.md), [testing-lock-sentry](runs/testing-lock-sentry.md), [testing-client-fixes](runs/testing-client-fixes.md), [testing-operator-fix-and-tests](runs/testing-operator-fix-and-tests.md), [testing-cache-wait-fixes](runs/testing-cache-wait-fixes.md), [testing-odd-voters](runs/testing-odd-voters.md), [testing-second-fixes](runs/testing-second-fixes.md), [testing-proxy-and-dial-fixes](runs/testing-proxy-and-dial-fixes.md), [testing-last-fixes](runs/testing-last-fixes.md), [testing-consensus-fixes](runs/testing-consensus-fixes.md) | attempts to break the later fixes, each with a check of the tests that they changed |
 | [recorded-check-after-the-fixes](runs/recorded-check-after-the-fixes.md) | the promises, checked again |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
