@@ -26,7 +26,7 @@ The excess is added up from ping to ping, with at most 25 ms for each, until it 
 a small one counts in the end. The master resigns when a majority of the voters complain, to one of those that do.
 
 The load can still make a master slow, by filling its link or its cores. So a follower that has complained of one master does not complain of the next for a minute, unless
-that one has first been well for 2 s.
+that one has first been well for 2 s, or the last is [still slow as a follower](bugs/second-narrow-master-stayed.md).
 
 That was not enough. An independent review flooded a cell on a crowded machine, and its master resigned, which lets a client move the mastership. So a master that has
 lately used half of the CPU that its threads could now ignores complaints: a process that is kept from running cannot do that. And the margins grow with the election timeout.

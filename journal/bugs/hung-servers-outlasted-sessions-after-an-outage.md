@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The recorded check found it, at seed 131023, and independent testing of the real programs repeated it. All five replicas were frozen for 44 s, and then three went on. The cell served at once,
+[The recorded check](../runs/recorded-check-847fe01.md) found it, at seed 131023, and independent testing of the real programs repeated it. All five replicas were frozen for 44 s, and then three went on. The cell served at once,
 but Go clients waited for up to 15 s more, and 1 to 3 of 20 sessions expired. After 50 s it was 6 and 11 of 20. It showed in 10 runs of 10. Python clients waited for up to 11.5 s.
 
 ## Cause

@@ -44,6 +44,8 @@ type Node struct {
 // Tick lets time pass. Call it every 5 to 10 ms, and at the Deadline; it may be late by any amount.
 func (n *Node) Tick(now clock.Instant) {
 	elapsed := n.ticks.tick(now)
+	n.peers.slowMaster.watchAccused(now, elapsed, n.peers)
+	n.probes.lateMaster.watchAccused(now, elapsed, n.peers)
 	n.peers.ping(now, n.follower.knownMaster(now), n.probes.allNarrow)
 	n.probes.probe(now, n.follower.knownMaster(now))
 	switch {

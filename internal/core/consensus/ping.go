@@ -189,7 +189,22 @@ func (h *peerHealth) checkMaster(now clock.Instant, name string) {
 		h.slowMaster.suspicion = 0
 		return
 	}
-	h.slowMaster.weigh(now, *h.cfg, h.self.term, toMaster.delay(now), others)
+	h.slowMaster.weigh(now, *h.cfg, name, h.self.term, toMaster.delay(now), others)
+}
+
+// isSlow reports whether a replica is much slower to answer than a majority without it, or does not answer at all.
+func (h *peerHealth) isSlow(now clock.Instant, name string) bool {
+	others, ok := h.paths.toMajority(now, h.log.position.members, name, func(p *path) time.Duration { return p.delay(now) })
+	p := h.paths[name]
+	return ok && p != nil && p.delay(now) > slowFactor*others+h.cfg.slowMargin()
+}
+
+// isSlowerThanSome reports whether a replica is much slower to answer than any one other voter.
+func (h *peerHealth) isSlowerThanSome(now clock.Instant, name string) bool {
+	p := h.paths[name]
+	return p != nil && slices.ContainsFunc(h.log.position.members, func(m Member) bool {
+		return !m.Learner && h.paths.answers(now, m.Name) && p.delay(now) > slowFactor*h.paths[m.Name].delay(now)+h.cfg.slowMargin()
+	})
 }
 
 // complains reports whether this follower finds the master of its term slow.

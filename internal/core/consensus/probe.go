@@ -102,7 +102,7 @@ func (p *prober) probe(now clock.Instant, master string) {
 	if p.lateMaster.term != p.self.term {
 		p.master, p.toMaster = master, probedPath{}
 	}
-	p.lateMaster.weigh(now, *p.cfg, p.self.term, p.toMaster.delay(now)-p.margin(), p.peers.paths.usualTrip(master))
+	p.lateMaster.weigh(now, *p.cfg, master, p.self.term, p.toMaster.delay(now)-p.margin(), p.peers.paths.usualTrip(master))
 
 	doubts := p.lateMaster.suspicion >= p.cfg.slowLimit()/4 || now < p.askedUntil || p.allNarrow
 	others := map[string]*probedPath{}

@@ -18,6 +18,7 @@ type progress struct {
 	metInRound     uint64 // the round that began when we met that run
 	echo           uint64 // the latest round that it has answered
 	heard          clock.Instant
+	reportedAt     clock.Instant // when it last replied to a heartbeat, or we began to track it
 	sentEntriesAt  clock.Instant
 	match          uint64 // the last entry that this run has acknowledged
 	membersFlushed uint64 // see raftLog.membersFlushed
@@ -55,7 +56,7 @@ func (f *progress) update(now clock.Instant, msg *pb.PeerMessage) {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		f.complains, f.backlogged, f.wasSick, f.idle = msg.Complaint, msg.Backlogged, msg.Sick, msg.Idle
-		f.inDoubt, f.reported = msg.InDoubt, true
+		f.inDoubt, f.reported, f.reportedAt = msg.InDoubt, true, now
 		f.narrow = msg.Narrow
 		f.probesFail, f.receiving, f.hasRoom, f.reaches = msg.ProbesFail, msg.Receiving, msg.HasRoom, msg.Reaches
 		f.membersFlushed = cmp.Or(msg.MembersFlushed, maxCounter) // a release that does not say cannot be waited for
@@ -106,7 +107,7 @@ func (t *progressTracker) trackMembers(now clock.Instant) {
 	maps.DeleteFunc(followers, func(name string, f *progress) bool { return !members.has(name, f.id) })
 	for _, m := range members {
 		if followers[m.Name] == nil && m.Name != t.cfg.Name {
-			followers[m.Name] = &progress{name: m.Name, id: m.ID, heard: now}
+			followers[m.Name] = &progress{name: m.Name, id: m.ID, heard: now, reportedAt: now}
 		}
 	}
 }

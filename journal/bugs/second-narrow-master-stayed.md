@@ -1,0 +1,49 @@
+# A master whose link narrowed stayed, if its predecessor's had narrowed too
+
+## How it showed
+
+[Independent testing of the real programs](../runs/recorded-check-847fe01.md) found it. In a cell of five under load, the link into the master narrowed to 64 kbit/s, with 800 ms of queue.
+Soon after, the link into its successor narrowed to 1 Mbit/s. Calls then waited for over 5 s in 27 of 60 trials, and for up to 9.9 s. It showed at `847fe015` too.
+
+## Cause
+
+Traces of the followers and the master showed three.
+
+1. A follower that has complained of one master [is quiet about the next](../slow-master.md) for a minute, lest the load be the cause. In one trace it stayed quiet through 9 s of pings that took up to 6 s.
+2. That probation ends once a master has been well for 2 s, but a single late ping began the 2 s again. On busy cores it often outlasted the first fault by ten seconds or more.
+3. Complaints cross the link that is at fault, where each TCP connection stalls at times of its own. The master needed all three sound followers to have been heard within the same 200 ms.
+   And a follower whose entries were still being acknowledged did not count as cut off, though the connection that carries its complaint had stalled.
+
+## Fix
+
+In `consensus/fitness.go`:
+
+1. The load moves with the mastership, and a fault does not. So the probation is suspended while the former master has stayed slow, or silent, for a second as a follower.
+   If the next is deposed too, both must be slow, and so on. A majority must be quick meanwhile, so this cannot go round a cell.
+2. A master is well unless its pings' lateness adds up to a quarter of what makes a complaint.
+3. A follower's last reply to a heartbeat stands for a second. After that it counts as cut off, and others can complain for it.
+
+Calls then waited for over 5 s in 2 of 31 trials. Both were `Dial`s, of 5.2 and 5.7 s. No other call of a Go client took 4.5 s.
+In scripted cells of three, five and seven whose links were all narrow, with loads below and above what they could carry, the mastership moved no more often than before in any of 18 cases.
+
+## Fixes that failed
+
+- With no probation at all, 2 of 19 trials still took over 5 s. And a load could then move the mastership without end.
+- With only the first change, a slowness that followed the master and lingered for 5 s went round the cell. With two former masters slow, the third was no slower than a majority, and passed for well.
+- To judge it by the round trips at the time of the complaint cured that, but on busy cores no master was then ever well, and 13 of 42 trials took over 5 s. It is now compared with the quickest voter.
+
+## What is still open
+
+- If the first master is quick again as a follower, and the second is slow within 2 s, the followers see just what a load would show them, and stay quiet.
+  `TestKnownIssueSlowMasterStaysIfItsPredecessorHasJustRecovered` shows that. To compare the links' widths with the load would tell the two apart, and has not been tried.
+- The two slow `Dial`s were not traced. One ended 2.9 s after the third master had taken over, so it probably waited at a replica whose link was still narrow. Independent testing saw one of 5.3 s with a single narrow link.
+
+## Test
+
+`TestSlowMasterResignsIfItsPredecessorsAreStillSlow`, `TestSlowMasterResignsIfItsPredecessorHasDied`, `TestProbationEndsThoughSomePingsAreLate`, `TestComplaintsThatArriveAtDifferentTimesAddUp`
+and `TestFollowerWhoseComplaintIsStuckCountsThoughItsEntriesAreAcknowledged`. `TestSlownessThatFollowsTheMasterAndLingersMovesItOnlyThroughAMinority` guards what the fix must not break.
+
+## Cost
+
+A load that keeps a former master slow for over a second can move the mastership twice a minute in a cell of five, and three times in one of seven. It was once.
+On busy machines the probation ends sooner, so a load that comes and goes can move it more often. No message has changed.
