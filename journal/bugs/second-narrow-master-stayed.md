@@ -23,7 +23,7 @@ In `consensus/fitness.go`:
 2. A master is well unless its pings' lateness adds up to a quarter of what makes a complaint.
 3. A follower's last reply to a heartbeat stands for a second. After that it counts as cut off, and others can complain for it.
 
-Calls then waited for over 5 s in 2 of 31 trials. Both were `Dial`s, of 5.2 and 5.7 s. No other call of a Go client took 4.5 s.
+Calls then waited for over 5 s in 5 of 51 trials. All those calls were `Dial`s, and the longest took 6.9 s. With the second fault alone, the longest wait in 11 trials was 2.9 s.
 In scripted cells of three, five and seven whose links were all narrow, with loads below and above what they could carry, the mastership moved no more often than before in any of 18 cases.
 
 ## Fixes that failed
@@ -36,7 +36,7 @@ In scripted cells of three, five and seven whose links were all narrow, with loa
 
 - If the first master is quick again as a follower, and the second is slow within 2 s, the followers see just what a load would show them, and stay quiet.
   `TestKnownIssueSlowMasterStaysIfItsPredecessorHasJustRecovered` shows that. To compare the links' widths with the load would tell the two apart, and has not been tried.
-- The two slow `Dial`s were not traced. One ended 2.9 s after the third master had taken over, so it probably waited at a replica whose link was still narrow. Independent testing saw one of 5.3 s with a single narrow link.
+- The slow `Dial`s were not traced. Four ended within 0.8 s of the first link healing, and 2.6 to 4.9 s after the third master had taken over. So they probably waited at the first, and no test shows that yet. Independent testing saw one of 5.3 s with a single narrow link.
 
 ## Test
 
