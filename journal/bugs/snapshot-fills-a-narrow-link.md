@@ -23,7 +23,34 @@ Also, when two followers are behind, the first to install its snapshot can compl
 
 ## Fix
 
-This bug is open.
+This bug is open. We built three forms of a fix, and kept none. In each, the sender read `TCP_INFO` and bounded the bytes that its socket held unacknowledged.
+
+1. The bound was what had been acknowledged in the last 50 ms plus twice the least round trip, and at least 16 KiB. On a nearby link that keeps about 50 ms in the queue.
+2. The bound allowed 200 ms of queue, and never fell, so as to yield less to other traffic.
+3. The bound was the first form's, but was lifted for good once the delay had kept it under a third of its peak for 2 s, as if that delay were another's.
+
+These are the seconds that the real programs took, on a busy machine, with CUBIC unless BBR is named. Each figure is one run, except on loopback, where there were four.
+The first three rows end when the cell is whole, and the rest when the snapshot is installed. The rival is one bulk TCP connection over the same link, which starts 3 s after the follower.
+
+| link, queue, state | no fix | first form | second | third |
+|---|---|---|---|---|
+| 10 Mbit/s, 500 ms, 30 MB to each of two followers | over 150 | 78, 76 | 98, over 130 | over 130 in all three |
+| 5 Mbit/s, 1 s, 15 MB | 97 | 31 | 32 | 31 |
+| 10 Mbit/s, 400 ms, 60 MB | over 150 | 56 | 55 | 56 |
+| 100 Mbit/s, 100 ms, a round trip of 300 ms, 40 MB | 10.6 | 11.4 | 10.2 | 11.7 |
+| the same with BBR | 8.8 | 9.6 | 9.3 | not run |
+| loopback, 1 GB | 4.0 to 4.1 | 4.1 to 4.2 | 4.0 to 4.1 | not run |
+| 10 Mbit/s, 200 ms, 15 MB, with a rival | 19 | 47 | 18 | 36 |
+| the same with a queue of 400 ms | 16, 15 | 52, 50 | 20, 20 | 56 |
+| the same with a queue of 1 s | 16, 15 | 91 | 27, 26 | 20 |
+
+**The first form cured the silence, but any other traffic starved it.** No master fell silent in its four runs of the first three rows, against 21 times in three runs without it, which supports the cause above.
+But a sender that yields to delay yields to every connection that does not. Beside one, the snapshot took 2.4 to 6 times as long, on links where it had had no trouble.
+A slower snapshot is also more easily overtaken by the log. The second and third forms did not cure the case of two followers, and were still slower beside a rival.
+
+Even with the first form, the master resigned over slow pings as the first snapshot was installed, in all four runs. With two followers that cost about 30 s.
+
+It has not been tried to apply the first form only after a follower has lost a snapshot to a change of master. The follower would have to tell the next sender so.
 
 ## Test
 
