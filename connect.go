@@ -39,6 +39,8 @@ type connector struct {
 
 	patient  patientHandshake
 	greeting greeting // of the latest race
+	// crowdedUntil is how long no handshake gives way, because a server has shown that it is alive but has too many.
+	crowdedUntil time.Time
 
 	// These count from when a connection was last of use.
 	rounds            int // begun
@@ -133,7 +135,7 @@ func (k *connector) runRace(ctx context.Context, secret uint64) (finished []*att
 		handshakeTimeout: grownTimeout(k.handshakeTimeouts - hungServers),
 		retry:            k.book.round(),
 	}
-	if r.handshakeTimeout > dialTimeout {
+	if r.handshakeTimeout > dialTimeout && time.Now().After(k.crowdedUntil) {
 		r.patient = &k.patient
 	}
 	finished = r.run(ctx)
@@ -149,6 +151,9 @@ func (k *connector) runRace(ctx context.Context, secret uint64) (finished []*att
 // connect makes one attempt, which counts as failed until succeeded is called.
 func (k *connector) connect(ctx context.Context, secret uint64) (dialResult, error) {
 	finished := k.runRace(ctx, secret)
+	if slices.ContainsFunc(finished, (*attempt).showsCrowd) {
+		k.crowdedUntil = time.Now().Add(crowdLasts)
+	}
 	if len(finished) == 0 {
 		return dialResult{}, ctx.Err()
 	}

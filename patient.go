@@ -4,6 +4,8 @@ package bastion
 // the time that a handshake may take grows to 8 s. If each hung server then had all that time to itself, two of them would
 // outlast a session whose cell was serving again (P10). So once that time has grown, only one silent handshake
 // at a time gets all of it, and goes on beside the others. Those are given up as soon as they fall silent.
+//
+// That makes more handshakes, which would turn a storm of reconnections into a collapse. So none gives way while any server seems crowded.
 
 import (
 	"context"
@@ -15,13 +17,18 @@ import (
 // A crowded server lets a hello wait for 0.7 s, and must not then do the work for a client that has left.
 const stallAfter = time.Second
 
-// watch returns a connection that tells the attempt's race if the handshake stalls.
+// crowdLasts is how long a sign of a crowd counts. It outlasts the next handshake, which may give another.
+const crowdLasts = 2 * maxDialTimeout
+
+// showsCrowd reports whether the server hung up in the handshake, or began it and then took too long. One that has hung does neither.
+func (a *attempt) showsCrowd() bool {
+	return a.connected && a.err != nil && a.result.welcome.GetError() == nil && (!a.timedOut() || a.heard.Load())
+}
+
+// watch returns a connection that notes whether the server has spoken, and tells the attempt's race if it does not.
 func (a *attempt) watch(ctx context.Context, nc net.Conn) net.Conn {
 	if remote := nc.RemoteAddr(); remote != nil {
 		a.remote = remote.String()
-	}
-	if a.stalled == nil {
-		return nc
 	}
 	return &watchedConn{nc, ctx, a, stallAfter + 2*time.Since(a.began)} // the connection took a round trip
 }
@@ -37,7 +44,10 @@ type watchedConn struct {
 func (c *watchedConn) NetConn() net.Conn { return c.Conn }
 
 func (c *watchedConn) Read(p []byte) (int, error) {
-	if c.dialing.Err() == nil {
+	if c.dialing.Err() != nil {
+		return c.Conn.Read(p)
+	}
+	if c.attempt.stalled != nil && !c.attempt.heard.Load() {
 		defer time.AfterFunc(c.wait, func() {
 			select {
 			case c.attempt.stalled <- c.attempt:
@@ -45,7 +55,11 @@ func (c *watchedConn) Read(p []byte) (int, error) {
 			}
 		}).Stop()
 	}
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.attempt.heard.Store(true)
+	}
+	return n, err
 }
 
 // A patientHandshake is the place for the one handshake that goes on after its race has ended. It is empty if attempt is nil.

@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -127,6 +128,7 @@ type attempt struct {
 	isRetry bool
 	cancel  context.CancelCauseFunc
 	stalled chan<- *attempt // nil unless it may have to give way
+	heard   atomic.Bool     // its server has sent something
 	gaveWay bool            // it was ended before its time, or is a standIn
 	report  chan *attempt   // where it is sent when it ends, and nil from then on; the race's lock guards it
 

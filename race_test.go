@@ -264,15 +264,15 @@ func frozenUntil(addr string, thawed <-chan struct{}) net.Conn {
 }
 
 // waitAfterOutage freezes the replicas, and lets a majority of them go on after a while. It returns how much later the client has connected.
-// The proxies stay frozen, unless they have been stopped.
-func waitAfterOutage(t *testing.T, outage time.Duration, proxiesStopped bool) (late time.Duration) {
+// The proxies stay frozen too, unless they are given another fault.
+func waitAfterOutage(t *testing.T, outage time.Duration, proxies wire.Dialer) (late time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		thawed, ends := make(chan struct{}), time.Now().Add(outage)
 		time.AfterFunc(outage, func() { close(thawed) })
 		var open, most atomic.Int64
 		k := connectorAmong(t, func(string) bool { return false }, func(ctx context.Context, addr string) (net.Conn, error) {
-			if proxiesStopped && strings.HasPrefix(addr, "proxy") {
-				return refuse(ctx, addr)
+			if proxies != nil && strings.HasPrefix(addr, "proxy") {
+				return proxies(ctx, addr)
 			}
 			most.Store(max(most.Load(), open.Add(1)))
 			nc := frozenUntil(addr, map[bool]chan struct{}{true: thawed}[addr >= "replica:2"])
@@ -290,24 +290,34 @@ func waitAfterOutage(t *testing.T, outage time.Duration, proxiesStopped bool) (l
 }
 
 // longestWaitAfterOutages tries outages of up to a minute.
-func longestWaitAfterOutages(t *testing.T, proxiesStopped bool) (longest time.Duration) {
+func longestWaitAfterOutages(t *testing.T, proxies wire.Dialer) (longest time.Duration) {
 	for outage := 5 * time.Second; outage < time.Minute; outage += 170 * time.Millisecond {
-		longest = max(longest, waitAfterOutage(t, outage, proxiesStopped))
+		longest = max(longest, waitAfterOutage(t, outage, proxies))
 	}
 	return longest
 }
 
 func TestClientSoonPassesServersThatAreStillHungAfterAnOutage(t *testing.T) {
-	if longest := longestWaitAfterOutages(t, true); longest > 3100*time.Millisecond {
+	if longest := longestWaitAfterOutages(t, refuse); longest > 3100*time.Millisecond {
 		t.Errorf("it connected up to %v after an outage", longest)
 	}
 }
 
 func TestKnownIssueManyHungProxiesCostASecondEachAfterAnOutage(t *testing.T) {
-	longest := longestWaitAfterOutages(t, false)
+	longest := longestWaitAfterOutages(t, nil)
 	if longest > 10*time.Second { // a session then still outlasts any outage of a grace period
 		t.Fatalf("it connected up to %v after an outage", longest)
 	}
+	knownbug.Expect(t, func() error {
+		if longest > 5*time.Second {
+			return fmt.Errorf("it connected up to %v after an outage", longest)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueHungServersCostLongerBesideOneThatHangsUp(t *testing.T) {
+	longest := longestWaitAfterOutages(t, hangUp)
 	knownbug.Expect(t, func() error {
 		if longest > 5*time.Second {
 			return fmt.Errorf("it connected up to %v after an outage", longest)
@@ -339,6 +349,26 @@ func TestCrowdedOrFarServerIsNotTakenToHaveHung(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Crowded servers hang up on some callers, and keep others waiting for seconds. More handshakes would only make that worse.
+func TestNoHandshakeGivesWayWhileServersSeemCrowded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials, open atomic.Int64
+		k := connectorAmong(t, func(string) bool { return false }, func(ctx context.Context, addr string) (net.Conn, error) {
+			if dials.Add(1)%2 == 1 {
+				return hangUp(ctx, addr)
+			}
+			if open.Add(1) > 1 {
+				t.Error("two handshakes overlapped")
+			}
+			return countedConn{frozenUntil(addr, nil), sync.OnceFunc(func() { open.Add(-1) })}, nil
+		})
+		defer k.succeeded()
+		for began := time.Now(); time.Since(began) < time.Minute && !t.Failed(); synctest.Wait() {
+			_, _ = k.connect(t.Context(), 1)
+		}
+	})
 }
 
 // The only sound server needs 3 s to answer. It must get them, beside hung servers and one that answers at once but is of no use.

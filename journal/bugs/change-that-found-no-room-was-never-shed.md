@@ -51,3 +51,5 @@ The simulator's full proxies say `no_room` too. Its check of P8 used to forbid a
 ## Cost
 
 The clients' protocol has one more field, which is safe to ignore. A change that keeps finding no room gives up after half of its time, or up to a second sooner.
+
+[Independent testing](../runs/testing-refusals-and-fragments.md) measured what giving up early costs. In a burst of 1,600 large writes at a small proxy, with deadlines of 20 s, a fifth to a third were shed, where before all were made in time.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Independent testing of the real programs found it. A JSON holder with a lease of 3 s left eight KeepAlives at a frozen gateway, and renewed at another. Then that one froze and the first woke. The lock moved after 7 s, where P6 promises 48.
+[Independent testing](../runs/testing-handshakes-and-restores.md) of the real programs found it. A JSON holder with a lease of 3 s left eight KeepAlives at a frozen gateway, and renewed at another. Then that one froze and the first woke. The lock moved after 7 s, where P6 promises 48.
 In `847fe015` it took a gateway that was the older of the two. [Another fix](holder-at-a-younger-gateway-kept-its-grace.md) had just spread it to younger ones.
 
 ## Cause

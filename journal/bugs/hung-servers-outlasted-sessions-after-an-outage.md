@@ -16,26 +16,28 @@ The others are given up. Only waits for the server count, so a client that is sl
 
 The handshake that goes on is kept until some connection has been of use, or else a server that answers at once and has no master would end it every time. It is dropped if its hello has gone out of date, as when a session has been opened since.
 
-**The first form of the fix waited only 0.4 s,** and independent testing showed that to be worse than the bug in two cases. A crowded server lets a hello wait for 0.7 s, so 3,000 clients in TLS took 29 s to come back to starved servers, and not 13.
-And with a round trip of 0.45 s every sound server looked silent, so that 5 sessions of 100 were lost.
+No handshake gives way for 16 s after a server has shown a crowd, by hanging up in a handshake, or by beginning one and taking too long. A hung server does neither.
 
-**One case stays open.** Each hung server still costs a second, so if six proxies stay hung beside two replicas, a client can wait for 8 s.
+**Two earlier forms of the fix were worse than the bug.** The first waited only 0.4 s, and took no notice of crowds. In [independent testing](../runs/testing-handshakes-and-restores.md), 4,000 clients in TLS came back to servers that shared half a processor, and about 3,400 lost their sessions, where none had before.
+And with a round trip of 0.45 s every sound server looked silent, so that 5 sessions of 100 were lost. The second waited a second, which cured that, but the storm still cost 975 sessions in one run of two.
+
+**What stays open.** Each hung server still costs a second, so if six proxies stay hung beside two replicas, a client can wait for 8 s. And beside a server that seems crowded, a hung one can again cost 8 s.
 
 To keep every stalled handshake would let a fleet open many at each overloaded server. To stop the growth whenever some handshake is prompt would not help when all servers are frozen. Neither was built.
 
 The Python client already let a slow handshake go on beside the next, but waited longer and longer before it began that next one. It now always waits a second.
 The servers of one host name were tried strictly in turn, and now overlap too.
 
-In the cases that first showed the bug, no session was then lost, and the longest wait was 2.6 s. That storm then took 20.7 s, against 20.3 for `847fe015` beside it. At a round trip of 0.45 s no session was lost, and the longest wait fell from 18.5 s to 7.8.
+In the cases that first showed the bug, no session was then lost, and the longest wait was 2.6 s. That storm lost no session, and took about as long as with `847fe015` beside it. At a round trip of 0.45 s no session was lost, and the longest wait fell from 19 s to 8. With a wrong MTU in TLS it fell from 17 s to 1.8.
 
 ## Test
 
-`TestClientSoonPassesServersThatAreStillHungAfterAnOutage`. `TestKnownIssueManyHungProxiesCostASecondEachAfterAnOutage` is expected to fail.
-`TestCrowdedOrFarServerIsNotTakenToHaveHung`, `TestSlowServerIsReachedBesideHungOnes` and `TestHandshakeFromBeforeASessionIsNotUsedForIt` guard what the fix must not break.
+`TestClientSoonPassesServersThatAreStillHungAfterAnOutage`. `TestKnownIssueManyHungProxiesCostASecondEachAfterAnOutage` and `TestKnownIssueHungServersCostLongerBesideOneThatHangsUp` are expected to fail.
+`TestNoHandshakeGivesWayWhileServersSeemCrowded`, `TestCrowdedOrFarServerIsNotTakenToHaveHung`, `TestSlowServerIsReachedBesideHungOnes` and `TestHandshakeFromBeforeASessionIsNotUsedForIt` guard what the fix must not break.
 
 For Python, `test_replicas_that_are_still_hung_after_an_outage_are_soon_passed` and `test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled`.
 An older test required the growing wait, and now requires the fixed one.
 
 ## Cost
 
-A client whose servers are all slow to answer begins up to one handshake a second, where it began one in 8 s. A Go client has two open at once, and a Python client up to six.
+A client whose servers are all silent begins up to one handshake a second, where it began one in 8 s. A Go client has two open at once, and a Python client up to six.

@@ -22,6 +22,7 @@ A change that is released without being charged is not marked. So the master's f
 `TestRefusalsStopLargeChangesThatWereReleasedTogether` in `core/relay`.
 
 The first case was run again on three cores. Before the fix 959 of 2,182 writes succeeded, with pauses of 4 s. After it all 2,231 did, and no second had fewer than 64.
+Since [a later fix](change-that-found-no-room-was-never-shed.md), a fifth to a third of that burst is shed with `ErrOverloaded`.
 
 ## Cost
 
