@@ -28,6 +28,7 @@ var previousProgram = flag.String("upgrade.from", "", "the previous release's pr
 
 // The leases outlast every step, and the faults are ones that the previous release survives.
 // One proxy, and the old clients, stay at the previous release to the end.
+// A release that has the newest cell version leaves nothing to raise, and so must be let back in, and not shut out.
 func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	if *previousProgram == "" {
 		t.Skip("this needs the previous release's program: run make upgrade-test")
@@ -41,6 +42,8 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	}
 	c.found()
 	oldVersion := c.version()
+	// The program's own word decides, so that a cell which wrongly shows the newest version is spared no check.
+	isOlder := newestVersionOf(t, old) < int(shipped.Cell.Newest)
 	c.addProxy()
 	c.addProxy()
 	tr := &trial{cell: c, load: startLoad(c, (*load).postOverHTTP, (*load).runOldClients)}
@@ -51,7 +54,7 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	tr.changeRelease(c.proxies[0], program)
 	for i, r := range c.replicas {
 		tr.changeRelease(r, program)
-		if i == len(c.replicas)-2 {
+		if isOlder && i == len(c.replicas)-2 {
 			c.command("raise-version", "--timeout", "2s").refuses(t)
 		}
 		tr.loseAsMaster(r, []loss{killed, paused, isolated}[i%3])
@@ -66,12 +69,24 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	c.failOver(killed)
 	finishEnd()
 	finishGrant()
-	c.refusesOldProgram(c.replicas[0], old)
+	if isOlder {
+		c.refusesOldProgram(c.replicas[0], old)
+	} else {
+		tr.settle()
+		tr.changeRelease(c.replicas[0], old)
+		tr.changeRelease(c.replicas[0], program)
+	}
 	c.restart()
 	c.settle()
 	tr.load.finish()
 	judgeWitnesses()
 	c.wantEqualStates()
+}
+
+func newestVersionOf(t *testing.T, program string) (newest int) {
+	_, versions, _ := strings.Cut(commandOf(t, program, "--version").exits(t, 0).stdout, "cell versions ")
+	got(fmt.Sscanf(versions, "%d-%d", new(int), &newest)).ok(t)
+	return newest
 }
 
 func (c *cell) version() (version int) {
