@@ -34,6 +34,8 @@ func LockDelay(d time.Duration) LockOption { return func(o *lockOptions) { o.del
 
 // CreateIfAbsent makes an empty file, and its parents, if there is no node to lock.
 // It is one change with the claim, so a claim that is refused creates nothing.
+// One that joins the queue has made the file, which stays. If Acquire fails after
+// that, its error is ErrUnknownOutcome too.
 func CreateIfAbsent() LockOption { return func(o *lockOptions) { o.create = true } }
 
 // A Lock is one grant of an advisory lock. It lasts until it is released or

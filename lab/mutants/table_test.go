@@ -414,6 +414,10 @@ var table = []mutant{
 
 	{"Q2", "a refusal for rate is not remembered", script("quota_rate"),
 		in("state/apply.go", "out.Reply.Error = c.Refusal", "out.Reply.Error = c.Refusal; return")},
+	{"Q2", "a refused claim creates its file", script("locks_create"),
+		in("master/batcher.go", "b.screenClaims(p)", "")},
+	{"Q2", "a claim creates its file behind a rival's claim and a deletion", catcher{"master", "TestClaimThatLosesToARivalAheadCreatesNothing"},
+		in("master/claims.go", "!claim.Wait && ", "false && ")},
 	{"Q2", "a large change that would fail is refused outside the log", catcher{"master", "TestALargeChangeThatFailedDoesNotSucceedWhenSentAgain"},
 		in("master/rate.go", "refusal = p.failure\n", "if p.failure != nil {\nreturn nil, p.failure\n}\n")},
 

@@ -87,6 +87,10 @@ class ClaimInDoubt(Unavailable, UnknownOutcome):
     """
 
 
+class PermissionDeniedInDoubt(PermissionDenied, UnknownOutcome):
+    """The right to write was lost during the wait for a lock, and the claim may have created its file."""
+
+
 # The state of a session, or of a lock, forbids the call.
 
 

@@ -442,6 +442,13 @@ class Changes(SessionTest):
         self.reply(self.sent(), error=m.Error(99))
         self.assertResults(errors.UnknownOutcome)
 
+    def test_a_waiter_that_is_turned_away_may_have_created_its_file(self):
+        for create in False, True:
+            self.step(self.session.acquire, m.Acquire("/l", wait=True, create=create), self.results.append)
+            self.reply(self.sent())
+            self.reply(self.sent(), error=m.Error(Code.STALE))
+        self.assertResults(errors.PermissionDenied, errors.PermissionDeniedInDoubt)
+
     def test_a_release_follows_an_unanswered_acquire_in_its_lane(self):
         self.commit()
         other = self.sent()

@@ -46,6 +46,7 @@ const (
 type proposal struct {
 	batch    pb.Batch
 	changes  []*change // one for each of batch.Commands
+	deferred []*change // claims that were taken out of it, and are added again once it is applied: see claims.go
 	reads    []read    // whose interests become batch.AddedInterests
 	removals []removal // answered, or looked at again, once it is applied
 	size     int
@@ -199,7 +200,7 @@ func (b *batcher) isFarBehind() bool { return len(b.unproposed) >= maxBacklog }
 // changeCount returns how many changes have been added and not yet applied.
 func (b *batcher) changeCount() (n int) {
 	for _, p := range slices.Concat(b.unproposed, b.proposed) {
-		n += len(p.changes)
+		n += len(p.changes) + len(p.deferred)
 	}
 	return n
 }
@@ -239,6 +240,7 @@ func (b *batcher) proposeAudit(a *pb.Audit, appendToLog func(data []byte) bool) 
 
 // offer encodes a proposal, and reports whether the log took it.
 func (b *batcher) offer(p *proposal, appendToLog func(data []byte) bool) bool {
+	b.screenClaims(p)
 	p.batch.Version, p.batch.AddedInterests, p.batch.Cap = b.version, interestsOf(p.reads), nil
 	if b.version >= state.CapVersion && len(p.batch.Commands) > 0 {
 		p.batch.Cap = b.cap

@@ -7,7 +7,7 @@ package master
 //	invalidate  has the invalidator clear the caches (C2)
 //	proceed     takes what the invalidator had kept
 //	enqueue     has the scheduler find it a turn, and the batcher an entry
-//	Propose     offers the entries to the log
+//	Propose     offers the entries to the log, once their claims are screened (claims.go)
 //	Applied     takes their outcomes
 //	finish      replies, and lets the names be cached again
 
@@ -40,7 +40,8 @@ type change struct {
 	queue  *principalQueue // once it has passed the window
 	light  bool            // it is in the log, and counted in the queue's light
 
-	paced bool // the stepPacer started it
+	paced       bool // the stepPacer started it
+	wasDeferred bool // by the batcher: see claims.go
 }
 
 // change takes a client's change, unless it is one that we have seen (P8).
@@ -156,6 +157,7 @@ func (m *Master) Applied(now clock.Instant, outcomes []state.Outcome) {
 		panic("master: the entry that was applied is not the one that was proposed")
 	}
 	m.invalidator.noteWithdrawals(&p.batch)
+	m.batcher.add(p.deferred)
 	for i, ch := range p.changes {
 		m.batcher.add(m.scheduler.applied(now, ch))
 		if out := &outcomes[i]; out.Redo { // it would have touched a name that was not invalidated for it (C2)

@@ -189,7 +189,7 @@ func (c *cell) change(cl *client, verb string, args []string) {
 }
 
 func (c *cell) acquire(cl *client, verb string, args []string) {
-	a := &pb.Acquire{Path: args[0], Wait: verb == "acquire", Shared: slices.Contains(args, "shared")}
+	a := &pb.Acquire{Path: args[0], Wait: verb == "acquire", Shared: slices.Contains(args, "shared"), Create: slices.Contains(args, "create")}
 	if delay, ok := strings.CutPrefix(args[len(args)-1], "lock-delay="); ok {
 		a.LockDelay = int64(c.duration(delay))
 	}

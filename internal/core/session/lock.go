@@ -1,12 +1,17 @@
 package session
 
 import (
+	"fmt"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // ErrReleased is the fate of a claim that its owner has let go.
 var ErrReleased = pb.Errorf(pb.Code_RELEASED, "the lock has been released")
+
+// errMayHaveCreated is for a claim that was turned away after it had joined the queue (P8).
+var errMayHaveCreated = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the claim may have created the file")
 
 // A Claim is one attempt to take a lock, from the request to the release.
 type Claim struct {
@@ -23,6 +28,9 @@ func (s *Session) Acquire(now clock.Instant, a *pb.Acquire, done func(*pb.Sequen
 	report := func(r *pb.Reply, err error) {
 		if r.GetError().GetCode() == pb.Code_STALE { // the claim has gone, and we did not release it (A3)
 			err = pb.Errorf(pb.Code_PERMISSION, "%s: the right to write was lost during the wait for the lock", a.Path)
+			if a.Create && c.await != nil {
+				err = fmt.Errorf("%w; %w", err, errMayHaveCreated)
+			}
 		}
 		done(r.GetGrant(), err)
 	}

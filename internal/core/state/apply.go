@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -158,6 +159,17 @@ func (s *State) Preview(c *pb.Command) (touches []string, failure *pb.Error) {
 	}
 	d, err := s.draft(sess, c)
 	return d.touched(), err
+}
+
+// RefuseClaim takes a claim that may create its file. If the locks would refuse it now, it
+// returns the command's error, which a master must log in its place, or the file would be made.
+func (s *State) RefuseClaim(sess *Session, c *pb.Command) *pb.Error {
+	refusal := s.Locks.refuse(sess, c.Request, c.Change.Acquire)
+	if refusal == nil {
+		return nil
+	}
+	_, failure := s.draft(sess, c) // one that may not make the file learns nothing of the lock
+	return cmp.Or(failure, refusal)
 }
 
 // ends reports whether the command ends its session.

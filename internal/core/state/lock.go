@@ -111,28 +111,66 @@ func (sess *Session) removeClaim(c *Claim) {
 // admits reports whether a claim that is first in line may be granted now.
 func (lt *LockTable) admits(l *lock, c *Claim) bool { return !lt.meta.locksBlocked && l.compatible(c) }
 
+// acquire makes a claim. If it was to create its file, that has been done, and stays done even if
+// the claim is refused. So a master logs no such claim unless it is sure to be taken: see RefuseClaim.
 func (lt *LockTable) acquire(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequencer, *pb.Error) {
+	if err := lt.permitClaim(sess, id, a, false); err != nil {
+		return nil, err
+	}
+	return lt.claim(sess, id, a)
+}
+
+// permitClaim refuses a claim that the session may not make, whoever has the lock. If the
+// node is about to be created it need not exist: the right to create it is the right to write it.
+func (lt *LockTable) permitClaim(sess *Session, id uint64, a *pb.Acquire, creating bool) *pb.Error {
 	if sess.Evicted {
-		return nil, ErrEvicted
+		return ErrEvicted
 	}
 	n := lt.tree.nodes[a.Path]
 	if n != nil {
 		if err := lt.access.permit(sess, toWrite, a.Path, n); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := checkInstance(a.Path, n, a.IfInstance); err != nil {
-		return nil, err
+		return err
 	}
 	switch {
-	case n == nil:
-		return nil, notFound(a.Path)
+	case n == nil && !creating:
+		return notFound(a.Path)
 	case sess.Claim(id) != nil:
-		return nil, pb.Errorf(pb.Code_INVALID, "request %d has already made a claim in another lane", id)
-	case sess.claims.len() >= MaxClaims:
-		return nil, pb.Errorf(pb.Code_LIMIT, "%s: a session may hold or wait for %d locks at most", a.Path, MaxClaims)
+		return pb.Errorf(pb.Code_INVALID, "request %d has already made a claim in another lane", id)
+	case !sess.HasRoomForClaims(1):
+		return pb.Errorf(pb.Code_LIMIT, "%s: a session may hold or wait for %d locks at most", a.Path, MaxClaims)
 	}
-	return lt.claim(sess, id, a)
+	return nil
+}
+
+// HasRoomForClaims reports whether the session may make so many more.
+func (sess *Session) HasRoomForClaims(n int) bool { return sess.claims.len()+n <= MaxClaims }
+
+// refuse returns the error that acquire would, once the node exists. It changes nothing.
+func (lt *LockTable) refuse(sess *Session, id uint64, a *pb.Acquire) *pb.Error {
+	if err := lt.permitClaim(sess, id, a, true); err != nil {
+		return err
+	}
+	l := cmp.Or(lt.find(a.Path), &lock{})
+	if a.Wait || lt.grantsAtOnce(l, &Claim{shared: a.Shared}) {
+		return nil
+	}
+	return lt.busy(a.Path)
+}
+
+func (lt *LockTable) grantsAtOnce(l *lock, c *Claim) bool {
+	return l.waiters.len == 0 && lt.admits(l, c)
+}
+
+// busy is the error for a claim that cannot be granted at once, and will not wait.
+func (lt *LockTable) busy(path string) *pb.Error {
+	if lt.meta.locksBlocked {
+		return pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; 'bastion status' says how long to wait", path)
+	}
+	return pb.Errorf(pb.Code_BUSY, "%s is locked", path)
 }
 
 // claim grants a lock to a session that may have it, or queues the session for it.
@@ -145,17 +183,15 @@ func (lt *LockTable) claim(sess *Session, id uint64, a *pb.Acquire) (*pb.Sequenc
 	lt.markLock(l)
 	c := &Claim{Token: sess.Token, ID: id, Delay: time.Duration(a.LockDelay), path: l.path, session: sess.ID, shared: a.Shared, position: l.nextPosition()}
 	switch {
-	case l.waiters.len == 0 && lt.admits(l, c):
+	case lt.grantsAtOnce(l, c):
 		lt.grant(l, c)
 	case a.Wait:
 		l.waiters.push(c)
 		lt.markClaim(l, c)
 		lt.claims.updateGrantable(l)
-	case lt.meta.locksBlocked:
-		lt.prune(a.Path)
-		return nil, pb.Errorf(pb.Code_BUSY, "%s may still be held in the cell that this one was restored from; 'bastion status' says how long to wait", a.Path)
 	default:
-		return nil, pb.Errorf(pb.Code_BUSY, "%s is locked", a.Path)
+		lt.prune(a.Path)
+		return nil, lt.busy(a.Path)
 	}
 	sess.addClaim(c)
 	return c.Sequencer(), nil

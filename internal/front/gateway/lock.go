@@ -22,9 +22,9 @@ func (s service) Acquire(ctx context.Context, r *api.AcquireRequest) (*api.Grant
 	// the claim itself can say whether the session holds the lock.
 	reply, err = s.requestWithTicket(ctx, r.Ticket, &pb.Request{Await: &pb.Await{Claim: r.Ticket.Number}})
 	switch {
-	case errors.Is(err, bastion.ErrStale):
+	case errors.Is(err, bastion.ErrStale) && !r.Create:
 		return nil, err
-	case err != nil: // which says nothing of the claim that has been made
+	case err != nil: // which says nothing of the claim that has been made, or of its file
 		return nil, inDoubt(err)
 	case reply.Grant.GetPath() != r.Path || reply.Grant.Shared != r.Shared:
 		return nil, pb.Errorf(pb.Code_INVALID, "number %d belongs to a different claim of the session; give each change a higher one", r.Ticket.Number)

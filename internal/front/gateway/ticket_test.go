@@ -139,6 +139,19 @@ func TestARepeatedAcquireDoesNotCreateAgain(t *testing.T) {
 	c.fails(errOf(b.Acquire(ctx, acquire)), connect.CodeFailedPrecondition, pb.Code_NOT_DIR)
 }
 
+func TestAWithdrawnClaimMayHaveCreatedItsFile(t *testing.T) {
+	c := startCell(t, 1, longLease)
+	g := c.gateways[0]
+	ticket := c.open(g)
+	acquire := &api.AcquireRequest{Ticket: ticket(1), Path: "/l", Create: true}
+	must(g.Acquire(c.ctx, acquire))
+	must(g.Release(c.ctx, &api.ReleaseRequest{Ticket: ticket(2), Claim: 1}))
+	err, e := errOf(g.Acquire(c.ctx, acquire)), new(connect.Error)
+	c.fails(err, connect.CodeFailedPrecondition, pb.Code_STALE)
+	errors.As(err, &e)
+	equal(c, e.Meta().Get("Bastion-Outcome"), "unknown")
+}
+
 func TestAnAcquireThatCreatesInvalidatesCaches(t *testing.T) {
 	c := startCell(t, 1, longLease)
 	g, cacher := c.gateways[0], c.client()

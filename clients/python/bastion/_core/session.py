@@ -237,7 +237,8 @@ class Session:
 
         def answered(result: Result) -> None:
             if isinstance(result, errors.Stale):  # the claim has gone, and we did not release it
-                done(errors.PermissionDenied(f"{acquire.path}: the right to write was lost during the wait for the lock"))
+                kind = errors.PermissionDeniedInDoubt if acquire.create and claim.wait else errors.PermissionDenied
+                done(kind(f"{acquire.path}: the right to write was lost during the wait for the lock"))
             elif isinstance(result, errors.Error):
                 claim.refused = isinstance(result, (errors.Busy, errors.NotFound))
                 done(result)

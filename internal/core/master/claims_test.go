@@ -1,0 +1,66 @@
+package master_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/core/session"
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// The claim is admitted while the node is absent, and waits behind a large write of its session's.
+// When it is proposed the lock is still free, but a rival's claim and the node's end are ahead of it.
+func TestClaimThatLosesToARivalAheadCreatesNothing(t *testing.T) {
+	for _, end := range []string{"a delete /l", "a close"} {
+		c := newCell(t)
+		c.script("open a b c\nhold-log\na create /l ephemeral\nb write /large " + strings.Repeat("x", 64<<10))
+		c.script("b try-acquire /l create\ncommit-one")
+		c.script("c try-acquire /l\n" + end + "\ncommit-one\nresume-log\nb read /l")
+		if want := "b: try-acquire /l: busy\nb: read /l: not found\n"; !strings.HasSuffix(c.out.String(), want) {
+			t.Errorf("with %q the clients were told:\n%s", end, &c.out)
+		}
+	}
+}
+
+func TestWaiterThatCreatedItsFileIsNotToldThatNothingWasDone(t *testing.T) {
+	c := newCell(t)
+	c.script("open root\nas bob b\nroot acl / read=* write=*\nroot acquire /l create\nroot delete /l")
+	var told error
+	c.client("b").session.Acquire(c.now, &pb.Acquire{Path: "/l", Create: true, Wait: true}, func(_ *pb.Sequencer, err error) { told = err })
+	c.settle()
+	c.script("root acl /l read=*\nroot release /l")
+	if outcome(told) != "permission" || !errors.Is(told, session.ErrUnknownOutcome) {
+		t.Errorf("the waiter was told %v, and the others:\n%s", told, &c.out)
+	}
+}
+
+// The claims are sent together, so each is admitted while the session still has room for it.
+func TestClaimPastTheLimitCreatesNothing(t *testing.T) {
+	const room, sent = 2, 5
+	r := newRig(t, version.Cell.Newest)
+	r.living = r.sessions("p", 1)
+	r.acquire(r.living, state.MaxClaims-room, &pb.Acquire{Path: "/", Shared: true})
+
+	token, claims := r.living[0], map[string]uint64{}
+	for i := range sent {
+		dir := fmt.Sprint("/d", i)
+		claims[dir] = r.send(token, &pb.Request{Change: &pb.Change{Acquire: &pb.Acquire{Path: dir + "/l", Create: true, Wait: true}}})
+	}
+	r.finish()
+	granted := 0
+	for dir, id := range claims {
+		err := r.replies[id].Error
+		if err == nil {
+			granted++
+		} else if made := r.do(token, txn(&pb.Op{Kind: pb.Op_MKDIR, Path: dir})); err.Code != pb.Code_LIMIT || made.Error != nil {
+			t.Errorf("a claim failed with %q, and then to make its directory gave %v", err, made.Error)
+		}
+	}
+	if granted != room {
+		t.Errorf("%d claims were granted, want %d", granted, room)
+	}
+}
