@@ -3,6 +3,7 @@ package bastion
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
@@ -19,7 +20,7 @@ func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 		if l.welcome.GetCellId() == 0 || a.err != nil && l.welcome.Error.GetCode() != pb.Code_OVERLOADED {
 			continue
 		}
-		k.collectVotes(ctx, l.welcome, time.Since(a.began))
+		k.collectVotes(ctx, l, time.Since(a.began))
 		err := ctx.Err() // then some have not been asked
 		if err == nil {
 			err = k.vote.Check(l.welcome)
@@ -36,30 +37,49 @@ func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 
 // collectVotes greets the given addresses that have yet to vote, until a server's cell is known to be the one.
 // That server took so long to answer, and the others are allowed for it, since it may be we who are slow or far away.
-func (k *connector) collectVotes(ctx context.Context, candidate *pb.Welcome, took time.Duration) {
+// But the time may also have been spent in an outage. So a slow server is greeted again meanwhile, and the shorter time counts (P10).
+func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took time.Duration) {
 	voters := slices.DeleteFunc(distinct(k.book.given), k.vote.HasVoted)
-	timeout := dialTimeout + 2*took
-	stagger := min(connectStagger+took, timeout/time.Duration(len(k.book.given)))
+	if len(voters) == 0 || k.vote.IsSettled(candidate.welcome) {
+		return
+	}
+	var greetings sync.WaitGroup
+	defer greetings.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan dialResult)
-	for running := 0; ; {
-		var next <-chan time.Time
-		if k.vote.IsSettled(candidate) {
-			cancel()
-		}
-		if len(voters) > 0 && ctx.Err() == nil {
-			go func(addr string) { results <- k.greet(ctx, addr, timeout) }(voters[0])
-			voters, running, next = voters[1:], running+1, time.After(stagger)
-		}
-		if running == 0 {
-			return
+	results, tookAgain := make(chan dialResult, len(voters)), make(chan time.Duration, 1)
+	if began, timeout := time.Now(), took; took > connectStagger {
+		greetings.Go(func() {
+			if k.greet(ctx, candidate.addr, timeout).welcome.GetCellId() == candidate.welcome.CellId {
+				tookAgain <- time.Since(began)
+			}
+		})
+	}
+	var askedAt time.Time // of the latest voter
+	for running := 0; running+len(voters) > 0 && !k.vote.IsSettled(candidate.welcome); {
+		timeout := k.vote.Patience(candidate.welcome, took)
+		wait := timeout
+		if len(voters) > 0 {
+			wait = min(connectStagger+took, timeout/time.Duration(len(k.book.given)))
 		}
 		select {
-		case <-next:
+		case <-ctx.Done():
+			return
+		case again := <-tookAgain:
+			took = min(took, again)
+			continue
 		case l := <-results:
 			running--
 			k.vote.Note(l.addr, l.welcome)
+		case <-time.After(time.Until(askedAt.Add(wait))):
+			if len(voters) == 0 && len(results) == 0 {
+				return
+			}
+		}
+		if len(voters) > 0 && !k.vote.IsSettled(candidate.welcome) {
+			addr := voters[0]
+			greetings.Go(func() { results <- k.greet(ctx, addr, timeout) })
+			voters, running, askedAt = voters[1:], running+1, time.Now()
 		}
 	}
 }

@@ -2,6 +2,7 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -24,6 +25,28 @@ func serverOf(name string, id uint64, members string) *pb.Welcome {
 	return w
 }
 
+// welcoming returns a connection to a server that answers a hello after so long, unless the client has left.
+func welcoming(w *pb.Welcome, after time.Duration) net.Conn {
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		if wire.ReadMessage(far, &pb.Hello{}) != nil {
+			return
+		}
+		if after > 0 {
+			_ = far.SetReadDeadline(time.Now().Add(after))
+			_, _ = far.Read(make([]byte, 1))
+		}
+		_ = wire.WriteMessage(far, w)
+	}()
+	return near
+}
+
+// slowly is a fault in which a server's greeting takes so long.
+func slowly(w *pb.Welcome, takes time.Duration) wire.Dialer {
+	return func(context.Context, string) (net.Conn, error) { return welcoming(w, takes), nil }
+}
+
 type servers map[string]*pb.Welcome
 
 // firstCell returns the id of the first cell that a new client would use, or zero. At other addresses it meets the fault.
@@ -35,14 +58,7 @@ func (s servers) firstCell(t *testing.T, given string, fault wire.Dialer) (id ui
 				return fault(ctx, addr)
 			}
 			hellos.Add(1)
-			near, far := net.Pipe()
-			go func() {
-				defer far.Close()
-				if wire.ReadMessage(far, &pb.Hello{}) == nil {
-					_ = wire.WriteMessage(far, s[addr]) // the client may have left
-				}
-			}()
-			return near, nil
+			return welcoming(s[addr], 0), nil
 		})}))
 		if err != nil {
 			t.Fatal(err)
@@ -98,6 +114,93 @@ func TestVoteCostsAnOrdinaryStartLittle(t *testing.T) {
 			t.Fatalf("given six proxies, it used cell %d after %v and %d greetings", id, took, greeted)
 		}
 	}
+}
+
+// The first answer took 7 s. If that was an outage, the server is quick when it is asked again. If it was distance, the others are as slow.
+func TestVoteTellsAnOutageFromDistance(t *testing.T) {
+	ours, stray := serverOf("prod", 1, ""), serverOf("prod", 2, "")
+	for _, c := range []struct {
+		name          string
+		first, others wire.Dialer
+		candidate     *pb.Welcome
+		believed      bool
+		within        time.Duration
+	}{
+		{"an outage", slowly(ours, 0), hang, ours, true, 2 * time.Second},
+		{"distance", slowly(stray, 7*time.Second), slowly(ours, 7*time.Second), stray, false, 13 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			k, err := newConnector("first:1,b:1,c:1", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+				if addr == "first:1" {
+					return c.first(ctx, addr)
+				}
+				return c.others(ctx, addr)
+			})}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			began := time.Now()
+			a := &attempt{addr: "first:1", began: began.Add(-7 * time.Second), result: dialResult{addr: "first:1", welcome: c.candidate}}
+			k.confirm(t.Context(), []*attempt{a})
+			if took := time.Since(began); (a.err == nil) != c.believed || took > c.within {
+				t.Errorf("after %s, the vote took %v and ended with %v", c.name, took, a.err)
+			}
+		})
+	}
+}
+
+func TestNearStrayDoesNotOutvoteSlowMembers(t *testing.T) {
+	members := slowly(serverOf("prod", 1, "a:1 b:1 c:1"), 1200*time.Millisecond)
+	for range 20 {
+		if id, _, _ := (servers{"x:1": serverOf("prod", 2, "x:1 y:1 z:1")}).firstCell(t, "a:1,b:1,c:1,x:1", members); id == 2 {
+			t.Fatal("it used the stray's cell")
+		}
+	}
+}
+
+func TestClientKeepsNoNameFromAServerWithNoCell(t *testing.T) {
+	k, err := newConnector("a:1,x:1", newOptions(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	k.learn(dialResult{addr: "x:1", welcome: serverOf("test", 0, "x:1")})
+	k.learn(dialResult{addr: "a:1", welcome: serverOf("prod", 1, "a:1")})
+	if k.cell != "prod" {
+		t.Errorf("it will talk only to cell %q", k.cell)
+	}
+}
+
+// A member that is slower than the vote is patient looks like one that is hung.
+func TestKnownIssueNearStrayOutvotesVerySlowMembers(t *testing.T) {
+	members := slowly(serverOf("prod", 1, "a:1 b:1 c:1"), 3*time.Second)
+	id, _, _ := servers{"x:1": serverOf("prod", 2, "x:1 y:1 z:1")}.firstCell(t, "a:1,b:1,c:1,x:1", members)
+	knownbug.Expect(t, func() error {
+		if id == 2 {
+			return errors.New("it used the stray's cell, though its own was well")
+		}
+		return nil
+	})
+}
+
+// In TLS a greeting takes three round trips, here of 0.3 s. The names are not those that the cell lists.
+func TestKnownIssueVoteIsSlowFromFarAwayBesideHungServers(t *testing.T) {
+	far := slowly(serverOf("prod", 1, ""), 900*time.Millisecond)
+	var worst time.Duration
+	for range 40 { // the addresses are shuffled, and it is enough that either hung one comes first
+		_, took, _ := servers{}.firstCell(t, "a:1,hung:1,hung:2", func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "a:1" {
+				return far(ctx, addr)
+			}
+			return hang(ctx, addr)
+		})
+		worst = max(worst, took)
+	}
+	knownbug.Expect(t, func() error {
+		if worst > 5*time.Second {
+			return fmt.Errorf("it started after %v", worst)
+		}
+		return nil
+	})
 }
 
 // This is all that the client sees, too, if the stray's cell is the right one and has replaced the other two.

@@ -1,6 +1,7 @@
 package bastion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -300,11 +301,9 @@ func (k *connector) backOff(ctx context.Context, secret uint64) {
 }
 
 func (k *connector) learn(l dialResult) {
-	if k.cell == "" {
-		k.cell = l.welcome.Cell
-	}
-	// A server that has joined no cell knows only the addresses that it was given, and any may have passed to another cell (P13).
+	// A server that has joined no cell has no vote, and knows only the name and addresses that it was given. Any may be another cell's (P13).
 	if l.welcome.CellId != 0 {
+		k.cell = cmp.Or(k.cell, l.welcome.Cell)
 		k.lastCellID = l.welcome.CellId
 		k.book.learn(l.welcome, l.addr, l.remote)
 	}

@@ -109,7 +109,7 @@ func fetchStatus(ctx context.Context, k *connector) (Status, error) {
 		return Status{}, errors.New("the proxy has yet to reach a replica")
 	}
 	s := f.Replies[0].Status
-	status := Status{Cell: k.cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
+	status := Status{Cell: l.welcome.Cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
 	status.Succession = s.Succession
 	if id := l.welcome.CellId; id != 0 {
 		status.CellID = pb.CellID(id)

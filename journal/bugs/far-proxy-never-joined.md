@@ -10,7 +10,7 @@ It gave each first greeting one second. That takes two round trips, or three in 
 
 ## Fix
 
-If no address has answered in a whole round, a greeting may take 4 s. After an answer it may take twice as long as the slowest did, and at least a second.
+A greeting may take 4 s. At first it had that long only after a whole round with no answer, and the addresses were greeted in turn, which was [slow after an outage](vote-was-slow-after-an-outage.md).
 
 ## Test
 
@@ -18,4 +18,4 @@ If no address has answered in a whole round, a greeting may take 4 s. After an a
 
 ## Cost
 
-A proxy that starts while every given address is silent spends 2 s on each, or 4 s on one that is hung, where it spent one. So it can be some seconds later to notice their return.
+A new proxy has up to four connections open to a server that is hung.

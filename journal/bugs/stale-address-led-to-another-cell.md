@@ -18,12 +18,26 @@ The given addresses vote (`wire.CellVote`, and `_core/vote.py` in Python). Each 
 - Most of the addresses lead to its cell.
 - None disagrees, and three agree.
 - None disagrees, and it has a master and lists all that have yet to vote. So a caller that is given the members makes no extra connection, even if some are down.
-- All have been asked, and none disagrees. A silent one is given about a second.
+- All have been asked, and none disagrees. A silent one is given a second, and twice what the server took.
 - All have been asked, and its cell has a majority with the silent ones that it lists, if it has a master.
+
+## What the first fix missed
+
+[Independent testing](../runs/testing-python-and-the-vote.md) of the real programs found these, and [two long waits](vote-was-slow-after-an-outage.md).
+
+- A near stray beat three well members whose greetings took 1.2 s. In Go and the proxy they now have a second more if the server lists a given address as a member, but does not know most of the others.
+  To wait longer for every list would bring a start beside two hung members, given by name, to the 5 s of P10.
+- A Go client kept the name of a server that had joined no cell, and then refused its own. It now takes a name only with an id, as Python does.
+- A proxy that had joined no cell [refused callers in a stray's name](../runs/testing-clients-847fe01.md), so that a candidate gave up for good. It now tells a caller of another name only that it has yet to reach its cell.
+  A client of an earlier release can still take the stray's name from it.
+- While its vote was pending, a proxy showed the stray's cell as healthy. It now shows no master, though it may list the stray's members.
+
+Tests: `TestNearStrayDoesNotOutvoteSlowMembers`, `TestNearStrayDoesNotTakeANewProxyFromSlowMembers`, `TestClientKeepsNoNameFromAServerWithNoCell`,
+`TestProxyWithNoCellRefusesNobodyForGoodInAStraysName` and `TestNewProxyShowsNoMasterWhileItsVoteIsPending`.
 
 ## What stays open
 
-If no server of the right cell answers, a stray is believed. A caller that is given `a,b,x`, and finds only `x` alive, sees the same whether `x` is a stray or `a` and `b` were replaced long ago.
+If no server of the right cell answers in time, a stray is believed. A caller that is given `a,b,x`, and finds only `x` alive, sees the same whether `x` is a stray or `a` and `b` were replaced long ago.
 To refuse would keep every caller with such a list out of a sound cell for good, where any one address is promised to be enough. Only a name for the cell, apart from its addresses, can tell the two cases apart, and certificates are that.
 
 A host name or load balancer has one vote, so a stray behind it can cast that vote. `bastion sessions` and the other questions for the master change nothing, and still ask the first server that answers.
@@ -31,7 +45,7 @@ A host name or load balancer has one vote, so a stray behind it can cast that vo
 ## Test
 
 `TestWhichCellANewClientUses`, `TestWhichCellANewProxyJoins` and `test_a_new_client_uses_the_cell_that_most_of_its_addresses_lead_to`. `TestVoteCostsAnOrdinaryStartLittle` guards what the fix must not break.
-`TestKnownIssueStrayThatAloneAnswersIsBelieved` is expected to fail.
+`TestKnownIssueStrayThatAloneAnswersIsBelieved`, `TestKnownIssueNearStrayOutvotesVerySlowMembers` and `TestKnownIssueStrayWithAMasterCastsAHostNamesVote` are expected to fail.
 
 The proxy's test used to require that it join a member that has a master beside a stray that has none. It now forbids that, since a stray with a master beside a member with none looks the same.
 
@@ -39,5 +53,5 @@ The proxy's test used to require that it join a member that has a master beside 
 
 If the addresses lead to different cells and none has a majority, the caller waits, and says where each leads. With `--cell a,x` it used to find the right cell at least half of the time.
 
-A new client that is given proxies, or members by other names than their own, usually makes up to two more handshakes. If half of the addresses or more are silent and not listed, it starts 1 to 2 s later,
-so a shorter timeout fails. A proxy then waits 1 s more for each of those. A client that has had a session, and `Redial`, are not affected.
+A new client that is given proxies, or members by other names than their own, usually makes up to two more handshakes. If half of the addresses or more are silent and not listed, it starts 1 to 3 s later,
+so a shorter timeout fails. A client that has had a session, and `Redial`, are not affected.

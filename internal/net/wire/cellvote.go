@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -41,6 +42,29 @@ func (v *CellVote) IsSettled(w *pb.Welcome) bool {
 	return 2*agree > len(v.given) || disagree == 0 && (agree >= enoughAgreement || agree+named == len(v.given))
 }
 
+// Patience returns how long the other addresses have to contradict a server whose greeting took so long, since it may be
+// we who are slow or far away. They have a second more if that server looks like a stray: the list is in the form that it uses
+// for its members, and yet it does not know most of the list.
+func (v *CellVote) Patience(w *pb.Welcome, took time.Duration) time.Duration {
+	var members, known int
+	for _, addr := range v.given {
+		if listsReplica(w, addr) {
+			members++
+		}
+		if listsReplica(w, addr) || slices.Contains(w.Proxies, addr) {
+			known++
+		}
+	}
+	if members > 0 && 2*known <= len(v.given) {
+		return 2*time.Second + 2*took
+	}
+	return time.Second + 2*took
+}
+
+func listsReplica(w *pb.Welcome, addr string) bool {
+	return slices.ContainsFunc(w.Replicas, func(r *pb.Address) bool { return r.Addr == addr })
+}
+
 // Check returns nil if a server's cell is the one that is meant, given that every address has been asked.
 // Those that are silent may be gone for good, so it is enough that none disagrees.
 func (v *CellVote) Check(w *pb.Welcome) error {
@@ -60,7 +84,7 @@ func (v *CellVote) Check(w *pb.Welcome) error {
 // count sorts the given addresses by their votes. Named are those that have not voted, and that the server lists as its cell's.
 func (v *CellVote) count(w *pb.Welcome) (agree, named, disagree int) {
 	for _, addr := range v.given {
-		isListed := slices.Contains(w.Proxies, addr) || slices.ContainsFunc(w.Replicas, func(r *pb.Address) bool { return r.Addr == addr })
+		isListed := slices.Contains(w.Proxies, addr) || listsReplica(w, addr)
 		switch {
 		case v.cells[addr] == w.CellId:
 			agree++

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -17,16 +18,13 @@ import (
 // that a server has named may since have passed to another cell, so it must lead to that id too (P13).
 // A stray may also have a master, so the proxy joins a cell only if that wins the vote of the given addresses.
 type cellSearch struct {
-	given []string
-	met   []*pb.Welcome       // the latest from each given address; nil until it has answered
-	named map[uint64][]string // by a cell's id, the other addresses that its servers have named
-	round []target            // what is left of it
+	given   []string
+	met     []*pb.Welcome       // the latest from each given address; nil until it has answered
+	servers []serversAt         // likewise, what is behind each
+	named   map[uint64][]string // by a cell's id, the other addresses that its servers have named
 
 	vote     *wire.CellVote
-	greeted  int            // how often a given address has been
-	masterAt map[uint64]int // by a cell's id, what greeted was when a server of it first had a master
-
-	slowest time.Duration // of the answers so far; zero if there has been none
+	voteEnds map[uint64]time.Time // by a cell's id, when the given addresses have had time to contradict a server of it that has a master
 }
 
 // A target is an address, and the cell that it must lead to. The id is zero for a given address.
@@ -35,52 +33,43 @@ type target struct {
 	cellID uint64
 }
 
+// serversAt is what is known of the servers that one given address stands for. A host name or a load balancer may have many.
+type serversAt struct {
+	latest wire.Server
+	cells  map[netip.AddrPort]uint64 // the id in each server's latest answer
+	seen   map[uint64]bool           // every id but zero that any has told
+}
+
+// areAllOf reports whether every server has answered, and none has ever told another id.
+func (s serversAt) areAllOf(id uint64) bool {
+	agree := 0
+	for addr, cell := range s.cells {
+		if cell == id && addr.Addr().Is4() == s.latest.Addr.Addr().Is4() { // a machine with an address in each family counts once
+			agree++
+		}
+	}
+	return agree > s.latest.Others && len(s.seen) == 1
+}
+
 func newCellSearch(given []string) *cellSearch {
-	s := &cellSearch{named: map[uint64][]string{}, vote: wire.NewCellVote(given), masterAt: map[uint64]int{}}
+	s := &cellSearch{named: map[uint64][]string{}, vote: wire.NewCellVote(given), voteEnds: map[uint64]time.Time{}}
 	for _, addr := range given {
 		if !slices.Contains(s.given, addr) {
 			s.given, s.met = append(s.given, addr), append(s.met, nil)
+			s.servers = append(s.servers, serversAt{cells: map[netip.AddrPort]uint64{}, seen: map[uint64]bool{}})
 		}
 	}
 	return s
 }
 
-// next returns whom to greet. Rounds of the given addresses and of the named ones take turns.
-func (s *cellSearch) next() target {
-	if len(s.round) == 0 {
-		for _, addr := range s.given {
-			s.round = append(s.round, target{addr: addr})
-		}
-		s.round = append(s.round, target{}) // the named ones are chosen when all of those have had their say
+// targets returns whom to greet in the next round. That is only the given addresses while there is any doubt which cell is meant.
+func (s *cellSearch) targets() (targets []target) {
+	for _, addr := range s.given {
+		targets = append(targets, target{addr: addr})
 	}
-	to := s.round[0]
-	s.round = s.round[1:]
-	if to == (target{}) {
-		s.round = s.namedTargets()
-		return s.next()
-	}
-	if to.cellID == 0 {
-		s.greeted++
-	}
-	return to
-}
-
-// patience returns how long a greeting may take. It is short, so that a silent address delays the next but little.
-// If nobody has answered in a whole round, though, the proxy may just be far away.
-func (s *cellSearch) patience() time.Duration {
-	if s.slowest == 0 && s.greeted > len(s.given) {
-		return linkTimeout
-	}
-	return min(max(2*s.slowest, time.Second), linkTimeout)
-}
-
-func (s *cellSearch) answeredAfter(took time.Duration) { s.slowest = max(s.slowest, took, 1) }
-
-// namedTargets returns none while there is any doubt which cell is meant.
-func (s *cellSearch) namedTargets() (targets []target) {
 	id := s.met[0].GetCellId()
-	if slices.ContainsFunc(s.met, func(w *pb.Welcome) bool { return w.GetCellId() != id }) {
-		return nil
+	if slices.ContainsFunc(s.servers, func(at serversAt) bool { return !at.areAllOf(id) }) {
+		return targets
 	}
 	for _, addr := range s.named[id] {
 		targets = append(targets, target{addr, id})
@@ -89,10 +78,14 @@ func (s *cellSearch) namedTargets() (targets []target) {
 }
 
 // accept takes a server's answer, and reports false if that came from another cell than it had to.
-func (s *cellSearch) accept(from target, welcome *pb.Welcome) bool {
+func (s *cellSearch) accept(from target, server wire.Server, welcome *pb.Welcome) bool {
 	id := welcome.CellId
 	if from.cellID == 0 {
-		s.met[slices.Index(s.given, from.addr)] = welcome
+		i := slices.Index(s.given, from.addr)
+		s.met[i], s.servers[i].latest, s.servers[i].cells[server.Addr] = welcome, server, id
+		if id != 0 {
+			s.servers[i].seen[id] = true
+		}
 		s.vote.Note(from.addr, welcome)
 	} else if from.cellID != id {
 		return false
@@ -106,23 +99,29 @@ func (s *cellSearch) accept(from target, welcome *pb.Welcome) bool {
 	return true
 }
 
-// mayJoin takes an answer that has been accepted, and returns nil if the proxy is to join that server's cell.
-func (s *cellSearch) mayJoin(welcome *pb.Welcome) error {
+// mayJoin takes an answer that has just been accepted, and returns nil if the proxy is to join that server's cell.
+// A greeting that began in an outage seems slow, but the next one ends the vote sooner.
+func (s *cellSearch) mayJoin(welcome *pb.Welcome, in *round) error {
 	if welcome.NoMaster {
 		return errors.New("it is not in touch with a master")
 	}
-	if _, seen := s.masterAt[welcome.CellId]; !seen {
-		s.masterAt[welcome.CellId] = s.greeted
-	}
-	askedSince := s.greeted - s.masterAt[welcome.CellId]
-	if !s.vote.IsSettled(welcome) && askedSince < len(s.given) {
-		return errors.New("the other addresses have yet to be asked")
+	in.withMaster = append(in.withMaster, welcome.CellId)
+	s.endVoteBy(welcome.CellId, in.began.Add(s.vote.Patience(welcome, time.Since(in.began))))
+	if !s.vote.IsSettled(welcome) && time.Now().Before(s.voteEnds[welcome.CellId]) {
+		return errors.New("the other addresses have yet to answer")
 	}
 	return s.vote.Check(welcome)
 }
 
+func (s *cellSearch) endVoteBy(id uint64, t time.Time) {
+	if ends, ok := s.voteEnds[id]; !ok || t.Before(ends) {
+		s.voteEnds[id] = t
+	}
+}
+
 // presumed returns the answer whose members status is to show, and their cell's id.
 // That is zero if the given addresses that have answered lead to no cell, or to several.
+// It is also zero for a server that has a master and has not been joined, or a stray's cell could pass for a healthy one of ours.
 func (s *cellSearch) presumed() (shown *pb.Welcome, id uint64) {
 	for _, welcome := range s.met {
 		switch {
@@ -132,7 +131,10 @@ func (s *cellSearch) presumed() (shown *pb.Welcome, id uint64) {
 			return shown, 0
 		}
 	}
-	return shown, shown.GetCellId()
+	if shown == nil || !shown.NoMaster {
+		return shown, 0
+	}
+	return shown, shown.CellId
 }
 
 // answers says where each given address leads, so that an operator can see why the proxy waits.

@@ -1,12 +1,54 @@
 package proxy
 
 import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/relay"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
+
+// A world says what a greeting of an address comes to, and how long it takes, if it begins so long after the search. A server with no answer is down.
+type world func(addr string, at time.Duration) (*pb.Welcome, time.Duration)
+
+// join returns the cell that a new proxy joins within 20 s, or zero, and when.
+func (w world) join(t *testing.T, given string) (id uint64, took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			welcome, takes := w(addr, time.Since(began))
+			if !clock.Sleep(ctx, takes) || welcome == nil {
+				return nil, errors.New("no answer")
+			}
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				if wire.ReadMessage(far, &pb.Hello{}) == nil {
+					_ = wire.WriteMessage(far, welcome) // the proxy may have left
+				}
+			}()
+			return near, nil
+		}
+		newCellSearch(strings.Fields(given)).run(ctx, dial, func(g greeting) {
+			if g.err == nil {
+				id = g.welcome.CellId
+			}
+		})
+		took = time.Since(began)
+	})
+	return id, took
+}
 
 // server returns the answer of a server of a cell, which names those addresses.
 func server(cell uint64, hasMaster bool, names string) *pb.Welcome {
@@ -46,13 +88,9 @@ func TestWhichCellANewProxyJoins(t *testing.T) {
 		{"the given replica knows old members", "a", servers{"a": ours, "b": server(1, false, "b d"), "d": server(1, true, "")}, 1},
 		{"another cell names its members", "a", servers{"a": ours, "b": stray, "y": server(2, true, "")}, 0},
 	} {
-		search, joined := newCellSearch(strings.Fields(c.given)), uint64(0)
-		for i := 0; i < 100 && joined == 0; i++ {
-			to := search.next()
-			if w := c.servers[to.addr]; w != nil && search.accept(to, w) && search.mayJoin(w) == nil {
-				joined = w.CellId
-			}
-		}
+		joined, _ := world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) { // they answer in the order given
+			return c.servers[addr], time.Duration(2+strings.Index(c.given, addr)) * time.Millisecond
+		}).join(t, c.given)
 		if joined != c.want {
 			t.Errorf("%s: it joined cell %d, want %d", c.name, joined, c.want)
 		}
@@ -76,12 +114,17 @@ func TestNoServerWithoutAMasterLeadsANewProxyToAnotherCell(t *testing.T) {
 			for j, after := range worlds {
 				for change := range 4 {
 					search, servers := newCellSearch(strings.Fields(given)), before
+					var round []target
 					for n := range 12 {
 						if n == change {
 							servers = after
 						}
-						to := search.next()
-						if w := servers[to.addr]; w != nil && search.accept(to, w) && !w.NoMaster {
+						if len(round) == 0 {
+							round = search.targets()
+						}
+						to := round[0]
+						round = round[1:]
+						if w := servers[to.addr]; w != nil && search.accept(to, wire.Server{}, w) && !w.NoMaster {
 							t.Fatalf("given %s, in world %d and after %d greetings in world %d, it joined cell 2", given, i, change, j)
 						}
 					}
@@ -94,19 +137,129 @@ func TestNoServerWithoutAMasterLeadsANewProxyToAnotherCell(t *testing.T) {
 // In TLS a greeting takes three round trips.
 func TestNewProxyJoinsACellThatIsFarAway(t *testing.T) {
 	for takes, within := range map[time.Duration]time.Duration{time.Millisecond: 1100 * time.Millisecond, 3 * time.Second: 15 * time.Second} {
-		search, joined := newCellSearch([]string{"silent", "a", "b"}), false
-		for waited := time.Duration(0); !joined; {
-			to, patience := search.next(), search.patience()
-			if to.addr == "silent" || takes > patience {
-				waited += patience
-			} else {
-				waited += takes
-				search.answeredAfter(takes)
-				joined = search.accept(to, server(1, true, "")) && search.mayJoin(server(1, true, "")) == nil
+		id, took := world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
+			if addr == "silent" {
+				return nil, time.Hour
 			}
-			if waited > within {
-				t.Fatalf("if a greeting takes %v, it has not joined after %v", takes, waited)
+			return server(1, true, ""), takes
+		}).join(t, "silent a b")
+		if id != 1 || took > within {
+			t.Errorf("if a greeting takes %v, it joined cell %d after %v", takes, id, took)
+		}
+	}
+}
+
+// Two servers stay hung. The others are frozen until the outage ends, and have a master 0.3 s later. They list none of the given addresses.
+func TestNewProxyJoinsSoonAfterAnOutageBesideHungServers(t *testing.T) {
+	for _, given := range []string{"hung1 hung2 a", "hung1 hung2 a b c"} {
+		for outage := time.Duration(0); outage < 12*time.Second; outage += 350 * time.Millisecond {
+			served := outage + 300*time.Millisecond
+			id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
+				if strings.HasPrefix(addr, "hung") {
+					return nil, time.Hour
+				}
+				return server(1, at >= served, ""), max(outage-at, time.Millisecond)
+			}).join(t, given)
+			if id != 1 || took > served+2500*time.Millisecond {
+				t.Fatalf("given %s, it joined cell %d %v after an outage of %v", given, id, took-served, outage)
 			}
+		}
+	}
+}
+
+func TestNewProxyDoesNotTakeAnOutageForDistance(t *testing.T) {
+	const outage = 3900 * time.Millisecond
+	id, took := world(func(addr string, at time.Duration) (*pb.Welcome, time.Duration) {
+		if addr == "hung" {
+			return nil, time.Hour
+		}
+		return server(1, true, ""), max(outage-at, time.Millisecond)
+	}).join(t, "hung a")
+	if id != 1 || took > outage+2500*time.Millisecond {
+		t.Errorf("it joined cell %d after %v", id, took)
+	}
+}
+
+func TestNearStrayDoesNotTakeANewProxyFromSlowMembers(t *testing.T) {
+	id, _ := world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
+		if addr == "x" {
+			return server(2, true, "x y z"), time.Millisecond
+		}
+		return server(1, true, "a b c"), 1900 * time.Millisecond
+	}).join(t, "x a b c")
+	if id != 1 {
+		t.Errorf("it joined cell %d", id)
+	}
+}
+
+// behindName returns one of the two servers that a host name stands for.
+func behindName(last byte) wire.Server {
+	return wire.Server{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, last}), 1), Others: 1}
+}
+
+func TestNewProxyLooksBeyondAHostNameOnlyIfAllItsServersAgree(t *testing.T) {
+	ours, stray := server(1, false, "a"), server(2, false, "y")
+	for _, c := range []struct {
+		name    string
+		servers [2]wire.Server
+		answers [2]*pb.Welcome
+		want    int
+	}{
+		{"both agree", [2]wire.Server{behindName(1), behindName(2)}, [2]*pb.Welcome{ours, ours}, 1},
+		{"one has not answered", [2]wire.Server{behindName(2), behindName(2)}, [2]*pb.Welcome{stray, stray}, 0},
+		{"one is a stray", [2]wire.Server{behindName(1), behindName(2)}, [2]*pb.Welcome{ours, stray}, 0},
+		{"a load balancer has led to both", [2]wire.Server{}, [2]*pb.Welcome{ours, stray}, 0},
+	} {
+		search := newCellSearch([]string{"name"})
+		for i, w := range c.answers {
+			search.accept(target{addr: "name"}, c.servers[i], w)
+		}
+		if named := search.targets()[1:]; len(named) != c.want {
+			t.Errorf("%s: it also greets %v", c.name, named)
+		}
+	}
+}
+
+func TestKnownIssueStrayWithAMasterCastsAHostNamesVote(t *testing.T) {
+	search, r := newCellSearch([]string{"name"}), &round{began: time.Now(), unanswered: 1}
+	err := search.take(greeting{to: target{addr: "name"}, round: r, server: behindName(2), welcome: server(2, true, "")})
+	knownbug.Expect(t, func() error {
+		if err == nil {
+			return errors.New("it joined the stray's cell, and never greeted the name's other server")
+		}
+		return nil
+	})
+}
+
+// This is all that the proxy sees, too, if b is a stray that still lists a's address.
+func TestKnownIssueNewProxyWaitsBesideADeadMemberAndOneThatIsCutOff(t *testing.T) {
+	servers := map[string]*pb.Welcome{"b": server(1, false, "a b c d e"), "c": server(1, true, "a b c d e")}
+	id, _ := world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
+		return servers[addr], time.Millisecond
+	}).join(t, "a b")
+	knownbug.Expect(t, func() error {
+		if id != 1 {
+			return errors.New("it has not joined, though a member that it was told of has a master")
+		}
+		return nil
+	})
+}
+
+func TestNewProxyShowsNoMasterWhileItsVoteIsPending(t *testing.T) {
+	search := newCellSearch([]string{"x", "a", "b"})
+	search.accept(target{addr: "x"}, wire.Server{}, server(2, true, "x y z"))
+	if _, id := search.presumed(); id != 0 {
+		t.Errorf("it shows the status of cell %d", id)
+	}
+}
+
+func TestProxyWithNoCellRefusesNobodyForGoodInAStraysName(t *testing.T) {
+	p := &Proxy{standalone: true, cell: "other"}
+	p.relay = relay.New(outbox{p})
+	for _, id := range []uint64{0, 1} {
+		w := p.Welcome(&pb.Hello{Role: pb.Hello_CLIENT, Cell: "prod", CellId: id})
+		if w.Cell != "" || w.Error.GetCode() != pb.Code_OVERLOADED {
+			t.Errorf("it answers as cell %q, with %v", w.Cell, w.Error)
 		}
 	}
 }
@@ -117,7 +270,7 @@ func TestNewProxyPresumesNoCellIfItsAddressesLeadToSeveral(t *testing.T) {
 		addr       string
 		cell, want uint64
 	}{{"empty", 0, 0}, {"a", 1, 1}, {"b", 1, 1}, {"x", 2, 0}, {"x", 1, 1}} {
-		search.accept(target{addr: step.addr}, server(step.cell, false, ""))
+		search.accept(target{addr: step.addr}, wire.Server{}, server(step.cell, false, ""))
 		if shown, id := search.presumed(); shown == nil || id != step.want {
 			t.Errorf("once %s is of cell %d, it presumes cell %d, want %d", step.addr, step.cell, id, step.want)
 		}

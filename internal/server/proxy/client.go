@@ -24,6 +24,9 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, NoMaster: p.relay.NoMaster(), TakesFragments: true}
+	if p.standalone && w.CellId == 0 && hello.Cell != "" && hello.Cell != w.Cell {
+		w.Cell, w.Replicas = "", nil // they may be a stray's, and the caller must not conclude that its own cell has been replaced
+	}
 	w.Error = wire.CheckCell(w, hello)
 	switch {
 	case w.Error != nil:
@@ -33,7 +36,7 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = errAdminAtPort
 	case p.relay.Draining():
 		w.Error = errDraining
-	case p.cell == "", w.CellId == 0 && hello.CellId != 0:
+	case w.Cell == "", w.CellId == 0 && hello.CellId != 0:
 		w.Error = pb.Errorf(pb.Code_OVERLOADED, "this proxy has yet to reach its cell")
 	}
 	p.relay.FillWelcome(w)

@@ -1,14 +1,11 @@
 package proxy
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -16,20 +13,20 @@ import (
 // as it runs (P13), so it waits for an answer from a server that has a master,
 // and whose cell the given addresses vote for. Until then it serves only status.
 func (p *Proxy) discover(given []string, advertise string) {
-	search := newCellSearch(given)
-	for attempt := 0; ; attempt++ {
-		err := p.tryJoin(search, advertise)
-		if err == nil {
-			return
+	search, began, warned := newCellSearch(given), time.Now(), false
+	search.run(p.ctx, p.dialer, func(g greeting) {
+		if g.local != nil {
+			p.step(func() { p.takeAnswer(search, g, advertise) })
 		}
-		if attempt == 50 {
-			p.log.Warn("cannot reach the cell; still trying", "error", err, "given", strings.Join(search.answers(), "; "))
+		if g.err != nil && !warned && time.Since(began) > warnAfter {
+			p.log.Warn("cannot reach the cell; still trying", "error", g.err, "given", strings.Join(search.answers(), "; "))
+			warned = true
 		}
-		if !clock.Sleep(p.ctx, 50*time.Millisecond) {
-			return
-		}
-	}
+	})
 }
+
+// warnAfter is how long a new proxy searches before it logs why.
+const warnAfter = 2500 * time.Millisecond
 
 // rediscoverEvery is how often a proxy with no master asks at one of the addresses that it was given.
 const rediscoverEvery = 250 * time.Millisecond
@@ -56,33 +53,14 @@ func (p *Proxy) rediscover(given []string) {
 
 func sameMember(a, b *pb.Address) bool { return a.Name == b.Name && a.Addr == b.Addr }
 
-// tryJoin greets the next server of a search, and returns nil if the proxy now belongs to its cell.
-func (p *Proxy) tryJoin(search *cellSearch, advertise string) error {
-	to, began := search.next(), time.Now()
-	ctx, cancel := context.WithTimeout(p.ctx, search.patience())
-	defer cancel()
-	nc, welcome, err := wire.Dial(ctx, p.dialer, to.addr, &pb.Hello{})
-	if err != nil {
-		return err
+// takeAnswer joins a server's cell, or else chooses what status is to show. It is used under p.mu.
+func (p *Proxy) takeAnswer(search *cellSearch, g greeting, advertise string) {
+	p.relay.Register(p.registration(advertise, g.local))
+	if g.err == nil {
+		p.join(g.welcome.Cell, g.welcome.CellId, g.welcome.Replicas)
+	} else if shown, id := search.presumed(); p.cell == "" || id != p.caller.CellID {
+		p.presume(shown.Cell, id, shown.Replicas)
 	}
-	_ = nc.Close() // we have had all that we came for
-	search.answeredAfter(time.Since(began))
-	if !search.accept(to, welcome) {
-		return fmt.Errorf("%s is not a server of this cell", to.addr)
-	}
-	err = search.mayJoin(welcome)
-	p.step(func() {
-		p.relay.Register(p.registration(advertise, nc.LocalAddr()))
-		if err == nil {
-			p.join(welcome.Cell, welcome.CellId, welcome.Replicas)
-		} else if shown, id := search.presumed(); p.cell == "" || id != p.caller.CellID {
-			p.presume(shown.Cell, id, shown.Replicas)
-		}
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", to.addr, err)
-	}
-	return nil
 }
 
 // BelongTo tells an embedded proxy the id of its replica's cell, and the members.

@@ -47,6 +47,8 @@ type Proxy struct {
 	poller *wire.Poller
 	gate   *wire.Gate
 
+	standalone bool // it is not inside a replica, so it only presumes its cell's name until it has joined
+
 	refusals sync.Map // by replica, the text of the last that was logged
 
 	ctx     context.Context
@@ -87,6 +89,7 @@ func Start(cfg Config) (*Proxy, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
+	p.standalone = true
 	p.running.Go(func() {
 		p.discover(cfg.Cell, cfg.Advertise)
 		p.rediscover(cfg.Cell)

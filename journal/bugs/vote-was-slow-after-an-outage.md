@@ -1,0 +1,28 @@
+# After an outage, the vote held a new client for 20 s and a new proxy for 10
+
+## How it showed
+
+Found by [independent testing](../runs/testing-python-and-the-vote.md) of the real programs. Two of five replicas stayed silent, and commands and proxies started while the other three were away.
+It was a regression, from [the vote on which cell is meant](stale-address-led-to-another-cell.md) and [the longer greetings for a far proxy](far-proxy-never-joined.md).
+
+## Cause
+
+Both allowed the other addresses twice as long as an answer had taken. A greeting that began in the outage measured the outage, and not the distance. The proxy also greeted one address at a time, so each hung one cost it 4 s.
+
+## Fix
+
+The Go client greets a slow server again beside the voters, and the shorter time counts. To cap the time instead would let a stray win wherever every server is far away.
+
+The proxy greets all its addresses at once, about once a second while any is silent. Its vote ends at the earliest time that any answer from that cell allows.
+
+## What stays open
+
+From far away, a Go or Python client whose addresses are mostly hung still takes over 5 s, since each must have as long as an answer could take. `TestKnownIssueVoteIsSlowFromFarAwayBesideHungServers` is expected to fail.
+
+## Test
+
+`TestVoteTellsAnOutageFromDistance`, `TestNewProxyDoesNotTakeAnOutageForDistance` and `TestNewProxyJoinsSoonAfterAnOutageBesideHungServers`.
+
+## Cost
+
+A client that must collect votes makes one more handshake if the first took over 0.1 s. If that one fails, the first time still counts. A new proxy makes a handshake with every given address, where one was often enough.
