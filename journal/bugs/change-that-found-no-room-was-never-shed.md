@@ -43,8 +43,8 @@ ended so, both now and before the fix for full pools. `TestKnownIssueChangeThatW
 
 ## Test
 
-`TestChangeIsKnownToHaveHadNoEffectOnlyIfEverySendingWasTurnedAway`, `TestChangeThatNeverFindsRoomIsShedHalfwayToItsDeadline`, `TestLargeChangesThatWaitForTheirPaceAreShedInTime`, `TestACallThatFindsNoRoomIsNotShed`
-and `test_a_change_that_only_proxies_have_refused_has_had_no_effect`.
+`TestChangeIsKnownToHaveHadNoEffectOnlyIfEverySendingWasTurnedAway`, `TestChangeThatNeverFindsRoomIsShedHalfwayToItsDeadline`, `TestLargeChangesThatWaitForTheirPaceAreShedInTime`, `TestACallThatFindsNoRoomIsNotShed`,
+`TestTheMastersRefusalIsNotMarkedAsNoRoom` and `test_a_change_that_only_proxies_have_refused_has_had_no_effect`.
 
 The simulator's full proxies say `no_room` too. Its check of P8 used to forbid a certain failure of any change that had been sent. It now allows one only if its own proxies dropped every sending, by a count that it keeps apart from the client's.
 

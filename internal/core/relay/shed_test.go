@@ -59,3 +59,20 @@ func TestKnownIssueChangeThatWaitedInItsConnectionIsNotShed(t *testing.T) {
 		return nil
 	})
 }
+
+// A master that refuses a change may hold an earlier sending of it. So only the proxy's own refusal is certain, however alike they read (P8).
+func TestTheMastersRefusalIsNotMarkedAsNoRoom(t *testing.T) {
+	w := newRecorder(1)
+	w.announce("r1", 1)
+	for i, refusal := range []*pb.Reply{noRoomReply("the cell is overloaded; try again"), {Error: errClientFull.Error}, {Error: w.admission.errPoolFull.Error}} {
+		id := uint64(i + 1)
+		w.ask(0, writeOf(id, nil))
+		if len(w.callers()) != 1 {
+			t.Fatalf("change %d was not passed on", id)
+		}
+		w.answer(0, id, refusal)
+		if w.refused[0] != i+1 || w.last.NoRoom || w.last.Replies[0].Error.Shed {
+			t.Errorf("the master said %q, and the client was sent %v", refusal.Error.Message, w.last)
+		}
+	}
+}
