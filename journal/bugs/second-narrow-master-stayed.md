@@ -36,7 +36,8 @@ In scripted cells of three, five and seven whose links were all narrow, with loa
 
 - If the first master is quick again as a follower, and the second is slow within 2 s, the followers see just what a load would show them, and stay quiet.
   `TestKnownIssueSlowMasterStaysIfItsPredecessorHasJustRecovered` shows that. To compare the links' widths with the load would tell the two apart, and has not been tried.
-- The slow `Dial`s were not traced. Four ended within 0.8 s of the first link healing, and 2.6 to 4.9 s after the third master had taken over. So they probably waited at the first, and no test shows that yet. Independent testing saw one of 5.3 s with a single narrow link.
+- A `Dial` can [wait at each narrow replica in turn](dial-waits-at-each-narrow-replica.md), though a sound master has taken over.
+- In one of 20 later trials, on crowded cores, the second master resigned only after 4.7 s, though the first was still narrow. A `Dial` and five HTTP `PUT`s then waited for just over 5 s. Why it stayed was not traced, and no test shows it.
 
 ## Test
 

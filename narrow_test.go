@@ -1,0 +1,117 @@
+package bastion
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// A scriptedReplica answers a client that is opening its session.
+type scriptedReplica struct {
+	connect, hello, frame time.Duration // how long each takes to get in
+	cutOffAfter           time.Duration // from its Welcome until it says that it is cut off, if it has no master
+	masterAt              time.Time     // from when it has one; zero for never
+}
+
+func (r scriptedReplica) hasMaster() bool {
+	return !r.masterAt.IsZero() && !time.Now().Before(r.masterAt)
+}
+
+func (r scriptedReplica) dial(ctx context.Context, addr string) (net.Conn, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(r.connect):
+	}
+	near, far := net.Pipe()
+	go r.serve(far, addr)
+	return near, nil
+}
+
+func (r scriptedReplica) serve(nc net.Conn, addr string) {
+	defer nc.Close()
+	var hello pb.Hello
+	if wire.ReadMessage(nc, &hello) != nil {
+		return
+	}
+	time.Sleep(r.hello)
+	if wire.WriteMessage(nc, &pb.Welcome{Cell: "cell", CellId: 1, Addr: addr, NoMaster: !r.hasMaster(), Version: hello.Version}) != nil {
+		return
+	}
+	conn := wire.NewConn(nc, wire.ClientLimits)
+	defer conn.Close()
+	send := func(f *pb.ServerFrame) {
+		var out wire.Outbox
+		out.Send(conn, f, false)
+		out.Flush()
+	}
+	if !r.hasMaster() {
+		defer time.AfterFunc(r.cutOffAfter, func() { send(&pb.ServerFrame{CutOff: true}) }).Stop()
+	}
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	for f := new(pb.ClientFrame); conn.Receive(f) == nil; f = new(pb.ClientFrame) {
+		if f.Ping {
+			time.AfterFunc(r.frame, func() { send(&pb.ServerFrame{Pong: true}) })
+		}
+		if len(f.Requests) > 0 && r.hasMaster() {
+			send(&pb.ServerFrame{Replies: []*pb.Reply{{Id: f.Requests[0].Id, Opened: &pb.Opened{Secret: 1, Leases: leases}}}})
+		}
+	}
+}
+
+// dialInAFailover returns how long a Dial takes among five replicas, of which the sound ones have a master after a second.
+func dialInAFailover(t *testing.T, narrow map[string]scriptedReplica) (took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		const cell = "replica:0,replica:1,replica:2,replica:3,replica:4"
+		began := time.Now()
+		o := newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			r, isNarrow := narrow[addr]
+			if !isNarrow {
+				r = scriptedReplica{cutOffAfter: 130 * time.Millisecond, masterAt: began.Add(time.Second)}
+			}
+			return r.dial(ctx, addr)
+		})})
+		k, err := newConnector(cell, o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		slices.Sort(k.book.given)
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		c, err := open(ctx, cell, o, k)
+		if took = time.Since(began); err != nil {
+			t.Error(err)
+		} else {
+			c.driver.abandon()
+		}
+		time.Sleep(time.Minute) // for the replicas to finish
+	})
+	return took
+}
+
+// The times are from a trace of the real programs. The sound replicas send the client on just before they have a
+// master again, and it does not go back to them until each narrow one has had its turn.
+func TestKnownIssueDialWaitsAtEachNarrowReplicaInTurn(t *testing.T) {
+	const queue = 780 * time.Millisecond
+	if took := dialInAFailover(t, nil); took > 2*time.Second {
+		t.Fatalf("with no narrow link, Dial took %v", took)
+	}
+	took := dialInAFailover(t, map[string]scriptedReplica{
+		"replica:3": {connect: queue, hello: queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
+		"replica:4": {connect: queue, hello: 2 * queue, frame: queue, cutOffAfter: 2500 * time.Millisecond},
+	})
+	knownbug.Expect(t, func() error {
+		if took > 5*time.Second {
+			return fmt.Errorf("three replicas of five had a master after 1 s, and Dial took %v", took)
+		}
+		return nil
+	})
+}
