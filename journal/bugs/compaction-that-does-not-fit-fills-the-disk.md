@@ -47,7 +47,8 @@ saves without waiting, so that deletions get through. It saved the majority's ov
 - The master offered a snapshot to the full replica five times a second, and logged each failure. It now waits 2 s if the follower says that it is backlogged, and logs one failure a minute.
 
 **A fix that failed.** We also had compactions write smaller files on a small disk (`TargetFileSizes[1]`), so that each could be moved. On ordinary disks of 400 MiB under overwrites, a store then stayed
-over its share with its saves waiting, and with one replica down the cell's writes stopped. We did not find out why, and undid it. No test in CI saw this.
+over its share with its saves waiting, and with one replica down the cell's writes stopped. We undid it. No test in CI saw this.
+The cause was very probably [an older bug](rewrite-of-a-large-store-does-nothing.md), which the smaller files brought down from stores of 320 MiB to those of about 60. We have not tried them again since that was fixed.
 
 **Test.** `TestOldValuesDoNotFillADiskThatHasNoRoomForACopy`, `TestFullStoreKeepsTheRoomToRemoveOldValues`, `TestRelocationUndoesNoSave`, `TestRelocationChangesNothingWhereverThePowerIsCut`,
 `TestRelocationComesToAnEnd`, `TestSnapshotIsSentLessOftenToAFollowerWhoseDiskIsFull` and `TestFailuresToSendASnapshotAreLoggedOnceAMinute`.

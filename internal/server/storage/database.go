@@ -37,7 +37,7 @@ type database struct {
 	flusher      sync.WaitGroup
 	gets         sync.WaitGroup // Gets, and other uses that close must wait for, so that no file is removed under one
 
-	committing sync.Mutex // held for each commit, and by saveAgain from its read to its commit
+	committing sync.Mutex // held for each commit, and by saveAgain and saveEndsAgain from their read to their commit
 
 	mu             sync.Mutex
 	saved, durable progress

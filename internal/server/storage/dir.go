@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion/internal/version"
@@ -58,6 +59,8 @@ type Options struct {
 
 	readOnly bool // for a Salvage
 	fullDisk *fullDisk
+
+	tunePebble func(*pebble.Options) // lets a test give a small store the shape of a large one
 }
 
 func (o Options) withDefaults() Options {

@@ -52,6 +52,9 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
+	if opts.tunePebble != nil {
+		opts.tunePebble(o)
+	}
 	return o
 }
 

@@ -64,6 +64,13 @@ type reclaimer struct {
 	cleanAt   atomic.Int64
 	notBefore time.Time
 	waited    time.Duration // by the last, for files to be removed
+	last      reclaimRound
+}
+
+// A reclaimRound is the Store's index when a Reclaim began, and its size when that ended.
+type reclaimRound struct {
+	index uint64
+	size  int64
 }
 
 // blobPolicy chooses whether the next compaction may copy values.
@@ -163,6 +170,14 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	r.waited = 0
 	saved, _ := db.progress()
 	result, err := db.reclaim(ctx, measure, fileBytes)
+	// Saves wait only for work that gets somewhere. If none has come in, and the Store is no smaller, this does not.
+	size := db.usage().current
+	now, _ := db.progress()
+	stuck := now.index == r.last.index && r.last.size > 0 && size >= r.last.size && size > measure().storeBytes()
+	if stuck && result != keptByViews {
+		result = foundNothing
+	}
+	r.last = reclaimRound{saved.index, size}
 	r.exhausted.Store(result != madeRoom)
 	if result == foundNothing {
 		r.cleanAt.Store(saved.bytes)
@@ -254,11 +269,8 @@ func (db *database) compactAll(ctx context.Context) error {
 		}
 	}()
 	db.scheduler.start() // a Store that was opened over its share takes no saves, and so has made no flush
-	// A table in the lowest level is compacted only if something from above spans it.
-	// So we delete two keys that never exist, one before all the others and one after.
 	first, last := []byte{positionKey[0] - 1}, []byte{recordPrefix + 1}
-	batch := db.pebble.NewBatch()
-	err := errors.Join(batch.Delete(first, nil), batch.Delete(last, nil), batch.Commit(pebble.NoSync), batch.Close())
+	err := db.saveEndsAgain()
 	if err == nil {
 		err = db.pebble.Compact(ctx, first, last, false)
 	}
@@ -266,4 +278,30 @@ func (db *database) compactAll(ctx context.Context) error {
 		return errors.Join(ctx.Err(), db.err())
 	}
 	return db.fail(err)
+}
+
+// saveEndsAgain saves the first key and the last again, unchanged. A table in the lowest level is compacted only if
+// something from above spans it. To delete two keys that never exist would not do: Pebble may drop those on their way down.
+func (db *database) saveEndsAgain() error {
+	// A save that came between our read and our commit would be undone.
+	db.committing.Lock()
+	defer db.committing.Unlock()
+	iter, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	batch := db.pebble.NewBatch()
+	for _, seek := range []func() bool{iter.First, iter.Last} {
+		if err == nil && seek() {
+			var value []byte
+			if value, err = iter.ValueAndErr(); err == nil {
+				err = batch.Set(iter.Key(), value, nil)
+			}
+		}
+		err = errors.Join(err, iter.Error())
+	}
+	if err = errors.Join(err, iter.Close()); err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, batch.Close())
 }

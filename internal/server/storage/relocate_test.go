@@ -130,6 +130,7 @@ func TestRelocationUndoesNoSave(t *testing.T) {
 	relocating.Go(func() {
 		for ctx.Err() == nil {
 			must(s.live.saveAgain([]byte{recordPrefix}, every))
+			check(s.live.saveEndsAgain())
 		}
 	})
 	for round := range 20 {
