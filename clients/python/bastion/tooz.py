@@ -44,6 +44,8 @@ def _tooz_errors() -> Iterator[None]:
         yield
     except (errors.Jeopardy, errors.Expired, errors.Closed) as e:
         raise coordination.ToozConnectionError(str(e)) from e
+    except errors.PermissionDenied as e:  # even if its outcome is unknown too, it is no timeout, and a retry would not help
+        raise tooz.ToozError(str(e)) from e
     except (errors.Unavailable, errors.UnknownOutcome, errors.Overloaded) as e:
         raise coordination.OperationTimedOut(str(e)) from e
     except errors.Error as e:

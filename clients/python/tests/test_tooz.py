@@ -23,6 +23,15 @@ class ToozTest(unittest.TestCase):
     def setUpClass(cls):
         cls.cell = Cell(cls.addClassCleanup, "--replicas=1")
 
+    def test_a_waiter_that_has_lost_the_right_to_write_has_not_timed_out(self):
+        import tooz
+
+        from bastion.tooz import _tooz_errors
+
+        with self.assertRaises(tooz.ToozError) as raised, _tooz_errors():
+            raise bastion.errors.PermissionDeniedInDoubt("no")
+        self.assertIs(type(raised.exception), tooz.ToozError)
+
     def start(self, member):
         from bastion.tooz import BastionDriver
 

@@ -3,12 +3,15 @@ package master_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -63,4 +66,41 @@ func TestClaimPastTheLimitCreatesNothing(t *testing.T) {
 	if granted != room {
 		t.Errorf("%d claims were granted, want %d", granted, room)
 	}
+}
+
+// The session has room for one more claim, and always has another in the log, which will fail because its lock is busy.
+func TestKnownIssueClaimNearTheLimitIsDeferredAgainAndAgain(t *testing.T) {
+	r := newRig(t, version.Cell.Newest)
+	r.living = r.sessions("p", 1)
+	r.acquire(r.living, state.MaxClaims-1, &pb.Acquire{Path: "/", Shared: true})
+	claim := func(a *pb.Acquire) uint64 { return r.send(r.living[0], &pb.Request{Change: &pb.Change{Acquire: a}}) }
+
+	var log [][]byte
+	var creating uint64
+	for round := range 30 {
+		claim(&pb.Acquire{Path: "/"})
+		if round == 3 {
+			creating = claim(&pb.Acquire{Path: "/new", Create: true, Wait: true})
+		}
+		r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
+		r.unsent = nil
+		r.master.Propose(r.now, func(data []byte) bool { log = append(log, slices.Clone(data)); return true })
+		for ; len(log) > 1; log = log[1:] {
+			r.apply(log[0])
+		}
+		r.master.Flush(func(_ master.LinkID, d *pb.Downlink) { r.hear(d) })
+	}
+	waited := r.replies[creating] == nil
+	for _, data := range log {
+		r.apply(data)
+	}
+	if r.finish(); r.replies[creating].Error != nil {
+		t.Fatalf("once the others had ended, it failed: %v", r.replies[creating].Error)
+	}
+	knownbug.Expect(t, func() error {
+		if waited {
+			return errors.New("the claim waited for as long as the others kept coming")
+		}
+		return nil
+	})
 }
