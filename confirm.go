@@ -2,12 +2,15 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
+
+var errNotTimed = errors.New("its greeting was slow, and a second one failed")
 
 // confirm turns each answer into a failure, unless it came from the cell that the given addresses mean (P13).
 // So nothing is learned from a stray, and no session is opened there.
@@ -20,8 +23,7 @@ func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 		if l.welcome.GetCellId() == 0 || a.err != nil && l.welcome.Error.GetCode() != pb.Code_OVERLOADED {
 			continue
 		}
-		k.collectVotes(ctx, l, time.Since(a.began))
-		err := ctx.Err() // then some have not been asked
+		err := k.collectVotes(ctx, l, time.Since(a.began))
 		if err == nil {
 			err = k.vote.Check(l.welcome)
 		}
@@ -38,20 +40,24 @@ func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 // collectVotes greets the given addresses that have yet to vote, until a server's cell is known to be the one.
 // That server took so long to answer, and the others are allowed for it, since it may be we who are slow or far away.
 // But the time may also have been spent in an outage. So a slow server is greeted again meanwhile, and the shorter time counts (P10).
-func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took time.Duration) {
+// If that fails there is no telling, so the caller is to dial afresh, but only once. It may use Check only if there is no error.
+func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took time.Duration) error {
 	voters := slices.DeleteFunc(distinct(k.book.given), k.vote.HasVoted)
 	if len(voters) == 0 || k.vote.IsSettled(candidate.welcome) {
-		return
+		return ctx.Err()
 	}
 	var greetings sync.WaitGroup
 	defer greetings.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, tookAgain := make(chan dialResult, len(voters)), make(chan time.Duration, 1)
-	if began, timeout := time.Now(), took; took > connectStagger {
+	failedAgain, mayDialAfresh := make(chan struct{}, 1), took > dialTimeout && !k.dialedAfresh
+	if began, timeout := time.Now(), took+took/4; took > connectStagger {
 		greetings.Go(func() {
 			if k.greet(ctx, candidate.addr, timeout).welcome.GetCellId() == candidate.welcome.CellId {
 				tookAgain <- time.Since(began)
+			} else if mayDialAfresh {
+				failedAgain <- struct{}{}
 			}
 		})
 	}
@@ -64,7 +70,10 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return ctx.Err()
+		case <-failedAgain:
+			k.dialedAfresh = true
+			return errNotTimed
 		case again := <-tookAgain:
 			took = min(took, again)
 			continue
@@ -73,7 +82,7 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 			k.vote.Note(l.addr, l.welcome)
 		case <-time.After(time.Until(askedAt.Add(wait))):
 			if len(voters) == 0 && len(results) == 0 {
-				return
+				return ctx.Err()
 			}
 		}
 		if len(voters) > 0 && !k.vote.IsSettled(candidate.welcome) {
@@ -82,6 +91,7 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 			voters, running, askedAt = voters[1:], running+1, time.Now()
 		}
 	}
+	return ctx.Err()
 }
 
 // greet returns a server's answer, if there is one, and no connection.

@@ -149,6 +149,33 @@ func TestVoteTellsAnOutageFromDistance(t *testing.T) {
 	}
 }
 
+// The first answer took 7 s, the second greeting fails, and the other addresses are hung.
+func TestVoteIsShortIfTheSecondGreetingFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, err := newConnector("first:1,b:1,c:1", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "first:1" {
+				return refuse(ctx, addr)
+			}
+			return hang(ctx, addr)
+		})}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		vote := func() (time.Duration, error) {
+			began := time.Now()
+			a := &attempt{addr: "first:1", began: began.Add(-7 * time.Second), result: dialResult{addr: "first:1", welcome: serverOf("prod", 1, "")}}
+			k.confirm(t.Context(), []*attempt{a})
+			return time.Since(began), a.err
+		}
+		if took, err := vote(); took > time.Second || err == nil { // nor may it believe a server that nobody had time to contradict
+			t.Errorf("the vote took %v and ended with %v", took, err)
+		}
+		if _, err := vote(); err != nil {
+			t.Errorf("a server that is always slow, and takes one connection at a time, is never used: %v", err)
+		}
+	})
+}
+
 func TestNearStrayDoesNotOutvoteSlowMembers(t *testing.T) {
 	members := slowly(serverOf("prod", 1, "a:1 b:1 c:1"), 1200*time.Millisecond)
 	for range 20 {

@@ -42,6 +42,7 @@ type connector struct {
 	greeting greeting // of the latest race
 	// crowdedUntil is how long no handshake gives way, because a server has shown that it is alive but has too many.
 	crowdedUntil time.Time
+	dialedAfresh bool // a vote has been broken off for want of a second greeting
 
 	// These count from when a connection was last of use.
 	rounds            int // begun

@@ -13,6 +13,9 @@ Both allowed the other addresses twice as long as an answer had taken. A greetin
 
 The Go client greets a slow server again beside the voters, and the shorter time counts. To cap the time instead would let a stray win wherever every server is far away.
 
+At first the long time still counted if the second greeting failed. Now, if the first took over a second, the client breaks off the vote, believes nobody, and dials afresh, which gives it a new time.
+It does so only once, so that a slow server which takes one connection at a time can still be used.
+
 The proxy greets all its addresses at once, about once a second while any is silent. Its vote ends at the earliest time that any answer from that cell allows.
 
 ## What stays open
@@ -21,8 +24,8 @@ From far away, a Go or Python client whose addresses are mostly hung still takes
 
 ## Test
 
-`TestVoteTellsAnOutageFromDistance`, `TestNewProxyDoesNotTakeAnOutageForDistance` and `TestNewProxyJoinsSoonAfterAnOutageBesideHungServers`.
+`TestVoteTellsAnOutageFromDistance`, `TestVoteIsShortIfTheSecondGreetingFails`, `TestNewProxyDoesNotTakeAnOutageForDistance` and `TestNewProxyJoinsSoonAfterAnOutageBesideHungServers`.
 
 ## Cost
 
-A client that must collect votes makes one more handshake if the first took over 0.1 s. If that one fails, the first time still counts. A new proxy makes a handshake with every given address, where one was often enough.
+A client that must collect votes makes one more handshake if the first took over 0.1 s. If that one hangs, it is given a quarter longer than the first took. A new proxy makes a handshake with every given address, where one was often enough.
