@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -16,7 +17,7 @@ var errNotTimed = errors.New("its greeting was slow, and a second one failed")
 // So nothing is learned from a stray, and no session is opened there.
 func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 	for _, a := range finished {
-		k.vote.Note(a.addr, a.result.welcome)
+		k.vote.Note(a.addr, a.result.server, a.result.welcome)
 	}
 	for _, a := range finished {
 		l := a.result
@@ -30,6 +31,7 @@ func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 		if err == nil {
 			continue
 		}
+		l.server.PutLast()
 		if l.conn != nil {
 			l.conn.Close()
 		}
@@ -42,7 +44,9 @@ func (k *connector) confirm(ctx context.Context, finished []*attempt) {
 // But the time may also have been spent in an outage. So a slow server is greeted again meanwhile, and the shorter time counts (P10).
 // If that fails there is no telling, so the caller is to dial afresh, but only once. It may use Check only if there is no error.
 func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took time.Duration) error {
-	voters := slices.DeleteFunc(distinct(k.book.given), k.vote.HasVoted)
+	given := distinct(k.book.given)
+	known := slices.Concat(k.vote.Behind(), given)
+	voters := slices.DeleteFunc(slices.Clone(known), k.vote.HasVoted)
 	if len(voters) == 0 || k.vote.IsSettled(candidate.welcome) {
 		return ctx.Err()
 	}
@@ -50,7 +54,7 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 	defer greetings.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, tookAgain := make(chan dialResult, len(voters)), make(chan time.Duration, 1)
+	results, tookAgain := make(chan dialResult, len(given)*(1+wire.MaxVotersPerName)), make(chan time.Duration, 1)
 	failedAgain, mayDialAfresh := make(chan struct{}, 1), took > dialTimeout && !k.dialedAfresh
 	if began, timeout := time.Now(), took+took/4; took > connectStagger {
 		greetings.Go(func() {
@@ -66,7 +70,7 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 		timeout := k.vote.Patience(candidate.welcome, took)
 		wait := timeout
 		if len(voters) > 0 {
-			wait = min(connectStagger+took, timeout/time.Duration(len(k.book.given)))
+			wait = min(connectStagger+took, timeout/time.Duration(len(known)))
 		}
 		select {
 		case <-ctx.Done():
@@ -79,7 +83,12 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 			continue
 		case l := <-results:
 			running--
-			k.vote.Note(l.addr, l.welcome)
+			k.vote.Note(l.addr, l.server, l.welcome)
+			for _, addr := range k.vote.Behind() {
+				if !slices.Contains(known, addr) && !k.vote.HasVoted(addr) {
+					known, voters = append(known, addr), append(voters, addr)
+				}
+			}
 		case <-time.After(time.Until(askedAt.Add(wait))):
 			if len(voters) == 0 && len(results) == 0 {
 				return ctx.Err()
@@ -102,5 +111,5 @@ func (k *connector) greet(ctx context.Context, addr string, timeout time.Duratio
 	if err == nil {
 		l.conn.Close()
 	}
-	return dialResult{addr: addr, welcome: l.welcome}
+	return dialResult{addr: addr, welcome: l.welcome, server: l.server}
 }

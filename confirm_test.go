@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -182,6 +184,52 @@ func TestNearStrayDoesNotOutvoteSlowMembers(t *testing.T) {
 		if id, _, _ := (servers{"x:1": serverOf("prod", 2, "x:1 y:1 z:1")}).firstCell(t, "a:1,b:1,c:1,x:1", members); id == 2 {
 			t.Fatal("it used the stray's cell")
 		}
+	}
+}
+
+// The name has led to the first of its servers. A server with no answer is hung.
+func TestServersBehindANameDecideItsVote(t *testing.T) {
+	ours, stray := serverOf("prod", 1, ""), serverOf("prod", 2, "")
+	for _, c := range []struct {
+		name, given string
+		behind      []*pb.Welcome
+		believed    bool
+		greetings   int64
+	}{
+		{"a stray is outvoted", "name:1", []*pb.Welcome{stray, ours, ours}, false, 2},
+		{"a member outvotes a stray", "name:1", []*pb.Welcome{ours, stray, ours}, true, 2},
+		{"there is a tie", "name:1", []*pb.Welcome{stray, ours}, false, 1},
+		{"the others are hung", "name:1", []*pb.Welcome{ours, nil, nil}, true, 0},
+		{"there are very many", "name:1", slices.Repeat([]*pb.Welcome{ours}, 200), true, 2},
+		{"the whole name is stale", "name:1,a:1,b:1", slices.Repeat([]*pb.Welcome{stray}, 5), false, 6},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, first := servers{"a:1": ours, "b:1": ours}, wire.Server{Others: len(c.behind) - 1}
+			for i, w := range c.behind {
+				v4 := netip.AddrFrom4([4]byte{10, 0, 0, byte(i)})
+				for _, ip := range []netip.Addr{v4, netip.AddrFrom16([16]byte{0xfd, 15: byte(i)})} {
+					addr := netip.AddrPortFrom(ip, 1)
+					s[addr.String()], first.All = w, append(first.All, addr)
+				}
+			}
+			first.Addr = first.All[0]
+			var greetings atomic.Int64
+			k, err := newConnector(c.given, newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+				if s[addr] == nil {
+					return hang(ctx, addr)
+				}
+				greetings.Add(1)
+				return welcoming(s[addr], 0), nil
+			})}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			a := &attempt{addr: "name:1", began: time.Now(), result: dialResult{addr: "name:1", server: first, welcome: c.behind[0]}}
+			k.confirm(t.Context(), []*attempt{a})
+			if took := time.Since(a.began); (a.err == nil) != c.believed || greetings.Load() != c.greetings || took > 2*time.Second {
+				t.Errorf("%s: after %v and %d greetings, the vote ended with %v", c.name, took, greetings.Load(), a.err)
+			}
+		})
 	}
 }
 

@@ -35,17 +35,30 @@ The given addresses vote (`wire.CellVote`, and `_core/vote.py` in Python). Each 
 Tests: `TestNearStrayDoesNotOutvoteSlowMembers`, `TestNearStrayDoesNotTakeANewProxyFromSlowMembers`, `TestClientKeepsNoNameFromAServerWithNoCell`,
 `TestProxyWithNoCellRefusesNobodyForGoodInAStraysName` and `TestNewProxyShowsNoMasterWhileItsVoteIsPending`.
 
+## A stray behind a host name
+
+The first server that a name led to cast the name's vote. On the real programs, with a stray first among a name's addresses, the Go client, the Python client and the proxy all used the stray's cell.
+
+Now a name's servers decide its vote among themselves, by the rules above. At most five are asked, each at its IP address. All are of one family, so that a machine with IPv4 and IPv6 counts once.
+The name still has one vote: with one for each server, a single stale name for a whole cell would outvote two right addresses.
+A new proxy also begins each round with another of a name's servers. It used to greet the same hung one for 4 s.
+
+It costs up to two more handshakes for a name whose servers are near and well, and none in Go or Python if the cell lists their IP addresses. It costs a second or two if half of them are silent.
+A name that leads to one stray and one member is a tie, and the caller waits. Three strays among the five that are asked, or among the first three to answer, still win.
+
+Tests: `TestServersBehindANameDecideItsVote`, `TestStrayWithAMasterDoesNotCastAHostNamesVote` and `test_the_servers_behind_a_name_decide_its_vote`.
+
 ## What stays open
 
 If no server of the right cell answers in time, a stray is believed. A caller that is given `a,b,x`, and finds only `x` alive, sees the same whether `x` is a stray or `a` and `b` were replaced long ago.
 To refuse would keep every caller with such a list out of a sound cell for good, where any one address is promised to be enough. Only a name for the cell, apart from its addresses, can tell the two cases apart, and certificates are that.
 
-A host name or load balancer has one vote, so a stray behind it can cast that vote. `bastion sessions` and the other questions for the master change nothing, and still ask the first server that answers.
+A load balancer, or a dialer of the caller's own, does not say what is behind an address, so a stray there can cast that vote. `bastion sessions` and the other questions for the master change nothing, and still ask the first server that answers.
 
 ## Test
 
 `TestWhichCellANewClientUses`, `TestWhichCellANewProxyJoins` and `test_a_new_client_uses_the_cell_that_most_of_its_addresses_lead_to`. `TestVoteCostsAnOrdinaryStartLittle` guards what the fix must not break.
-`TestKnownIssueStrayThatAloneAnswersIsBelieved`, `TestKnownIssueNearStrayOutvotesVerySlowMembers` and `TestKnownIssueStrayWithAMasterCastsAHostNamesVote` are expected to fail.
+`TestKnownIssueStrayThatAloneAnswersIsBelieved`, `TestKnownIssueNearStrayOutvotesVerySlowMembers` and `TestKnownIssueStrayWithAMasterCastsALoadBalancersVote` are expected to fail.
 
 The proxy's test used to require that it join a member that has a master beside a stray that has none. It now forbids that, since a stray with a master beside a member with none looks the same.
 

@@ -73,7 +73,9 @@ def server_of(target: Target, sock: socket.socket) -> Server:
         reached = sock.getpeername()[:2]
     except OSError:
         return ONLY_SERVER  # it has been reset already, as its handshake will find
-    return Server(reached, len({address[:2] for family, address in addresses if family == sock.family} - {reached}))
+    others = len({address[:2] for family, address in addresses if family == sock.family} - {reached})
+    in_order = sorted((address[:2] for _, address in addresses), key=lambda address: _failed_at.get(address, 0))
+    return Server(reached, others, tuple(dict.fromkeys([reached, *in_order])))
 
 
 def put_last(resolved: Target) -> None:

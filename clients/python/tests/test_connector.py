@@ -86,6 +86,32 @@ class ConnectorTest(unittest.TestCase):
                 self.assertEqual(self.first_cell(order, servers, refuses), want, order)
                 self.assertTrue(want is None or self.now < 4 * SECOND)
 
+    def test_the_servers_behind_a_name_decide_its_vote(self):
+        ours, stray = m.Welcome(cell="cell", cell_id=1), m.Welcome(cell="cell", cell_id=2)
+        for given, behind, want in (  # the name leads to the first, and None is silent
+            ("name:1", {"1.0.0.1": stray, "1.0.0.2": ours, "1.0.0.3": ours}, 1),
+            ("name:1", {"1.0.0.1": stray, "::1": stray, "1.0.0.2": ours, "1.0.0.3": ours}, 1),
+            ("name:1", {"1.0.0.1": stray, "1.0.0.2": ours}, None),
+            ("name:1", {"1.0.0.1": ours, "1.0.0.2": None, "1.0.0.3": None}, 1),
+            ("name:1", {f"1.0.0.{i}": ours for i in range(200)}, 1),
+            ("name:1 a:1 b:1", {f"1.0.0.{i}": stray for i in range(5)}, 1),
+        ):
+            self.start(*given.split())
+            self.book.given = given.split()
+            name = Server(next((ip, 1) for ip in behind), len(behind) - 1, tuple((ip, 1) for ip in behind))
+            servers = {"name:1": next(iter(behind.values())), "a:1": ours, "b:1": ours} | {f"{ip}:1": w for ip, w in behind.items()}
+            used, greeted = None, 0
+            while used is None and self.now < 4 * SECOND:
+                address = self.connector.next_address(self.now, has_session=False)
+                if address is None:
+                    self.now = self.connector.deadline()
+                elif welcome := servers[address]:
+                    greeted += 1
+                    if self.connector.answered(address, address, welcome, outdated=False, server=name if address == "name:1" else Server()):
+                        used = welcome.cell_id
+            self.assertEqual(used, want, behind)
+            self.assertTrue(len(behind) < 200 or greeted == 3, greeted)
+
     def test_a_session_names_its_cell_to_every_server(self):
         self.start("a:1")
         self.open_session()

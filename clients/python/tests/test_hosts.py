@@ -9,6 +9,7 @@ from unittest import mock
 import bastion
 from bastion import _connection, _hosts
 from bastion._core import messages as m
+from bastion._core import vote
 
 from .cell import PATIENCE, eventually
 from .test_driver import FakeCell, Listener
@@ -73,6 +74,7 @@ class HostsTest(unittest.TestCase):
     def test_a_slow_handshake_goes_on_while_the_other_servers_of_its_name_are_dialled(self):
         self.patch(_connection, "DIAL_TIMEOUT", 10 * PATIENCE)
         self.patch(_hosts, "_failed_at", {})
+        self.patch(vote, "MAX_VOTERS_PER_NAME", 1)  # as for a client that has a session, since only one handshake will ever succeed
         cell, accepted = self.cell(), []
 
         def answer_the_first_once_there_are_two(sock):

@@ -2,6 +2,9 @@ package wire
 
 // A caller that has no cell yet knows only the addresses that it was given, and one of those may have passed
 // to another cell. So it does not believe the first server that answers, but lets the addresses vote (P13).
+//
+// A host name has one vote, or a single stale name could outvote all the rest. If it stands for several servers,
+// those decide how it is cast, by the same rules.
 
 import (
 	"fmt"
@@ -15,22 +18,73 @@ import (
 // enoughAgreement is how many given addresses settle the vote if none disagrees. It spares a caller with a long list many handshakes.
 const enoughAgreement = 3
 
+// MaxVotersPerName is how many of a host name's servers are asked. Two strays among them are outvoted.
+const MaxVotersPerName = 5
+
 // A CellVote finds which cell a list of addresses means. It is not safe for concurrent use.
 type CellVote struct {
-	given []string
-	cells map[string]uint64 // by given address, the last cell that it led to
+	given  []string
+	cells  map[string]uint64   // by address, the last cell that it led to
+	behind map[string][]string // for each given name that has several servers, the addresses of those that vote
 }
 
 // NewCellVote starts a vote in which each address counts once.
 func NewCellVote(given []string) *CellVote {
-	return &CellVote{given: slices.Compact(slices.Sorted(slices.Values(given))), cells: map[string]uint64{}}
+	return &CellVote{given: slices.Compact(slices.Sorted(slices.Values(given))), cells: map[string]uint64{}, behind: map[string][]string{}}
 }
 
 // Note counts a server's answer, which may be a refusal or nil. A vote stands while its address is silent.
-func (v *CellVote) Note(addr string, w *pb.Welcome) {
-	if w.GetCellId() != 0 && slices.Contains(v.given, addr) {
-		v.cells[addr] = w.CellId
+func (v *CellVote) Note(addr string, server Server, w *pb.Welcome) {
+	if w.GetCellId() == 0 {
+		return
 	}
+	v.cells[addr] = w.CellId
+	if server.Addr.IsValid() {
+		v.cells[server.Addr.String()] = w.CellId
+	}
+	if slices.Contains(v.given, addr) {
+		v.behind[addr] = chooseVoters(v.behind[addr], server)
+	}
+}
+
+// chooseVoters returns which of a name's servers vote, or nil if it has only one. They are of one family, so that
+// no machine counts twice. The earlier choice stands as far as the name still leads there.
+func chooseVoters(earlier []string, server Server) (voters []string) {
+	family := server.Addr
+	for _, addr := range server.All {
+		if slices.Contains(earlier, addr.String()) {
+			voters, family = append(voters, addr.String()), addr
+		}
+	}
+	for _, addr := range server.All {
+		if len(voters) < MaxVotersPerName && addr.Addr().Is4() == family.Addr().Is4() && !slices.Contains(voters, addr.String()) {
+			voters = append(voters, addr.String())
+		}
+	}
+	if len(voters) < 2 {
+		return nil
+	}
+	return voters
+}
+
+// Behind returns the addresses of the servers that vote for a host name, but for any that was given too.
+func (v *CellVote) Behind() (addrs []string) {
+	for _, name := range v.given {
+		for _, addr := range v.behind[name] {
+			if !slices.Contains(v.given, addr) && !slices.Contains(addrs, addr) {
+				addrs = append(addrs, addr)
+			}
+		}
+	}
+	return addrs
+}
+
+// within returns the vote among a name's servers, or nil.
+func (v *CellVote) within(name string) *CellVote {
+	if v.behind[name] == nil {
+		return nil
+	}
+	return &CellVote{given: v.behind[name], cells: v.cells}
 }
 
 // HasVoted reports whether an address has led to some cell.
@@ -38,7 +92,7 @@ func (v *CellVote) HasVoted(addr string) bool { return v.cells[addr] != 0 }
 
 // IsSettled reports whether a server's cell is the one that is meant, without a word from the addresses that have yet to vote.
 func (v *CellVote) IsSettled(w *pb.Welcome) bool {
-	agree, named, disagree := v.count(w)
+	agree, named, disagree := v.count(w, false)
 	return 2*agree > len(v.given) || disagree == 0 && (agree >= enoughAgreement || agree+named == len(v.given))
 }
 
@@ -47,7 +101,11 @@ func (v *CellVote) IsSettled(w *pb.Welcome) bool {
 // for its members, and yet it does not know most of the list.
 func (v *CellVote) Patience(w *pb.Welcome, took time.Duration) time.Duration {
 	var members, known int
+	var patience time.Duration
 	for _, addr := range v.given {
+		if name := v.within(addr); name != nil {
+			patience = max(patience, name.Patience(w, took))
+		}
 		if listsReplica(w, addr) {
 			members++
 		}
@@ -58,7 +116,7 @@ func (v *CellVote) Patience(w *pb.Welcome, took time.Duration) time.Duration {
 	if members > 0 && 2*known <= len(v.given) {
 		return 2*time.Second + 2*took
 	}
-	return time.Second + 2*took
+	return max(patience, time.Second+2*took)
 }
 
 func listsReplica(w *pb.Welcome, addr string) bool {
@@ -68,13 +126,13 @@ func listsReplica(w *pb.Welcome, addr string) bool {
 // Check returns nil if a server's cell is the one that is meant, given that every address has been asked.
 // Those that are silent may be gone for good, so it is enough that none disagrees.
 func (v *CellVote) Check(w *pb.Welcome) error {
-	agree, named, disagree := v.count(w)
+	agree, named, disagree := v.count(w, true)
 	if disagree == 0 || 2*(agree+named) > len(v.given) {
 		return nil
 	}
 	var votes []string
-	for _, addr := range v.given {
-		if v.HasVoted(addr) {
+	for _, addr := range slices.Concat(v.given, v.Behind()) {
+		if v.HasVoted(addr) && v.behind[addr] == nil {
 			votes = append(votes, addr+" is of cell "+pb.CellID(v.cells[addr]))
 		}
 	}
@@ -82,8 +140,18 @@ func (v *CellVote) Check(w *pb.Welcome) error {
 }
 
 // count sorts the given addresses by their votes. Named are those that have not voted, and that the server lists as its cell's.
-func (v *CellVote) count(w *pb.Welcome) (agree, named, disagree int) {
+// Until all have been asked, a name with several servers agrees only if their own vote is settled.
+func (v *CellVote) count(w *pb.Welcome, allAsked bool) (agree, named, disagree int) {
 	for _, addr := range v.given {
+		if name := v.within(addr); name != nil {
+			switch with, _, against := name.count(w, allAsked); {
+			case with > 0 && (name.IsSettled(w) || allAsked && name.Check(w) == nil):
+				agree++
+			case against > 0:
+				disagree++
+			}
+			continue
+		}
 		isListed := slices.Contains(w.Proxies, addr) || listsReplica(w, addr)
 		switch {
 		case v.cells[addr] == w.CellId:

@@ -51,6 +51,8 @@ type Server struct {
 	Addr netip.AddrPort
 	// Others counts the name's other addresses of the same family. Those of the other family may be the same machines.
 	Others int
+	// All is every address of the name, of both families, in the order of dialling from Addr on.
+	All []netip.AddrPort
 }
 
 // PutLast has the name's other servers dialled before this one.
@@ -62,6 +64,12 @@ func (s Server) PutLast() {
 
 // serverKey is the key in a dial's context of a *Server, for the TCP dialer to fill in.
 type serverKey struct{}
+
+// inTurnKey is in the context of a dial that InTurn has marked.
+type inTurnKey struct{}
+
+// InTurn marks a dial so that the next begins with another of the name's servers, even while this one's handshake hangs.
+func InTurn(ctx context.Context) context.Context { return context.WithValue(ctx, inTurnKey{}, true) }
 
 // DialServer is Dial, and also returns which of a name's servers it reached, even if it then failed.
 func DialServer(ctx context.Context, dial Dialer, addr string, hello *pb.Hello) (net.Conn, *pb.Welcome, Server, error) {
@@ -88,14 +96,18 @@ func noteNoneReached(ctx context.Context, addrs []netip.AddrPort) {
 
 // noteReached takes the addresses of a host in the order of dialling, and the one that accepted a connection.
 func noteReached(ctx context.Context, addrs []netip.AddrPort, reached netip.AddrPort) {
-	for _, passedOver := range addrs[:slices.Index(addrs, reached)] {
+	i := slices.Index(addrs, reached)
+	for _, passedOver := range addrs[:i] {
 		order.putLast(passedOver)
+	}
+	if ctx.Value(inTurnKey{}) != nil {
+		order.putLast(reached)
 	}
 	server, ok := ctx.Value(serverKey{}).(*Server)
 	if !ok {
 		return
 	}
-	*server = Server{Addr: reached}
+	*server = Server{Addr: reached, All: slices.Concat(addrs[i:], addrs[:i])}
 	for _, addr := range addrs {
 		if addr != reached && addr.Addr().Is4() == reached.Addr().Is4() {
 			server.Others++

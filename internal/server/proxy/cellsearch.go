@@ -25,9 +25,11 @@ type cellSearch struct {
 
 	vote     *wire.CellVote
 	voteEnds map[uint64]time.Time // by a cell's id, when the given addresses have had time to contradict a server of it that has a master
+	behind   []string             // the servers that have been called on for a host name's vote
+	unasked  []string             // those of them that have yet to be greeted
 }
 
-// A target is an address, and the cell that it must lead to. The id is zero for a given address.
+// A target is an address, and the cell that it must lead to. The id is zero for one that votes.
 type target struct {
 	addr   string
 	cellID uint64
@@ -64,7 +66,7 @@ func newCellSearch(given []string) *cellSearch {
 
 // targets returns whom to greet in the next round. That is only the given addresses while there is any doubt which cell is meant.
 func (s *cellSearch) targets() (targets []target) {
-	for _, addr := range s.given {
+	for _, addr := range slices.Concat(s.given, s.vote.Behind()) {
 		targets = append(targets, target{addr: addr})
 	}
 	id := s.met[0].GetCellId()
@@ -81,12 +83,14 @@ func (s *cellSearch) targets() (targets []target) {
 func (s *cellSearch) accept(from target, server wire.Server, welcome *pb.Welcome) bool {
 	id := welcome.CellId
 	if from.cellID == 0 {
-		i := slices.Index(s.given, from.addr)
-		s.met[i], s.servers[i].latest, s.servers[i].cells[server.Addr] = welcome, server, id
-		if id != 0 {
-			s.servers[i].seen[id] = true
+		if i := slices.Index(s.given, from.addr); i >= 0 {
+			s.met[i], s.servers[i].latest, s.servers[i].cells[server.Addr] = welcome, server, id
+			if id != 0 {
+				s.servers[i].seen[id] = true
+			}
 		}
-		s.vote.Note(from.addr, welcome)
+		s.vote.Note(from.addr, server, welcome)
+		s.noteNewVoters()
 	} else if from.cellID != id {
 		return false
 	}
@@ -97,6 +101,16 @@ func (s *cellSearch) accept(from target, server wire.Server, welcome *pb.Welcome
 		}
 	}
 	return true
+}
+
+// noteNewVoters gives the servers that a host name has just been found to stand for their time to answer.
+func (s *cellSearch) noteNewVoters() {
+	for _, addr := range s.vote.Behind() {
+		if !s.vote.HasVoted(addr) && !slices.Contains(s.behind, addr) {
+			s.behind, s.unasked = append(s.behind, addr), append(s.unasked, addr)
+			clear(s.voteEnds)
+		}
+	}
 }
 
 // mayJoin takes an answer that has just been accepted, and returns nil if the proxy is to join that server's cell.

@@ -220,12 +220,35 @@ func TestNewProxyLooksBeyondAHostNameOnlyIfAllItsServersAgree(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStrayWithAMasterCastsAHostNamesVote(t *testing.T) {
+func TestStrayWithAMasterDoesNotCastAHostNamesVote(t *testing.T) {
+	synctest.Test(t, strayBehindAName) // so that the vote's time does not run out
+}
+
+func strayBehindAName(t *testing.T) {
 	search, r := newCellSearch([]string{"name"}), &round{began: time.Now(), unanswered: 1}
-	err := search.take(greeting{to: target{addr: "name"}, round: r, server: behindName(2), welcome: server(2, true, "")})
+	stray := behindName(3)
+	stray.All = []netip.AddrPort{stray.Addr, behindName(1).Addr, behindName(2).Addr}
+	if search.take(greeting{to: target{addr: "name"}, round: r, server: stray, welcome: server(2, true, "")}) == nil {
+		t.Fatal("it joined the stray's cell, and never greeted the name's other servers")
+	}
+	voters := search.unasked
+	if search.unasked = nil; len(voters) != 2 {
+		t.Fatalf("it goes on to greet %v", voters)
+	}
+	for i, addr := range voters {
+		if err := search.take(greeting{to: target{addr: addr}, round: r, welcome: server(1, true, "")}); (err == nil) != (i == 1) {
+			t.Errorf("after %s: %v", addr, err)
+		}
+	}
+}
+
+// A load balancer does not say what is behind it.
+func TestKnownIssueStrayWithAMasterCastsALoadBalancersVote(t *testing.T) {
+	search, r := newCellSearch([]string{"balancer"}), &round{began: time.Now(), unanswered: 1}
+	err := search.take(greeting{to: target{addr: "balancer"}, round: r, welcome: server(2, true, "")})
 	knownbug.Expect(t, func() error {
 		if err == nil {
-			return errors.New("it joined the stray's cell, and never greeted the name's other server")
+			return errors.New("it joined the cell of the first server that the balancer chose")
 		}
 		return nil
 	})

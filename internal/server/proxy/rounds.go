@@ -65,6 +65,10 @@ func (s *cellSearch) run(ctx context.Context, dial wire.Dialer, report func(gree
 			if g.err == nil {
 				return
 			}
+			for _, addr := range s.unasked {
+				running.Go(func() { greet(ctx, dial, greeting{to: target{addr: addr}, round: g.round}, ended) })
+			}
+			s.unasked = nil
 			if g.round == latest && latest.unanswered == 0 {
 				next.Reset(pause)
 			}
@@ -76,7 +80,7 @@ func greet(ctx context.Context, dial wire.Dialer, g greeting, ended chan<- greet
 	dialing, cancel := context.WithTimeout(ctx, linkTimeout)
 	defer cancel()
 	var nc net.Conn
-	nc, g.welcome, g.server, g.err = wire.DialServer(dialing, dial, g.to.addr, &pb.Hello{})
+	nc, g.welcome, g.server, g.err = wire.DialServer(wire.InTurn(dialing), dial, g.to.addr, &pb.Hello{})
 	if g.err == nil {
 		g.local = nc.LocalAddr()
 		_ = nc.Close() // we have had all that we came for
@@ -98,7 +102,7 @@ func (s *cellSearch) take(g greeting) error {
 			err = fmt.Errorf("%s: %w", g.to.addr, err)
 		}
 	}
-	g.round.unanswered--
+	g.round.unanswered += len(s.unasked) - 1 // they are greeted in this round
 	if g.round.unanswered == 0 {
 		for _, id := range g.round.withMaster {
 			s.endVoteBy(id, time.Now())

@@ -34,6 +34,7 @@ class Server(NamedTuple):
 
     resolved: tuple[str, int] | None = None
     others: int = 0  # the name's other addresses of the same family; those of the other family may be the same machines
+    all: tuple[tuple[str, int], ...] = ()  # every address of the name, of both families, with this one first and the useless last
 
 
 ONLY_SERVER = Server()

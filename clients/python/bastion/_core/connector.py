@@ -104,6 +104,8 @@ class Connector:
         self._dial_at = self._pause_until = now + pause
         self._round, self._rounds, self.refusal = deque(self.book.round()), self._rounds + 1, self._refusal
         self._repeats.clear()
+        if not has_session and not self.book.has_cell():
+            self._round.extend(address for address in self._vote.behind() if address not in self._round)
 
     def resolved(self, address: str, others: int) -> None:
         """Note how many servers beside one a host name stands for. They count even if none can be reached."""
@@ -116,7 +118,9 @@ class Connector:
 
         A server may be known both by name and by number. If it is keeping one attempt waiting, the other gets no more time.
         """
-        if peer not in self._peers.values():
+        # The servers that vote for a name are few, and are asked side by side.
+        is_voter = not self._has_session and not self.book.has_cell() and address in self._vote.behind()
+        if peer not in self._peers.values() and not is_voter:
             self._handshakes[address] = now + HANDSHAKE_WAIT
         if peer:
             self._peers[address] = peer
@@ -149,7 +153,7 @@ class Connector:
         """
         if not gave_way:
             self._ended(address)
-        self._vote.ended(address, welcome.cell_id)
+        self._vote.ended(address, welcome.cell_id, server)
         other_cell = self.book.is_other_cell(welcome)
         error = to_error(welcome.error) if welcome.error else None
         if other_cell or (error and not isinstance(error, errors.Overloaded)):
@@ -160,6 +164,7 @@ class Connector:
         knows_cell = self._has_session or self.book.has_cell()  # then its hello named the cell
         if welcome.cell_id and not knows_cell and (objection := self._vote.objection(welcome)):
             self.last_failure = f"{address}: {objection}"
+            self._round.extend(voter for voter in self._vote.unasked() if voter not in self._round)
             return False
         self.book.learn(welcome, address, remote)
         self.refusal = self._refusal = None

@@ -2,19 +2,27 @@
 
 A client that has no cell yet knows only the addresses that it was given, and one of those may have passed
 to another cell. So it does not believe the first server that answers, but lets the addresses vote (P13).
+
+A host name has one vote, or a single stale name could outvote all the rest. If it stands for several servers,
+those decide how it is cast, by the same rules.
 """
 
+from collections.abc import Collection
+
 from . import messages
+from .addresses import ONLY_SERVER, Server
 from .protocol import SECOND
 
 ENOUGH_AGREEMENT = 3  # so many settle the vote if none disagrees, which spares a client with a long list many handshakes
+MAX_VOTERS_PER_NAME = 5  # two strays among so many are outvoted
 PATIENCE = SECOND  # how long an address may be silent before the vote goes on without it
 
 
 class CellVote:
     def __init__(self, given: list[str]) -> None:
         self._given = set(given)
-        self._cells: dict[str, int] = {}  # by given address, the last cell that it led to
+        self._cells: dict[str, int] = {}  # by address, the last cell that it led to
+        self._behind: dict[str, list[str]] = {}  # for each given name that has several servers, the addresses of those that vote
         self._silent_at: dict[str, int] = {}  # by address, when we stop waiting for its vote
         self._now = 0
 
@@ -23,25 +31,67 @@ class CellVote:
         for address in addresses:
             self._silent_at.setdefault(address, now + PATIENCE)
 
-    def ended(self, address: str, cell_id: int = 0) -> None:
+    def ended(self, address: str, cell_id: int = 0, server: Server = ONLY_SERVER) -> None:
         """Note the end of an attempt. A vote stands while its address is silent."""
         self._silent_at[address] = 0
-        if cell_id and address in self._given:
+        if cell_id and (address in self._given or address in self.behind()):
             if not self._cells:  # those that failed or were silent until now may have been in an outage
                 self._silent_at = {}
             self._cells[address] = cell_id
+            if server.resolved:
+                self._cells[_join(server.resolved)] = cell_id
+            if address in self._given:
+                self._behind[address] = _choose_voters(self._behind.get(address, []), server)
+
+    def behind(self) -> list[str]:
+        """Return the addresses of the servers that vote for a host name, but for any that was given too."""
+        return list(dict.fromkeys(address for voters in self._behind.values() for address in voters if address not in self._given))
+
+    def unasked(self) -> list[str]:
+        """Return those of them that have yet to be dialled."""
+        return [address for address in self.behind() if address not in self._cells and address not in self._silent_at]
 
     def objection(self, welcome: messages.Welcome) -> str:
         """Return why a server's cell is not known to be the one that is meant, or nothing if it is."""
-        agree = sum(cell == welcome.cell_id for cell in self._cells.values())
-        disagree, absent = len(self._cells) - agree, self._given - self._cells.keys()
-        # Without a master, a server's lists may be of any age.
-        named = 0 if welcome.no_master else len(absent & {*welcome.proxies, *(r.addr for r in welcome.replicas)})
-        if 2 * agree > len(self._given) or (not disagree and (agree >= ENOUGH_AGREEMENT or named == len(absent))):
+        if self._wins(self._given, welcome, all_asked=False):
             return ""
-        if any(address not in self._silent_at or self._now < self._silent_at[address] for address in absent):
+        voters = [*self._given, *self.behind()]
+        if any(a not in self._cells and (a not in self._silent_at or self._now < self._silent_at[a]) for a in voters):
             return "the other addresses have yet to say which cell they lead to"
-        if not disagree or 2 * (agree + named) > len(self._given):  # those that are silent may be gone for good
+        if self._wins(self._given, welcome, all_asked=True):
             return ""
-        votes = ", ".join(f"{address} is of cell {cell:016x}" for address, cell in sorted(self._cells.items()))
+        votes = ", ".join(f"{a} is of cell {self._cells[a]:016x}" for a in sorted(voters) if a in self._cells and not self._behind.get(a))
         return f"the addresses given lead to different cells ({votes}); correct them"
+
+    def _wins(self, voters: Collection[str], welcome: messages.Welcome, *, all_asked: bool) -> bool:
+        # Without a master, a server's lists may be of any age.
+        listed = set() if welcome.no_master else {*welcome.proxies, *(r.addr for r in welcome.replicas)}
+        agree = named = disagree = 0
+        for address in voters:
+            servers = self._behind.get(address)
+            cells = {self._cells[a] for a in servers or [address] if a in self._cells}
+            if welcome.cell_id in cells and (not servers or self._wins(servers, welcome, all_asked=all_asked)):
+                agree += 1
+            elif cells - {welcome.cell_id}:
+                disagree += 1
+            elif address in listed and not servers:
+                named += 1
+        if all_asked:  # those that are silent may be gone for good
+            return not disagree or 2 * (agree + named) > len(voters)
+        return 2 * agree > len(voters) or (not disagree and (agree >= ENOUGH_AGREEMENT or agree + named == len(voters)))
+
+
+def _choose_voters(earlier: list[str], server: Server) -> list[str]:
+    """Return which of a name's servers vote, or none if it has only one.
+
+    They are of one family, so that no machine counts twice. The earlier choice stands as far as the name still leads there.
+    """
+    addresses = [_join(address) for address in server.all]
+    in_order = [a for a in addresses if a in earlier] + [a for a in addresses if a not in earlier]
+    voters = [a for a in in_order if a.startswith("[") == in_order[0].startswith("[")][:MAX_VOTERS_PER_NAME]
+    return voters if len(voters) > 1 else []
+
+
+def _join(resolved: tuple[str, int]) -> str:
+    host, port = resolved
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
