@@ -124,6 +124,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [recorded-check-847fe01](runs/recorded-check-847fe01.md) | the promises, checked with tenants, power cuts and narrow links: no wrong answer, and two long waits |
 | [testing-reclaim-fixes](runs/testing-reclaim-fixes.md) | an attempt to break the relocation of live records, with two finds |
 | [testing-python-and-the-vote](runs/testing-python-and-the-vote.md) | an attempt to break the fixes to the Python client and the vote on which cell is meant, with five finds |
+| [reproductions-847fe01](runs/reproductions-847fe01.md) | every script that first showed a bug, run again: no lost data and no wrong answer |
 | [seen-once](runs/seen-once.md) | fifteen failures that had been seen once, and the tests that were made stricter |
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |

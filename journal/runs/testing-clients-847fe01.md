@@ -25,7 +25,7 @@ Smaller things:
 
 ## What held
 
-- An earlier tester's load and checker ran three times, with 84 faults in all: kills and isolation of the master, pauses of a server or a majority, handovers, kills of the fenced server, and clients that were paused or cut off.
+- The load and checker of earlier testing ran three times, with 84 faults in all: kills and isolation of the master, pauses of a server or a majority, handovers, kills of the fenced server, and clients that were paused or cut off.
   They ran `election.Lead`, a `Durable` fence over HTTP and gRPC, the resolver, `config`, `cellfs`, `group.Watch`, and three releases of Python. There were 58 spells of leadership, 11,700 writes, 17,500 fenced requests and 1.5 million reads.
   No read was stale, no two led at once, no fenced requests of different holders overlapped, and every watcher ended at the latest state. That checker does not time the waits.
 - `2713dba7` held in 72 combinations of headers, middleware and protocol, half of them overtaken. No overtaken response looked whole.
