@@ -23,4 +23,4 @@ The fix is better than the bug, since a replica no longer stays full. Its change
 Only the code of the slower offers of snapshots was read. The fixes to KeepAlives, to probes during a snapshot and to moves were not tried.
 Nor were power cuts aimed inside a relocation, a full tour of audits, or stores of several GiB.
 
-What became of the finds: [the first](../bugs/rewrite-of-a-large-store-does-nothing.md), and [the second](../bugs/compaction-that-does-not-fit-fills-the-disk.md#it-came-back-old-values-filled-the-disk).
+What became of the finds: [the first](../bugs/rewrite-of-a-large-store-does-nothing.md), and [the second](../bugs/compaction-that-does-not-fit-fills-the-disk.md#still-open).

@@ -2,11 +2,14 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // In a large store a flush passes through several levels, and Pebble drops on the way whatever deletes nothing.
@@ -55,5 +58,27 @@ func TestSavesDoNotWaitForARewriteThatFreesNothing(t *testing.T) {
 			}
 		}
 		t.Error("saves still wait")
+	})
+}
+
+// A Reclaim that finds nothing pauses, and the store counts as full if it passes half meanwhile.
+func TestStoreThatCouldMakeRoomIsNotFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files = 64
+		s := newCrowdedStore(t, files, 39)
+		for i := 1; i < files; i += 2 {
+			s.write(i, false)
+		}
+		check(s.Sync())
+		room := must(s.Headroom(s.space(), time.Now()))
+		if room.Bytes >= 0 {
+			t.Fatalf("the store is not over its share: %+v", room)
+		}
+		knownbug.Expect(t, func() error {
+			if room.Full {
+				return fmt.Errorf("with files that take 39%% of its disk it has %+v", room)
+			}
+			return nil
+		})
 	})
 }
