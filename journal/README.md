@@ -122,6 +122,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [testing-network-fixes](runs/testing-network-fixes.md), [testing-lock-sentry](runs/testing-lock-sentry.md), [testing-client-fixes](runs/testing-client-fixes.md), [testing-operator-fix-and-tests](runs/testing-operator-fix-and-tests.md), [testing-cache-wait-fixes](runs/testing-cache-wait-fixes.md), [testing-odd-voters](runs/testing-odd-voters.md), [testing-second-fixes](runs/testing-second-fixes.md), [testing-proxy-and-dial-fixes](runs/testing-proxy-and-dial-fixes.md), [testing-last-fixes](runs/testing-last-fixes.md), [testing-consensus-fixes](runs/testing-consensus-fixes.md) | attempts to break the later fixes, each with a check of the tests that they changed |
 | [recorded-check-after-the-fixes](runs/recorded-check-after-the-fixes.md) | the promises, checked again |
 | [recorded-check-847fe01](runs/recorded-check-847fe01.md) | the promises, checked with tenants, power cuts and narrow links: no wrong answer, and two long waits |
+| [testing-slow-masters-and-storms](runs/testing-slow-masters-and-storms.md) | an attempt to break the complaints about slow masters, and an earlier form of the fix for stalled handshakes |
 | [testing-reclaim-fixes](runs/testing-reclaim-fixes.md) | an attempt to break the relocation of live records, with two finds |
 | [testing-python-and-the-vote](runs/testing-python-and-the-vote.md) | an attempt to break the fixes to the Python client and the vote on which cell is meant, with five finds |
 | [reproductions-847fe01](runs/reproductions-847fe01.md) | every script that first showed a bug, run again: no lost data and no wrong answer |

@@ -37,7 +37,8 @@ In scripted cells of three, five and seven whose links were all narrow, with loa
 - If the first master is quick again as a follower, and the second is slow within 2 s, the followers see just what a load would show them, and stay quiet.
   `TestKnownIssueSlowMasterStaysIfItsPredecessorHasJustRecovered` shows that. To compare the links' widths with the load would tell the two apart, and has not been tried.
 - A `Dial` can [wait at each narrow replica in turn](dial-waits-at-each-narrow-replica.md), though a sound master has taken over.
-- In one of 20 later trials, on crowded cores, the second master resigned only after 4.7 s, though the first was still narrow. A `Dial` and five HTTP `PUT`s then waited for just over 5 s. Why it stayed was not traced, and no test shows it.
+- In one of 20 later trials, on crowded cores, the second master resigned only after 4.7 s, though the first was still narrow. A `Dial` and five HTTP `PUT`s then waited for just over 5 s. Why it stayed is not known, and no test shows it.
+  The logs of that run (seed 131102) show that the first master stepped down because too few replicas answered it, and the second because of complaints. They do not record who complained when, or whether the master was ignoring complaints because it was busy.
 
 ## Test
 
@@ -47,4 +48,6 @@ and `TestFollowerWhoseComplaintIsStuckCountsThoughItsEntriesAreAcknowledged`. `T
 ## Cost
 
 A load that keeps a former master slow for over a second can move the mastership twice a minute in a cell of five, and three times in one of seven. It was once.
-On busy machines the probation ends sooner, so a load that comes and goes can move it more often. No message has changed.
+The probation ends sooner, so [a load that comes and goes](bursts-of-reads-move-the-mastership.md) can move it more often. In [independent testing](../runs/testing-slow-masters-and-storms.md) on links of 10 Mbit/s,
+bursts with short pauses moved it more often in two pairs of runs out of nine (9 times against 4, and 5 against 1), and four steady loads moved it 7 times against 5.
+In a scripted cell, four bursts with pauses of 3.5 s move it four times, where at `847fe015` they moved it once. No message has changed.

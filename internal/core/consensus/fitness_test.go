@@ -126,3 +126,54 @@ func TestKnownIssueSlowMasterStaysIfItsPredecessorHasJustRecovered(t *testing.T)
 		return nil
 	})
 }
+
+// Each pause ends the probation, so every burst is a first offence.
+func TestKnownIssueBurstsOfLoadMoveTheMastershipEachTime(t *testing.T) {
+	t.Parallel()
+	const bursts = 3
+	c, _, _ := quietCell(t, 5)
+	var moves uint64
+	for range bursts {
+		moves += c.slowEachMaster(1500*time.Millisecond, pingEvery)
+		c.wantNoElection(6 * time.Second)
+	}
+	knownbug.Expect(t, func() error {
+		if moves > 1 {
+			return fmt.Errorf("%d bursts moved the mastership %d times", bursts, moves)
+		}
+		return nil
+	})
+}
+
+// Beside a predecessor that is still slow, a slow master is no slower than a majority, and passes for well.
+func TestKnownIssueSlownessThatLingersGoesRoundACellOfThree(t *testing.T) {
+	t.Parallel()
+	c, _, _ := quietCell(t, 3)
+	moves := c.slowEachMaster(20*time.Second, 5*time.Second)
+	knownbug.Expect(t, func() error {
+		if moves > 1 {
+			return fmt.Errorf("the mastership moved %d times in 20 s", moves)
+		}
+		return nil
+	})
+}
+
+// slowEachMaster is a load that slows whichever replica is master, and lingers there. It returns how many terms passed.
+func (c *cell) slowEachMaster(period, lingers time.Duration) uint64 {
+	master := c.latestMaster()
+	term, slowUntil := master.node.self.term, map[string]time.Duration{}
+	c.within(period, func() bool {
+		if m := c.latestMaster(); m != nil {
+			master, slowUntil[m.name] = m, c.now+lingers
+		}
+		clear(c.delays)
+		for name, until := range slowUntil {
+			if c.now < until {
+				c.delays[name] = slowDelay
+			}
+		}
+		return false
+	})
+	clear(c.delays)
+	return master.node.self.term - term
+}
