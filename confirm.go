@@ -57,8 +57,12 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 	results, tookAgain := make(chan dialResult, len(given)*(1+wire.MaxVotersPerName)), make(chan time.Duration, 1)
 	failedAgain, mayDialAfresh := make(chan struct{}, 1), took > dialTimeout && !k.dialedAfresh
 	if began, timeout := time.Now(), took+took/4; took > connectStagger {
+		again := candidate.addr
+		if candidate.server.Addr.IsValid() { // its name could lead to another server, which may be hung
+			again = candidate.server.Addr.String()
+		}
 		greetings.Go(func() {
-			if k.greet(ctx, candidate.addr, timeout).welcome.GetCellId() == candidate.welcome.CellId {
+			if k.greet(ctx, again, timeout).welcome.GetCellId() == candidate.welcome.CellId {
 				tookAgain <- time.Since(began)
 			} else if mayDialAfresh {
 				failedAgain <- struct{}{}
@@ -89,7 +93,7 @@ func (k *connector) collectVotes(ctx context.Context, candidate dialResult, took
 					known, voters = append(known, addr), append(voters, addr)
 				}
 			}
-		case <-time.After(time.Until(askedAt.Add(wait))):
+		case <-after(time.Until(askedAt.Add(wait))):
 			if len(voters) == 0 && len(results) == 0 {
 				return ctx.Err()
 			}

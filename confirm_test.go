@@ -178,6 +178,27 @@ func TestVoteIsShortIfTheSecondGreetingFails(t *testing.T) {
 	})
 }
 
+// The first answer took 3 s, as every answer does. The name now leads to another server, which is hung.
+func TestSecondGreetingGoesToTheSameServerOfAName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, slow := serverOf("prod", 1, ""), netip.MustParseAddrPort("10.0.0.1:1")
+		k, err := newConnector("name:1", newOptions([]Option{WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == slow.String() {
+				return welcoming(ours, 3*time.Second), nil
+			}
+			return hang(ctx, addr)
+		})}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := wire.Server{Addr: slow, Others: 1, All: []netip.AddrPort{slow, netip.MustParseAddrPort("10.0.0.2:1")}}
+		a := &attempt{addr: "name:1", began: time.Now().Add(-3 * time.Second), result: dialResult{addr: "name:1", server: server, welcome: ours}}
+		if k.confirm(t.Context(), []*attempt{a}); a.err != nil {
+			t.Error(a.err)
+		}
+	})
+}
+
 func TestNearStrayDoesNotOutvoteSlowMembers(t *testing.T) {
 	members := slowly(serverOf("prod", 1, "a:1 b:1 c:1"), 1200*time.Millisecond)
 	for range 20 {
@@ -273,6 +294,17 @@ func TestKnownIssueVoteIsSlowFromFarAwayBesideHungServers(t *testing.T) {
 	knownbug.Expect(t, func() error {
 		if worst > 5*time.Second {
 			return fmt.Errorf("it started after %v", worst)
+		}
+		return nil
+	})
+}
+
+// A command's default timeout is 10 s, and it has yet to open its session and make its call.
+func TestKnownIssueVoteOfSlowServersOutlastsACommandsTimeout(t *testing.T) {
+	_, took, _ := servers{}.firstCell(t, "a:1,b:1,c:1,d:1,e:1", slowly(serverOf("prod", 1, ""), 2*time.Second))
+	knownbug.Expect(t, func() error {
+		if took > 9*time.Second {
+			return fmt.Errorf("it started after %v", took)
 		}
 		return nil
 	})

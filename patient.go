@@ -66,6 +66,18 @@ func (c *watchedConn) Read(p []byte) (int, error) {
 type patientHandshake struct {
 	attempt *attempt
 	ended   context.Context // done once the attempt has its result
+	failed  map[string]bool // the servers that have failed in the place, and have yet to be passed over for it
+}
+
+// admits reports whether an attempt may have the place. One whose server failed there
+// lets its next turn go by, or hung servers could keep the place from sound ones that are slow.
+func (p *patientHandshake) admits(a *attempt) bool {
+	if p.attempt != nil {
+		return false
+	}
+	failed := p.failed[a.addr+a.remote]
+	delete(p.failed, a.addr+a.remote)
+	return !failed
 }
 
 // keep fills the place, and returns where the attempt is to be sent when it ends.
@@ -102,11 +114,18 @@ func (p *patientHandshake) take() *attempt {
 		return nil
 	}
 	p.attempt = nil
+	if a.err != nil {
+		if p.failed == nil {
+			p.failed = map[string]bool{}
+		}
+		p.failed[a.addr+a.remote] = true
+	}
 	return a
 }
 
 // drop empties the place, and closes whatever comes of its attempt.
 func (p *patientHandshake) drop() {
+	p.failed = nil
 	if a := p.attempt; a != nil {
 		p.attempt = nil
 		a.cancel(errOutraced)

@@ -146,13 +146,13 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 	if r.patient != nil {
 		r.stalled = make(chan *attempt)
 	}
-	next := time.NewTimer(0)
-	defer next.Stop()
+	next := after(0)
 	for latest := (*attempt)(nil); len(r.running) > 0 || r.mayStart(ctx); {
 		select {
-		case <-next.C:
+		case <-next:
+			next = nil
 			if r.isProbing() {
-				next.Reset(connectStagger)
+				next = after(connectStagger)
 				continue
 			}
 			if slices.Contains(r.running, latest) && !r.isWon() {
@@ -160,14 +160,14 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 			}
 			if r.mayStart(ctx) {
 				latest = r.startNext(ctx)
-				next.Reset(r.pause())
+				next = after(r.pause())
 			}
 		case a := <-r.stalled:
 			r.giveWay(a)
 		case a := <-r.ended:
 			finished = r.finish(a, finished)
 			if a == latest && len(r.queue.untried)+len(r.retrying) > 0 {
-				next.Reset(0)
+				next = after(0)
 			}
 		}
 	}
@@ -175,6 +175,18 @@ func (r *race) run(ctx context.Context) (finished []*attempt) {
 		finished = append(finished, cmp.Or(r.standIn, r.winner))
 	}
 	return finished
+}
+
+// after is like time.After. But under testing/synctest and the race detector, Go 1.26 can crash
+// when a goroutine selects on a timer's channel that is already due: see journal/flakes.md.
+func after(d time.Duration) <-chan struct{} {
+	due := make(chan struct{})
+	if d <= 0 {
+		close(due)
+	} else {
+		time.AfterFunc(d, func() { close(due) })
+	}
+	return due
 }
 
 func (r *race) isWon() bool {
@@ -258,7 +270,7 @@ func (r *race) giveWay(a *attempt) {
 	if a.report != r.ended {
 		return // it has ended, or goes on by itself already
 	}
-	if a != r.winner || r.patient.attempt != nil {
+	if a != r.winner || !r.patient.admits(a) {
 		a.gaveWay = true
 		a.cancel(errSilent)
 		return

@@ -392,6 +392,32 @@ func TestSlowServerIsReachedBesideHungOnes(t *testing.T) {
 	}
 }
 
+// Only the patient handshake can succeed, so the two hung servers must not have it time after time.
+func TestHungServersDoNotKeepThePatientPlace(t *testing.T) {
+	var longest time.Duration
+	for range 300 {
+		synctest.Test(t, func(t *testing.T) {
+			k, err := newConnector("r:0,r:1,r:2,r:3,r:4", newOptions([]Option{WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
+				answers := make(chan struct{})
+				if addr >= "r:2" {
+					time.AfterFunc(1200*time.Millisecond, func() { close(answers) })
+				}
+				return frozenUntil(addr, answers), nil
+			})}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer k.succeeded()
+			began := time.Now()
+			connectUntilAnswered(t, k)
+			longest = max(longest, time.Since(began))
+		})
+	}
+	if longest > 12*time.Second {
+		t.Errorf("it took up to %v", longest)
+	}
+}
+
 // A hello that was sent before there was a session names no cell, so its answer may be from any (P13).
 func TestHandshakeFromBeforeASessionIsNotUsedForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

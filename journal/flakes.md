@@ -144,3 +144,9 @@ Each had failed once on a busy machine, or looked as if it could. We ran them un
 Under the race detector, the seven servers of `TestDevFindsItsDataAgain` use a whole core while they are idle. With a fifth of that they are overloaded, which is no fault of the system's or the test's.
 
 In the last row a master that was much slower than its followers handed over, as it should. A successful attack would look the same, so the test cannot excuse that and stay as strict.
+
+## A crash of Go's runtime in the tests of dialling
+
+Two of twenty runs of the client's tests of hung servers died with SIGSEGV, inside the race detector. Under `testing/synctest`, Go 1.26 runs every timer of a bubble in one context of the race detector.
+A goroutine that selects on a timer which is already due runs that timer itself, perhaps while another thread is running the bubble's others. The client did so at the start of each connection attempt.
+It now waits on plain channels there (`after` in `race.go`). No test was changed.

@@ -21,7 +21,14 @@ No handshake gives way for 16 s after a server has shown a crowd, by hanging up 
 **Two earlier forms of the fix were worse than the bug.** The first waited only 0.4 s, and took no notice of crowds. In [independent testing](../runs/testing-handshakes-and-restores.md), 4,000 clients in TLS came back to servers that shared half a processor, and about 3,400 lost their sessions, where none had before.
 And with a round trip of 0.45 s every sound server looked silent, so that 5 sessions of 100 were lost. The second waited a second, which cured that, but the storm still cost 975 sessions in one run of two.
 
+[Independent testing](../runs/testing-the-vote-by-name.md) of the third form found that two hung servers could have the patient handshake time after time, so that sound ones which needed 1.2 s were not reached for 30 s.
+A server whose patient handshake has failed now lets its next turn go by (`TestHungServersDoNotKeepThePatientPlace`).
+
 **What stays open.** Each hung server still costs a second, so if six proxies stay hung beside two replicas, a client can wait for 8 s. And beside a server that seems crowded, a hung one can again cost 8 s.
+A frozen server that is killed seems so too. In [further testing](../runs/testing-storms-again.md), that cost 1 or 2 sessions of 60 after an outage of 44 s, where `847fe015` lost about 24.
+
+**The fix may still make storms worse.** In that testing, on a machine at load averages of 100 to 670, the new client did worse in 7 pairs of 9, and once lost 2,497 sessions where the old lost none.
+A client that never gives way lost as many in another run, so that is not shown to be the fix's doing. It has yet to be measured on a quiet machine, as has a wait of 2 s.
 
 To keep every stalled handshake would let a fleet open many at each overloaded server. To stop the growth whenever some handshake is prompt would not help when all servers are frozen. Neither was built.
 

@@ -29,3 +29,8 @@ From far away, a Go or Python client whose addresses are mostly hung still takes
 ## Cost
 
 A client that must collect votes makes one more handshake if the first took over 0.1 s. If that one hangs, it is given a quarter longer than the first took. A new proxy makes a handshake with every given address, where one was often enough.
+
+## Later
+
+[Independent testing](../runs/testing-the-vote-by-name.md) showed that the second greeting went to a host name, and so often to another server that was hung, whereupon a good answer was thrown away. It now goes to the same server (`TestSecondGreetingGoesToTheSameServerOfAName`).
+It also showed that with greetings of 2 s the vote takes a start past a command's default timeout. That is a known issue.
