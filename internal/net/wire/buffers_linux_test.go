@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/ops/authority"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/rawtls"
 )
 
@@ -187,4 +188,28 @@ func TestALargeHelloTakesTwoPlaces(t *testing.T) {
 			t.Errorf("a hello of %d protocols took %d places, want %d", protocols, places, want)
 		}
 	}
+}
+
+// The loop finds a socket ready just as another goroutine begins to read it, for as long as a flood takes.
+func TestLoopDoesNotWaitForAConnectionThatAnotherIsReading(t *testing.T) {
+	p := newTestPoller(t)
+	near, far := tcpPair(t)
+	ended, conn := echo(p, far, time.Minute), NewConn(near, ClientLimits)
+	defer func() { conn.Close(); <-ended }()
+	flooder, far := tcpPair(t)
+	defer flooder.Close()
+	flooded, taken := NewConn(far, ClientLimits), make(chan struct{}, 1)
+	defer flooded.Close()
+	p.Adopt(flooded, time.Minute, func([]byte) error { taken <- struct{}{}; return nil }, func(error) {})
+
+	reading := &flooded.socket.poller().reading
+	reading.Lock()
+	_, err := flooder.Write(make([]byte, headerLen))
+	for range 3 { // the first may be answered by its connection's first visit, and the next in the same turn
+		conn.Send(&pb.Answer{}, false)
+		err = errors.Join(err, conn.ReceiveWithin(5*time.Second, &pb.Answer{}))
+	}
+	reading.Unlock()
+	orFail(t, err)
+	<-taken
 }

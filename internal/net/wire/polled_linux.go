@@ -150,7 +150,11 @@ func (p *polled) isLink() bool { return p.conn.limits == ServerLimits }
 
 // readBriefly is the loop's visit.
 func (p *polled) readBriefly(scratch []byte) {
-	p.reading.Lock()
+	// Its first visit may have set it aside since the loop found it ready, and nobody must wait behind that (L5).
+	// Whoever has the lock reads what there is, or else the socket is found ready again.
+	if !p.reading.TryLock() {
+		return
+	}
 	defer p.reading.Unlock()
 	switch {
 	case p.frames.take == nil:
