@@ -19,4 +19,4 @@ A brief visit skips a connection that another goroutine is reading. What that le
 
 ## Cost
 
-None.
+The loop may spin for as long as another goroutine holds a readable connection, which is one visit. That has not been measured.

@@ -53,3 +53,30 @@ This compares the fixes that followed `c540377`, among them budgets that follow 
 | servers' CPU, s | 581, 558, 571 | 526, 557, 555 |
 | servers' memory, MiB | 8,199, 8,216, 8,269 | 8,017, 8,214, 8,155 |
 | time that the virtual CPUs waited for the host, s | 16, 23, 28 | 15, 12, 4 |
+
+## Again, at `9ccdd68`
+
+This compares `a02c09d` with `9ccdd68`, on a machine of the same kind but a far busier host: the virtual CPUs waited for it 173 to 4,138 s a run, against 4 to 131 s above. These are all the runs.
+**None had a violation, a lost session or leader or an unprovoked election. In the first run of `9ccdd68`, 24.0 of 26.3 million reads failed.** The other five had no error.
+
+| | `a02c09d` | `9ccdd68` |
+|---|---|---|
+| failed operations | 0, 0, 0 | **23,957,353**, 0, 0 |
+| p99 of changes in the worst second | 203, 995, 266 | **23,156**, 140, 134 |
+| steady p99 of changes | 44.9, 695, 89.0 | **19,407**, 48.1, 48.9 |
+| p99 of the drivers' own lag | 11.6, 20,921, 9,227 | **193,945**, 8,447, 8,586 |
+| longest wait for a silent cacher | 4,576, 4,472, 4,133 | **20,001**, 2,223, 2,236 |
+| servers' CPU, s | 546, 475, 536 | 539, 572, 563 |
+| servers' memory, MiB | 13,720, 12,648, 12,736 | 8,213, 8,029, 8,261 |
+| time that the virtual CPUs waited for the host, s | 173, 1,997, 1,223 | **4,138**, 798, 877 |
+
+The drivers fell seconds behind in every run but the first of `a02c09d`, so these times cannot be compared with those above, and say little about which commit is faster.
+
+The run that failed waited longest for its host, for over a third of its 32 cores' time. Its changes were slow before the first fault (p99 888 ms), and from about 25 s on fell ever further behind.
+Its errors were all `no answer from the cell: context canceled`, which fits the lab ending the calls that were still waiting 90 s after the end.
+A starved machine is the likely cause, but we did not isolate it. No run of `a02c09d` was starved as badly, so we cannot rule out that the new code copes worse with that.
+
+## One run at `bcd812b`
+
+This one ran by itself, with no control, on a quiet machine. It had no violation, lost session or leader, failed operation or unprovoked election.
+The p99 of changes was 86 ms in the worst second and 14.7 ms otherwise. But the drivers lagged here too, by 300 ms at p99, and so the p99 of reads was 435 ms.
